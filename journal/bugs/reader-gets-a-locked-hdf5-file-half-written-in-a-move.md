@@ -12,6 +12,6 @@
 - The tester's idea for a fix: hand the open file itself to whoever holds the lock next (the console, for a cloud), so that it is never dropped; or refuse the move if /proc/locks shows a waiter.
 - Found by: the known tester (a model)
 
-The kernel gives a lock to the earliest waiter. The source's agent now looks for waiters in /proc/locks before the stop, and both agents look again once the new copy has queued. A waiter refuses the move by name. Later waiters queue behind the new copy.
+The kernel gives a lock to the earliest waiter. The source's agent now looks for waiters in /proc/locks before the stop, and both agents look again once the new copy has queued. For a served file the rank asks the console to look. A waiter refuses the move by name. Later waiters queue behind the new copy.
 
-Handing the open file over, as the tester proposed, works only inside one kernel, and an `flock` cannot pass between two NFS clients. So a process that only tries the lock can still get it in the instant between the copies, and a waiter on a host that is neither source nor target is not seen.
+Handing the open file over, as the tester proposed, works only inside one kernel, and an `flock` cannot pass between two NFS clients. So a process that only tries the lock can still get it in the instant between the copies, and a waiter on a host that is neither source, target nor the console's is not seen.

@@ -1,6 +1,6 @@
 # A move gives a rank a private copy of an unlinked file that a rank on another node has open too
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/shared-deleted-file-splits-in-move`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,7 @@
 - The tester's cause: crates/library/checkpoint/src/descriptors/probing.rs:27 looks for other openers with a write lease, which sees only this node's mount. So saved.rs:114 lets the file travel as content (read).
 - The tester's idea for a fix: for a served file ask home how many openings it has, and refuse. On NFS, or when the rank has opened the file twice, the check is skipped altogether, with the same result.
 - Found by: the moves tester (a model)
+
+The test for other openers was a lease, which sees one node. A rank now asks home how many handles a served file has on all mounts, and is refused by name if there are more than its own.
+
+Not covered: an opener that reaches the file directly, on another host or while the rank has it from a mount. NFS tells a client nothing of other clients' openings, and refusing every deleted file there would keep any rank with a scratch file from moving.

@@ -45,6 +45,7 @@ mod usage;
 mod vectors;
 mod verdict;
 mod views;
+mod waiters;
 
 pub use birth::{NEW_IDS_VARIABLE, Needs, REAL_NODES_VARIABLE, note_own_filter, streams_variable};
 pub use clock::{now, with_raw_offset};
@@ -59,3 +60,4 @@ pub use system_v::SystemV;
 pub use temporary::{note_named, note_opened, note_renamed};
 pub use time_limit::follow_time_limit;
 pub use usage::{Account, Spent, start_thread_at_zero};
+pub use waiters::lock_waiters;

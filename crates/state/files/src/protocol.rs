@@ -201,6 +201,9 @@ pub enum Request {
     },
     /// The locks that were taken through a handle, as the lines of `/proc/self/fdinfo`.
     DescribeLocks(Handle),
+    /// How many handles of all mounts its file has, and how many processes wait for its exclusive `flock`, in
+    /// eight bytes each.
+    CountUsers(Handle),
     /// Puts a file or directory on home's disk.
     Sync {
         target: Target,

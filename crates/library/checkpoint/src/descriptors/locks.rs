@@ -9,6 +9,7 @@ use std::os::fd::RawFd;
 use std::time::Duration;
 
 use super::borrow;
+use super::probing::Users;
 use crate::freeze::Purpose;
 use crate::list::List;
 use crate::mappings::{self, Kind};
@@ -223,7 +224,12 @@ impl Locks {
         // SAFETY: both are plain numbers.
         let (range, status) = unsafe { (std::mem::zeroed(), std::mem::zeroed()) };
         let (syscall, version) = Default::default();
-        self.held.push(Held { number, lock, syscall, range, status, version })
+        let held = Held { number, lock, syscall, range, status, version };
+        let is_passed_on = self.markers.is_some() && lock == Lock::Exclusive;
+        if is_passed_on && Users::of(number).is_some_and(|users| users.waiters > 0) {
+            return Err(failure!("another process waits for its lock on {}", held.path()));
+        }
+        self.held.push(held)
     }
 
     pub fn of(&self, number: RawFd) -> Option<Lock> {

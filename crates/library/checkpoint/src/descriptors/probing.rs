@@ -22,10 +22,38 @@ pub fn are_duplicates(first: &Descriptor, second: &Descriptor) -> bool {
     shared
 }
 
+/// What home knows of a served file.
+#[derive(Default)]
+#[repr(C)]
+pub struct Users {
+    openings: usize,
+    /// The processes that wait for the exclusive lock that this opening has.
+    pub waiters: usize,
+}
+
+impl Users {
+    pub fn of(number: RawFd) -> Option<Users> {
+        const COUNT_USERS: usize = 0x8010_4310;
+        let mut users = Users::default();
+        // SAFETY: the request names the size of `users`. Another file system refuses it, and writes nothing.
+        unsafe { syscall!(libc::SYS_ioctl, number, COUNT_USERS, &raw mut users) }
+            .ok()
+            .map(|_| users)
+    }
+}
+
 /// Only a file's sole opening can have a write lease. Where the process itself has opened it twice,
-/// or it is a memfd or on NFS, this cannot tell.
+/// or it is a memfd or on NFS, this cannot tell. Of a served file, home counts the openings on all mounts.
 pub fn is_open_elsewhere(descriptor: &Descriptor, path: &PathText, all: &[Descriptor]) -> bool {
     let mut others = all.iter().filter(|other| other.inode == descriptor.inode);
+    let is_first = |one: &&Descriptor| {
+        !others.clone().any(|earlier| earlier.number < one.number && are_duplicates(one, earlier))
+    };
+    if Users::of(descriptor.number)
+        .is_some_and(|users| users.openings > others.clone().filter(is_first).count())
+    {
+        return true;
+    }
     let is_same_opening =
         |other: &Descriptor| other.number == descriptor.number || are_duplicates(descriptor, other);
     // SAFETY: the call takes no pointer.

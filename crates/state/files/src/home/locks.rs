@@ -181,6 +181,14 @@ impl Locks {
         Ok(Answer::Bytes(lines.into()))
     }
 
+    pub fn count_users(&self, handle: Handle, open: &OpenFile) -> io::Result<Answer> {
+        let own = lock_lines(self.granted.get(&handle).unwrap_or(&open.file))?;
+        // Reading the kernel's table holds up all of this host's locks.
+        let is_exclusive = own.lines().any(|line| line.contains("FLOCK") && line.contains("WRITE"));
+        let waiters = if is_exclusive { causeway_checkpoint::lock_waiters(open.inode)? } else { 0 };
+        Ok(Answer::Bytes([open.handles(), waiters].map(usize::to_le_bytes).concat().into()))
+    }
+
     pub fn drop_owner(&mut self, open: &OpenFile, owner: u64) {
         self.holders.remove(&(open.number, owner));
         self.waiting.remove(&owner);

@@ -21,6 +21,8 @@ pub struct OpenFile {
     pub file: Arc<File>,
     /// Present while others may be using the same descriptor.
     pooled: Option<Arc<Pooled>>,
+    /// All handles of one file share this.
+    tally: Arc<()>,
     pub number: u64,
     pub inode: u64,
     readable: bool,
@@ -37,7 +39,7 @@ pub fn error_number(error: io::Error) -> i32 {
 }
 
 impl OpenFile {
-    pub fn new(file: File, readable: bool) -> io::Result<Self> {
+    pub fn new(home: &Home, file: File, readable: bool) -> io::Result<Self> {
         let stat = calls::stat(&file)?;
         if !stat.is_regular() {
             return Err(Errno::NXIO.into());
@@ -46,6 +48,7 @@ impl OpenFile {
         Ok(Self {
             file,
             pooled: None,
+            tally: home.pool.tally(number),
             number,
             readable,
             offered: None,
@@ -55,6 +58,11 @@ impl OpenFile {
             appended_to: 0,
             nfs,
         })
+    }
+
+    /// How many handles its file has, on all mounts.
+    pub fn handles(&self) -> usize {
+        Arc::strong_count(&self.tally)
     }
 
     pub fn join_pool(&mut self, home: &Home, flags: OFlags) -> io::Result<()> {

@@ -17,7 +17,11 @@ use crate::descriptors::reopen;
 type Key = (u64, OFlags, PathBuf);
 
 #[derive(Default)]
-pub struct Pool(Mutex<HashMap<Key, Weak<Pooled>>>);
+pub struct Pool {
+    descriptors: Mutex<HashMap<Key, Weak<Pooled>>>,
+    /// By the file's number.
+    tallies: Mutex<HashMap<u64, Weak<()>>>,
+}
 
 pub struct Pooled {
     key: Key,
@@ -25,6 +29,19 @@ pub struct Pooled {
 }
 
 impl Pool {
+    /// What each handle of a file holds, so that they can be counted.
+    pub fn tally(&self, number: u64) -> Arc<()> {
+        let mut all = self.tallies.lock().unwrap();
+        if all.len() == all.capacity() {
+            all.retain(|_, tally| tally.strong_count() > 0);
+            let kept = all.len();
+            all.reserve(kept);
+        }
+        let tally = all.get(&number).and_then(Weak::upgrade).unwrap_or_default();
+        all.insert(number, Arc::downgrade(&tally));
+        tally
+    }
+
     /// Takes a file that has just been opened, which has checked the permission, and gives the one to use.
     pub fn join(&self, number: u64, file: Arc<File>, flags: OFlags) -> io::Result<Arc<Pooled>> {
         if !flags.contains(OFlags::PATH) && nfs::holds(&file) {
@@ -32,11 +49,11 @@ impl Pool {
             nfs::set_uncached(&file, true)?;
         }
         let key = (number, flags & (OFlags::RWMODE | OFlags::PATH), name_of(&*file));
-        let known = self.0.lock().unwrap().get(&key).and_then(Weak::upgrade);
+        let known = self.descriptors.lock().unwrap().get(&key).and_then(Weak::upgrade);
         if let Some(known) = known.filter(|known| exists(&known.file)) {
             return Ok(known);
         }
-        let mut all = self.0.lock().unwrap();
+        let mut all = self.descriptors.lock().unwrap();
         if all.len() == all.capacity() {
             all.retain(|_, pooled| pooled.strong_count() > 0);
         }
@@ -47,7 +64,7 @@ impl Pool {
 
     /// Gives a descriptor that nobody else has. Locks and the errors of writes go with a descriptor.
     pub fn leave(&self, pooled: &Arc<Pooled>) -> io::Result<Arc<File>> {
-        let mut all = self.0.lock().unwrap();
+        let mut all = self.descriptors.lock().unwrap();
         if Arc::strong_count(pooled) > 1 {
             drop(all);
             return Ok(reopen(&pooled.file, pooled.key.1)?.into());

@@ -145,6 +145,7 @@ impl Session {
             Request::FindConflict { handle, lock, records } => {
                 return locks.find_conflict(files.get(handle)?, lock, records);
             }
+            Request::CountUsers(handle) => return locks.count_users(handle, files.get(handle)?),
             Request::DescribeLocks(handle) => return locks.describe(handle, files.get(handle)?),
             Request::Sync { target: Target::Open(handle), data_only } => {
                 files.get(handle)?.sync(home, data_only)?

@@ -15,6 +15,9 @@ const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// move asks with this for the lines that `/proc/self/fdinfo` lacks. The call returns their length.
 const DESCRIBE_LOCKS: u32 = 0x9000_4301;
 
+/// `_IOR('C', 16, uint64_t[2])`: see [`Request::CountUsers`].
+const COUNT_USERS: u32 = 0x8010_4310;
+
 impl Volume {
     /// With a `waiter`, tries until it has the lock or that request is interrupted.
     pub fn lock(
@@ -70,13 +73,14 @@ impl Volume {
     }
 
     pub fn describe_locks(&self, handle: Handle, command: u32, room: u32, reply: ReplyIoctl) {
-        if command != DESCRIBE_LOCKS {
-            return reply.error(Errno::ENOTTY);
-        }
-        if !self.state().files.get(&handle).is_some_and(|file| file.has_locked) {
-            return reply.ioctl(0, &[]);
-        }
-        self.session.call(Request::DescribeLocks(handle), move |outcome| match outcome {
+        let has_locked = self.state().files.get(&handle).is_some_and(|file| file.has_locked);
+        let request = match command {
+            DESCRIBE_LOCKS if has_locked => Request::DescribeLocks(handle),
+            DESCRIBE_LOCKS => return reply.ioctl(0, &[]),
+            COUNT_USERS => Request::CountUsers(handle),
+            _ => return reply.error(Errno::ENOTTY),
+        };
+        self.session.call(request, move |outcome| match outcome {
             Ok(Answer::Bytes(lines)) if lines.len() > room as usize => {
                 reply.error(Errno::EOVERFLOW)
             }

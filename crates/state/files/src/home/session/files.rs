@@ -99,7 +99,7 @@ impl Files {
         file: File,
         flags: OFlags,
     ) -> io::Result<Answer> {
-        let mut file = OpenFile::new(file, !flags.contains(OFlags::WRONLY))?;
+        let mut file = OpenFile::new(home, file, !flags.contains(OFlags::WRONLY))?;
         if !flags.intersects(OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC | OFlags::TMPFILE) {
             file.join_pool(home, flags)?;
         }
