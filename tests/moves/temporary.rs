@@ -230,3 +230,23 @@ fn an_access_list_lasts_through_moves_and_a_rollback() {
     assert_eq!(list.map(|byte| format!("{byte:02x}")).concat(), LIST);
     assert_eq!(fs::read_to_string(work).unwrap(), "more\n");
 }
+
+#[test]
+fn a_targets_own_large_file_stands_in_only_if_it_holds_the_same() {
+    let stage = |names: &str, text: &str| {
+        format!(
+            "for f in {names}; do echo {text} > $f; truncate -s 9M $f; touch -d @1700000000 $f; done"
+        )
+    };
+    let script = format!("cd $TMPDIR; {}", stage("mesh part", "0"));
+    let world = World::start_after("home-0", 1, "obeys", &script);
+    let folder = world.temporary.path().display();
+    let own = format!("cd {folder}; {}; {}", stage("mesh", "0"), stage("part", "1"));
+    let mut file = tempfile::NamedTempFile::new().unwrap();
+    std::io::Write::write_all(&mut file, own.as_bytes()).unwrap();
+    world.lab.exec("east-0", &format!("sh -e {}", file.path().display())).succeeded();
+    world.lab.resize("move j 0:east-0").done();
+    world.obey("head -c 1 $TMPDIR/mesh > /dev/null");
+    world.order("head -c 1 $TMPDIR/part; true");
+    world.job.wait().failed().said("part\", which stayed");
+}

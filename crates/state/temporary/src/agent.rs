@@ -1,6 +1,6 @@
 //! What a keeper asks of its agent, which can reach other nodes and stands outside the rank's namespaces.
 
-use std::ffi::{CStr, OsString};
+use std::ffi::CStr;
 use std::io::{self, Write};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::census::path_of;
-use crate::{Journal, Origin};
+use crate::{Journal, Origin, Topic};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -42,9 +42,7 @@ pub enum Request {
 #[derive(Serialize, Deserialize)]
 pub struct Inquiry {
     pub origin: Origin,
-    pub path: OsString,
-    /// Whether to ask for the names in that directory too.
-    pub lists: bool,
+    pub topic: Topic,
     /// The member that has written the file which has the name here. While it is here too, no other node matters.
     pub writer: Option<u32>,
 }

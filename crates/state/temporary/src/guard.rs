@@ -72,6 +72,8 @@ pub struct Guard {
     inputs: Option<HashSet<PathHash>>,
     /// The offered files that could not be put in place.
     unplaced: HashSet<PathHash>,
+    /// The files here that were found to hold what their namesakes on the origin do.
+    compared: HashSet<PathHash>,
     /// The names that each thread's last call may have made or removed.
     unfinished: HashMap<u32, Vec<Unfinished>>,
     /// What has turned up while the present call was recorded.
@@ -90,6 +92,7 @@ impl Guard {
             left_behind: LeftBehind::default(),
             outputs: HashSet::new(),
             inputs: None,
+            compared: HashSet::new(),
             unplaced: HashSet::new(),
             unfinished: HashMap::new(),
             objection: None,
@@ -375,7 +378,11 @@ impl Guard {
         let (Plan { member, timeline, .. }, since) = (&self.plan, self.since);
         let (origin, path) = (self.origin_number(name), name.as_os_str().as_bytes());
         let (member, timeline, may_race) = (*member, *timeline, self.may_make_file);
-        let record = JournalRecord { deed, member, origin, timeline, since, identity, path };
+        // The node may die before the call runs, and a rollback must then still know the file that has the name.
+        let present = name.symlink_metadata().ok().as_ref().map(crate::journal::identity);
+        let displaced = present.filter(|&it| ![it, UNKNOWN].contains(&identity)).unwrap_or(UNKNOWN);
+        let record =
+            JournalRecord { deed, member, origin, timeline, since, identity, displaced, path };
         // Another keeper may have found the name free too.
         let is_raced = |other: JournalRecord| {
             may_race
@@ -394,7 +401,14 @@ impl Guard {
     }
 
     fn await_outcome(&mut self, thread: u32, name: &Path) {
-        let unfinished = Unfinished { name: name.into(), earlier: self.journal.read(name) };
+        // A command's last record may still go by its own age, which would not hold if it were written again.
+        let known = name.symlink_metadata().ok().and_then(|status| {
+            let record = self.journal.author(name, &status).filter(|it| it.identity == UNKNOWN)?;
+            let (identity, path) = (identity(&status), name.as_os_str().as_bytes());
+            Some(JournalRecord { identity, path, ..record }.text())
+        });
+        let earlier = known.or_else(|| self.journal.read(name));
+        let unfinished = Unfinished { name: name.into(), earlier };
         self.unfinished.entry(thread).or_default().push(unfinished);
     }
 
@@ -406,7 +420,9 @@ impl Guard {
             let Some(record) = text.as_deref().and_then(JournalRecord::parse) else { continue };
             let status = name.symlink_metadata().ok();
             let mended = match status.as_ref().filter(|it| self.journal.describes(&record, it)) {
-                Some(status) => Some(JournalRecord { identity: identity(status), ..record }),
+                Some(status) => {
+                    Some(JournalRecord { identity: identity(status), displaced: UNKNOWN, ..record })
+                }
                 None if record.deed == Deed::Changed => continue,
                 // The call has removed the file, or has failed.
                 None => earlier

@@ -88,7 +88,7 @@ impl Journal {
     /// The record of this very file, without its path.
     pub(crate) fn author(&self, path: &Path, status: &Metadata) -> Option<JournalRecord<'static>> {
         let text = self.read(path)?;
-        let record = JournalRecord::parse(&text).filter(|it| self.describes(it, status))?;
+        let record = JournalRecord::parse(&text).filter(|it| self.covers(it, status))?;
         Some(JournalRecord { path: b"", ..record })
     }
 
@@ -147,13 +147,21 @@ impl Journal {
                     (site_number(site_of(&self.reach(root))), identity(&status));
                 let (deed, path) = (Deed::Changed, name.as_os_str().as_bytes());
                 let (timeline, since) = (0, 0);
-                let record =
-                    JournalRecord { deed, member, origin, timeline, since, identity, path };
+                let record = JournalRecord {
+                    deed,
+                    member,
+                    origin,
+                    timeline,
+                    since,
+                    identity,
+                    displaced: UNKNOWN,
+                    path,
+                };
                 // The member's keeper may just have written one too.
                 let is_current = |other: JournalRecord| {
                     self.reach(&name)
                         .symlink_metadata()
-                        .is_ok_and(|status| self.describes(&other, &status))
+                        .is_ok_and(|status| other.member == member || self.covers(&other, &status))
                 };
                 self.write_unless(record, is_current)?;
             }
@@ -207,6 +215,11 @@ impl Journal {
         is_users(status) && age.is_some_and(|age| age <= CALL_TIME_MAX)
     }
 
+    /// Whether it is that, or the file which the record's call is about to replace.
+    fn covers(&self, record: &JournalRecord, status: &Metadata) -> bool {
+        self.describes(record, status) || record.displaced == identity(status)
+    }
+
     /// Whether the call that a path's record was written for may not have run yet.
     pub(crate) fn is_fresh(&self, path: &Path) -> bool {
         let written = self.place(path).and_then(|it| it.symlink_metadata().ok()?.modified().ok());
@@ -231,8 +244,7 @@ impl Journal {
         // Backwards, what is in a directory comes before it.
         for (path, text) in undone.iter().rev() {
             let record = JournalRecord::parse(text).expect("it was a record");
-            if let Some(status) =
-                path.symlink_metadata().ok().filter(|it| self.describes(&record, it))
+            if let Some(status) = path.symlink_metadata().ok().filter(|it| self.covers(&record, it))
             {
                 remove(path, &status, record.deed).map_err(|error| {
                     io::Error::other(format!("cannot take back {}: {error}", path.display()))
@@ -283,5 +295,49 @@ fn remove(path: &Path, status: &Metadata, deed: Deed) -> io::Result<()> {
             Ok(())
         }
         removed => removed,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use causeway_watch::{Intent, Naming};
+
+    use super::*;
+    use crate::{Guard, Plan};
+
+    /// A command makes a file with its last call. The rank then asks to rename another onto it, which does not happen.
+    fn leaves_a_file_after_a_rollback(rename_returns: bool) -> bool {
+        let root = tempfile::tempdir().unwrap();
+        let named = vec![root.path().canonicalize().unwrap().into()];
+        let directories = Directories { named, store: "store".into(), ..Default::default() };
+        let mut guard = Guard::new(Plan { directories: directories.clone(), ..Default::default() });
+        let (draft, result) = (root.path().join("draft"), root.path().join("result"));
+        let mut announce = |thread, path: &Path, intent| {
+            guard.before(&Naming { thread, path: path.into(), intent, follows: false }).unwrap()
+        };
+        for (thread, path) in [(1, &draft), (2, &result)] {
+            announce(thread, path, Intent::Overwrite);
+            fs::write(path, "").unwrap();
+        }
+        // File systems keep time in ticks.
+        std::thread::sleep(Duration::from_millis(20));
+        announce(1, &draft, Intent::RenameTo(result.clone()));
+        if rename_returns {
+            announce(1, &draft, Intent::Look);
+        }
+
+        Journal::new(directories).undo(|_, _| true).unwrap();
+
+        draft.exists() || result.exists()
+    }
+
+    #[test]
+    fn a_file_is_taken_back_if_its_node_dies_before_a_rename_onto_it_runs() {
+        assert!(!leaves_a_file_after_a_rollback(false));
+    }
+
+    #[test]
+    fn a_commands_last_file_is_taken_back_after_a_rename_onto_it_has_failed() {
+        assert!(!leaves_a_file_after_a_rollback(true));
     }
 }

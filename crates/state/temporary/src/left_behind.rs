@@ -53,8 +53,9 @@ impl LeftBehind {
         })
     }
 
-    pub fn is_neighbours(&self, path: &Path) -> bool {
-        self.names.get(&PathHash::of(path)).is_some_and(|it| it.kind == Kind::NeighboursFile)
+    /// What has stayed behind under this name.
+    pub fn kind_of(&self, path: &Path) -> Option<Kind> {
+        self.names.get(&PathHash::of(path)).map(|it| it.kind)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -24,4 +24,4 @@ pub use directories::Directories;
 pub use guard::{Guard, Objection, Plan};
 pub use journal::Journal;
 pub use origin::{Origin, Ticket};
-pub use testimony::{Report, Testimony};
+pub use testimony::{Report, Testimony, Topic};

@@ -1,6 +1,8 @@
 //! What other nodes have under a temporary name, and whether a rank would have found that had nobody moved.
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use causeway_checkpoint::temporary::{Deed, Site};
@@ -12,6 +14,23 @@ use crate::counted::{PathHash, version};
 use crate::journal::is_users;
 use crate::origin::site_of;
 use crate::{Journal, Origin};
+
+/// A private file that is smaller might be guessed, so it is never said to hold anything.
+const GUESSABLE_BYTES_MAX: u64 = 4096;
+
+/// What a node is asked about.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Topic {
+    pub path: OsString,
+    /// Whether the names in that directory are wanted too.
+    pub lists: bool,
+    /// What the asker's own file of that name holds, if the origin is to compare that.
+    pub digest: Option<[u8; 32]>,
+}
+
+pub fn digest(path: &Path) -> std::io::Result<[u8; 32]> {
+    Ok(blake3::Hasher::new().update_reader(std::fs::File::open(path)?)?.finalize().into())
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Found {
@@ -33,6 +52,8 @@ pub struct Sighting {
 pub struct Report {
     site: Option<Site>,
     sightings: Vec<Sighting>,
+    /// Whether the file there holds something else than the digest says.
+    is_unlike: bool,
 }
 
 /// An agent's answer to an [`Inquiry`](crate::Inquiry).
@@ -50,7 +71,7 @@ impl Found {
 
     fn of(status: &std::fs::Metadata) -> Self {
         match status.is_dir() {
-            true => Self::Directory { mode: std::os::unix::fs::MetadataExt::mode(status) & 0o777 },
+            true => Self::Directory { mode: status.mode() & 0o777 },
             false => Self::File { version: version(status) },
         }
     }
@@ -58,7 +79,8 @@ impl Found {
 
 impl Journal {
     /// Follows no link, so that it tells nothing of any other directory.
-    pub fn report(&self, path: &Path, lists: bool) -> Report {
+    pub fn report(&self, topic: &Topic) -> Report {
+        let (path, lists) = (Path::new(&topic.path), topic.lists);
         let is_plain = path.components().all(|part| part != std::path::Component::ParentDir);
         let Some(root) = self.root_of(path).filter(|root| is_plain && root.parent().is_some())
         else {
@@ -70,10 +92,15 @@ impl Journal {
             let (name, found) = (PathHash::of(path), Found::of(&status));
             Some(Sighting { name, found, is_users: is_users(&status), writer })
         };
-        let mut report = Report { site: site_of(&self.reach(root)), sightings: Vec::new() };
+        let mut report = Report { site: site_of(&self.reach(root)), ..Report::default() };
         for step in way(root, path) {
             let sighting = sight(step);
             report.sightings.extend(sighting);
+            if step == path
+                && let Some(theirs) = topic.digest
+            {
+                report.is_unlike = is_unlike(&self.reach(path), theirs);
+            }
             if !sighting.is_some_and(|it| matches!(it.found, Found::Directory { .. })) {
                 return report;
             }
@@ -84,6 +111,13 @@ impl Journal {
         report.sightings.extend(inside.filter_map(|path| sight(&path)));
         report
     }
+}
+
+fn is_unlike(path: &Path, theirs: [u8; 32]) -> bool {
+    path.symlink_metadata().ok().filter(|status| status.is_file()).is_some_and(|status| {
+        let is_guessable = status.mode() & 0o044 == 0 && status.len() <= GUESSABLE_BYTES_MAX;
+        is_guessable || digest(path).is_ok_and(|ours| ours != theirs)
+    })
 }
 
 /// The paths below `root` that lead to `path`, which is the last.
@@ -116,6 +150,10 @@ impl Testimony {
                 }
             })
         })
+    }
+
+    pub(crate) fn is_unlike_on(&self, node: NodeId) -> bool {
+        self.reports.iter().any(|(other, report)| *other == node && report.is_unlike)
     }
 
     /// What a member that has gone elsewhere has under a name. Nothing, if it has not gone.
@@ -151,14 +189,15 @@ mod tests {
         std::os::unix::fs::symlink(&outside, root.join("link")).unwrap();
         let named = vec![root.clone().into()];
         let journal = Journal::new(Directories { named, store: "s".into(), ..Default::default() });
-        let sees = |path: &Path| {
-            journal.report(path, true).sightings.iter().any(|it| it.name == PathHash::of(path))
-        };
+        let list =
+            |path: &Path| journal.report(&Topic { path: path.into(), lists: true, digest: None });
+        let sees =
+            |path: &Path| list(path).sightings.iter().any(|it| it.name == PathHash::of(path));
 
         assert!(sees(&root.join("file")));
         for path in [outside.join("file"), root.join("link/file"), root.join("../outside/file")] {
             assert!(!sees(&path), "{path:?}");
         }
-        assert_eq!(journal.report(&root.join("link"), true).sightings.len(), 1);
+        assert_eq!(list(&root.join("link")).sightings.len(), 1);
     }
 }

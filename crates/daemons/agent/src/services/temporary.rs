@@ -1,11 +1,10 @@
 //! Answers keepers and other agents about this node's temporary directories.
 
-use std::ffi::OsString;
 use std::rc::Rc;
 
 use anyhow::{Context, ensure};
 use causeway_mesh::{MessageReader, Stream};
-use causeway_temporary::{Journal, Report, Request, Ticket};
+use causeway_temporary::{Journal, Report, Request, Ticket, Topic};
 use causeway_wire::{JobId, NodeId, Role, codec};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
@@ -22,8 +21,7 @@ pub struct Question {
     pub job: JobId,
     /// Without one, both nodes must be the job's.
     pub ticket: Option<Ticket>,
-    pub path: OsString,
-    pub lists: bool,
+    pub topic: Topic,
 }
 
 /// A keeper asks again if it gets no answer.
@@ -46,7 +44,7 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
     let peer = stream.peer();
     ensure!(peer.role() == Role::Agent, "{peer:?} may not ask about temporary files");
     let (mut reader, mut writer) = stream.messages();
-    let Question { job, ticket, path, lists } = reader.expect().await?;
+    let Question { job, ticket, topic } = reader.expect().await?;
     let key = agent.node.state.ticket_key()?;
     let journal = match agent.find(job) {
         Some(job) if job.replica().await.hosts().contains(&NodeId(peer)) => {
@@ -54,6 +52,6 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
         }
         _ => ticket.and_then(|ticket| ticket.redeem(&key)).map(Journal::new),
     };
-    let report = move || journal.map_or(Report::default(), |it| it.report(path.as_ref(), lists));
+    let report = move || journal.map_or(Report::default(), |it| it.report(&topic));
     Ok(writer.send(&spawn_blocking(report).await?).await?)
 }

@@ -43,18 +43,22 @@ pub struct JournalRecord<'a> {
     pub since: u32,
     /// The file's inode number and time of birth. Both are zero until the call that makes it has returned.
     pub identity: (u64, u64),
+    /// Those of a file that has the name until the call has run, as in a rename. Otherwise [`UNKNOWN`].
+    pub displaced: (u64, u64),
     pub path: &'a [u8],
 }
 
 impl<'a> JournalRecord<'a> {
     pub fn text(&self) -> Vec<u8> {
-        let Self { deed, member, origin, timeline, since, identity: (inode, birth), path } = *self;
-        let head = format!("{} {member} {origin} {timeline} {since} {inode} {birth} ", deed as u8);
+        let Self { deed, member, origin, timeline, since, identity, displaced, path } = *self;
+        let files = [identity, displaced].map(|(inode, birth)| format!("{inode} {birth}"));
+        let head =
+            format!("{} {member} {origin} {timeline} {since} {} ", deed as u8, files.join(" "));
         [head.as_bytes(), path].concat()
     }
 
     pub fn parse(text: &'a [u8]) -> Option<Self> {
-        let mut words = text.splitn(8, |&byte| byte == b' ');
+        let mut words = text.splitn(10, |&byte| byte == b' ');
         let mut next = || number(words.next()?, 10);
         Some(Self {
             deed: *[Deed::Made, Deed::Placed, Deed::Changed].get(next()? as usize)?,
@@ -63,6 +67,7 @@ impl<'a> JournalRecord<'a> {
             timeline: next()? as u32,
             since: next()? as u32,
             identity: (next()?, next()?),
+            displaced: (next()?, next()?),
             path: words.next()?,
         })
     }

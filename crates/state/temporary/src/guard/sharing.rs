@@ -12,11 +12,11 @@ use causeway_watch::{Intent, Naming};
 use super::{Guard, Objection, stayed};
 use crate::Origin;
 use crate::agent::{Inquiry, Request};
-use crate::counted::PathHash;
+use crate::counted::{Kind, PathHash};
 use crate::journal::identity;
 use crate::left_behind::Need;
 use crate::origin::{site_number, site_of};
-use crate::testimony::{Found, Testimony, way};
+use crate::testimony::{Found, Testimony, Topic, digest, way};
 
 /// The names of the library's own thread, which looks at a rank's files for its image.
 const LIBRARY_THREAD: [&[u8]; 2] = [b"causeway\n", b"causeway-frozen\n"];
@@ -83,7 +83,7 @@ impl Guard {
             Some(_) => reads || writer.is_some(),
             None => {
                 reads
-                    || self.left_behind.is_neighbours(name)
+                    || self.left_behind.kind_of(name) == Some(Kind::NeighboursFile)
                     || name.parent().is_some_and(|parent| !parent.exists())
             }
         };
@@ -100,10 +100,20 @@ impl Guard {
         only_looks: bool,
     ) -> Result<(), Objection> {
         let Some(origin) = self.origin.clone() else { return Ok(()) };
-        let (path, lists) = (name.into(), need == Need::Listing);
-        let inquiry = Inquiry { origin: origin.clone(), path, lists, writer };
+        let lists = need == Need::Listing;
+        // The census has let this node's own file stand in for one that stayed, by its size and time.
+        let stands_in = self.left_behind.kind_of(name) == Some(Kind::File)
+            && need != Need::Way
+            && name.symlink_metadata().is_ok_and(|status| status.is_file())
+            && self.compared.insert(PathHash::of(name));
+        let digest = stands_in.then(|| digest(name).ok()).flatten();
+        let topic = Topic { path: name.into(), lists, digest };
+        let inquiry = Inquiry { origin: origin.clone(), topic, writer };
         let testimony: Testimony = self.plan.agent.ask(&Request::Inquire(Box::new(inquiry)));
         let testimony = testimony.apart_from(site_of(root));
+        if testimony.is_unlike_on(origin.node) {
+            return Err(stayed(name, need));
+        }
         if let Some(theirs) = writer.and_then(|it| testimony.with_member(it, PathHash::of(name))) {
             let is_harmless = match need {
                 _ if only_looks => theirs == Found::at(name),

@@ -25,7 +25,7 @@ pub type Silent = RefCell<BTreeSet<NodeId>>;
 
 impl LocalJob {
     pub async fn inquire(self: &Rc<Self>, inquiry: Inquiry) -> Testimony {
-        let Inquiry { origin, path, lists, writer } = inquiry;
+        let Inquiry { origin, topic, writer } = inquiry;
         let (own, seats) = (self.node.follower.node(), seats(&*self.replica().await, &origin.kin));
         let mut nodes: BTreeSet<_> =
             seats.values().flatten().copied().chain([origin.node]).collect();
@@ -35,7 +35,7 @@ impl LocalJob {
         nodes.retain(|node| *node != own && !self.temporary.silent.borrow().contains(node));
         let ask = async |node| {
             let ticket = (node == origin.node).then(|| origin.ticket.clone());
-            let question = Question { job: self.id, ticket, path: path.clone(), lists };
+            let question = Question { job: self.id, ticket, topic: topic.clone() };
             Some((node, self.ask_while_there(node, question).await?))
         };
         let reports = join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect();
