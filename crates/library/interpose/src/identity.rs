@@ -25,8 +25,12 @@ unsafe fn translate(
 ) -> c_int {
     // SAFETY: the kernel checks the caller's arguments, and has written the status when it is read.
     let call = || unsafe {
-        let seen =
-            || Seen { inode: (*status).st_ino, links: (*status).st_nlink, mode: (*status).st_mode };
+        let seen = || Seen {
+            inode: (*status).st_ino,
+            links: (*status).st_nlink,
+            mode: (*status).st_mode,
+            group: (*status).st_gid,
+        };
         look(number, arguments, subject, seen)
     };
     let (translation, 0) = Translation::around(call) else { return -1 };
@@ -122,6 +126,7 @@ unsafe extern "C" fn statx(
             inode: (*status).stx_ino,
             links: (*status).stx_nlink.into(),
             mode: (*status).stx_mode.into(),
+            group: (*status).stx_gid,
         };
         look(libc::SYS_statx, arguments, Subject::Path(path, flags), seen)
     };

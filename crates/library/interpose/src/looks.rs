@@ -3,13 +3,14 @@
 use std::ffi::{CStr, c_char, c_int, c_long};
 use std::io::Write;
 
-use causeway_watch::{Permit, is_shielded, read_link_unwatched, unwatched};
+use causeway_watch::{Permit, UNMAPPED, is_shielded, read_link_unwatched, unwatched};
 
 /// The parts of an answer that say whether the keeper would have given another.
 pub struct Seen {
     pub inode: u64,
     pub links: u64,
     pub mode: libc::mode_t,
+    pub group: libc::gid_t,
 }
 
 #[derive(Clone, Copy)]
@@ -41,7 +42,7 @@ pub unsafe fn look(
         let is_kept = |seen: &Seen| permit.hides_links() && unsafe { may_be_kept(seen, &subject) };
         match outcome {
             _ if is_leased => {}
-            Ok(seen) if is_kept(&seen) => {}
+            Ok(seen) if is_kept(&seen) || permit.hides_links() && seen.group == UNMAPPED => {}
             Ok(_) => return 0,
             Err(error) => {
                 // SAFETY: this is the thread's own.

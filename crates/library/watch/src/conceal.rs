@@ -1,5 +1,5 @@
-//! Answers the calls through which a program would notice the undo journal: a listing that holds a
-//! store, and the link count of a file that a store keeps.
+//! Answers the calls through which a program would notice the undo journal or its user namespace: a listing
+//! that holds a store, the link count of a file that a store keeps, and a file's [group](crate::groups).
 
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
@@ -11,6 +11,7 @@ use rustix::io::Errno;
 
 use crate::call::Found;
 use crate::filter::ARCHITECTURE;
+use crate::groups::Groups;
 use crate::kept::{STORE_PREFIX, Stores};
 use crate::thread::{HERE, Thread};
 
@@ -25,9 +26,21 @@ pub struct Answer {
     pub result: i64,
 }
 
+impl Answer {
+    /// For a call that gives back only a number.
+    pub fn of(result: io::Result<usize>) -> Self {
+        let failure = |error: io::Error| -i64::from(error.raw_os_error().unwrap_or(libc::EIO));
+        Self { bytes: Vec::new(), address: 0, result: result.map_or_else(failure, |it| it as i64) }
+    }
+}
+
 /// Nothing, if the kernel's own answer is right.
-pub fn answer(stores: &Stores, thread: Thread, data: &libc::seccomp_data) -> Option<Answer> {
-    if stores.0.is_empty() || data.arch != ARCHITECTURE {
+pub fn answer(
+    (stores, groups): (&Stores, &Groups),
+    thread: Thread,
+    data: &libc::seccomp_data,
+) -> Option<Answer> {
+    if data.arch != ARCHITECTURE {
         return None;
     }
     let [first, second, third, fourth, fifth, _] = data.args;
@@ -41,14 +54,27 @@ pub fn answer(stores: &Stores, thread: Thread, data: &libc::seccomp_data) -> Opt
             .contains(AtFlags::EMPTY_PATH)
             .then(|| (thread.descriptor(first), flags(bits) - AtFlags::SYMLINK_NOFOLLOW)),
     };
+    // The link count to show, if the kernel's answer would be wrong in that or in the group.
+    let correct = |path: &Path, flags: AtFlags| {
+        let flags = (flags & AtFlags::SYMLINK_NOFOLLOW) | AtFlags::STATX_DONT_SYNC;
+        let stat = rustix::fs::statx(CWD, path, flags, StatxFlags::BASIC_STATS).ok()?;
+        let links = stores.own_links(&Found { path: path.into(), stat });
+        links.or_else(|| groups.is_hidden(stat.stx_gid, thread).then_some(stat.stx_nlink))
+    };
+    let stat = |(path, flags): (PathBuf, AtFlags), address| {
+        let links = correct(&path, flags)?;
+        let mut found = rustix::fs::statat(CWD, &path, flags).ok()?;
+        found.st_nlink = links.into();
+        Some(Answer { bytes: bytes_of(&found), address, result: 0 })
+    };
     match data.nr.into() {
-        libc::SYS_stat => stat(stores, (path(HERE, first)?, AtFlags::empty()), second),
-        libc::SYS_lstat => stat(stores, (path(HERE, first)?, AtFlags::SYMLINK_NOFOLLOW), second),
-        libc::SYS_fstat => stat(stores, (thread.descriptor(first), AtFlags::empty()), second),
-        libc::SYS_newfstatat => stat(stores, at(fourth)?, third),
+        libc::SYS_stat => stat((path(HERE, first)?, AtFlags::empty()), second),
+        libc::SYS_lstat => stat((path(HERE, first)?, AtFlags::SYMLINK_NOFOLLOW), second),
+        libc::SYS_fstat => stat((thread.descriptor(first), AtFlags::empty()), second),
+        libc::SYS_newfstatat => stat(at(fourth)?, third),
         libc::SYS_statx => {
             let (path, flags) = at(third)?;
-            let links = own_links(stores, &path, flags)?;
+            let links = correct(&path, flags)?;
             let wanted = StatxFlags::from_bits_retain(fourth as u32);
             let mut found = rustix::fs::statx(CWD, &path, flags, wanted).ok()?;
             found.stx_nlink = links;
@@ -57,20 +83,6 @@ pub fn answer(stores: &Stores, thread: Thread, data: &libc::seccomp_data) -> Opt
         libc::SYS_getdents64 => list(stores, thread, first, second, third as u32 as usize),
         _ => None,
     }
-}
-
-fn stat(stores: &Stores, (path, flags): (PathBuf, AtFlags), address: u64) -> Option<Answer> {
-    let links = own_links(stores, &path, flags)?;
-    let mut found = rustix::fs::statat(CWD, &path, flags).ok()?;
-    found.st_nlink = links.into();
-    Some(Answer { bytes: bytes_of(&found), address, result: 0 })
-}
-
-/// A file's link count without the stores' names, if it has any there.
-fn own_links(stores: &Stores, path: &Path, flags: AtFlags) -> Option<u32> {
-    let flags = (flags & AtFlags::SYMLINK_NOFOLLOW) | AtFlags::STATX_DONT_SYNC;
-    let stat = rustix::fs::statx(CWD, path, flags, StatxFlags::BASIC_STATS).ok()?;
-    stores.own_links(&Found { path: path.into(), stat })
 }
 
 /// Only for the kernel's structures, whose padding is in named fields.

@@ -10,6 +10,7 @@ mod call;
 mod conceal;
 mod decode;
 mod filter;
+mod groups;
 mod handover;
 mod kept;
 mod listener;
@@ -22,6 +23,7 @@ mod unwatched;
 
 pub use call::{Call, Edit, Found, handle_of, is_dead_end, is_local, is_unwritable};
 pub use filter::Watched;
+pub use groups::UNMAPPED;
 pub use handover::{Watcher, is_watched, submit};
 pub use kept::{ANNEX_PREFIX, KEPT_PREFIX, STORE_PREFIX, Stores, kept_names};
 pub use listener::Observer;

@@ -10,8 +10,9 @@ use crate::call::Call;
 use crate::conceal::{self, Answer};
 use crate::decode::Decoder;
 use crate::filter::{self, Watched};
+use crate::groups::Groups;
 use crate::kept::Stores;
-use crate::mounted::{self, Mounts};
+use crate::mounted::Mounts;
 use crate::permit::{self, COVERS_PATHS, HIDES_LINKS, QUESTION};
 use crate::thread::Thread;
 
@@ -53,6 +54,7 @@ pub fn listen(
     mut observer: impl Observer,
 ) -> io::Result<()> {
     let (number, mut decoder) = (listener.as_raw_fd(), Decoder::new(watched));
+    let groups = Groups::of_this_process();
     // A caller that a signal has taken out of its call may be using its buffer for something else.
     let may_answer = filter::can_hold_callers();
     // SAFETY: this request takes a plain number.
@@ -95,13 +97,14 @@ pub fn listen(
             watched == Watched::Lookups || i64::from(notice.data.nr) == libc::SYS_getdents64;
         let own = match (may_answer, is_question) {
             (true, true) => Some(grant_permit(&mut observer, watched, address)),
-            (true, false) if may_differ => conceal::answer(stores, thread, &notice.data),
+            (true, false) if may_differ => conceal::answer((stores, &groups), thread, &notice.data)
+                .or_else(|| groups.change_owner(thread, &notice.data)),
             _ => None,
         };
         let own = own.or_else(|| match mounts.prepare(thread, &notice.data) {
             Ok(()) => (may_answer && !mounts.is_empty() && is_waiting())
                 .then(|| mounts.perform(thread, &notice.data))?,
-            Err(error) => Some(mounted::failure(error)),
+            Err(error) => Some(Answer::of(Err(error))),
         });
         let (val, error, flags) = match own {
             None => (0, 0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),

@@ -60,11 +60,6 @@ fn device_of(path: &Path, flags: AtFlags) -> Option<Device> {
     Some((found.stx_dev_major, found.stx_dev_minor))
 }
 
-fn outcome(result: io::Result<usize>) -> Answer {
-    let failure = |error: io::Error| -i64::from(error.raw_os_error().unwrap_or(libc::EIO));
-    Answer { bytes: Vec::new(), address: 0, result: result.map_or_else(failure, |it| it as i64) }
-}
-
 impl Mounts {
     pub fn new(points: &[OsString]) -> Self {
         let points = Vec::from_iter(points.iter().map(PathBuf::from));
@@ -130,10 +125,6 @@ impl Mounts {
             }
             number => return self.access_list(thread, number, data.args),
         };
-        result.map(outcome)
+        result.map(Answer::of)
     }
-}
-
-pub(crate) fn failure(error: io::Error) -> Answer {
-    outcome(Err(error))
 }

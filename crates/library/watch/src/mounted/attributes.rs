@@ -8,7 +8,7 @@ use libc::{
 };
 use rustix::fs::{AtFlags, XattrFlags};
 
-use super::{ALIAS_PREFIX, Mounts, outcome};
+use super::{ALIAS_PREFIX, Mounts};
 use crate::conceal::Answer;
 use crate::thread::{HERE, Thread};
 
@@ -55,7 +55,7 @@ impl Mounts {
                 let mut bytes = vec![0; length];
                 let read = rustix::fs::getxattr(path, alias, &mut bytes[..]);
                 bytes.truncate(read.unwrap_or_default());
-                return Some(Answer { bytes, address, ..outcome(read.map_err(Into::into)) });
+                return Some(Answer { bytes, address, ..Answer::of(read.map_err(Into::into)) });
             }
             SYS_setxattr | SYS_lsetxattr | SYS_fsetxattr => {
                 let flags = XattrFlags::from_bits_retain(flags as u32);
@@ -63,6 +63,6 @@ impl Mounts {
             }
             _ => rustix::fs::removexattr(path, alias),
         };
-        Some(outcome(changed.map(|()| 0).map_err(io::Error::from)))
+        Some(Answer::of(changed.map(|()| 0).map_err(io::Error::from)))
     }
 }

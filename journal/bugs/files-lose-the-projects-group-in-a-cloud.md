@@ -1,0 +1,11 @@
+# In a cloud, a file that a command replaces loses the project's group, and `chgrp` fails
+
+- Status: open
+- Test: `tests/bugs/trust/files-lose-the-projects-group-in-a-cloud`
+- Rank: 1 (model-labelled)
+- Kind: wrong answer
+- Takes: plain use, in a directory without the set-group-id bit
+- Shows: `sed -i` and `gzip` give the user's private group, with no word, and `chgrp` gives `EINVAL`.
+- Cause: the mount shows every file as the rank's own, since the kernel refuses to change a file whose ids the namespace lacks. Its keeper is in that namespace too.
+- To try: put the group into `Stat`, and let the keeper read and set it by an attribute, as it does [access lists](../calls-the-kernel-settles.md). Every `stat` on a mount must then go to the keeper.
+- Found by: the plain-accounts tester (a model), as part of [the same bug at home](files-lose-the-projects-group-after-a-rollback-or-move.md)
