@@ -57,6 +57,15 @@ An archived file shares its inode with the journal's link. A mapped store and a 
 rollback to an earlier snapshot needs them. Aliases between inode numbers would have touched every reader. Instead the replacement is recorded as if the job had made it, and the undone intervals
 are merged into the one before: a record of how things were stays true whatever happens later.
 
+The first version forgot that a restored rank checks the inode of each file that it had open. Every tester's script passed, since none had such a file open at the snapshot; the seeded checker lost 3 runs
+of 12. The journal now notes each replaced inode, and a node asks the console for those before it restores. A mark on the copy itself would have needed no message, but NFSv3 has no extended attributes.
+
 A killed node cannot be told from a paused one, so any lost rank's mapped file is copied. A keeper that has seen its rank end says so, which spares the survivors' files.
 
 Linking every file at its first write would let a rollback survive its removal too. But `gzip` and `xz` refuse a file with two links, so it would break the very day that it was meant to save.
+Instead the console looks the latest interval over every 3 s, for at most 2% of the time, and a finding that repeats brings a warning and a new snapshot.
+
+## What it costs
+
+A debug build on ext4, at a load of about 90, three runs each: a watched 4 KiB write takes 44 to 53 µs for 29 to 34, and a create and close 170 to 280 for 120 to 210. Undoing 12,000 files of 2,000
+writers took 3.3 s in one run, within the old spread. MITgcm's coupled case lost two nodes in a burst, and its 8,187 files matched stock MPICH's.

@@ -239,3 +239,51 @@ fn ranks_see_nothing_of_the_journal_and_get_their_removed_working_directories_ba
     run.write_input("\n");
     assert_eq!(run.wait().succeeded().stdout.lines().count(), 8);
 }
+
+/// Has `drafts.c` publish its files after a snapshot.
+fn publish_drafts(lab: &Lab) -> Process {
+    std::fs::create_dir(lab.path("job")).unwrap();
+    (0..4).for_each(|rank| lab.write(&format!("job/count.{rank}"), "0"));
+    let program = compile("tests/undo/programs/drafts.c");
+    let options = "--name job --wdir job --on home:2,east:2 --snapshots 3600 -n 4";
+    let run = lab.run(&format!("{options} {program}"));
+    run.wait_for_lines("step 0 ", 4);
+    lab.causeway("snapshot job").succeeded();
+    run.write_input("\n");
+    run.wait_for_lines("step 1 ", 4);
+    run
+}
+
+#[test]
+fn ranks_go_on_with_the_copies_of_their_archived_and_mapped_files() {
+    let lab = Lab::up(LAB);
+    let run = publish_drafts(&lab);
+    lab.exec("home-login", "sh -c 'mkdir archive; mv job/year.* archive'").succeeded();
+    lab.kill("home-1");
+    run.wait_for("the job runs again");
+    run.write_input("\n");
+    run.wait().succeeded();
+    for rank in 0..4 {
+        let read = |name: &str| lab.read(&format!("{name}.{rank}"));
+        let year = "winter\nsummer\n";
+        assert_eq!(["job/count", "job/year", "archive/year"].map(read), ["1", year, year]);
+    }
+}
+
+#[test]
+fn a_job_whose_finished_file_was_compressed_takes_a_snapshot_and_outlives_a_node() {
+    let lab = Lab::up(LAB);
+    let run = publish_drafts(&lab);
+    lab.exec("home-login", "gzip job/count.0").succeeded();
+    let warning = run.wait_for("count.0 has been moved, removed or replaced");
+    let spoilt = warning.split("snapshot than ").nth(1).unwrap().split(' ').next().unwrap();
+    run.wait_until("a newer snapshot is safe", || {
+        let status = lab.causeway("status job").succeeded().stdout;
+        status.contains(" is safe") && !status.contains(&format!("snapshot {spoilt} is safe"))
+    });
+    lab.kill("home-1");
+    run.wait_for("the job runs again");
+    run.write_input("\n");
+    run.wait().succeeded();
+    assert_eq!(lab.exec("home-login", "zcat job/count.0.gz").succeeded().stdout, "1");
+}

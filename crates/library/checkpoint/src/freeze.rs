@@ -104,7 +104,7 @@ impl Carried {
         } else if !is_rollback {
             self.directory.check_entered()?;
         }
-        self.descriptors.restore(handoff.opened, is_rollback)?;
+        self.descriptors.restore(handoff, is_rollback)?;
         self.views.restore()?;
         self.identities.restore(&self.temporary)
     }

@@ -259,6 +259,10 @@ impl Target for Restoring {
         self.job.start_restorer(self.copy, image.attempt, restorer).await
     }
 
+    async fn replaced_files(&self) -> io::Result<Vec<u64>> {
+        self.job.replaced_files().await.map(Vec::from)
+    }
+
     async fn take_note(&self, _: Passage, note: Vec<u8>) -> Result<(), String> {
         self.job.take_note(self.copy, &note)
     }

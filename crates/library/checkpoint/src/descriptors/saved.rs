@@ -20,7 +20,7 @@ use crate::freeze::Purpose;
 use crate::inventory::Inventory;
 use crate::list::List;
 use crate::shared::async_syscall::AsyncSyscall;
-use crate::shared::image::{OPENINGS_MAX, STREAM_DESCRIPTOR};
+use crate::shared::image::{Handoff, OPENINGS_MAX, STREAM_DESCRIPTOR};
 use crate::shared::sys::{self, Attempt, Errno, syscall};
 use crate::shared::text::{Failure, Lossy, PathText, failure};
 use crate::temporary::TemporaryFiles;
@@ -332,11 +332,8 @@ impl Descriptors {
     }
 
     /// `opened` is what the restorer made of [`Descriptors::openings`].
-    pub fn restore(
-        &self,
-        mut opened: [RawFd; OPENINGS_MAX],
-        is_rollback: bool,
-    ) -> Result<(), Failure> {
+    pub fn restore(&self, handoff: &Handoff, is_rollback: bool) -> Result<(), Failure> {
+        let mut opened = handoff.opened;
         birth::note_launcher();
         let _room = Room::widen()?;
         let streams = [self.set_aside(0)?, self.set_aside(1)?, self.set_aside(2)?];
@@ -360,7 +357,7 @@ impl Descriptors {
             });
             for (saved, named) in batch.iter().zip(named) {
                 saved.install(match named {
-                    Some(found) => self.choose(saved, found, is_rollback)?,
+                    Some(found) => self.choose(saved, found, handoff, is_rollback)?,
                     None => self.rebuild(saved, &streams)?,
                 })?;
             }
@@ -370,11 +367,12 @@ impl Descriptors {
 
     /// The name may have gone to another file since the stop. Devices differ between nodes, and the
     /// file service keeps only the low half of an inode's number. A rollback has put every name back, but
-    /// makes a removed directory anew.
+    /// makes a removed directory anew, and gives some files' names to copies.
     fn choose(
         &self,
         saved: &Saved,
         found: Result<OwnedFd, Failure>,
+        handoff: &Handoff,
         is_rollback: bool,
     ) -> Result<OwnedFd, Failure> {
         let Recipe::Named { path, is_unique, spare, .. } = saved.recipe else { return found };
@@ -382,6 +380,7 @@ impl Descriptors {
             let Some(((_, inode), kind)) = birth::identify(file.as_fd()) else { return false };
             lasting_inode(file.as_raw_fd(), inode) as u32 == saved.lasting_inode as u32
                 || is_rollback && saved.is_directory && kind == FileType::Directory
+                || is_unique && handoff.is_replaced(saved.lasting_inode)
                 || !is_unique
                     && match spare {
                         Some((_, content)) => has_content(file.as_fd(), self.stored(content)),
