@@ -1,6 +1,6 @@
 # A join and a spawn wait for each other, so a job that spawns in each step stops until the deadline and can never grow
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-join-and-a-spawn-wait-for-each-other`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,10 @@
 - The tester's cause: crates/control/membership/src/coordinator/spawn.rs:26 (read). A spawn waits while any attempt is open. The join's attempt waits for all ranks to gather in the barrier, which the spawning rank cannot reach. Only the deadline breaks the cycle.
 - The tester's idea for a fix: let a spawn go ahead of a join or leave that has not gathered, keeping the staged joiners; or refuse at once, with the cause, when a first-world rank asks for a spawn. A leave can meet the same cycle. K24 is the like for `shrink`, by another mechanism.
 - Found by: the elastic tester (a model)
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: a node refuses a join or leave as soon as one of its first-world ranks has an open spawn, and names that cause. The job runs on at once.
+- Not taken: letting the spawn pass. The joiners have their member numbers by then, and would be seated out of order. So a job that spawns more often than a joiner needs to start still cannot be joined.
+- The script took only a join that is done for right. It also takes a refusal that names the spawn, if no step was held up.

@@ -1,6 +1,6 @@
 # Finished workers never exit while their parent spawns one group after another, and pile up without bound
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/finished-workers-pile-up-while-their-parent-keeps-spawning`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,9 @@
 - The tester's cause: crates/control/membership/src/coordinator/decide.rs:117 and 289 (read; `epochs` shows 304 leaves for 920 spawns). `Retire` needs every node's report on the present version, but a spawn begins on the parent's node's alone, and so usually wins. Each `Retire` then removes only one world.
 - The tester's idea for a fix: let a spawn wait for a full ballot while the job has spawned worlds, as it does for `Tidy`, and retire all finished worlds in one epoch.
 - Found by: the stress tester (a model)
+
+## The fix
+
+- Cause: a spawn began on one node's report, and a retirement needs all.
+- Fix: while a job has spawned ranks, a spawn waits for all reports too, so finished worlds go first.
+- Cost: such a spawn waits for the farthest domain's report.

@@ -1,6 +1,6 @@
 # Forty spawns that are each within the limit hang their job, and cut the whole domain off for all other jobs
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/many-large-spawns-silence-a-whole-domain`
 - Rank: 3 (model-labelled)
 - Kind: hang
@@ -11,3 +11,8 @@
 - The tester's cause: crates/control/membership/src/participant.rs:364 puts each open request, whole, into the node's report, and the relay folds all into one message. Past 64 MiB, crates/net/mesh/src/messages.rs:117 fails the stream that carries every job's reports, again at each try (proved for one node: its debug log repeats "a control message of 76006065 bytes passes the limit"; read for the relay).
 - The tester's idea for a fix: only one spawn is begun at a time, so report only the first open request of a node and of a domain, or bound their bytes. 2,000 ranks with 34 KB each would come to the same.
 - Found by: the guards tester (a model)
+
+## The fix
+
+- Cause: every open request was in every report, whole.
+- Fix: a node reports only its first, and a relay only its domain's first. One is begun at a time anyway.

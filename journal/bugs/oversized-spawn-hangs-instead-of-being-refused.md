@@ -1,6 +1,6 @@
 # A spawn with over 64 MiB of arguments hangs, where one of 3 MB is refused
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/oversized-spawn-hangs-instead-of-being-refused`
 - Rank: 3 (model-labelled)
 - Kind: hang
@@ -11,3 +11,8 @@
 - The tester's cause: the size is checked only by the registrar, in crates/control/membership/src/coordinator/spawn.rs:45. The agent cannot read a message that is past `MESSAGE_BYTES_MAX` (core/wire/src/codec.rs:31), and the rank repeats it on each new connection (library/endpoint/src/membership.rs:62) (read).
 - The tester's idea for a fix: refuse it in `Endpoint::spawn`, before it is sent. That also keeps requests of 2 to 64 MiB out of the reports, where two of them would silence the node (see many-large-spawns-silence-a-whole-domain).
 - Found by: the guards tester (a model)
+
+## The fix
+
+- Cause: only the registrar checked the size, and the agent could not read the request.
+- Fix: the rank makes the same check before it sends it.

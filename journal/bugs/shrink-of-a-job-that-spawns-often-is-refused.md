@@ -1,6 +1,6 @@
 # A job that spawns back to back cannot be shrunk, so its cloud cannot be released
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/shrink-of-a-job-that-spawns-often-is-refused`
 - Rank: 2 (model-labelled)
 - Kind: hang
@@ -11,3 +11,9 @@
 - The tester's cause: each spawn is an attempt and an epoch. crates/tools/cli/src/resize/turn.rs:22-40 only waits for a gap and plans again, and nothing holds the next spawn back (read).
 - The tester's idea for a fix: let a waiting command reserve the next turn, as a snapshot that is due does, and apply its plan to the later epoch.
 - Found by: the known tester (a model)
+
+## The fix
+
+- Cause: every spawn made the command's plan stale, and nothing held the next one back.
+- Fix: a command that meets a spawn, or must plan again, reserves the next turn. The leader holds spawns until a resize begins, or for 10 s. That is not logged, since the command asks again.
+- Not taken: applying the plan to a later epoch, whose new ranks may be on the nodes that are to go.

@@ -148,6 +148,11 @@ impl Client {
         }
     }
 
+    /// Holds the job's spawns back, so that a resize can be planned and begun.
+    pub async fn reserve_turn(&self, job: JobId) -> anyhow::Result<()> {
+        self.ask(Request::ReserveTurn(job)).await.map(drop)
+    }
+
     /// Returns once the job's end is logged. Watch it to learn when its processes are gone.
     pub async fn cancel(&self, job: JobId) -> anyhow::Result<()> {
         self.ask(Request::Cancel(job)).await.map(drop)

@@ -226,6 +226,11 @@ impl Job {
         &self.hosts
     }
 
+    /// The life of a node's agent that was to start the job's first ranks there, until all have started.
+    pub fn founding_agent(&self, node: NodeId) -> Option<Incarnation> {
+        self.founders.get(&node).copied()
+    }
+
     /// The nodes that a resize has offered and none has released. An unused offer ends with its resize.
     pub fn offered(&self) -> &BTreeSet<NodeId> {
         &self.offered

@@ -181,6 +181,8 @@ pub enum Request {
     Protect(JobId, ProtectionRequest),
     Console(JobId, ConsoleRequest),
     SetSends(JobId, SendMode),
+    /// Holds the job's spawns back for a while, or until a resize has begun.
+    ReserveTurn(JobId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -59,6 +59,8 @@ pub enum MoveStep {
 pub struct Facts<'a> {
     pub node: NodeId,
     pub incarnation: Incarnation,
+    /// Whether an earlier life of the agent was to start the job's founders, and is known not to have.
+    pub inherits_founders: bool,
     pub processes: &'a [Process],
     /// The move that this life of the agent works on.
     pub moving: Option<(AttemptId, &'a MoveStep)>,
@@ -135,6 +137,10 @@ pub fn review(job: &Job, facts: Facts<'_>) -> Review {
     Review { actions, image_actions, report: Report { version: job.version(), findings } }
 }
 
+fn open_spawn<'a>(job: &Job, process: &'a Process) -> Option<&'a SpawnRequest> {
+    process.spawns.iter().find(|request| job.spawned(process.copy.member, request.serial).is_none())
+}
+
 struct Reviewer<'a> {
     job: &'a Job,
     facts: Facts<'a>,
@@ -185,7 +191,12 @@ impl Reviewer<'_> {
             for seat in self.seats_here(job.map().seats()).filter(|seat| seat.world == WorldId(0)) {
                 let process = self.unclaimed.get(&self.living_copy(seat.member)).copied();
                 let stage = process.and_then(|process| process.state).map(|state| state.stage);
-                if stage == Some(Stage::Finalizing) {
+                if process.is_some_and(|process| open_spawn(job, process).is_some()) {
+                    self.refuse(
+                        "a rank waits in MPI_Comm_spawn, which must wait for this resize; try again \
+                         when the program spawns less often",
+                    );
+                } else if stage == Some(Stage::Finalizing) {
                     self.refuse(
                         "the program reached MPI_Finalize before a barrier that could resize it",
                     );
@@ -310,6 +321,7 @@ impl Reviewer<'_> {
             let copy = self.living_copy(seat.member);
             let is_founder = copy.made_by == AttemptId(0)
                 && (job.founders.get(&node) == Some(&self.facts.incarnation)
+                    || self.facts.inherits_founders
                     || planted(Bug::StartAgain));
             match self.unclaimed.remove(&copy) {
                 Some(process) => self.review_member(seat, process),
@@ -371,8 +383,10 @@ impl Reviewer<'_> {
             behind,
             is_adopting && !is_current && (is_awaited || !planted(Bug::ForgetTooSoon)),
         );
-        let open = process.spawns.iter().filter(|at| job.spawned(member, at.serial).is_none());
-        self.findings.extend(open.map(|request| Finding::spawn(member, request)));
+        // One is begun at a time, and all of them together could be too much for a report.
+        if !self.findings.iter().any(|finding| matches!(finding, Finding::Spawn(..))) {
+            self.findings.extend(open_spawn(job, process).map(|it| Finding::spawn(member, it)));
+        }
     }
 
     fn report_death(&mut self, member: MemberId, cause: Cause) {

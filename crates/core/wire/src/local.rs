@@ -104,6 +104,15 @@ pub struct SpawnRequest {
     pub greeting: Vec<u8>,
 }
 
+impl SpawnRequest {
+    const BYTES_MAX: usize = 2 << 20;
+
+    pub fn check_size(&self) -> Result<(), String> {
+        let fits = crate::codec::encode(self).len() <= Self::BYTES_MAX;
+        fits.then_some(()).ok_or(format!("a spawn request has at most {} bytes", Self::BYTES_MAX))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SpawnPart {
     pub program: Program,

@@ -238,6 +238,8 @@ impl LocalJob {
         let facts = Facts {
             node: self.node.follower.node(),
             incarnation: self.node.follower.incarnation(),
+            inherits_founders: (job.founding_agent(self.node.follower.node()))
+                .is_some_and(|life| self.node.starts.is_unstarted(self.id, life)),
             processes: &known,
             moving: moving.as_ref().map(|(attempt, step)| (*attempt, step)),
             unwritten,

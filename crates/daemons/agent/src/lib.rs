@@ -28,6 +28,7 @@ mod inquiry;
 mod job;
 mod node;
 mod services;
+mod starts;
 mod state;
 mod switch;
 mod unfinished;

@@ -19,6 +19,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use self::images::Images;
+use crate::starts::Starts;
 use crate::state::{self, State};
 use crate::switch::Switch;
 
@@ -40,6 +41,7 @@ pub struct Node {
     pub cores: u32,
     pub topology: causeway_cores::Topology,
     pub state: State,
+    pub starts: Starts,
     pub library_directory: PathBuf,
     pub mesh: Mesh,
     /// For the handshakes that give ranks their keys.
@@ -73,9 +75,11 @@ impl Node {
         let capacity =
             Capacity { cores, memory_bytes, cpu_features: codec::encode(&mover.platform()) };
         let mesh = Mesh::join(&options.cluster, Role::Agent, options.domain, &options.name).await?;
+        let follower = Follower::start(&mesh, capacity, state.directory(), recalled)?;
         Ok(Self {
             tls: credentials(&options.cluster, options.domain)?,
-            follower: Follower::start(&mesh, capacity, state.directory(), recalled)?,
+            starts: Starts::open(state.directory(), follower.incarnation())?,
+            follower,
             warehouse: Warehouse::new(mover.store()),
             fetcher: Fetcher::start(&mesh),
             switch: Switch::default(),

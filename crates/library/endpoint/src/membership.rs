@@ -129,11 +129,13 @@ impl<B: Buffer> Endpoint<B> {
         membership.spawns += 1;
         let serial = membership.spawns;
         let request = SpawnRequest { serial, parts, greeting };
-        membership.tell(&ToAgent::Spawn(request.clone()));
-        membership.unanswered.insert(serial, request);
-        if membership.alone {
-            let cause = "this process has no agent to start others; start it with `causeway run`";
-            membership.on_spawned(serial, Err(cause.to_owned()));
+        let cause = "this process has no agent to start others; start it with `causeway run`";
+        match request.check_size().err().or(membership.alone.then(|| cause.to_owned())) {
+            Some(refusal) => _ = membership.answered.insert(serial, Err(refusal)),
+            None => {
+                membership.tell(&ToAgent::Spawn(request.clone()));
+                membership.unanswered.insert(serial, request);
+            }
         }
         serial
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use causeway_wire::{AttemptId, Change, DomainId};
+use causeway_wire::{AttemptId, Change, DomainId, WorldId};
 
 use super::Coordinator;
 use super::ballot::Ballot;
@@ -20,12 +20,16 @@ const REASON_LENGTH_MAX: usize = 1000;
 const DIALLING_TIME: Duration = Duration::from_secs(3);
 /// How long a resize waits for its snapshot to become possible, if that is under a third of its deadline.
 const SNAPSHOT_WAIT_MAX: Duration = Duration::from_secs(5);
+/// How long spawns wait for a command that is planning a resize.
+const RESERVATION_TIME: Duration = Duration::from_secs(10);
 
 /// What the leader times for one job.
 #[derive(Debug)]
 pub(super) struct Timers {
     pub console_heard: Duration,
     pub attempt: Option<AttemptTimers>,
+    /// When a command asked for the next turn.
+    pub reserved: Option<Duration>,
     snapshots: Schedule,
     /// When a rank was first seen to have died of what may be its node's shutdown.
     terminated: Option<Duration>,
@@ -49,6 +53,7 @@ impl Timers {
         Self {
             console_heard: now,
             attempt: None,
+            reserved: None,
             snapshots: Schedule::new(now),
             terminated: None,
             lacks_nodes: false,
@@ -58,6 +63,7 @@ impl Timers {
     fn observe(&mut self, attempt: Option<&Attempt>, ballot: &Ballot, now: Duration) {
         self.attempt.take_if(|timers| attempt.is_none_or(|attempt| attempt.id != timers.id));
         let Some(attempt) = attempt else { return };
+        self.reserved.take_if(|_| attempt.spawn.is_none());
         let fresh =
             AttemptTimers { id: attempt.id, since: now, held_since: None, stalls: BTreeMap::new() };
         let stalls = &mut self.attempt.get_or_insert(fresh).stalls;
@@ -116,10 +122,16 @@ impl Coordinator {
                 if job.is_cluttered() {
                     return ballot.is_clear(|_| false).then_some(Event::Tidy);
                 }
-                // They wait for a snapshot that is due too, and so for the votes that may allow it.
+                // They wait for a snapshot that is due too, and for the votes that may allow it, or
+                // retire a finished world.
                 let due = self.start_due(job, &ballot, &timers.snapshots).map(Event::Protect);
-                let is_voting = timers.snapshots.is_due(job, now) && !ballot.is_clear(|_| false);
-                due.or_else(|| self.next_spawn(job, &ballot).filter(|_| !is_voting))
+                let has_children = job.map().seats().iter().any(|seat| seat.world != WorldId(0));
+                let is_voting = (has_children || timers.snapshots.is_due(job, now))
+                    && !ballot.is_clear(|_| false);
+                let is_reserved = timers.reserved.is_some_and(|at| now < at + RESERVATION_TIME);
+                due.or_else(|| {
+                    (!is_voting && !is_reserved).then(|| self.next_spawn(job, &ballot))?
+                })
             })
         });
         self.timers.insert(job.id(), timers);

@@ -103,6 +103,11 @@ impl Coordinator {
             Request::Resize(id, resize) => {
                 self.with_job(*id, |this, job| this.resize(held, job, resize).map(Reply::Outcome))
             }
+            Request::ReserveTurn(id) => {
+                let now = self.vigil.now();
+                self.timers.entry(*id).and_modify(|timers| timers.reserved = Some(now));
+                Some(Reply::Logged)
+            }
             Request::Cancel(id) => self.with_job(*id, |this, job| {
                 this.log_unless(job.is_doomed(), job, Event::End(Ending::Cancelled))
             }),
@@ -252,6 +257,13 @@ impl Coordinator {
         if job.knows(held.token) {
             return self.outcome(held, job);
         } else if self.appending.contains(&job.id()) {
+            return None;
+        }
+        // A rank that was held in its spawn could not come to the barrier of a join or leave.
+        let needs_barrier = !matches!(resize.change, Change::Move(_));
+        if needs_barrier
+            && self.timers.get_mut(&job.id()).and_then(|it| it.reserved.take()).is_some()
+        {
             return None;
         }
         match self.beginning(held.token, job, resize) {

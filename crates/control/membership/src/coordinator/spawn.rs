@@ -11,8 +11,6 @@ use super::ballot::Ballot;
 use crate::timing::SPAWN_DEADLINE;
 use crate::{Event, Finding, Job, Life, MEMBERS_MAX, Misfit, NodeEntry, Resize, Spawn, Token};
 
-const REQUEST_BYTES_MAX: usize = 2 << 20;
-
 impl Coordinator {
     /// Requests wait their turn in the reports, also through a cut.
     pub(super) fn next_spawn(&self, job: &Job, ballot: &Ballot) -> Option<Event> {
@@ -42,9 +40,7 @@ impl Coordinator {
         if !(1..=MEMBERS_MAX).contains(&count) {
             return Err(Misfit::Size.to_string());
         }
-        if codec::encode(&request).len() > REQUEST_BYTES_MAX {
-            return Err(format!("a spawn request has at most {REQUEST_BYTES_MAX} bytes"));
-        }
+        request.check_size()?;
         self.overflow().map_or(Ok(()), Err)?;
         let mut loads: BTreeMap<NodeId, u64> = BTreeMap::new();
         for seat in self.registry.live().values().flat_map(|job| job.map().seats()) {

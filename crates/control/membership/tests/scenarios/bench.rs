@@ -207,6 +207,7 @@ impl Bench {
         let review = review(
             job,
             Facts {
+                inherits_founders: false,
                 node,
                 incarnation,
                 processes: &[process],

@@ -24,6 +24,9 @@ const READER: MemberId = MemberId(0);
 
 impl LocalJob {
     pub fn start(self: &Rc<Self>, job: &Arc<Job>, copy: CopyId, seat: Seat) {
+        if self.processes.borrow().is_empty() {
+            self.node.starts.note(self.id);
+        }
         let secret = rand::random();
         let signals = if copy.made_by.0 == 0 { 0 } else { job.signals().len() };
         let tag = Tag { secret, signals, ..Tag::default() };

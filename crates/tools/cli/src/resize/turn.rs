@@ -37,10 +37,13 @@ pub async fn in_turn(
         }
         job = client.job_by_id(before.id()).await?;
         // Ranks that another resize has stopped answer no question.
-        let met_another = job.attempt().is_some() || job.decided() != before.decided();
+        let met_another = job.attempt().is_some()
+            || job.decided() != before.decided()
+            || job.epoch() != before.epoch();
         if !(was_submitted || met_another) || job.life() != Life::Running {
             return result;
         }
+        client.reserve_turn(job.id()).await?;
     }
 }
 
@@ -72,6 +75,9 @@ async fn when_idle(client: &Client, job: Arc<Job>, until: Instant) -> anyhow::Re
         return Ok(job);
     }
     eprintln!("causeway: waiting for another resize of {}", job.spec().name);
+    if job.attempt().is_some_and(|attempt| attempt.spawn.is_some()) {
+        client.reserve_turn(job.id()).await?;
+    }
     let mut watch = client.watch(job);
     loop {
         let wait = until.saturating_duration_since(Instant::now()).min(REQUEST_HOLD);

@@ -302,6 +302,7 @@ impl Node {
         let review = review(
             job,
             Facts {
+                inherits_founders: false,
                 node,
                 incarnation,
                 processes: &processes,

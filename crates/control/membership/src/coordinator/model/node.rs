@@ -154,7 +154,15 @@ impl Node {
         let (node, incarnation, processes) = (self.id, self.incarnation, self.processes.as_slice());
         let review = review(
             job,
-            Facts { node, incarnation, processes, moving, unwritten: false, images: &self.images },
+            Facts {
+                node,
+                incarnation,
+                processes,
+                moving,
+                unwritten: false,
+                inherits_founders: false,
+                images: &self.images,
+            },
         );
         self.reports.extend(is_current.then_some(review.report.findings));
         review.image_actions.into_iter().for_each(|action| self.act_on_images(action, ghost));
