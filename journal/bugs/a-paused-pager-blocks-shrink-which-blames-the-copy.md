@@ -1,6 +1,6 @@
 # While nobody reads a job's output, `shrink` waits out its deadline and says that "ranks are still being copied"
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/a-paused-pager-blocks-shrink-which-blames-the-copy`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,9 @@
 - The tester's cause: a mover's output must reach the console before its copy counts as made, and the console confirms nothing while its own output blocks (crates/tools/cli/src/run/book.rs:12) (inferred).
 - The tester's idea for a fix: let the console set a mover's last output aside without printing it, since a pipe and a keeper's buffer bound it. At least name the output in the refusal.
 - Found by: the operator's-tools tester (a model)
+
+## The fix
+
+- Cause: a mover's output must be at the console before its new copy runs, and the console takes none while its own is blocked.
+- Fix: the node reports that wait, so `status` and the refusal name the output.
+- Not done: setting the output aside so that the move succeeds. A node's one stream is blocked by its other ranks' output too, so the console would have to hold all that the keepers do, 2 GB at 2,000 ranks.

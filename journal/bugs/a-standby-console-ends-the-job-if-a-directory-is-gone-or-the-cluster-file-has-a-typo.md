@@ -1,6 +1,6 @@
 # A detached job ends at its console's handover if a `--files` directory is gone, or the cluster file has a typo
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/a-standby-console-ends-the-job-if-a-directory-is-gone-or-the-cluster-file-has-a-typo`
 - Rank: 2 (model-labelled)
 - Kind: lost data
@@ -11,3 +11,8 @@
 - The tester's cause: a standby does `run`'s start-up checks only after it has claimed the job: `programs::directory` for each `--files` and `Fleets::load` (crates/tools/cli/src/run/mod.rs:151-168), and any error ends it. The old console has exited by then (run/daemon.rs:218) (read). `--history`'s directory is opened in the same place. A deleted program did no harm (tried).
 - The tester's idea for a fix: resolve all that once and hand it on in the `Duty`, or have a successor go on without what is missing. At a drain, let the old console go only when the new one serves.
 - Found by: the operator's-tools tester (a model)
+
+## The fix
+
+- Cause: a standby repeated `run`'s checks after it had claimed the job.
+- Fix: the first console works out the directories and secrets once, and hands them on with the standby's duty, in memory. A successor leaves out a directory that has gone, and goes on if it cannot reopen the history.

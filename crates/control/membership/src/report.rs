@@ -63,6 +63,8 @@ pub enum Finding {
         lacks_image: bool,
         reason: String,
     },
+    /// A rank stands still until the console has taken its output. It only explains a wait.
+    Unread,
 }
 
 impl Finding {

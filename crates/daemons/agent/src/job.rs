@@ -25,7 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_keeper::ToKeeper;
-use causeway_membership::{Action, CopyId, Ending, Facts, ImageAction, Job, review};
+use causeway_membership::{Action, CopyId, Ending, Facts, Finding, ImageAction, Job, review};
 use causeway_wire::JobId;
 use tokio::sync::{Notify, OnceCell, watch};
 use tokio_util::sync::CancellationToken;
@@ -245,7 +245,10 @@ impl LocalJob {
             unwritten,
             images: &self.image_facts(),
         };
-        let review = review(job, facts);
+        let mut review = review(job, facts);
+        let is_unread =
+            job.attempt().is_some() && self.processes.borrow().values().any(Process::is_flushing);
+        review.report.findings.extend(is_unread.then_some(Finding::Unread));
         self.node.follower.report(self.id, review.report);
         for action in review.image_actions {
             match action {

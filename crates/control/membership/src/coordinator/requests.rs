@@ -264,6 +264,7 @@ impl Coordinator {
         if needs_barrier
             && self.timers.get_mut(&job.id()).and_then(|it| it.reserved.take()).is_some()
         {
+            self.stale.insert(job.id());
             return None;
         }
         match self.beginning(held.token, job, resize) {

@@ -107,6 +107,11 @@ impl Coordinator {
                 }
                 Some(&node) => format!("in {name}, {} does not answer", job.node_name(node)),
                 None if unheard.contains(&domain) => format!("in {name}, a node has not reported"),
+                None if ballot.findings().any(|found| found == (domain, &Finding::Unread)) => {
+                    format!(
+                        "in {name}, a rank waits for the job's output to be read; is a pager or terminal paused?"
+                    )
+                }
                 None => format!("in {name}, {step}"),
             }
         };

@@ -150,6 +150,10 @@ impl Process {
         }
     }
 
+    pub fn is_flushing(&self) -> bool {
+        !self.flushes.is_empty()
+    }
+
     /// Resolves once the console has all that it wrote, to how much input it has read.
     pub fn flush(&mut self) -> oneshot::Receiver<u64> {
         let (sender, receiver) = oneshot::channel();

@@ -10,7 +10,7 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -30,6 +30,7 @@ use super::book::Book;
 use super::input::Feeder;
 use super::output::Printer;
 use super::protection::has_lost_files;
+use super::scope::Served;
 use super::spool::{self, Reader, Writer};
 use super::tenure::Tenure;
 use super::transcript::{Entry, Transcript};
@@ -58,6 +59,8 @@ pub struct Duty {
     pub job: Option<JobId>,
     /// The node on which this process runs.
     pub node: Option<(NodeId, String)>,
+    /// The first console has none, and finds it.
+    pub served: Option<Served>,
 }
 
 impl Duty {
@@ -95,6 +98,7 @@ pub async fn home_nodes(
 
 pub struct Daemon {
     duty: Duty,
+    served: OnceLock<Served>,
     /// Copies what this process says into the transcript.
     scribe: Mutex<Option<JoinHandle<()>>>,
 }
@@ -106,7 +110,7 @@ impl Daemon {
         client: &Client,
         label: bool,
     ) -> anyhow::Result<Option<Tenure>> {
-        let daemon = Arc::new(Self { duty, scribe: Mutex::default() });
+        let daemon = Arc::new(Self { duty, served: OnceLock::new(), scribe: Mutex::default() });
         let spool = daemon.spool();
         let input =
             File::open(spool::input_path(spool)).context("it does not see the job's directory")?;
@@ -138,6 +142,12 @@ impl Daemon {
         }
         let feeder = Arc::new(Feeder::of_file(input));
         Ok(Some(Tenure { book, feeder, store, daemon: Some(daemon), inherited }))
+    }
+
+    /// What the job's first console served, which is kept for this one's standbys.
+    pub fn served(&self, find: impl FnOnce() -> anyhow::Result<Served>) -> anyhow::Result<Served> {
+        let served = self.duty.served.clone().map_or_else(find, Ok)?;
+        Ok(self.served.get_or_init(|| served).clone())
     }
 
     fn spool(&self) -> &Path {
@@ -222,7 +232,10 @@ impl Daemon {
         nodes.reverse();
         let is_new = |node: NodeId| !job.standbys().contains(&node);
         nodes.sort_by_key(|node| (Some(node) == self.duty.node.as_ref(), is_new(node.0)));
-        let (duty, mut standbys) = (Duty { job: Some(job.id()), ..self.duty.clone() }, Vec::new());
+        let (duty, mut standbys) = (
+            Duty { job: Some(job.id()), served: self.served.get().cloned(), ..self.duty.clone() },
+            Vec::new(),
+        );
         while standbys.len() < STANDBYS && !nodes.is_empty() {
             let asked: Vec<_> = nodes.drain(..nodes.len().min(STANDBYS - standbys.len())).collect();
             let ask = async |node: &(NodeId, String)| {

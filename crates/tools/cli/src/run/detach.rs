@@ -47,7 +47,14 @@ pub async fn start(
     let made = DirBuilder::new().mode(0o700).create(&spool);
     made.with_context(|| format!("cannot make {}, for the job's output", spool.display()))?;
     let arguments = super::as_mpiexec(std::env::args_os().collect());
-    let duty = Duty { arguments, limits, spool: spool.clone().into(), job: None, node: None };
+    let duty = Duty {
+        arguments,
+        limits,
+        spool: spool.clone().into(),
+        job: None,
+        node: None,
+        served: None,
+    };
     let started = start_console(client, &duty, allocation).await;
     let id = started.inspect_err(|_| drop(std::fs::remove_dir_all(&spool)))?;
 

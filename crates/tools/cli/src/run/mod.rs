@@ -16,6 +16,7 @@ mod patient;
 mod pids;
 mod programs;
 mod protection;
+mod scope;
 mod spool;
 mod supervise;
 mod tenure;
@@ -29,7 +30,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
 use causeway_agent::console::Context;
-use causeway_files::{MountTable, Scope, Server, Trouble};
+use causeway_files::{MountTable, Server, Trouble};
 use causeway_history::command::Run;
 use causeway_keeper::{Limits, Places, RANKS_SIGNALS};
 use causeway_membership::Job;
@@ -45,6 +46,7 @@ use console::Console;
 use daemon::{Daemon, Duty};
 use options::{Options, Part};
 use protection::Protector;
+use scope::Served;
 use supervise::Signals;
 use tenure::Tenure;
 use transcript::Entry;
@@ -149,29 +151,17 @@ async fn run(
         None => place(client, cluster, options, parts).await?,
         Some(_) => Default::default(),
     };
-    let mut roots = options
-        .files
-        .iter()
-        .map(|path| programs::directory(path))
-        .collect::<anyhow::Result<Vec<_>>>()?;
-    let record = options
-        .history
-        .as_deref()
-        .map(if tenure.inherited.is_some() { Run::resume } else { Run::start })
-        .transpose()
-        .context("cannot record a history")?;
-    let history = options.history.as_deref().map(programs::directory).transpose()?;
-    roots.extend(
-        programs.iter().map(|program| program.directory.clone().into()).chain(history.clone()),
-    );
-
-    let mut secrets = vec![cluster.file.clone(), cluster.file.with_file_name("credentials")];
-    secrets.extend(crate::fleet::Fleets::load(cluster)?.files().map(Into::into));
-    let scope = Scope {
-        directories: roots,
-        secrets: secrets.iter().filter_map(|path| path.canonicalize().ok()).collect(),
-        home: std::env::home_dir().and_then(|home| home.canonicalize().ok()),
+    let (record, history) = match (&tenure.inherited, options.history.as_deref()) {
+        (_, None) => (None, None),
+        (None, Some(path)) => {
+            let record = Run::start(path).context("cannot record a history")?;
+            (Some(record), Some(programs::directory(path)?))
+        }
+        // A record with no end is better than a job with no console.
+        (Some(_), Some(path)) => (Run::resume(path).ok(), None),
     };
+    let find = || Served::find(cluster, options, &programs);
+    let scope = tenure.daemon.as_ref().map_or_else(find, |daemon| daemon.served(find))?.scope();
     let book = tenure.book.clone();
     let files = Server::new(scope, move |trouble| match trouble {
         Trouble::FailedWrite(text) | Trouble::Refused(text) => book.fail_files(text),

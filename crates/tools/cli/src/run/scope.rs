@@ -1,0 +1,48 @@
+//! What a console serves. The first works it out from the command line, and hands it on to its successors.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+
+use causeway_files::Scope;
+use causeway_mesh::Cluster;
+use causeway_wire::Program;
+use serde::{Deserialize, Serialize};
+
+use super::options::Options;
+use super::programs::directory;
+use crate::fleet::Fleets;
+
+/// Its paths are canonical.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Served {
+    directories: Vec<OsString>,
+    secrets: Vec<OsString>,
+}
+
+impl Served {
+    pub fn find(
+        cluster: &Cluster,
+        options: &Options,
+        programs: &[Program],
+    ) -> anyhow::Result<Self> {
+        let files = options.files.iter().map(PathBuf::as_path);
+        let working = programs.iter().map(|program| Path::new(&program.directory));
+        let named = files.chain(working).chain(options.history.as_deref());
+        let directories =
+            named.map(|path| Ok(directory(path)?.into())).collect::<anyhow::Result<_>>()?;
+        let mut secrets = vec![cluster.file.clone(), cluster.file.with_file_name("credentials")];
+        secrets.extend(Fleets::load(cluster)?.files().map(Into::into));
+        let secrets = secrets.iter().flat_map(|path| path.canonicalize()).map(Into::into).collect();
+        Ok(Self { directories, secrets })
+    }
+
+    /// A directory that has gone since is left out: the job may well be done with it.
+    pub fn scope(&self) -> Scope {
+        let is_there = |path: &PathBuf| directory(path).is_ok_and(|found| found == *path);
+        Scope {
+            directories: self.directories.iter().map(PathBuf::from).filter(is_there).collect(),
+            secrets: self.secrets.iter().map(Into::into).collect(),
+            home: std::env::home_dir().and_then(|home| home.canonicalize().ok()),
+        }
+    }
+}
