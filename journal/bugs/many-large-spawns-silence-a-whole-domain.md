@@ -15,4 +15,4 @@
 ## The fix
 
 - Cause: every open request was in every report, whole.
-- Fix: a node reports only its first, and a relay only its domain's first. One is begun at a time anyway.
+- Fix: a node reports only its first, and a relay only its domain's first. One is begun at a time anyway, so none is reported while an attempt is open.

@@ -384,7 +384,8 @@ impl Reviewer<'_> {
             is_adopting && !is_current && (is_awaited || !planted(Bug::ForgetTooSoon)),
         );
         // One is begun at a time, and all of them together could be too much for a report.
-        if !self.findings.iter().any(|finding| matches!(finding, Finding::Spawn(..))) {
+        let has_one = self.findings.iter().any(|finding| matches!(finding, Finding::Spawn(..)));
+        if !has_one && job.attempt().is_none() {
             self.findings.extend(open_spawn(job, process).map(|it| Finding::spawn(member, it)));
         }
     }
