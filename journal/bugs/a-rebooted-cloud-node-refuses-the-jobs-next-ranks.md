@@ -1,6 +1,6 @@
 # After a cloud node's reboot, an elastic job's next spawn there ends the job, and its next join or move is refused
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/a-rebooted-cloud-node-refuses-the-jobs-next-ranks`
 - Rank: 2 (model-labelled)
 - Kind: crash
@@ -11,3 +11,7 @@
 - The tester's cause: crates/daemons/agent/src/job/mount.rs (read). `recover_mount` adopts the dead keeper of the node's earlier life. `lose_mount` leaves that ended `Mount` in place, and `mount` starts one only if there is none. The node is still one of the job's hosts, so nothing clears it until a refusal drops the node. Dropping the dead's nodes (causes/core.md, 15) would hide this, except where the mount alone dies or the node stays a host.
 - The tester's idea for a fix: when a mount has ended and no process of the job is left, drop it, so that the next rank starts a new one.
 - Found by: the core tester (a model)
+
+## The fix
+
+The cause was as read. A mount that the agent found at its start, and that turns out to have ended, is dropped and made anew if no process of the job is left on the node.

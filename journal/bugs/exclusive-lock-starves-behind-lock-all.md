@@ -1,7 +1,6 @@
 # An exclusive lock is never granted while other ranks keep taking MPI_Win_lock_all
 
-- Status: open
-- Test: `tests/bugs/messages/exclusive-lock-starves-behind-lock-all`
+- Status: no bug
 - Rank: 2 (model-labelled)
 - Kind: hang
 - Takes: plain use
@@ -12,7 +11,9 @@
 - The tester's idea for a fix: let an origin pass a given waiter only once, for the epoch that was open when the waiter came. Its next `MPI_Win_lock_all` then queues behind it.
 - Found by: the mpi tester (a model)
 
-## Why it is open
+## Why it is no bug
 
-We think that this is no bug. MPI promises no fairness among locks. `MPI_Win_lock_all` returns before it has asked the targets, so its holder has been told that it has every lock. If a later access queued behind a waiting
+MPI promises no fairness among locks. `MPI_Win_lock_all` returns before it has asked the targets, so its holder has been told that it has every lock. If a later access queued behind a waiting
 exclusive lock, that lock's other holders could in turn be waiting for this origin, and a correct program would deadlock. Asking all targets at once would be safe, at a message to every rank for each epoch.
+
+A second model, which did not write the code, agreed from the brief and its memory of the standard: progress is promised only to a call that is enabled, an exclusive lock is not while a shared one is held, and requests have no order. It would be a bug if the lock were not granted at a moment with no holder. The script was removed.

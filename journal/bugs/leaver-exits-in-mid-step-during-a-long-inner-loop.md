@@ -18,3 +18,5 @@ Cause: `releases` guessed, and fell back on other barriers when its guess failed
 It has one rule instead: ranks leave at the first barrier after which the program asked for its size
 ([the decision](../the-elastic-barrier.md#where-ranks-leave)). Cost: a program that asks between a set-up barrier and its loop
 needs `CAUSEWAY_ONE_BARRIER=1` to shrink. The unit tests in `sites.rs` hold this trace and its siblings.
+
+A review (by a model) found that this fix left a program with two loops in turn no way to shrink in the second. Its trace is that of a long inner loop, so the user's word, `CAUSEWAY_ONE_BARRIER=1`, now releases there (`a_second_loop_releases_on_the_users_word`).

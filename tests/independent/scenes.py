@@ -82,7 +82,8 @@ def cut_a_half_finished_move(job: Job, draws: random.Random) -> None:
             time.sleep(6)
         job.settle()
         if job.resizes[-1]["status"] != REFUSED:
-            break
+            return
+    raise AssertionError(f"the move was refused {MOVE_TRIES} times, so the cut never came at its instant")
 
 
 def kill_a_leaver(job: Job, draws: random.Random) -> None:

@@ -55,9 +55,21 @@ impl LocalJob {
         writable: &[&Path],
         has_view: bool,
     ) -> anyhow::Result<u32> {
-        if self.mount.borrow().is_none() && !self.is_disowned() {
+        if self.mount.borrow().is_some() {
+            // It is from the agent's last life, and may have died with the node.
+            let found = self.await_mount().await;
+            if found.is_ok() || self.processes.borrow().values().any(|it| it.pid.is_some()) {
+                return found;
+            }
+            self.stop_mount();
+        }
+        if !self.is_disowned() {
             self.start_mount(roots, writable, has_view)?;
         }
+        self.await_mount().await
+    }
+
+    async fn await_mount(&self) -> anyhow::Result<u32> {
         let mut status =
             self.mount.borrow().as_ref().context("the job is ending")?.status.subscribe();
         let status = status

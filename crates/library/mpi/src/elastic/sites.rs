@@ -132,6 +132,8 @@ impl Sites {
             None => self.visited.iter().find(|known| known.recurs),
         };
         match head {
+            // The program may have gone on to another loop.
+            _ if is_vouched && here.recurs && here.is_heeded => Ok(()),
             Some(head) if !self.is_here(head) => Err(Objection::Elsewhere),
             Some(_) if here.is_mixed() && !is_vouched => Err(Objection::Mixed),
             None if !here.recurs => Err(Objection::Elsewhere),
@@ -299,6 +301,13 @@ mod tests {
         assert!(!releases(&long_solve.concat()));
         let peeled = [10, 20, ASK, 11, ASK, 21, ASK, 11];
         assert!(releases(&peeled) && !releases(&[&peeled[..], &[ASK, 21]].concat()));
+    }
+
+    #[test]
+    fn a_second_loop_releases_on_the_users_word() {
+        let sites = after(&[&[10, ASK, 10, ASK][..], &[20, ASK].repeat(1000), &[20]].concat());
+        assert!(sites.releases(false).is_err());
+        assert_eq!(sites.releases(true), Ok(()));
     }
 
     #[test]
