@@ -1,20 +1,22 @@
-def _causeway_clean_up():
+def _causeway_clean_up() -> None:
     """Does for a leaver what the end of its `with` blocks and of the interpreter would have done."""
-    import atexit, gc, io, sys
+    import atexit
+    import gc
+    import io
 
-    def depth(stream):
+    def depth(stream: io.IOBase) -> int:
         """A stream writes into those that are deeper."""
         if isinstance(stream, io.TextIOBase):
             return 0
         return 1 if type(stream).__module__ != "_io" else 2 + isinstance(stream, io.RawIOBase)
 
-    def is_writing(stream):
+    def is_writing(stream: io.IOBase) -> bool:
         try:
             return not stream.closed and stream.writable()
         except Exception:  # It is detached, or was never opened.
             return False
 
-    def is_standard(stream):
+    def is_standard(stream: io.IOBase) -> bool:
         try:
             return stream.fileno() <= 2
         except Exception:  # It has no descriptor.
