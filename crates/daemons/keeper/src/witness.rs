@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 
@@ -30,6 +31,8 @@ pub struct WatchPlan {
     pub name: u64,
     pub watched: Watched,
     pub places: Places,
+    /// The agent's, whose sockets are part of the job.
+    pub state_directory: PathBuf,
     /// Where the rank has home's files mounted: the job's directories, and then the view.
     pub mounts: Vec<OsString>,
     /// Present if the rank reaches files on which another node may have a lease.
@@ -184,6 +187,11 @@ impl causeway_watch::Observer for Observer {
                 program.display()
             )),
             Call::Execute(command) => self.tell(Channel::Command, command),
+            Call::Contact(peer) if peer.is_below(&self.plan.state_directory) => {}
+            Call::Contact(peer) => self.tell(
+                Channel::Irreversible,
+                &format!("it or its command called {peer}, and a replay would do so again"),
+            ),
             _ => self.obey(self.with_recorder(|it| it.before(Caller::Thread(thread), call))),
         }
     }

@@ -1,5 +1,7 @@
 //! What a system call is about to do to files.
 
+pub(crate) mod contact;
+
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::path::{Path, PathBuf};
@@ -9,6 +11,7 @@ use rustix::fs::{
 };
 use rustix::io::Errno;
 
+use self::contact::Peer;
 use crate::naming::Naming;
 
 /// One effect of a call, which may yet fail. A name is an absolute path with no link before its last part.
@@ -36,6 +39,8 @@ pub enum Call {
     Edit(Found, Edit),
     /// Runs this command line.
     Execute(String),
+    /// Opens a way to another process.
+    Contact(Peer),
     /// Runs this program, which the filter keeps from the rights of its owner or group.
     Disarm(PathBuf),
     /// The watcher cannot tell, for this reason.

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 
 use rustix::fs::{FileType, OFlags};
 
+use crate::call::contact::{Peer, socket_path};
 use crate::call::{Call, Edit, Found, is_unwritable};
 use crate::filter::{
     ARCHITECTURE, COMMANDS, FOREIGN_CALLS, SYS_REMOVEXATTRAT, SYS_SETXATTRAT, Watched,
@@ -52,11 +53,22 @@ impl Decoder {
         let is_command = COMMANDS.contains(&number);
         let looked_at = naming.as_ref().filter(|it| it.intent == Intent::Look && !is_command);
         let look = looked_at.filter(|_| self.watched == Watched::Lookups).map(|it| it.path.clone());
+        let looks_at_files = self.watched == Watched::Lookups;
+        let is_open = [libc::SYS_open, libc::SYS_openat, libc::SYS_openat2, libc::SYS_creat]
+            .contains(&number);
+        // If this fails, so does the call or the search for its other effects.
+        let pipe = naming
+            .iter()
+            .filter(|_| is_open && looks_at_files)
+            .flat_map(Peer::of_open)
+            .flatten()
+            .next();
         let mut calls = Vec::from_iter(naming.map(Call::Name));
+        calls.extend(pipe.map(Call::Contact));
         if let Some(path) = look {
             calls.push(Call::Look(path));
             return calls;
-        } else if self.watched == Watched::Names && !is_command {
+        } else if !looks_at_files && !is_command && number != libc::SYS_connect {
             return calls;
         }
         match self.effects(thread, number, data.args) {
@@ -137,6 +149,9 @@ impl Decoder {
             libc::SYS_futimesat => edit(file(first, second, 0)?, Edit::Times),
             libc::SYS_utimensat => edit(file(first, second, fourth)?, Edit::Times),
             libc::SYS_bind => bind(thread, second, third),
+            libc::SYS_connect => Ok(Vec::from_iter(
+                Peer::of_connect(thread, first, second, third)?.map(Call::Contact),
+            )),
             libc::SYS_creat => {
                 open(thread.path(HERE, first)?, (libc::O_CREAT | libc::O_TRUNC) as u64)
             }
@@ -264,13 +279,7 @@ fn cut(file: Found, size: u64) -> Option<Call> {
 fn bind(thread: Thread, address: u64, length: u64) -> Calls {
     let bytes =
         thread.read(address, (length as u32 as usize).min(size_of::<libc::sockaddr_un>()))?;
-    let path = bytes.strip_prefix(&(libc::AF_UNIX as u16).to_ne_bytes()).unwrap_or_default();
-    match path.split(|&byte| byte == 0).next().unwrap_or_default() {
-        [] => Ok(Vec::new()),
-        path => {
-            Ok(vec![Call::Create(name(&thread.descriptor(HERE).join(OsStr::from_bytes(path)))?)])
-        }
-    }
+    socket_path(thread, &bytes).iter().map(|path| Ok(Call::Create(name(path)?))).collect()
 }
 
 /// A mapping that is made only for reading counts if its descriptor could write: a static program's `mprotect` is not shown.

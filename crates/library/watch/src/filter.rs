@@ -15,7 +15,7 @@ use crate::unwatched::{PASS, PASSING, SHOW};
 /// The calls to show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Watched {
-    /// Commands, listings and calls with a path. The watcher looks at no file, since each look could cross a link.
+    /// Commands, connections, listings and calls with a path. The watcher looks at no file, since each look could cross a link.
     Names = 1,
     /// Also writes, and whatever else a descriptor can change or tell.
     Lookups,
@@ -146,6 +146,7 @@ fn program(watched: Watched, has_mounts: bool) -> Vec<sock_filter> {
     }
     program.extend(each(&COMMANDS, show));
     program.extend(each(BY_NAME, show));
+    program.extend(each(&[libc::SYS_connect], show));
     let by_flag = |call: c_long, place: u32, bits: i32, [with, without]: [sock_filter; 2]| {
         let flags = load(ARGUMENTS_AT + 8 * place);
         [unless(BPF_JEQ, call as u32, 4), flags, unless(BPF_JSET, bits as u32, 1), with, without]

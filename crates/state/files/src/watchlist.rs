@@ -187,7 +187,11 @@ impl LeaseGuard {
                 [from, to].into_iter().filter_map(|path| named(path, true)).collect()
             }
             Call::Link { file, .. } | Call::Edit(file, _) => vec![touch(file, true)],
-            Call::Name(_) | Call::Reopen(_) | Call::Disarm(_) | Call::Execute(_) => Vec::new(),
+            Call::Name(_)
+            | Call::Reopen(_)
+            | Call::Disarm(_)
+            | Call::Execute(_)
+            | Call::Contact(_) => Vec::new(),
             Call::Hidden(_) => list.change_of_all(),
         };
         let names = match call {

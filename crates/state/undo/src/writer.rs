@@ -142,7 +142,11 @@ impl Writer {
 
     fn record(&mut self, caller: Caller, call: &Call) -> Result<(), Refusal> {
         match call {
-            Call::Name(_) | Call::Look(_) | Call::Execute(_) | Call::Disarm(_) => Ok(()),
+            Call::Name(_)
+            | Call::Look(_)
+            | Call::Execute(_)
+            | Call::Contact(_)
+            | Call::Disarm(_) => Ok(()),
             Call::Hidden(cause) => Err(Refusal::Irreversible(cause.clone())),
             Call::Create(name) | Call::Reopen(name) => self.before_making(caller, name, None),
             Call::Remove(name) => match Holding::of(name)? {

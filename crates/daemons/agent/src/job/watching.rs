@@ -45,6 +45,7 @@ impl LocalJob {
             name: watcher_name(tag.secret),
             watched: if writes_directly { Watched::Lookups } else { Watched::Names },
             places,
+            state_directory: self.node.state.directory().into(),
             mounts: setting.served.iter().map(OsString::from).chain(view).collect(),
             leases: writes_directly.then(|| self.guard_plan()),
             temporary: causeway_temporary::Plan {
