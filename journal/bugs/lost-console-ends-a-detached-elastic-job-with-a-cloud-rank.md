@@ -11,3 +11,8 @@
 - The tester's cause: a new console asks for a rollback if any node mounts the files (crates/tools/cli/src/run/protection.rs:71), and an elastic job never has a snapshot (read).
 - The tester's idea for a fix: let mounts reopen their files at the new console, and end the job only if a lock or an unconfirmed change was in fact lost.
 - Found by: the known tester (a model)
+
+## Still open
+
+No fix has been tried. A mount's session, inode numbers, locks and unconfirmed writes go with the console, so the mount itself must say whether it can begin afresh.
+Refusing `--detach` for such jobs would take away more than the fault does.

@@ -20,3 +20,4 @@
 - Cost: the extra snapshots take at most 5% of the time, and come ever less often if the program never stops. The loss of a whole cloud ends such a job until home's copy is refreshed.
 - Not taken: a snapshot after every command, which would end a model that runs `date` in each step at almost any loss.
 - Limit: signals, datagrams and abstract sockets are not seen.
+- Checked in a lab, at home and in a cloud: those six commands, `hostname -f` and `getent` brought no snapshot, and a TCP connection brought one within 3 s. The unit tests of `contact.rs` cover the addresses.
