@@ -69,8 +69,11 @@ A restore took a name, a size and a time for proof that a file was the rank's, a
 
 A move also wants a version that the rank has had, so that an outside edit is not lost. The journal adds one case: what a copy placed that never ran.
 
-Being strict showed a hole that the old rule had covered. A rename's record was written before the call, over that of the file which it was to replace. If the node died between the two, that file had no record, so a
-rollback left it, and the restore then refused it as a stranger's. Random file calls under reboots met this in the first run. A record now names both files until its call has returned.
+The first version consulted a copy of the ledger from before the stop, so a file that was in its first snapshot and then written in place was refused as a stranger's. No test had that plain case. Random file calls under
+reboots met it in 4 of 20 runs. I first blamed a race, until the same file failed in run after run.
+
+The race is real too. A rename's record was written before the call, over that of the file which it was to replace. If the node died between the two, that file had no record, so a
+rollback left it, and the restore then refused it as a stranger's. A record now names both files until its call has returned.
 
 A target's own file may stand in for a large one that stayed. Size and time do not prove that, since `tar` gives all parts of a mesh the same. Hashing at each census would read gigabytes at every snapshot, so the two
 are compared by digest at the first use, if the first node still answers.

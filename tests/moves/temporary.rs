@@ -250,3 +250,15 @@ fn a_targets_own_large_file_stands_in_only_if_it_holds_the_same() {
     world.order("head -c 1 $TMPDIR/part; true");
     world.job.wait().failed().said("part\", which stayed");
 }
+
+#[test]
+fn a_file_that_is_written_on_after_its_first_snapshot_goes_back() {
+    let world = World::start("home-0,home-1", 2, "obeys");
+    world.obey("printf . > $TMPDIR/log");
+    world.lab.causeway("snapshot j").succeeded();
+    world.obey("printf . >> $TMPDIR/log");
+    world.restart("home-0");
+    world.job.wait_for("runs again");
+    world.finish();
+    assert_eq!(fs::read_to_string(world.temporary.path().join("log")).unwrap(), "..");
+}

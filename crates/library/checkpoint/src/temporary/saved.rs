@@ -251,7 +251,8 @@ impl TemporaryFiles {
                 name.identity = self.bytes.extend(identity.bytes())?;
             }
         }
-        Ok(())
+        // A restore must know these very files, and comes before the ledger has a descriptor again.
+        Records::read().map(|records| self.records = records)
     }
 
     /// The device and inode numbers of the files that are sure to follow, by their paths.

@@ -72,7 +72,11 @@ impl Claims<'_> {
             let is_ours = trace.is_own || is_older && self.has_had(&stamp, path);
             trace.deed == Deed::Placed && !trace.has_run && is_same && is_ours
         };
+        // The journal knows a file that is older than the rank also after the node has restarted.
+        let is_recorded = |trace: &Trace| trace.is_own && trace.identity == identity.numbers;
         self.has_left(path)
+            || self.trace(name).is_some_and(is_recorded)
+                && (self.is_undone(name) || self.has_had(&stamp, path))
             || self.is_undone(name) && self.lists(Entry::Identity, identity.bytes(), path)
             || self.trace(name).is_some_and(is_leftover)
     }
