@@ -11,3 +11,7 @@
 - The tester's cause: before the first watch, a command's files are known only through the preloaded library and its variables, and crates/library/interpose/src/exec.rs:71 adds neither to an environment that lacks the ticket (read).
 - The tester's idea for a fix: add the library and the ledger's variables there too, or begin the watch at a rank's first command. Files that `posix_spawn`'s own actions open should be missed alike.
 - Found by: the moves tester (a model)
+
+## Still open
+
+Not fixed. The job stops with the file's name, so nothing is wrong silently. Beginning the watch at a rank's first command would cure it, but the filter cannot be taken off: every job that runs a command would pay for it, and lose set-user-id commands, also if it never moves. Adding the library to an emptied environment would change what `env -i` shows. To try next: see file-that-a-static-command-wrote-stays-behind.

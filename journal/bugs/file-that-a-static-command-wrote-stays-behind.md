@@ -11,3 +11,7 @@
 - The tester's cause: before the first watch only the preloaded library notes files (crates/library/checkpoint/src/temporary/ledger.rs, `note`), and a static program has none (read; the control agrees).
 - The tester's idea for a fix: begin the watch at a rank's first command, which would also mend file-of-a-command-with-its-own-environment-stays-behind.
 - Found by: the known tester (a model)
+
+## Still open
+
+Not fixed. The job stops with the file's name, so nothing is wrong silently. Beginning the watch at a rank's first command would cure it, but the filter cannot be taken off: every job that runs a command would pay for it, and lose set-user-id commands, also if it never moves. To try next: after a command has been waited for, note the user's files in the job's own temporary directories that were born while it ran.
