@@ -1,0 +1,14 @@
+# A leaver's exit handler that asks MPI_Finalized first is cut short, and its results are lost
+
+- Status: open
+- Test: `tests/bugs/messages/a-leavers-guarded-exit-handler-no-longer-saves-its-results`
+- Rank: 1 (model-labelled)
+- Kind: lost data
+- Takes: plain use (the usual guard `MPI_Finalized(&f); if (!f) { collective clean-up }` in an exit handler or static destructor)
+- Regression: yes
+- Promise: E9 ("with its `atexit` handlers run and its files flushed"). docs/elastic.md now says that a handler ends at a call that needs a message, which is a weaker promise.
+- Shows: two leavers' handlers free a window if MPI is not finalised, and then write the rank's results. Neither file is written, and `run` exits with 0, with one line on standard error for each. The release answered `MPI_Finalized` with 1, so the guard skipped the call and both files were written. `MPI_Barrier`, `MPI_Reduce`, `MPI_Comm_split` and `MPI_Comm_disconnect` in the guard do the same.
+- Repeats: 3 of 3; the control (no window) is right in 3 of 3, and so is the release with the trigger.
+- The tester's cause: crates/library/mpi/src/ending.rs (read). A leaver now counts as not finalised while its handlers run, and `fail` calls `exit(0)` at the first collective call, which drops the rest of that handler.
+- The tester's idea for a fix: in the leaving thread, let calls that only synchronise or release (`MPI_Barrier`, `MPI_Win_free`, `MPI_Comm_disconnect`) succeed locally, as `MPI_File_close` does. Also answer `MPI_Finalized` with 1 there, while local calls still work, so that guarded code skips the rest. A clean-up that is still cut short should not leave the job's status at 0.
+- Found by: the tester of the first fixes (a model)
