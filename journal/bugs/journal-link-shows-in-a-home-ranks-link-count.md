@@ -15,3 +15,7 @@
 ## The fix
 
 The cause was as read, and had a twin: a merge can move the link to an interval that the count has passed already. An interval's links are now removed before it is renamed, and a count that finds none is repeated like any other. It costs a second listing of the store for a `stat` of a file with several links. The script catches a race in 30 s of asking, so one pass proves little.
+
+That first fix still gave one wrong count in 12.7 million, at a load of 100. By reading: ext4 raises a file's count before its new name can be found, and a lookup of a name that is cached as absent does not
+wait for the directory's lock. If the console loses its core there, any number of counts agree and are wrong. A count now reads each interval's directory first, which does wait, and two counts must agree
+in which intervals hold the link and not only in their result. The failure was too rare to show that this was its cause.

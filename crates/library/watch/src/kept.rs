@@ -23,7 +23,7 @@ pub const ANNEX_PREFIX: &str = "annex-";
 const PREFIXES: [&str; 3] = [STORE_PREFIX, "", KEPT_PREFIX];
 
 /// Records are merged while ranks run, so a count is repeated until it holds still, at most so often.
-const COUNTS_MAX: usize = 8;
+const COUNTS_MAX: usize = 64;
 
 /// The directories of a job's stores, which need not exist yet.
 #[derive(Clone, Debug, Default)]
@@ -69,27 +69,52 @@ impl Stores {
         if !may_be_kept {
             return None;
         }
-        let mut counted = self.count(file);
+        let mut census = self.census(file);
         for _ in 1..COUNTS_MAX {
-            if std::mem::replace(&mut counted, self.count(file)) == counted {
+            if std::mem::replace(&mut census, self.census(file)) == census {
                 break;
             }
         }
-        counted
+        own_links(&census)
     }
 
-    /// The same, by one look.
+    /// The same, for when no links come or go.
     pub fn count(&self, file: &Found) -> Option<u32> {
+        own_links(&self.census(file))
+    }
+
+    fn census(&self, file: &Found) -> Census {
         let name = format!("{KEPT_PREFIX}{:x}", file.stat.stx_ino);
         let within = |entry: PathBuf| match is_annex(&entry) {
             true => entries(&entry).collect(),
             false => vec![entry],
         };
-        let intervals = self.0.iter().flat_map(|store| entries(store)).flat_map(within);
-        let names = intervals.flat_map(|interval| Found::named(interval.join(&name)));
-        let kept: Vec<_> = names.filter(|kept| identity(kept) == identity(file)).collect();
-        Some(kept.last()?.stat.stx_nlink.saturating_sub(kept.len() as u32))
+        let look = |interval: PathBuf| {
+            await_changes(&interval)?;
+            let kept = Found::named(interval.join(&name)).ok();
+            let links =
+                kept.filter(|kept| identity(kept) == identity(file)).map(|it| it.stat.stx_nlink);
+            Some((interval, links))
+        };
+        self.0.iter().flat_map(|store| entries(store)).flat_map(within).filter_map(look).collect()
     }
+}
+
+/// Each interval, and if that keeps a certain file, the link count that the file had at that look.
+type Census = Vec<(PathBuf, Option<u32>)>;
+
+fn own_links(census: &Census) -> Option<u32> {
+    let counts = || census.iter().filter_map(|&(_, links)| links);
+    Some(counts().next_back()?.saturating_sub(counts().count() as u32))
+}
+
+/// A file's link count changes before its new name can be found, and a lookup does not wait for that. Reading
+/// the directory does.
+fn await_changes(directory: &Path) -> Option<()> {
+    let opened =
+        rustix::fs::open(directory, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    RawDir::new(opened, &mut [MaybeUninit::uninit(); 512]).next();
+    Some(())
 }
 
 /// How many names a file has in the stores above the path that it had. This uses no heap.
