@@ -12,4 +12,4 @@
 - The tester's idea for a fix: save the directory's number at home and check it on arrival, as for open files, and stat "." first so that the mount follows the rename. A snapshot saves the same text.
 - Found by: the files tester (a model)
 
-The stopped rank now looks at `.` first, so that a mount follows the rename, and checks that the path still leads there. In the job's directories the new copy compares the inode number of what it has entered, and refuses the move on a difference. A rollback does not compare, since it makes a removed directory anew.
+The stopped rank now looks a name up in `.` first, so that a mount follows the rename, and checks that the path still leads there. In the job's directories the new copy compares the inode number of what it has entered, and refuses the move on a difference. A rollback does not compare, since it makes a removed directory anew.

@@ -12,4 +12,6 @@
 - The tester's idea for a fix: look at "." before the name is saved, and compare the directory's number when the snapshot is taken.
 - Found by: the clients tester (a model)
 
-The same cause and fix as [a move's](moved-rank-works-in-another-directory-after-a-rename.md): the stopped rank looks at `.` first, so that its mount follows the rename, and the snapshot fails if the path then leads elsewhere.
+The same cause and fix as [a move's](moved-rank-works-in-another-directory-after-a-rename.md): the stopped rank looks a name up in `.` first, so that its mount follows the rename, and the snapshot fails if the path then leads elsewhere.
+
+The first version only looked at `.` itself. The script passed once with that, and later had its snapshot refused each time: a mount follows a rename only when it asks home for a name inside the directory. So the rank looks up a name that no cache can hold, and the agent makes the mount doubt its listings before a snapshot's survey, as it did before a move's. That costs a cloud rank's stop a round trip or two.

@@ -1,6 +1,6 @@
 //! The working directory, which a new copy enters by its name.
 
-use rustix::fs::{AtFlags, CWD, StatxFlags};
+use rustix::fs::{Access, AtFlags, CWD, StatxFlags};
 
 use crate::identity::is_in_job;
 use crate::procfs;
@@ -14,8 +14,14 @@ pub struct Directory {
 }
 
 impl Directory {
-    /// A mount learns that another node has renamed it only at the next call there, so this makes one.
+    /// A mount learns that another node has renamed it only when it next asks home for a name there. No cache
+    /// holds the name that this asks for.
     pub fn save() -> Result<Directory, Failure> {
+        if is_in_job(procfs::directory()?.bytes()) {
+            let unique =
+                PathText::format(format_args!("causeway-look-{}", crate::now().as_nanos()));
+            let _absent = rustix::fs::access(unique.as_c_str(), Access::EXISTS);
+        }
         let inode = inode_at(&PathText::from_bytes(b"."))?;
         let path = procfs::directory()?;
         let directory = Directory { path, inode: is_in_job(path.bytes()).then_some(inode) };
@@ -39,6 +45,7 @@ impl Directory {
 }
 
 fn inode_at(path: &PathText) -> Result<u32, Failure> {
-    let found = rustix::fs::statx(CWD, path.as_c_str(), AtFlags::empty(), StatxFlags::BASIC_STATS);
+    let found =
+        rustix::fs::statx(CWD, path.as_c_str(), AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS);
     Ok(found.or_cannot("find its working directory")?.stx_ino as u32)
 }

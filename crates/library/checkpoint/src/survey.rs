@@ -117,21 +117,12 @@ impl Survey {
         our_descriptors: &[RawFd],
         our_ranges: &[Range<usize>],
     ) -> Result<(), Failure> {
-        let temporary = TemporaryFiles::list()?;
-        self.bytes += temporary.carried_bytes();
-        self.temporary.extend(temporary.files().map(|(path, is_written)| OpenFile {
-            path: OsStr::from_bytes(path).to_owned(),
-            usage: if is_written { Usage::Writes } else { Usage::Reads },
-        }));
-        let mut inventory = Inventory::begin(procfs::directory()?.bytes(), our_ranges, &temporary)?;
-        let all = descriptors::list(our_descriptors)?;
+        let (all, mut named) = (descriptors::list(our_descriptors)?, Vec::new());
         for descriptor in all.iter() {
             let Some(path) = descriptor.path() else { continue };
             let noted = descriptor.classify(&path, &all).and_then(|kind| match kind {
-                descriptors::Kind::Named => match Lock::of(descriptor.number, &path)? {
-                    _ if temporary.carries(path.bytes()) => Ok(()),
-                    lock => descriptor.add_to(&mut inventory, &path, lock),
-                },
+                descriptors::Kind::Named => Lock::of(descriptor.number, &path)
+                    .map(|lock| named.push((descriptor, path, lock))),
                 descriptors::Kind::Deleted => {
                     self.bytes += descriptor.size().unwrap_or(0);
                     Lock::of(descriptor.number, &path).map(drop)
@@ -139,6 +130,19 @@ impl Survey {
                 _ => Ok(()),
             });
             noted.unwrap_or_else(|failure| self.add_obstacle(&failure));
+        }
+        // These come second, so that they include each that the running process had open above.
+        let temporary = TemporaryFiles::list()?;
+        self.bytes += temporary.carried_bytes();
+        self.temporary.extend(temporary.files().map(|(path, is_written)| OpenFile {
+            path: OsStr::from_bytes(path).to_owned(),
+            usage: if is_written { Usage::Writes } else { Usage::Reads },
+        }));
+        let mut inventory = Inventory::begin(procfs::directory()?.bytes(), our_ranges, &temporary)?;
+        for (descriptor, path, lock) in
+            named.iter().filter(|(_, path, _)| !temporary.carries(path.bytes()))
+        {
+            descriptor.add_to(&mut inventory, path, *lock)?;
         }
         self.files = Files::decode(inventory.bytes()).expect("it has just been written");
         Ok(())

@@ -94,10 +94,8 @@ impl Source for Original<'_> {
             self.job.guard_natives(self.job.setting.get().ok_or_else(ended)?).await?;
         }
         self.job.count_temporary_files(self.copy, self.attempt, companions).await?;
-        if self.departure.is_some() {
-            // Whoever asks for a move may just have replaced a file that the rank has mapped.
-            self.job.doubt_input();
-        }
+        // Somebody may just have replaced a file that the rank has mapped, or renamed its directory.
+        self.job.doubt_input();
         let answer = self.job.with_process(self.copy, |process| process.ask(Question::Survey));
         let answer = answer.ok_or_else(ended)?.await.map_err(|_| ended())?;
         // A snapshot parts no ranks, and must not keep the others frozen while it waits for a command.
