@@ -159,12 +159,55 @@ fn a_nodes_own_file_stands_in_only_for_an_equal_one() {
     let lab = lab_after(LAB, "echo new > outside/equal; echo new > outside/stale");
     let copies = "mkdir outside; cd outside; echo new > equal; echo old > stale; echo own > staged";
     lab.exec("east-0", &format!("sh -c '{copies}'")).succeeded();
+    let finished = in_east(&lab, "", "cd ../outside; cat equal; test -e staged || echo absent");
+    assert_eq!(finished.succeeded().said("staged is on a node but not").stdout, "new\nabsent\n");
     assert_eq!(
-        in_east(&lab, "", "cd ../outside; cat equal staged").succeeded().stdout,
-        "new\nown\n"
+        in_east(&lab, "--scratch outside", "cat ../outside/staged").succeeded().stdout,
+        "own\n"
     );
     let finished = in_east(&lab, "", "cat ../outside/stale; true").exited(1);
     assert_eq!(finished.said("different file").stdout, "");
+}
+
+#[test]
+fn a_copy_of_a_terabyte_costs_only_what_is_read_and_no_byte_of_that_differs() {
+    let make = |word| {
+        format!(
+            "truncate -s 1T outside/set; echo {word} | dd of=outside/set bs=1M seek=700000 conv=notrunc"
+        )
+    };
+    let lab = lab_after(LAB, &make("new"));
+    lab.exec("east-0", &format!("sh -c 'mkdir outside; {}'", make("old"))).succeeded();
+    let read = |megabytes| {
+        in_east(&lab, "", &format!("od -An -c -N3 -j{megabytes}M ../outside/set | xargs -0 echo"))
+    };
+    assert!(read(500_000).succeeded().stdout.contains("\\0"));
+    assert_eq!(read(700_000).exited(1).said("different file").stdout.trim(), "");
+}
+
+#[test]
+fn ordinary_programs_run_on_a_node_whose_etc_differs_in_every_file() {
+    let lab = lab_after(LAB, "true");
+    let differ = r#"set -e; mkdir etc; mount -t tmpfs none etc
+        find /etc ! -type d -perm -o=r -exec cp -a --parents -t . {} +
+        echo colleague:x:54321:54321::/:/bin/sh >> etc/passwd
+        find etc -type f -exec sh -c 'for file; do echo >> "$file"; done' sh {} +
+        mount --bind etc /etc"#;
+    let cloud = lab.spawn("east-0", "sh");
+    cloud.write_input(differ);
+    cloud.close_input();
+    cloud.wait().succeeded();
+    lab.write(
+        "job/script.py",
+        "import ctypes, locale, mimetypes, platform, pwd, socket, ssl, time
+locale.setlocale(locale.LC_ALL, ''), mimetypes.init(), platform.platform(), time.localtime()
+socket.gethostbyname('localhost'), socket.getservbyname('ssh'), ssl.create_default_context()
+netcdf, file = ctypes.CDLL('libnetcdf.so.19'), ctypes.c_int()
+print(netcdf.nc_create(b'out.nc', 0x1000, ctypes.byref(file)), pwd.getpwuid(54321).pw_name)",
+    );
+    let commands = "set -e; PATH=/usr/bin:/bin; python3 script.py; exec > log
+        bash -c date; id; ls -l; df .; perl -MPOSIX -e 1; tar czf all.tgz script.py; ls /etc";
+    assert_eq!(in_east(&lab, "", commands).succeeded().stdout, "0 colleague\n");
 }
 
 #[test]

@@ -1,60 +1,22 @@
 //! What a node outside home may learn of the paths that lie outside the job's directories.
 
+mod places;
+
 use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+pub use places::{KERNEL, describes_machine, is_fixed, is_system, is_under, temporary_folder};
 use serde::{Deserialize, Serialize};
 
 use crate::programs::Cargo;
 use crate::protocol::{BLOCK_BYTES, Stat};
 
-/// The distribution's programs and libraries with their own data, and what chooses among them.
-const SYSTEM: [&str; 17] = [
-    "/bin",
-    "/etc/alternatives",
-    "/etc/ld.so.cache",
-    "/etc/ld.so.preload",
-    "/etc/localtime",
-    "/lib",
-    "/lib32",
-    "/lib64",
-    "/sbin",
-    "/usr/bin",
-    "/usr/include",
-    "/usr/lib",
-    "/usr/lib32",
-    "/usr/lib64",
-    "/usr/libexec",
-    "/usr/sbin",
-    "/usr/share",
-];
-
-/// These describe a running kernel and its daemons, so home's are never shown.
-pub const KERNEL: [&str; 3] = ["/dev", "/proc", "/sys"];
-
-/// Each node has its own.
-const TEMPORARY: [&str; 2] = ["/tmp", "/var/tmp"];
-
-/// A longer file is compared by this many blocks, evenly spread. Every node reads them.
-const COMPARED_BLOCKS_MAX: u64 = 256;
-
-pub fn is_under(path: &Path, places: &[impl AsRef<Path>]) -> bool {
-    places.iter().any(|place| path.starts_with(place))
-}
-
-pub fn is_system(path: &Path) -> bool {
-    is_under(path, &SYSTEM)
-}
-
-/// The folder in `/tmp` or `/var/tmp` that holds `path`. If it holds one of the job's directories, it is seen as at home.
-pub fn temporary_folder(path: &Path) -> Option<PathBuf> {
-    let top = TEMPORARY.into_iter().find(|top| path.starts_with(top))?;
-    Some(Path::new(top).join(path.strip_prefix(top).ok()?.iter().next()?))
-}
+/// A part takes about as long to hash as a round trip does.
+const PART_BYTES: u64 = 64 << 20;
 
 /// Paths are absolute, with no `..`, and no link before their last part.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,8 +25,11 @@ pub enum Query {
     Find(Vec<OsString>),
     /// The same, for all that the job's programs look at as they start.
     FindStart,
-    /// A rank wants a [`Sight::Withheld`] file. This succeeds if the node has an equal copy.
-    Want { path: OsString, own: Option<Fingerprint> },
+    /// A rank wants a [`Sight::Withheld`] file. These parts of the node's copy, if it has one, must be
+    /// [`Finding::Equal`].
+    Want { path: OsString, own: Vec<(u64, Fingerprint)> },
+    /// A rank has found nothing at a path where only the node has something.
+    Miss(OsString),
     /// A rank lists a directory, in which the node has these names. Positions are home's own.
     List { path: OsString, own: Vec<OsString>, position: u64 },
     /// A rank tries to change this path. It always fails.
@@ -87,12 +52,15 @@ pub enum Change {
 pub enum Finding {
     /// The paths that were asked for, and each that the kernel will ask for if it follows a link there.
     Trail {
-        sights: Vec<(OsString, Sight)>,
+        /// Each says whether the job's user, and so any rank at home, could change what is there.
+        sights: Vec<(OsString, Sight, bool)>,
         /// The code among these is about to be opened.
         needed: Vec<OsString>,
     },
     /// Names, each with the file type bits of its mode, and the position of any further ones.
     Names(Vec<(OsString, u32)>, Option<u64>),
+    /// Home's file, and whether it [has settled](Stat::has_settled).
+    Equal { stat: Stat, has_settled: bool },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -141,23 +109,47 @@ impl NameSet {
     }
 }
 
-/// Tells two copies of a file apart.
+/// Tells two copies of a file apart, by their size and one part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint([u8; 32]);
 
 impl Fingerprint {
-    pub fn of(file: &File) -> io::Result<Self> {
+    /// The parts that hold some bytes. The last takes in the rest of the file, so that none is short
+    /// enough to be guessed.
+    pub fn parts(size: u64, bytes: Range<u64>) -> Range<u64> {
+        let part = |offset: u64| (offset / PART_BYTES).min((size / PART_BYTES).max(1) - 1);
+        if bytes.is_empty() { 0..0 } else { part(bytes.start)..part(bytes.end - 1) + 1 }
+    }
+
+    pub fn of(file: &File, part: u64) -> io::Result<Self> {
         let size = file.metadata()?.len();
         let (mut hasher, mut block) = (blake3::Hasher::new(), vec![0; BLOCK_BYTES as usize]);
         hasher.update(&size.to_le_bytes());
-        let blocks = size.div_ceil(BLOCK_BYTES);
-        let compared = blocks.min(COMPARED_BLOCKS_MAX);
-        for index in 0..compared {
-            let offset = index * (blocks - 1) / (compared - 1).max(1) * BLOCK_BYTES;
-            let block = &mut block[..(size - offset).min(BLOCK_BYTES) as usize];
+        let last = Self::parts(size, size..size + 1).start;
+        let end = if part < last { (part + 1) * PART_BYTES } else { size };
+        for offset in (part.min(last) * PART_BYTES..end).step_by(block.len()) {
+            let block = &mut block[..(end - offset).min(BLOCK_BYTES) as usize];
             file.read_exact_at(block, offset)?;
             hasher.update(block);
         }
         Ok(Self(hasher.finalize().into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_byte_counts_in_the_part_that_holds_it() {
+        let (file, size) = (tempfile::tempfile().unwrap(), 2 * PART_BYTES + 3);
+        file.set_len(size).unwrap();
+        assert_eq!(Fingerprint::parts(size, 0..u64::MAX), 0..2);
+        for offset in [0, PART_BYTES - 1, PART_BYTES, size - 1] {
+            let part = Fingerprint::parts(size, offset..offset + 1).start;
+            let before = Fingerprint::of(&file, part).unwrap();
+            file.write_all_at(b"x", offset).unwrap();
+            assert_ne!(Fingerprint::of(&file, part).unwrap(), before, "at {offset}");
+        }
     }
 }

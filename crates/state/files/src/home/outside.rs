@@ -1,7 +1,9 @@
-//! Answers a node's queries about paths outside the job's directories, and names each refusal.
+//! Answers a node's queries about paths outside the job's directories.
 
 mod code;
+mod copies;
 mod foresight;
+mod refusals;
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
@@ -12,23 +14,22 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime};
 
-use rustix::fs::{Access, OFlags};
+use rustix::fs::Access;
 use rustix::io::Errno;
 
-use super::keys::is_key;
 use super::links::Walk;
 use super::open_file::error_number;
 use super::tree::is_public;
-use super::{Home, Server, Trouble, calls};
-use crate::descriptors::{is_program, link_contents, open_plain, path_of, reopen};
+use super::{Home, Server, calls};
+use crate::descriptors::{is_program, link_contents, open_plain, path_of};
 use crate::protocol::{Answer, Entry, Stat};
 use crate::sight::{
-    Change, Finding, Fingerprint, KERNEL, NameSet, Query, Sight, is_system, is_under,
+    Finding, KERNEL, NameSet, Query, Sight, describes_machine, is_system, is_under,
 };
 use code::Code;
-
-/// After so many the user has the idea.
-const NAMED_REFUSALS_MAX: usize = 20;
+use copies::Fingerprints;
+pub use refusals::Refusal;
+use refusals::{Told, is_exhaustion};
 
 /// The most names in a [`NameSet`], which then takes 48 KiB.
 const NAME_SET_MAX: usize = 16 << 10;
@@ -45,21 +46,9 @@ pub struct Outside {
     pub code: Code,
     /// What the job's programs look at as they start, by any name.
     pub start: Mutex<Vec<PathBuf>>,
-    /// Every node asks about the same files, which are read once.
-    fingerprints: Mutex<HashMap<PathBuf, (Stat, Fingerprint)>>,
+    fingerprints: Fingerprints,
     name_sets: Mutex<HashMap<PathBuf, (Stat, Option<NameSet>)>>,
-    refused: Mutex<HashSet<PathBuf>>,
-}
-
-/// Why a rank cannot do what it could at home.
-#[derive(Clone, Copy)]
-pub enum Refusal {
-    Unserved,
-    Different,
-    Unlisted,
-    ReadOnly,
-    Key,
-    Special,
+    told: Told,
 }
 
 impl Outside {
@@ -67,10 +56,10 @@ impl Outside {
         Self {
             began: (Instant::now(), SystemTime::now()),
             code: Code::default(),
-            fingerprints: Mutex::default(),
+            fingerprints: Fingerprints::default(),
             start: Mutex::default(),
             name_sets: Mutex::default(),
-            refused: Mutex::default(),
+            told: Told::default(),
         }
     }
 }
@@ -85,66 +74,23 @@ impl Server {
 impl Home {
     pub fn answer_query(&self, query: Query) -> io::Result<Answer> {
         let finding = match query {
-            Query::Find(paths) => self.find(&paths),
+            Query::Find(paths) => self.find(&paths)?,
             Query::FindStart => self.find_start(),
             Query::List { path, own, position } => self.names(path.as_ref(), &own, position)?,
-            Query::Want { path, own } => return self.compare(path.as_ref(), own),
+            Query::Want { path, own } => self.compare(path.as_ref(), &own)?,
+            Query::Miss(path) => {
+                self.tell_of_miss(path.as_ref());
+                return Ok(Answer::Done);
+            }
             Query::Change(path, change) => return Err(self.refuse_change(path.as_ref(), change)),
             Query::MayWrite(path) => {
                 // Where home has nothing, the rank has the node's own file, which is read-only.
-                let found = open_outside(path.as_ref()).map_err(|_| Errno::ROFS)?;
+                let found = self.open_or(path.as_ref(), Errno::ROFS)?;
                 rustix::fs::access(path_of(&found), Access::WRITE_OK)?;
                 return Ok(Answer::Done);
             }
         };
         Ok(Answer::Found(finding))
-    }
-
-    /// Tells the user, fails the job, and gives the rank's error.
-    pub fn refuse(&self, path: &Path, refusal: Refusal) -> io::Error {
-        let mut refused = self.outside.refused.lock().unwrap();
-        if refused.len() < NAMED_REFUSALS_MAX && refused.insert(path.to_owned()) {
-            let folder = path.ancestors().find(|place| place.is_dir()).unwrap_or(path).display();
-            let (remedy, shown) = (format!("run with --files {folder}"), path.display());
-            let cause = match refusal {
-                _ if self.tree.is_secret(path) => "tried to use a cluster's own file".into(),
-                Refusal::Key => "tried to use a private key, and none is ever served".into(),
-                Refusal::Special => {
-                    "tried to open a pipe, socket or device that its node did not make, \
-                                     and those reach only the processes of one host"
-                        .into()
-                }
-                Refusal::Unserved => format!("tried to use a path that is not served; {remedy}"),
-                Refusal::Different => format!("has a different file at this path; {remedy}"),
-                Refusal::Unlisted => {
-                    format!("tried to list a directory that is not served; {remedy}")
-                }
-                Refusal::ReadOnly => {
-                    format!("tried to write outside the job's directories; {remedy}")
-                }
-            };
-            (self.report)(Trouble::Refused(format!(
-                "{shown}: the job fails, since a remote rank {cause}"
-            )));
-        }
-        if let Refusal::ReadOnly = refusal { Errno::ROFS } else { Errno::ACCESS }.into()
-    }
-
-    /// A change that would fail at home too is no difference.
-    pub fn refuse_change(&self, path: &Path, change: Change) -> io::Error {
-        let is_own = |found: Metadata| found.uid() == rustix::process::geteuid().as_raw();
-        let skipped = usize::from(matches!(change, Change::Name));
-        let existing = path.ancestors().skip(skipped).find(|it| it.symlink_metadata().is_ok());
-        match existing.map(|place| rustix::fs::access(place, Access::WRITE_OK)) {
-            Some(Err(Errno::ACCESS))
-                if matches!(change, Change::Attributes) && path.metadata().is_ok_and(is_own) => {}
-            Some(Err(error)) => return error.into(),
-            _ => {}
-        }
-        match is_cache(path) {
-            true => Errno::ROFS.into(),
-            false => self.refuse(path, Refusal::ReadOnly),
-        }
     }
 
     /// Opens the file that a link has pinned, for its attributes only.
@@ -155,11 +101,18 @@ impl Home {
         }
     }
 
+    fn open_or(&self, path: &Path, otherwise: Errno) -> io::Result<File> {
+        open_outside(path).map_err(|error| match is_exhaustion(&error) {
+            true => self.refuse(path, Refusal::Exhausted),
+            false => otherwise.into(),
+        })
+    }
+
     fn is_target(&self, path: &Path) -> bool {
         self.targets.hold(path) && !self.tree.hides(path) && !is_under(path, &KERNEL)
     }
 
-    fn find(&self, paths: &[OsString]) -> Finding {
+    fn find(&self, paths: &[OsString]) -> io::Result<Finding> {
         let (mut trail, mut needed) = (Trail::new(), Vec::new());
         let ends = paths.iter().map(|path| self.add_trail(Walk::to(path.as_ref()), &mut trail));
         // The last is the one that a rank waits for.
@@ -169,10 +122,10 @@ impl Home {
                 needed = self.add_needed(&wanted, &mut trail);
             }
         }
-        Finding::Trail {
-            sights: trail.into_iter().collect(),
-            needed: needed.into_iter().map(Into::into).collect(),
+        if let Some(wanted) = paths.last().filter(|wanted| !trail.contains_key(*wanted)) {
+            return Err(self.refuse(wanted.as_ref(), Refusal::Exhausted));
         }
+        Ok(finding(trail, needed))
     }
 
     fn find_start(&self) -> Finding {
@@ -182,19 +135,20 @@ impl Home {
             if real.starts_with(LOCALES) {
                 self.add_small_files(&real, &mut trail);
             }
-            needed.push(real.into());
+            needed.push(real);
         }
-        Finding::Trail { sights: trail.into_iter().collect(), needed }
+        finding(trail, needed)
     }
 
     /// Adds each place on a walk, and gives the one where it ends.
     fn add_trail(&self, mut walk: Walk, trail: &mut Trail) -> PathBuf {
         let asked = Instant::now();
         while let Some(place) = walk.step() {
-            let goes_on = match trail
-                .entry(place.clone().into())
-                .or_insert_with(|| self.sight(&place, asked))
-            {
+            if !trail.contains_key(place.as_os_str()) {
+                let Some(sight) = self.sight(&place, asked) else { break };
+                trail.insert(place.clone().into(), sight);
+            }
+            let goes_on = match &trail[place.as_os_str()] {
                 Sight::Link(contents) => walk.turn(contents).is_some(),
                 Sight::Directory { .. } => !self.tree.holds(&place),
                 _ => false,
@@ -206,14 +160,18 @@ impl Home {
         walk.at
     }
 
-    fn sight(&self, path: &Path, asked: Instant) -> Sight {
+    /// Gives nothing if the console lacks the means to look, which says nothing about the path.
+    fn sight(&self, path: &Path, asked: Instant) -> Option<Sight> {
         let mut examined = self.examine(path);
         if let Ok(Sight::Withheld) = examined {
             // A moved rank opens its inputs by their real paths, and follows no link to them.
             self.search_for_links(asked);
             examined = self.examine(path);
         }
-        examined.unwrap_or_else(|error| Sight::Error(error_number(error)))
+        match examined {
+            Ok(sight) => Some(sight),
+            Err(error) => (!is_exhaustion(&error)).then(|| Sight::Error(error_number(error))),
+        }
     }
 
     /// An automounter's directory, or a Lustre or ZFS one, may lead to more than it lists. Only a
@@ -265,7 +223,7 @@ impl Home {
         if !metadata.is_file() || self.tree.is_secret(path) {
             return Ok(Sight::Withheld);
         }
-        if let Some(code) = self.offer_code(path, &found, &metadata) {
+        if let Some(code) = self.offer_code(path, &found, &metadata)? {
             return Ok(code);
         }
         Ok(match self.is_target(path) {
@@ -278,10 +236,10 @@ impl Home {
         // A link in the job's directories, or in `/proc`, may be a node's own or lead to a secret.
         let mut walk = Walk::from_root(parent);
         while let Some(place) = walk.step() {
-            let found = open_outside(&place)
-                .ok()
-                .filter(|_| !self.tree.holds(&place))
-                .ok_or(Errno::NOENT)?;
+            if self.tree.holds(&place) {
+                return Err(Errno::NOENT.into());
+            }
+            let found = open_outside(&place)?;
             if found.metadata()?.is_symlink() {
                 walk.turn(&link_contents(&found)?).ok_or(Errno::LOOP)?;
             }
@@ -302,39 +260,10 @@ impl Home {
         link_contents(link).map(Sight::Link)
     }
 
-    /// A wrong guess at a file's content fails the job, so this tells a node nothing that goes unnoticed.
-    fn compare(&self, path: &Path, own: Option<Fingerprint>) -> io::Result<Answer> {
-        let found = open_outside(path).map_err(|_| Errno::NOENT)?;
-        if is_cache(path) {
-            return Err(Errno::NOENT.into());
-        }
-        // A rank at home could not read it either.
-        rustix::fs::access(path_of(&found), Access::READ_OK)?;
-        let Some(own) = own else {
-            return Err(
-                self.refuse(path, if is_key(&found) { Refusal::Key } else { Refusal::Unserved })
-            );
-        };
-        let stat = Stat::from(&found.metadata()?);
-        let mut known = self.outside.fingerprints.lock().unwrap();
-        let fingerprint = match known.get(path).filter(|(then, _)| then.version() == stat.version())
-        {
-            Some(&(_, fingerprint)) => Ok(fingerprint),
-            None => reopen(&found, OFlags::RDONLY).and_then(|file| Fingerprint::of(&file)),
-        };
-        known.extend(
-            fingerprint.as_ref().map(|&fingerprint| (path.to_owned(), (stat, fingerprint))),
-        );
-        match fingerprint.is_ok_and(|fingerprint| fingerprint == own) {
-            true => Ok(Answer::Done),
-            false => Err(self.refuse(path, Refusal::Different)),
-        }
-    }
-
     /// A directory's names, if the node knows them all or may read them all. To leave some out would
     /// make them look absent.
     fn names(&self, path: &Path, own: &[OsString], position: u64) -> io::Result<Finding> {
-        let found = open_outside(path).map_err(|_| Errno::NOENT)?;
+        let found = self.open_or(path, Errno::NOENT)?;
         let is_open =
             self.is_target(path) || is_system(path) && is_public(path, &found.metadata()?);
         let own: HashSet<_> = own.iter().collect();
@@ -345,6 +274,9 @@ impl Home {
         for Entry { name, kind, .. } in
             entries.into_iter().filter(|it| it.name != "." && it.name != "..")
         {
+            if describes_machine(&path.join(&name)) {
+                continue;
+            }
             if !is_open && !own.contains(&name) && !self.is_named_anyway(&path.join(&name)) {
                 return Err(self.refuse(path, Refusal::Unlisted));
             }
@@ -373,10 +305,33 @@ impl Home {
             Some(is_public(path, &metadata) && is_program(&File::open(path).ok()?))
         };
         self.tree.roots().any(|root| root.starts_with(path))
+            || is_system(path)
             || self.targets.lie_in(path)
             || self.outside.code.is_shipped(path)
             || !self.tree.is_private(path) && is_public_program() == Some(true)
     }
+}
+
+fn finding(trail: Trail, needed: Vec<PathBuf>) -> Finding {
+    let sights = trail.into_iter().map(|(path, sight)| {
+        let is_alterable = is_alterable(path.as_ref());
+        (path, sight, is_alterable)
+    });
+    Finding::Trail {
+        sights: sights.collect(),
+        needed: needed.into_iter().map(Into::into).collect(),
+    }
+}
+
+/// Whether this user could change what is at a path, or on the way to it.
+fn is_alterable(path: &Path) -> bool {
+    let is_open =
+        |place: &Path| is_own(place) || rustix::fs::access(place, Access::WRITE_OK).is_ok();
+    !is_system(path) && path.ancestors().any(is_open)
+}
+
+fn is_own(path: &Path) -> bool {
+    path.metadata().is_ok_and(|found| found.uid() == rustix::process::geteuid().as_raw())
 }
 
 fn open_outside(path: &Path) -> io::Result<File> {

@@ -9,6 +9,8 @@ use tempfile::TempPath;
 
 use crate::sight::{KERNEL, is_under};
 
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
 /// A directory of the job, and how a node can recognise it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Share {
@@ -21,7 +23,38 @@ enum Sign {
     /// A file that home has just made. Machines cloned from one image agree on everything older.
     Marker(OsString),
     /// For a directory in which home may not write.
-    Inode(u64),
+    Inode(Option<Inode>),
+}
+
+/// The `statfs` types of NFS, Lustre, GPFS, BeeGFS, Ceph and PanFS.
+const NETWORK_FILE_SYSTEMS: [u32; 6] =
+    [0x6969, 0x0bd0_0bd0, 0x4750_4653, 0x1983_0326, 0x00c3_6400, 0xaad7_aaea];
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Inode {
+    number: u64,
+    changed: (i64, i64),
+    /// The boot and the device.
+    disk: (Vec<u8>, u64),
+    is_remote: bool,
+}
+
+impl Inode {
+    fn of(directory: &Path) -> Option<Self> {
+        let (found, system) = (directory.metadata().ok()?, rustix::fs::statfs(directory).ok()?);
+        Some(Self {
+            number: found.ino(),
+            changed: (found.ctime(), found.ctime_nsec()),
+            disk: (std::fs::read(BOOT_ID).ok()?, found.dev()),
+            is_remote: NETWORK_FILE_SYSTEMS.contains(&(system.f_type as u32)),
+        })
+    }
+
+    /// Another machine's own disk may be a clone of home's, so only a file server's is believed.
+    fn is(&self, homes: &Self) -> bool {
+        (self.number, self.changed) == (homes.number, homes.changed)
+            && (self.is_remote || self.disk == homes.disk)
+    }
 }
 
 /// Keeps the marker files in the job's directories, until it is dropped.
@@ -40,7 +73,7 @@ impl Marker {
                 .tempfile_in(root)
             {
                 Ok(file) => Sign::Marker(files.push_mut(file.into_temp_path()).as_os_str().into()),
-                Err(_) => Sign::Inode(root.metadata().map_or(0, |directory| directory.ino())),
+                Err(_) => Sign::Inode(Inode::of(root)),
             };
             Share { path: root.into(), sign }
         };
@@ -57,8 +90,9 @@ impl Share {
     pub fn is_here(&self, in_home_domain: bool) -> bool {
         match &self.sign {
             Sign::Marker(file) => Path::new(file).exists(),
-            Sign::Inode(inode) => {
-                in_home_domain && self.path().metadata().is_ok_and(|found| found.ino() == *inode)
+            Sign::Inode(homes) => {
+                let both = Inode::of(self.path()).zip(homes.as_ref());
+                in_home_domain && both.is_some_and(|(own, homes)| own.is(homes))
             }
         }
     }
@@ -71,7 +105,7 @@ pub struct MountTable([u8; 32]);
 impl MountTable {
     pub fn of_this_host() -> std::io::Result<Self> {
         let mut hasher = blake3::Hasher::new();
-        hasher.update(&std::fs::read("/proc/sys/kernel/random/boot_id")?);
+        hasher.update(&std::fs::read(BOOT_ID)?);
         let table = std::fs::read("/proc/self/mountinfo")?;
         let table = String::from_utf8_lossy(&table);
         // The device, the directory on it, and where that is mounted; see proc_pid_mountinfo(5).

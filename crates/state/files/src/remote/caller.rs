@@ -23,6 +23,12 @@ pub fn session_of(thread: u32) -> Option<u32> {
     Some(getsid(Some(Pid::from_raw(thread as i32))).ok()?.as_raw() as u32)
 }
 
+/// Whether this thread is a restorer's. It takes its rank's name before the program runs again.
+pub fn is_restorer(thread: u32) -> bool {
+    let name = fs::read_to_string(format!("/proc/{thread}/comm"));
+    name.is_ok_and(|name| name.trim_end() == "restorer")
+}
+
 /// Whether no process of this thread's rank holds the file with this inode number in a descriptor or
 /// a mapping. In doubt, one does.
 pub async fn has_let_go(thread: u32, inode: u64) -> bool {

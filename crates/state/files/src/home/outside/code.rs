@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fs::{File, Metadata};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -21,8 +22,8 @@ use crate::sight::{Sight, is_system};
 pub struct Code {
     /// The canonical paths of the job's programs and of the libraries that they start with.
     shipped: Mutex<HashSet<PathBuf>>,
-    /// Every node asks about the same files, which are read once.
-    described: Mutex<HashMap<PathBuf, (Stat, Cargo)>>,
+    /// Every node asks about the same files, which are read once their version can vouch for them.
+    described: Mutex<HashMap<PathBuf, (Option<Stat>, Cargo)>>,
     offered: Mutex<HashMap<BlobId, (PathBuf, Stat)>>,
 }
 
@@ -53,28 +54,37 @@ impl Home {
         path: &Path,
         found: &File,
         metadata: &Metadata,
-    ) -> Option<Sight> {
+    ) -> io::Result<Option<Sight>> {
         let (code, is_private) = (&self.outside.code, self.tree.is_private(path));
         let is_public = !is_private && is_public(path, metadata);
         let is_served = !is_private && self.tree.holds(path);
         let is_known_code = code.is_shipped(path) || is_public && is_system(path);
         if !(is_known_code || is_public || is_served || self.is_target(path)) {
-            return None;
+            return Ok(None);
         }
         let stat = Stat::from(metadata);
         let mut described = code.described.lock().unwrap();
-        if described.get(path).is_none_or(|(then, _)| then.version() != stat.version()) {
-            let file = reopen(found, OFlags::RDONLY).ok()?;
+        let has_settled = stat.has_settled();
+        if described
+            .get(path)
+            .is_none_or(|(then, _)| then.is_none_or(|it| it.version() != stat.version()))
+        {
+            let file = match reopen(found, OFlags::RDONLY) {
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(None),
+                file => file?,
+            };
             if !is_known_code && !is_program(&file) || is_key(&file) {
-                return None;
+                return Ok(None);
             }
-            let cargo = Cargo::describe(path, &file).ok()?;
-            described
-                .insert(path.to_owned(), (stat, if is_served { cargo.covered() } else { cargo }));
+            let cargo = Cargo::describe(path, &file)?;
+            described.insert(
+                path.to_owned(),
+                (has_settled.then_some(stat), if is_served { cargo.covered() } else { cargo }),
+            );
         }
         let cargo = described[path].1.clone();
         // Of equal files, the one that was seen last is the likeliest to be there still.
         code.offered.lock().unwrap().insert(cargo.blob(), (path.to_owned(), stat));
-        Some(Sight::Code(stat, cargo))
+        Ok(Some(Sight::Code(stat, cargo)))
     }
 }

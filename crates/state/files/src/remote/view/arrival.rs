@@ -5,16 +5,16 @@ use std::ffi::OsString;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Instant;
 
+use causeway_fence::Horizon;
 use causeway_program_store::Shown;
 use futures::future::join_all;
 use tokio::net::UnixStream;
 
 use crate::listener::Listener;
 
-use super::{View, is_setting};
-use crate::sight::{Query, Sight};
+use super::View;
+use crate::sight::{Query, Sight, describes_machine};
 
 impl View {
     /// Answers the list of paths on each connection from the agent.
@@ -28,23 +28,30 @@ impl View {
     async fn answer(self: Arc<Self>, stream: UnixStream) -> io::Result<()> {
         let (mut reader, mut writer) = causeway_mesh::messages(stream);
         let paths: Vec<OsString> = reader.expect().await?;
+        let horizon = self.session.fence.horizon(None);
         let places = paths.iter().flat_map(|path| Path::new(path).ancestors());
-        let unknown =
-            places.filter(|place| !self.is_waypoint(place) && self.recall(place).is_none());
+        let unknown = places
+            .filter(|place| !self.is_waypoint(place) && self.recall(place, horizon).is_none());
         let unknown: BTreeSet<_> = unknown.map(OsString::from).collect();
         if !unknown.is_empty() {
             let _ = self.learn(Query::Find(unknown.into_iter().collect()), "/".as_ref()).await;
         }
-        writer.send(&join_all(paths.iter().map(|path| self.prepare(path.as_ref()))).await).await
+        writer
+            .send(&join_all(paths.iter().map(|path| self.prepare(path.as_ref(), horizon))).await)
+            .await
     }
 
-    async fn prepare(self: &Arc<Self>, path: &Path) -> Shown {
-        if is_setting(path) && self.own.find(path).is_ok() {
+    async fn prepare(self: &Arc<Self>, path: &Path, horizon: Horizon) -> Shown {
+        if describes_machine(path) {
             return Shown::Own;
         }
-        match self.sight(path).await {
+        let sight = match self.recall(path, horizon) {
+            Some(sight) => Ok(sight),
+            None => self.renew(path, horizon).await,
+        };
+        match sight {
             Ok(Sight::Code(_, cargo)) => {
-                self.sights.lock().unwrap().hold(path, Instant::now());
+                self.sights.lock().unwrap().hold(path);
                 match self.land(&cargo).await {
                     Some(_) => Shown::Code(cargo.content()),
                     None => Shown::Nothing,
@@ -53,7 +60,6 @@ impl View {
             Ok(Sight::Target { output }) => Shown::Target { output },
             Ok(Sight::Directory { is_target: true, .. }) => Shown::Target { output: false },
             Ok(Sight::Withheld | Sight::Directory { .. }) => Shown::Own,
-            Ok(Sight::Error(_)) if !self.hides_own(path) => Shown::Own,
             _ => Shown::Nothing,
         }
     }

@@ -2,10 +2,8 @@
 
 use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
-use std::fs::File;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
@@ -18,7 +16,8 @@ use fuser::{
 };
 
 use super::numbers::stat_of;
-use super::{Node, View, error_number};
+use super::reading::Opened;
+use super::{Node, View};
 use crate::protocol::{Answer, Stat};
 use crate::remote::filesystem::Filesystem;
 use crate::remote::replies::{attributes, done, errno, extended, kind, waypoint};
@@ -35,7 +34,7 @@ pub struct ViewFilesystem {
 struct Tables {
     /// With the count of lookups of each. Every other inode is a target's.
     nodes: HashMap<INodeNo, (PathBuf, Node, u64)>,
-    files: HashMap<FileHandle, Arc<File>>,
+    files: HashMap<FileHandle, Opened>,
     listings: HashMap<FileHandle, Vec<(OsString, u32)>>,
 }
 
@@ -95,12 +94,12 @@ impl fuser::Filesystem for ViewFilesystem {
 
     fn lookup(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (path, thread) = (self.path(parent).join(name), caller.pid());
-        self.spawn(async move |this| match this.view.find(&path).await {
+        self.spawn(async move |this| match this.view.find(thread, &path).await {
             Err(number) => reply.error(Errno::from_i32(number)),
             Ok(Node::Target) => this.targets.0.find_entry(thread, None, path, reply),
             Ok(node) => {
                 let (attributes, trust) =
-                    (attributes(&stat_of(&path, &node)), this.view.trust_time(&path));
+                    (attributes(&stat_of(&path, &node)), this.view.trust_time(&path, &node));
                 let mut tables = this.tables.lock().unwrap();
                 let lookups = tables.nodes.get(&attributes.ino).map_or(0, |known| known.2);
                 tables.nodes.insert(attributes.ino, (path, node, lookups + 1));
@@ -121,7 +120,7 @@ impl fuser::Filesystem for ViewFilesystem {
     fn getattr(&self, caller: &Caller, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         match self.node(ino) {
             Some((path, node)) => {
-                reply.attr(&self.view.trust_time(&path), &attributes(&stat_of(&path, &node)))
+                reply.attr(&self.view.trust_time(&path, &node), &attributes(&stat_of(&path, &node)))
             }
             None => self.targets.getattr(caller, ino, handle, reply),
         }
@@ -163,14 +162,10 @@ impl fuser::Filesystem for ViewFilesystem {
             {
                 return reply.error(Errno::from_i32(number));
             }
-            let opened = match &node {
-                Node::Code(_, cargo) => this.view.open_code(cargo).await,
-                _ => this.view.own.open(&path).map_err(error_number),
-            };
-            match opened {
+            match this.view.open(&path, node).await {
                 Ok(file) => {
                     let handle = this.new_handle();
-                    this.tables.lock().unwrap().files.insert(handle, Arc::new(file));
+                    this.tables.lock().unwrap().files.insert(handle, file);
                     reply.opened(handle, FopenFlags::FOPEN_KEEP_CACHE);
                 }
                 Err(number) => reply.error(Errno::from_i32(number)),
@@ -192,11 +187,11 @@ impl fuser::Filesystem for ViewFilesystem {
         let Some(file) = self.tables.lock().unwrap().files.get(&handle).cloned() else {
             return self.targets.read(caller, ino, handle, offset, length, flags, owner, reply);
         };
-        let mut bytes = vec![0; length as usize];
-        match file.read_at(&mut bytes, offset) {
-            Ok(read) => reply.data(&bytes[..read]),
-            Err(error) => reply.error(error.into()),
-        }
+        let thread = caller.pid();
+        self.spawn(async move |this| match this.view.read(thread, file, offset, length).await {
+            Ok(bytes) => reply.data(&bytes),
+            Err(number) => reply.error(Errno::from_i32(number)),
+        });
     }
 
     fn flush(
@@ -207,11 +202,13 @@ impl fuser::Filesystem for ViewFilesystem {
         owner: LockOwner,
         reply: ReplyEmpty,
     ) {
-        if self.is_target(ino) {
-            self.targets.flush(caller, ino, handle, owner, reply)
-        } else {
-            reply.ok()
-        }
+        let Some(file) = self.tables.lock().unwrap().files.get(&handle).cloned() else {
+            return self.targets.flush(caller, ino, handle, owner, reply);
+        };
+        let thread = caller.pid();
+        self.spawn(async move |this| {
+            done(reply, this.view.read(thread, file, 0, 0).await.map(|_| Answer::Done))
+        });
     }
 
     fn release(

@@ -11,7 +11,11 @@ use crate::remote::replies::waypoint;
 pub fn stat_of(path: &Path, node: &Node) -> Stat {
     let number = |version| BuildHasherDefault::<DefaultHasher>::default().hash_one((path, version));
     let (stat, inode) = match node {
-        Node::Code(stat, _) | Node::Own(stat) => (*stat, number(Some(stat.version()))),
+        Node::Code(stat, cargo) => (
+            *stat,
+            BuildHasherDefault::<DefaultHasher>::default().hash_one((stat.version(), cargo)),
+        ),
+        Node::Copy(stat, _) | Node::Own(stat) => (*stat, number(Some(stat.version()))),
         Node::Directory(stat) => (*stat, number(None)),
         Node::Link(contents) => {
             let link =

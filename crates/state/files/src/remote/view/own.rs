@@ -1,30 +1,26 @@
 //! The node's own files, which the view covers.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::path::Path;
 
 use rustix::fs::{Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
 
 use super::Node;
 use crate::descriptors::{is_program, link_contents, path_of, reopen};
-use crate::protocol::Stat;
-use crate::sight::Fingerprint;
 
 pub struct OwnRoot {
     root: OwnedFd,
-    fingerprints: Mutex<HashMap<PathBuf, (Stat, Fingerprint)>>,
 }
 
 impl OwnRoot {
     pub fn new(root: OwnedFd) -> Self {
-        Self { root, fingerprints: Mutex::default() }
+        Self { root }
     }
 
     /// An absolute link must not lead into the view, which would then wait for itself.
@@ -55,16 +51,6 @@ impl OwnRoot {
 
     pub(super) fn is_code(&self, path: &Path) -> bool {
         self.open(path).is_ok_and(|file| is_program(&file))
-    }
-
-    pub(super) fn fingerprint(&self, path: &Path) -> io::Result<(Stat, Fingerprint)> {
-        let file = self.open(path)?;
-        let stat = Stat::from(&file.metadata()?);
-        let mut known = self.fingerprints.lock().unwrap();
-        if known.get(path).is_none_or(|(then, _)| then.version() != stat.version()) {
-            known.insert(path.to_owned(), (stat, Fingerprint::of(&file)?));
-        }
-        Ok(known[path])
     }
 
     pub(super) fn list(&self, path: &Path) -> BTreeMap<OsString, u32> {

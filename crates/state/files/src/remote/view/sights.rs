@@ -4,19 +4,23 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use causeway_fence::{Fence, Stamp};
+use causeway_fence::Horizon;
 use causeway_program_store::is_library;
 
-use crate::sight::{Sight, is_system};
+use crate::remote::knowledge::Asked;
+use crate::sight::{Sight, is_fixed, is_system};
 
 /// With the kernel's own share, a change at home reaches a rank within a second.
 const TRUST_TIME: Duration = Duration::from_millis(900);
 
-/// How long code that was fetched for a rank stays as the rank was promised. Its image may take minutes.
+/// How long code that was fetched for a rank is kept for its restorer. Its image may take minutes.
 const HOLD_TIME: Duration = Duration::from_secs(600);
 
 /// A path that has gone unused for this long is not renewed along with others.
 const IDLE_TIME: Duration = Duration::from_secs(600);
+
+/// The same, where only a message has put it in doubt. That may happen at every step of a model.
+const BUSY_TIME: Duration = Duration::from_secs(2);
 
 /// The folders for particular processors that glibc's loader tries in each directory of a search path.
 const LOADER_FOLDERS: [&str; 6] =
@@ -27,9 +31,11 @@ pub struct Sights(HashMap<PathBuf, Known>);
 
 struct Known {
     sight: Sight,
-    asked: (Instant, Stamp),
+    /// Whether a rank at home could change it, and then tell a rank here.
+    is_alterable: bool,
+    asked: Asked,
     used: Instant,
-    held: Option<Instant>,
+    held: Option<(Sight, Instant)>,
 }
 
 /// Whether this is one of the many places in which a shell or the loader tries a name.
@@ -41,63 +47,79 @@ fn is_searched(path: &Path) -> bool {
 }
 
 impl Known {
-    /// A job keeps the system's files as it first saw them.
     fn is_fresh(&self, path: &Path, now: Instant) -> bool {
-        is_system(path) || path == "/usr" || now - self.asked.0 < TRUST_TIME
+        is_fixed(path) || now - self.asked.time < TRUST_TIME
     }
 
-    fn is_held(&self, now: Instant) -> bool {
-        self.held.is_some_and(|since| now - since < HOLD_TIME)
+    fn is_current(&self, path: &Path, horizon: Horizon, now: Instant) -> bool {
+        let is_doubted = self.is_alterable && !horizon.admits(self.asked.stamp);
+        is_fixed(path) || self.is_fresh(path, now) && !is_doubted
+    }
+
+    /// Another user's program may make a file that a rank then announces. Nobody waits so for code.
+    fn shows_absence(&self, path: &Path, horizon: Horizon, now: Instant) -> bool {
+        let is_awaited = !is_system(path) && !is_searched(path);
+        self.is_current(path, horizon, now) && (!is_awaited || horizon.admits(self.asked.stamp))
     }
 }
 
 impl Sights {
-    pub fn learn(&mut self, path: PathBuf, sight: Sight, asked: (Instant, Stamp)) {
+    pub fn learn(&mut self, path: PathBuf, sight: Sight, is_alterable: bool, asked: Asked) {
         let (used, held) =
-            self.0.get(&path).map_or((asked.0, None), |known| (known.used, known.held));
-        self.0.insert(path, Known { sight, asked, used, held });
+            self.0.remove(&path).map_or((asked.time, None), |known| (known.used, known.held));
+        self.0.insert(path, Known { sight, is_alterable, asked, used, held });
     }
 
     pub fn forget(&mut self, path: &Path) {
         self.0.remove(path);
     }
 
-    pub fn hold(&mut self, path: &Path, now: Instant) {
+    pub fn is_alterable(&self, path: &Path) -> bool {
+        self.0.get(path).is_some_and(|known| known.is_alterable)
+    }
+
+    /// Keeps what is known of a path, and of the way to it, whatever is learnt later.
+    pub fn hold(&mut self, path: &Path) {
         for place in path.ancestors() {
-            self.0.get_mut(place).into_iter().for_each(|known| known.held = Some(now));
+            if let Some(known) = self.0.get_mut(place) {
+                known.held = Some((known.sight.clone(), Instant::now()));
+            }
         }
     }
 
-    pub fn recall(&mut self, path: &Path, fence: &Fence, now: Instant) -> Option<Sight> {
-        // Another rank may have made the file and then told this one. Nobody waits so for code.
-        let shows_absence = |known: &Known| {
-            let is_current =
-                is_system(path) || is_searched(path) || fence.is_current(known.asked.1);
-            known.is_fresh(path, now) && is_current
-        };
+    pub fn held(&self, path: &Path) -> Option<Sight> {
+        let (sight, since) = self.0.get(path)?.held.as_ref()?;
+        (since.elapsed() < HOLD_TIME).then(|| sight.clone())
+    }
+
+    pub fn recall(&mut self, path: &Path, horizon: Horizon, now: Instant) -> Option<Sight> {
         if let Some(known) = self.0.get_mut(path) {
             known.used = now;
             let is_good = match known.sight {
-                Sight::Error(_) => shows_absence(known),
+                Sight::Error(libc::ENOENT | libc::EACCES) => {
+                    known.shows_absence(path, horizon, now)
+                }
+                Sight::Error(_) => false,
                 Sight::Withheld => is_system(path),
-                _ => known.is_fresh(path, now) || known.is_held(now),
+                _ => known.is_current(path, horizon, now),
             };
             return is_good.then(|| known.sight.clone());
         }
         let folder = self.0.get_mut(path.parent()?)?;
         folder.used = now;
         let Sight::Directory { names: Some(names), .. } = &folder.sight else { return None };
-        (shows_absence(folder) && !names.may_hold(path.file_name()?))
+        (folder.shows_absence(path, horizon, now) && !names.may_hold(path.file_name()?))
             .then_some(Sight::Error(libc::ENOENT))
     }
 
     /// What to ask for along with a path that could not be recalled: whatever is likely to be wanted next.
-    pub fn companions(&self, path: &Path, now: Instant) -> Vec<PathBuf> {
+    pub fn companions(&self, path: &Path, horizon: Horizon, now: Instant) -> Vec<PathBuf> {
         let is_code = self.0.get(path).is_some_and(|known| matches!(known.sight, Sight::Code(..)));
         let starts_program = is_code || is_searched(path);
         let is_due = |(place, known): &(&PathBuf, &Known)| {
             let is_related = starts_program || place.starts_with(path);
-            is_related && !known.is_fresh(place, now) && now - known.used < IDLE_TIME
+            let idle_time = if known.is_fresh(place, now) { BUSY_TIME } else { IDLE_TIME };
+            is_related && !known.is_current(place, horizon, now) && now - known.used < idle_time
         };
         let mut due: Vec<_> =
             self.0.iter().filter(is_due).map(|(place, _)| place.clone()).collect();
@@ -108,28 +130,29 @@ impl Sights {
 
 #[cfg(test)]
 mod tests {
+    use causeway_fence::Fence;
+
     use super::*;
     use crate::remote::replies::waypoint;
     use crate::sight::NameSet;
 
     #[test]
-    fn news_from_another_node_ends_the_absence_of_data_but_not_of_code() {
+    fn news_ends_the_absence_of_data_and_all_that_a_rank_could_change() {
         let directory = tempfile::tempdir().unwrap();
-        let (fence, now) =
-            (Fence::create(&directory.path().join("fence")).unwrap(), Instant::now());
-        let mut sights = Sights::default();
+        let fence = Fence::create(&directory.path().join("fence")).unwrap();
+        let (mut sights, asked) = (Sights::default(), Asked::now(&fence));
         let names = Some(NameSet::of(["there".into()].into_iter()));
-        let folder = Sight::Directory {
-            stat: waypoint("/".as_ref()),
-            is_target: false,
-            names,
-            listing: None,
-        };
-        sights.learn("/opt".into(), folder, (now, fence.stamp()));
-        let mut is_absent = |path: &str, now| sights.recall(path.as_ref(), &fence, now).is_some();
-        assert!(is_absent("/opt/flag", now) && !is_absent("/opt/there", now));
+        let stat = waypoint("/".as_ref());
+        let folder = Sight::Directory { stat, is_target: false, names, listing: None };
+        sights.learn("/opt".into(), folder.clone(), false, asked);
+        sights.learn("/mine".into(), folder, true, asked);
+        let now = asked.time;
+        let mut knows =
+            |path: &str, now| sights.recall(path.as_ref(), fence.horizon(None), now).is_some();
+        assert!(knows("/opt/flag", now) && !knows("/opt/there", now) && knows("/mine", now));
         fence.hear();
-        assert!(!is_absent("/opt/flag", now) && is_absent("/opt/libx.so.1", now));
-        assert!(!is_absent("/opt/libx.so.1", now + TRUST_TIME));
+        assert!(!knows("/opt/flag", now) && knows("/opt/libx.so.1", now) && knows("/opt", now));
+        assert!(!knows("/mine", now) && !knows("/mine/libx.so.1", now));
+        assert!(!knows("/opt/libx.so.1", now + TRUST_TIME));
     }
 }
