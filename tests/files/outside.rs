@@ -219,7 +219,15 @@ fn a_link_that_a_cloud_makes_or_moves_opens_nothing_in_any_job() {
          ln -s hop/secret job/through",
     );
     let plant = "ln -s ../outside/secret made; ln -s ../outside hop; mv a/moved .; ln a/twin twin; mv a/b b";
+    // While the secret exists each step is refused, since a copy of the directory would lose the marks.
+    lab.exec("home-login", "chmod 600 outside/secret").succeeded();
+    for step in plant.split("; ") {
+        in_east(&lab, "", &format!("{step}; true")).exited(1).said("tried to aim a link");
+    }
+    lab.exec("home-login", "mv outside away").succeeded();
     in_east(&lab, "", &format!("{plant}; ln -s outside/secret inner")).succeeded();
+    lab.exec("home-login", "mv away outside").succeeded();
+    in_east(&lab, "--files job/hop", "true").failed().said("touch -h");
     for link in ["made", "through", "moved", "twin", "b/c/link"] {
         assert_eq!(lab.read(&format!("job/{link}")), "private\n");
         let finished = in_east(&lab, "", &format!("cat {link}; true")).exited(1);

@@ -1,33 +1,24 @@
 //! The links that the user left in the job's directories, and the targets that they open to nodes.
-//!
-//! A link that a node makes or moves opens nothing. That must outlast the job, and a link can hold no
-//! extended attribute, so it is marked by its time of modification, which nodes cannot set.
+
+mod foreign;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::ffi::{OsStr, OsString};
-use std::fs::{File, Metadata};
+use std::fs::Metadata;
 use std::io;
-use std::os::fd::OwnedFd;
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, RwLock};
 use std::time::{Duration, Instant};
 
-use rustix::fs::{AtFlags, Mode, OFlags, Timespec, Timestamps};
-use rustix::io::Errno;
+use foreign::is_foreign;
+pub use foreign::{links_on_the_way, make_marked, real_path};
 
 use super::outside::Refusal;
 use super::tree::is_public;
 use super::{Home, Trouble};
-use crate::descriptors::{link_contents, open_plain, path_of};
+use crate::descriptors::{link_contents, open_plain};
 use crate::sight::{KERNEL, is_under, temporary_folder};
-
-/// A second in September 2001. Whole seconds survive Lustre, `tar` and `rsync`.
-const MARK_SECONDS: i64 = 1_000_000_007;
-
-/// A new link has this name until it is marked.
-const UNMARKED_PREFIX: &str = ".causeway-link-";
 
 /// Linux follows no more.
 const HOPS_MAX: usize = 40;
@@ -47,8 +38,9 @@ const SAMPLED_TARGETS_MAX: usize = 1024;
 
 #[derive(Default)]
 pub struct Targets {
-    /// Canonical paths. A target stays for the whole job, whatever becomes of its link.
-    pinned: RwLock<BTreeSet<PathBuf>>,
+    /// Canonical paths. A target stays for the whole job, whatever becomes of its link. Each has
+    /// the user whose link it was, if that is a stranger.
+    pinned: RwLock<BTreeMap<PathBuf, Option<u32>>>,
     /// When the last search began, and how long it took.
     searched: Mutex<Option<(Instant, Duration)>>,
 }
@@ -57,13 +49,27 @@ impl Targets {
     /// Whether this is a target, or lies in one.
     pub fn hold(&self, path: &Path) -> bool {
         let pinned = self.pinned.read().unwrap();
-        path.ancestors().any(|place| pinned.contains(place))
+        path.ancestors().any(|top| {
+            pinned
+                .get(top)
+                .is_some_and(|stranger| stranger.is_none_or(|it| may_read(it, top, path)))
+        })
+    }
+
+    /// Says whether that opens anything new.
+    fn add(&self, target: &Path, stranger: Option<u32>) -> bool {
+        let (was_held, mut pinned) = (self.hold(target), self.pinned.write().unwrap());
+        let covers = |top| pinned.get(top).is_some_and(|it| it.is_none() || *it == stranger);
+        if !was_held || !target.ancestors().any(covers) {
+            pinned.insert(target.into(), stranger);
+        }
+        !was_held
     }
 
     pub fn sample(&self) -> Vec<std::ffi::OsString> {
         let pinned = self.pinned.read().unwrap();
         let places: BTreeMap<_, _> =
-            pinned.iter().map(|target| (target.parent(), target)).collect();
+            pinned.keys().map(|target| (target.parent(), target)).collect();
         // A node that lacks a file system lacks many places, so spread samples find it.
         let step = places.len().div_ceil(SAMPLED_TARGETS_MAX).max(1);
         places.into_values().step_by(step).map(Into::into).collect()
@@ -73,7 +79,7 @@ impl Targets {
     pub fn lie_in(&self, directory: &Path) -> bool {
         let pinned = self.pinned.read().unwrap();
         let mut from_there = pinned.range(directory.to_owned()..);
-        from_there.next().is_some_and(|target| target.starts_with(directory))
+        from_there.next().is_some_and(|(target, _)| target.starts_with(directory))
     }
 }
 
@@ -121,9 +127,8 @@ impl Home {
         let is_input = |target: &PathBuf| {
             target.is_file() || target.read_dir().is_ok_and(|mut names| names.next().is_some())
         };
-        if let Some(target) =
-            resolve(link).filter(|target| self.is_temporary(target)).filter(is_input)
-        {
+        let target = self.resolve(link).map(|(target, _)| target);
+        if let Some(target) = target.filter(|target| self.is_temporary(target)).filter(is_input) {
             return Err(self.refuse(&target, Refusal::Unserved));
         }
         self.follow(link);
@@ -140,13 +145,12 @@ impl Home {
         if self.tree.hides(link) {
             return None;
         }
-        let target = resolve(link).filter(|target| target.parent().is_some())?;
+        let (target, stranger) =
+            self.resolve(link).filter(|(target, _)| target.parent().is_some())?;
         if self.tree.holds(&target) || self.tree.hides(&target) || self.is_temporary(&target) {
             return None;
         }
-        if !self.targets.hold(&target)
-            && self.targets.pinned.write().unwrap().insert(target.clone())
-        {
+        if self.targets.add(&target, stranger) {
             new.push(target.clone());
         }
         Some(target)
@@ -169,54 +173,45 @@ impl Home {
         }
     }
 
-    /// Marks the link at a path that a node is about to move, or all links in the directory there.
-    pub fn mark_links(&self, path: &Path) -> io::Result<()> {
-        let (mut paths, mut links) = (vec![path.to_owned()], Vec::new());
-        while let Some(path) = paths.pop() {
-            let found = open_plain(&path)?;
-            let metadata = found.metadata()?;
-            if metadata.is_symlink() && !is_marked(&metadata) {
-                self.follow(&path);
-                links.push(path);
-            } else if metadata.is_dir() {
-                for entry in path_of(&found).read_dir()? {
-                    let entry = entry?;
-                    paths.extend(
-                        (!entry.file_type()?.is_file()).then(|| path.join(entry.file_name())),
-                    );
+    /// Where a link leads, if no node had a hand in that. Another user's link leads only to what is theirs
+    /// or anybody's, so that they cannot open this user's files. That user is given too.
+    fn resolve(&self, link: &Path) -> Option<(PathBuf, Option<u32>)> {
+        let (mut walk, mut strangers) = (Walk::to(link), Vec::new());
+        while let Some(place) = walk.step() {
+            let found = open_plain(&place).ok().filter(|_| !is_under(&place, &KERNEL))?;
+            let metadata = found.metadata().ok()?;
+            if metadata.is_symlink() {
+                // A node can rename any link into this place, and so choose where `..` leads.
+                let is_steered = self.tree.holds(&place) && walk.ahead.contains(&"..".into());
+                if is_steered || is_foreign(&place, &metadata) {
+                    return None;
                 }
+                let is_trusted = [0, rustix::process::geteuid().as_raw()].contains(&metadata.uid());
+                strangers.extend((!is_trusted).then_some(metadata.uid()));
+                walk.turn(&link_contents(&found).ok()?)?;
             }
         }
-        links.iter().try_for_each(|link| {
-            let (parent, name) = self.tree.parent(link.as_os_str())?;
-            mark(&parent, name)
-        })
+        let target = walk.at.symlink_metadata().ok()?;
+        let is_theirs = strangers.iter().all(|&owner| owner == target.uid());
+        (is_theirs || is_public_file(&walk.at)).then_some((walk.at, strangers.pop()))
     }
 }
 
-/// Makes a node's link. It is never seen unmarked under its own name.
-pub fn make_marked(contents: &OsStr, parent: &OwnedFd, name: &OsStr) -> io::Result<()> {
-    let first_name = OsString::from(format!("{UNMARKED_PREFIX}{:032x}", rand::random::<u128>()));
-    rustix::fs::symlinkat(contents, parent, &first_name)?;
-    // NFS cannot rename without replacing.
-    let made = mark(parent, &first_name).and_then(|()| {
-        Ok(rustix::fs::linkat(parent, &first_name, parent, name, AtFlags::empty())?)
-    });
-    rustix::fs::unlinkat(parent, &first_name, AtFlags::empty())?;
-    made
+fn is_public_file(path: &Path) -> bool {
+    path.symlink_metadata().is_ok_and(|found| found.is_file() && is_public(path, &found))
 }
 
-fn mark(parent: &OwnedFd, name: &OsStr) -> io::Result<()> {
-    let time = Timespec { tv_sec: MARK_SECONDS, tv_nsec: 0 };
-    let times = Timestamps { last_access: time, last_modification: time };
-    rustix::fs::utimensat(parent, name, &times, AtFlags::SYMLINK_NOFOLLOW)?;
-    let link = rustix::fs::openat(parent, name, OFlags::PATH | OFlags::NOFOLLOW, Mode::empty())?;
-    // Some file systems keep no times for links.
-    is_marked(&File::from(link).metadata()?).then_some(()).ok_or(Errno::PERM.into())
-}
-
-fn is_marked(link: &Metadata) -> bool {
-    link.mtime() == MARK_SECONDS
+/// Whether a user who reaches `top` could read a path in it. They are taken to be in the group of their own `top`.
+fn may_read(user: u32, top: &Path, path: &Path) -> bool {
+    let group = top.metadata().ok().filter(|top| top.uid() == user).map(|top| top.gid());
+    path.ancestors().take_while(|place| place.starts_with(top)).all(|place| {
+        let right = if place == path { libc::S_IROTH } else { libc::S_IXOTH };
+        let allows = |found: Metadata| {
+            let rights = if Some(found.gid()) == group { right | right << 3 } else { right };
+            found.uid() == user || found.mode() & rights != 0
+        };
+        place.symlink_metadata().map_or_else(|it| it.kind() == io::ErrorKind::NotFound, allows)
+    })
 }
 
 /// Steps along a path as the kernel would, and gives each place that it looks at. The caller says
@@ -260,26 +255,4 @@ impl Walk {
         self.hops += 1;
         (self.hops <= HOPS_MAX).then_some(())
     }
-}
-
-/// Where a link leads, if no node had a hand in that. Another user's link leads only to what is theirs
-/// or anybody's, so that they cannot open this user's files.
-fn resolve(link: &Path) -> Option<PathBuf> {
-    let (mut walk, mut strangers) = (Walk::to(link), Vec::new());
-    while let Some(place) = walk.step() {
-        let is_unmarked = place.file_name()?.as_bytes().starts_with(UNMARKED_PREFIX.as_bytes());
-        if is_unmarked || is_under(&place, &KERNEL) {
-            return None;
-        }
-        let found = open_plain(&place).ok()?;
-        let metadata = found.metadata().ok()?;
-        if metadata.is_symlink() {
-            let is_trusted = [0, rustix::process::geteuid().as_raw()].contains(&metadata.uid());
-            strangers.extend((!is_trusted).then_some(metadata.uid()));
-            walk.turn(&link_contents(&found).ok().filter(|_| !is_marked(&metadata))?)?;
-        }
-    }
-    let target = walk.at.symlink_metadata().ok()?;
-    let is_anybodys = target.is_file() && is_public(&walk.at, &target);
-    (is_anybodys || strangers.iter().all(|&owner| owner == target.uid())).then_some(walk.at)
 }

@@ -10,6 +10,7 @@ mod keys;
 mod leases;
 mod links;
 mod locks;
+mod mounts;
 mod nfs;
 mod open_file;
 mod outside;
@@ -47,6 +48,7 @@ use deadlocks::Waiters;
 use directories::Directories;
 use leases::Leases;
 use links::Targets;
+pub use links::real_path;
 use outside::Outside;
 use pool::Pool;
 use room::Rooms;
@@ -159,7 +161,7 @@ impl Server {
 
     /// Lets nodes fetch a program or library by its hash.
     pub fn ship(&self, path: PathBuf) -> io::Result<Cargo> {
-        let file = File::open(&path)?;
+        let file = File::open(real_path(&path)?)?;
         if keys::is_key(&file) {
             return Err(io::ErrorKind::PermissionDenied.into());
         }

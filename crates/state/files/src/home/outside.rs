@@ -28,8 +28,8 @@ use crate::sight::{
 };
 use code::Code;
 use copies::Fingerprints;
-pub use refusals::Refusal;
-use refusals::{Told, is_exhaustion};
+use refusals::Told;
+pub use refusals::{Refusal, is_exhaustion};
 
 /// The most names in a [`NameSet`], which then takes 48 KiB.
 const NAME_SET_MAX: usize = 16 << 10;

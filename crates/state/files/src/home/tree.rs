@@ -10,9 +10,11 @@ use std::path::{Component, Path, PathBuf};
 use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
 use rustix::io::Errno;
 
+use super::links::links_on_the_way;
+use super::mounts::Mounts;
 pub use crate::descriptors::path_of;
 
-/// What to serve. All paths are canonical.
+/// What to serve. All paths but the secrets are canonical.
 #[derive(Default)]
 pub struct Scope {
     pub directories: Vec<PathBuf>,
@@ -23,9 +25,30 @@ pub struct Scope {
     pub home: Option<PathBuf>,
 }
 
-impl Scope {
+/// A [`Scope`], with every name of what it hides.
+struct Bounds {
+    directories: Vec<PathBuf>,
+    secrets: Vec<PathBuf>,
+    homes: Vec<PathBuf>,
+    /// The links by which the user reaches the secrets. What took their place would be trusted.
+    ways: Vec<PathBuf>,
+}
+
+impl Bounds {
+    fn of(Scope { directories, secrets, home }: Scope) -> io::Result<Self> {
+        let mounts = Mounts::read()?;
+        let names = |path: PathBuf| mounts.names_of(&path);
+        let links = secrets.iter().flat_map(|path| links_on_the_way(path).unwrap_or_default());
+        Ok(Self {
+            ways: links.map(|(link, _)| link).flat_map(names).collect(),
+            secrets: secrets.iter().flat_map(|path| path.canonicalize()).flat_map(names).collect(),
+            homes: home.into_iter().flat_map(names).collect(),
+            directories,
+        })
+    }
+
     fn hides(&self, path: &Path) -> bool {
-        let dot_entry = self.home.as_ref().and_then(|home| {
+        let dot_entry = self.homes.iter().find_map(|home| {
             let first = path.strip_prefix(home).ok()?.iter().next()?;
             first.as_encoded_bytes().starts_with(b".").then(|| home.join(first))
         });
@@ -42,13 +65,14 @@ impl Scope {
 
     /// Whether renaming this path would bring something hidden into view.
     fn shelters(&self, path: &Path) -> bool {
-        let mut guarded = self.secrets.iter().chain(&self.home).chain(&self.directories);
+        let mut guarded =
+            self.secrets.iter().chain(&self.ways).chain(&self.homes).chain(&self.directories);
         guarded.any(|guarded| guarded.starts_with(path))
     }
 }
 
 pub struct Tree {
-    scope: Scope,
+    scope: Bounds,
     roots: Vec<(PathBuf, OwnedFd)>,
 }
 
@@ -76,7 +100,10 @@ impl Tree {
             })?;
             Ok((root, descriptor))
         };
-        Ok(Self { roots: sorted.into_iter().map(open).collect::<io::Result<_>>()?, scope })
+        Ok(Self {
+            roots: sorted.into_iter().map(open).collect::<io::Result<_>>()?,
+            scope: Bounds::of(scope)?,
+        })
     }
 
     pub fn roots(&self) -> impl Iterator<Item = &PathBuf> {

@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::Context;
 use causeway_agent::console::ProgramContext;
-use causeway_files::Server;
+use causeway_files::{Server, real_path};
 use causeway_wire::Program;
 use rustix::fs::Access;
 
@@ -46,7 +46,7 @@ const C_LIBRARY: [&str; 9] = [
 ];
 
 pub fn directory(path: &Path) -> anyhow::Result<PathBuf> {
-    let found = path.canonicalize().and_then(|found| found.read_dir().map(|_| found));
+    let found = real_path(path).and_then(|found| found.read_dir().map(|_| found));
     found.with_context(|| format!("cannot use the directory {}", path.display()))
 }
 
@@ -63,6 +63,7 @@ pub fn find(part: &Part, number: u32) -> anyhow::Result<Program> {
     let found = found.with_context(|| {
         format!("cannot run {}: no executable file has that name", name.display())
     })?;
+    real_path(&found).with_context(|| format!("cannot run {}", name.display()))?;
     // Nodes know home's directories by their real paths. The name stays, since a program may act on it.
     let path = found
         .parent()

@@ -12,7 +12,7 @@ use rustix::fs::OFlags;
 
 use crate::descriptors::{is_program, open_plain, reopen};
 use crate::home::Home;
-use crate::home::keys::is_key;
+use crate::home::keys::holds_key;
 use crate::home::tree::is_public;
 use crate::programs::Cargo;
 use crate::protocol::{BLOCK_BYTES, BlobId, BlockKey, Stat};
@@ -73,7 +73,7 @@ impl Home {
                 Err(error) if error.kind() == io::ErrorKind::PermissionDenied => return Ok(None),
                 file => file?,
             };
-            if !is_known_code && !is_program(&file) || is_key(&file) {
+            if !is_known_code && !is_program(&file) || holds_key(&file)? {
                 return Ok(None);
             }
             let cargo = Cargo::describe(path, &file)?;

@@ -28,6 +28,10 @@ pub enum Refusal {
     ReadOnly,
     Key,
     Special,
+    /// A link of its making would lead to this path.
+    Linked,
+    /// A directory that moves cannot be searched for links.
+    Closed,
     /// The console had no descriptor or no memory left.
     Exhausted,
 }
@@ -69,8 +73,12 @@ impl Home {
     }
 
     fn explain(&self, path: &Path, refusal: Refusal) -> String {
-        let folder = path.ancestors().find(|place| place.is_dir()).unwrap_or(path).display();
-        let remedy = format!("run with --files {folder}");
+        let folder = path.ancestors().find(|place| place.is_dir()).unwrap_or(path);
+        let remedy = match self.tree.is_private(path) && !self.tree.is_private(folder) {
+            true => "dot files of your home directory are never served, so set HOME to a directory of the job"
+                .into(),
+            false => format!("run with --files {}", folder.display()),
+        };
         match refusal {
             _ if self.tree.is_secret(path) => "tried to use a cluster's own file".into(),
             Refusal::Key => "tried to use a private key, and none is ever served".into(),
@@ -83,6 +91,12 @@ impl Home {
                 "asked for it when the console was out of descriptors or memory; \
                                    start the job under a higher `ulimit -Hn`"
                     .into()
+            }
+            Refusal::Linked => {
+                format!("tried to aim a link at a path that is not served; {remedy}")
+            }
+            Refusal::Closed => {
+                "tried to move a directory that you may not list; `chmod u+rx` it".into()
             }
             Refusal::Unserved => format!("tried to use a path that is not served; {remedy}"),
             Refusal::Different => format!("has a different file at this path; {remedy}"),

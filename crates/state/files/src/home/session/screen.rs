@@ -10,11 +10,11 @@ use rustix::io::Errno;
 
 use super::Session;
 use crate::descriptors::{open_plain, path_of, reopen};
-use crate::home::keys::is_key;
-use crate::home::outside::Refusal;
+use crate::home::keys::{SEARCHED_BYTES_MAX, holds_key, starts_with_key};
+use crate::home::outside::{Refusal, is_exhaustion};
 use crate::home::tree::name_of;
 use crate::home::{Home, calls};
-use crate::protocol::{Answer, Request, Target};
+use crate::protocol::{Answer, Place, Request, Target};
 
 impl Session {
     /// Answers or refuses a request, or leaves it to run in the job's directories.
@@ -72,21 +72,39 @@ impl Session {
                 self.guard_change(home, target)?;
             }
             Request::Close(handle) => drop(self.link_targets.remove(handle)),
-            Request::Read { handle, .. } => home.keep_key(&self.files.get(*handle)?.file)?,
+            Request::Read { handle, .. } | Request::Allocate { handle, .. } => {
+                home.keep_new_key(&self.files.get(*handle)?.file)?
+            }
+            Request::Write {
+                handle,
+                place: Place::At(offset) | Place::Runs(offset, _),
+                deferred,
+                ..
+            } if *offset < SEARCHED_BYTES_MAX => {
+                let file = &self.files.get(*handle)?.file;
+                if *offset < file.metadata()?.len() {
+                    home.keep_new_key(file).inspect_err(|error| {
+                        deferred.then(|| home.lose(&name_of(file), error));
+                    })?
+                }
+            }
+            Request::Symlink { path, contents } => {
+                guard(home, path, false)?;
+                home.admit_link(path.as_ref(), contents)?;
+            }
             Request::ReadLink(Target::Path(path)) if home.tree.holds(path.as_ref()) => {
                 home.examine_served_link(path.as_ref())?
             }
             Request::List { target: Target::Path(path), .. }
             | Request::MakeDirectory { path, .. }
             | Request::MakeNode { path, .. }
-            | Request::CreateUnnamed { directory: path, .. }
-            | Request::Symlink { path, .. } => guard(home, path, false)?,
+            | Request::CreateUnnamed { directory: path, .. } => guard(home, path, false)?,
             Request::Create { path, .. } | Request::Remove { path, .. } => guard(home, path, true)?,
             Request::Link { from: Target::Path(from), to } | Request::Rename { from, to, .. } => {
                 guard(home, from, true)?;
                 guard(home, to, true)?;
                 home.tree.parent(from)?;
-                home.mark_links(from.as_ref())?;
+                home.admit_move(from.as_ref(), to.as_ref())?;
             }
             _ => {}
         }
@@ -117,7 +135,12 @@ impl Session {
 impl Home {
     /// Fails for a file that holds a private key.
     pub(in crate::home) fn keep_key(&self, file: &File) -> io::Result<()> {
-        if is_key(file) { Err(self.refuse(&name_of(file), Refusal::Key)) } else { Ok(()) }
+        if holds_key(file)? { Err(self.refuse(&name_of(file), Refusal::Key)) } else { Ok(()) }
+    }
+
+    /// Fails if a key has been copied over a file that a node has open.
+    fn keep_new_key(&self, file: &File) -> io::Result<()> {
+        if starts_with_key(file)? { self.keep_key(file) } else { Ok(()) }
     }
 }
 
@@ -138,6 +161,9 @@ fn guard(home: &Home, path: &OsStr, changes: bool) -> io::Result<()> {
     if home.tree.is_private(path.as_ref()) {
         return Err(home.refuse(path.as_ref(), Refusal::Unserved));
     }
-    let found = changes.then(|| home.tree.open(path, OFlags::PATH, Mode::empty()).ok()).flatten();
-    found.map_or(Ok(()), |found| home.keep_key(&found.into()))
+    match changes.then(|| home.tree.open(path, OFlags::PATH, Mode::empty())) {
+        Some(Ok(found)) => home.keep_key(&found.into()),
+        Some(Err(error)) if is_exhaustion(&error) => Err(error),
+        _ => Ok(()),
+    }
 }
