@@ -1,6 +1,6 @@
 # Another user's link to a directory of theirs gives the cloud the job's user's private files inside it
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/another-users-link-opens-private-files`
 - Rank: 2 (model-labelled)
 - Kind: security
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/files/src/home/links.rs:284 checks the owner of the target itself, once. `Targets::hold` (:58) then serves all that lies below that path, with the rights of `run` (read).
 - The tester's idea for a fix: remember whose link pinned a target, and check each file below it as it is opened. The pin also outlasts the file: one that the job's user later makes at a path where the other user had one is served as well (read).
 - Found by: the guards tester (a model)
+
+## The fix
+
+The cause was as read. A target remembers whose link pinned it, and each path below it is served only if that user could read it. [The decisions](../links-and-keys.md).

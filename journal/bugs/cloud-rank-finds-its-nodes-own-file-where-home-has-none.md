@@ -1,6 +1,6 @@
 # A cloud rank silently uses its node's own file at a path where home has none
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/cloud-rank-finds-its-nodes-own-file-where-home-has-none`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/files/src/remote/view/mod.rs:140 falls back on the node's own disk for whatever home lacks, except code (read; the control agrees).
 - The tester's idea for a fix: show such a path as absent unless `--scratch` or another option names it.
 - Found by: the known tester (a model)
+
+## The fix
+
+The cause was as read. The fallback is deleted: what home lacks is absent. `run` names such a path once, since release 4d4e689 let users stage data that way, and `--scratch` brings it back. `a_nodes_own_file_stands_in_only_for_an_equal_one` checks all three. [The decisions](../the-view-proves-its-copies.md).

@@ -1,6 +1,6 @@
 # A cloud rank replaces the link that leads to the cluster file, and `stop` runs its command as the operator
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/cloud-replaces-a-linked-cluster-file`
 - Rank: 2 (model-labelled)
 - Kind: security
@@ -11,3 +11,7 @@
 - The tester's cause: crates/tools/cli/src/run/mod.rs:171 keeps only the canonical paths of the secrets, so `Scope::shelters` (files/src/home/tree.rs:44) guards no link on the way to them (read).
 - The tester's idea for a fix: shelter each place that the path passes as it was given, links included, and have commands refuse a cluster file or credentials behind a marked link. A start or stop program that is named through a link in the job's directory has the same gap once the job has ended.
 - Found by: the guards tester (a model)
+
+## The fix
+
+The cause was as read. Every link on the way to the cluster file, the credentials and the start and stop commands is sheltered, as their directories are. [The decisions](../links-and-keys.md).

@@ -1,6 +1,6 @@
 # After `cp -r` of a job's directory, a link that a cloud made opens a private file
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/copied-job-directory-serves-a-clouds-link`
 - Rank: 2 (model-labelled)
 - Kind: security
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/files/src/home/links.rs:218: the only mark is the link's time of modification (read; the control keeps the time).
 - The tester's idea for a fix: put the mark where a copy keeps it, in the link's text (such as a run of `/./` that the server takes out again for ranks), or refuse a cloud's link that leads outside what is served.
 - Found by: the guards tester (a model)
+
+## The fix
+
+The cause was as read. A cloud may not aim a link at a directory or a private file that exists and is not served. One that dangles is still only marked. [The decisions](../links-and-keys.md).

@@ -1,6 +1,6 @@
 # A home node takes another disk for a read-only --files directory if their tops have one inode number
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/home-node-uses-its-own-read-only-directory-of-the-same-inode`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/files/src/home/share.rs:43 and :61 fall back on the inode number alone when no marker can be written (read; the control agrees).
 - The tester's idea for a fix: compare the file system's id and the directory's times of birth and change as well, and mount it on any doubt.
 - Found by: the known tester (a model)
+
+## The fix
+
+The cause was as read. The inode's number and time of change must match, and the node must have the directory from the same device of the same boot, or from a file server. Times and the file system's id alone, as proposed, agree on cloned disks. A read-only data disk that each node has a copy of is therefore mounted from the console.

@@ -1,6 +1,6 @@
 # A cloud rank can lengthen a key that was copied over a file that it has open, and then read it
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/key-copied-over-an-open-file-is-read`
 - Rank: 2 (model-labelled)
 - Kind: security
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/files/src/home/session/screen.rs:67 guards changes by path only. `Alter`, `Write` and `Allocate` through a handle are not checked, and a file over 64 KiB is no longer taken for a key (keys.rs:20) (read).
 - The tester's idea for a fix: search the first 64 KiB whatever the size, and check changes through handles: overwriting the key's first bytes would do as well. The guard by path is also apart from the open that follows it, so a second node could rename a directory in between (read).
 - Found by: the guards tester (a model)
+
+## The fix
+
+The cause was as read. A file's first 64 KiB are searched whatever its size, and also before a write over them or an `fallocate`. [The decisions](../links-and-keys.md).

@@ -1,6 +1,6 @@
 # A cloud rank uses up the console's descriptors, and can then change and read a private key
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/key-guard-fails-open-at-the-descriptor-limit`
 - Rank: 2 (model-labelled)
 - Kind: security
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/files/src/home/keys.rs:26 says "no key" whenever it cannot read the file: first for want of a second descriptor, and then for the mode. `guard` (session/screen.rs:135) drops its own error too (read).
 - The tester's idea for a fix: let `is_key` return the error, and fail the call on it. Search the first 64 KiB of a longer file as well.
 - Found by: the guards tester (a model)
+
+## The fix
+
+The cause was as read. The search gives its error, and the call fails with it. Only a file that the user may not read counts as no key, since no node can read it either. [The decisions](../links-and-keys.md).

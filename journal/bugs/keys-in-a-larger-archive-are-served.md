@@ -1,6 +1,6 @@
 # The cluster's own keys are served once their archive is over 64 KiB
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/keys-in-a-larger-archive-are-served`
 - Rank: 2 (model-labelled)
 - Kind: security
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/files/src/home/keys.rs:9 and :20 search only files of up to 64 KiB, and only for the text of one kind of key (read).
 - The tester's idea for a fix: no search by content can be complete, so narrow the promise, or withhold files that only their owner may read unless `--files` names them.
 - Found by: the guards tester (a model)
+
+## The fix
+
+The cause was as read. The start of every file is searched, and the small members of a tar archive. No search finds a compressed copy, and the manual says so. [The decisions](../links-and-keys.md).

@@ -1,6 +1,6 @@
 # For ten minutes after a move, a rank that loads a rebuilt plug-in afresh gets the old one
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/moved-rank-reloads-its-old-plug-in-long-after-it-was-rebuilt`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/files/src/remote/view/sights.rs:16 and :50 hold code that was fetched for an arriving rank for 600 s, also after it has arrived (read).
 - The tester's idea for a fix: end the hold when the move is decided.
 - Found by: the known tester (a model)
+
+## The fix
+
+The cause was as read. Held code is shown only to the restorer, which the view knows by its thread's name. Ending the hold with the move, as proposed, would have left the node's other ranks with old code while an image arrives. [The decisions](../the-view-proves-its-copies.md).

@@ -1,6 +1,6 @@
 # A netCDF job fails in a cloud if its user has `~/.dodsrc` or `~/.aws/config`, and the advice does not help
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/netcdf-job-fails-in-a-cloud-if-the-user-has-a-dodsrc-or-aws-config`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,7 @@
 - The tester's cause: docs/paths.md serves a dot file only where `--files` names it, `--files` takes only directories, and the message names the file's parent (from the messages; the code was not read).
 - The tester's idea for a fix: let `--files` name one file, or add a way to call a path absent, and have the message give an option that works. Do not advise serving `~/.aws`.
 - Found by: the clients tester (a model)
+
+## The fix
+
+netCDF reads five dot files as it starts (seen with `strace`), and uses them only to reach servers. A rank gets `EACCES` for those, `run` says so, and the job goes on. One with settings for Zarr, which change local files, still fails it. For any other dot file the message no longer advises a `--files` that cannot help. Letting `--files` name one file was not done: it would send passwords to the cloud.

@@ -1,6 +1,6 @@
 # A system file that a cloud rank looked for while the console was at its descriptor limit stays missing for the whole job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/system-file-stays-missing-after-the-descriptor-limit`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,7 @@
 - The tester's cause: crates/state/files/src/home/outside.rs:204 turns the console's own `EMFILE` into `Sight::Error`, as if it were a fact about the path, and crates/state/files/src/remote/view/sights.rs:46 keeps answers about the system's directories for good (read).
 - The tester's idea for a fix: fail the query for `EMFILE`, `ENFILE`, `ENOMEM` and `EIO`, so that nothing is kept. `compare` and `names` in the same file turn such errors into `ENOENT`.
 - Found by: the guards tester (a model)
+
+## The fix
+
+The cause was as read. `EMFILE`, `ENFILE` and `ENOMEM` are no longer sent as facts about a path: if a rank waits for that path, the job fails with the cause. A node keeps no error but `ENOENT` and `EACCES`. `offer_code`, `compare` and `names` had the same mistake.

@@ -24,7 +24,7 @@ use super::{Home, Server, calls};
 use crate::descriptors::{is_program, link_contents, open_plain, path_of};
 use crate::protocol::{Answer, Entry, Stat};
 use crate::sight::{
-    Finding, KERNEL, NameSet, Query, Sight, describes_machine, is_system, is_under,
+    Finding, KERNEL, NameSet, Query, Sight, describes_machine, is_fixed, is_system, is_under,
 };
 use code::Code;
 use copies::Fingerprints;
@@ -264,8 +264,7 @@ impl Home {
     /// make them look absent.
     fn names(&self, path: &Path, own: &[OsString], position: u64) -> io::Result<Finding> {
         let found = self.open_or(path, Errno::NOENT)?;
-        let is_open =
-            self.is_target(path) || is_system(path) && is_public(path, &found.metadata()?);
+        let is_open = self.is_target(path) || is_fixed(path) && is_public(path, &found.metadata()?);
         let own: HashSet<_> = own.iter().collect();
         let Answer::Entries { entries, more } = calls::list(&found, position)? else {
             return Err(Errno::IO.into());
@@ -305,7 +304,6 @@ impl Home {
             Some(is_public(path, &metadata) && is_program(&File::open(path).ok()?))
         };
         self.tree.roots().any(|root| root.starts_with(path))
-            || is_system(path)
             || self.targets.lie_in(path)
             || self.outside.code.is_shipped(path)
             || !self.tree.is_private(path) && is_public_program() == Some(true)

@@ -206,9 +206,10 @@ mod tests {
             std::fs::create_dir_all(at(path).parent().unwrap()).unwrap();
             std::fs::write(at(path), "text").unwrap();
         }
+        std::os::unix::fs::symlink("site", at("link")).unwrap();
         let scope = Scope {
             directories: vec![at(""), at(".conda/env")],
-            secrets: vec![at("site/credentials")],
+            secrets: vec![at("link/credentials")],
             home: Some(at("")),
         };
         let tree = Tree::new(scope).unwrap();
@@ -219,7 +220,7 @@ mod tests {
         for path in [".ssh/key", ".conda/token", "site/credentials/key", "run/../.ssh/key"] {
             assert!(!opens(path), "{path} was served");
         }
-        for path in ["site", ".conda", ".bashrc"] {
+        for path in ["site", "link", ".conda", ".bashrc"] {
             assert!(tree.parent(at(path).as_os_str()).is_err(), "{path} could be renamed or made");
         }
     }

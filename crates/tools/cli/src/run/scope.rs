@@ -12,7 +12,7 @@ use super::options::Options;
 use super::programs::directory;
 use crate::fleet::Fleets;
 
-/// Its paths are canonical.
+/// Its paths are canonical. The secrets are also there as the user named them, since the links on that way are guarded too.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Served {
     directories: Vec<OsString>,
@@ -32,7 +32,8 @@ impl Served {
             named.map(|path| Ok(directory(path)?.into())).collect::<anyhow::Result<_>>()?;
         let mut secrets = vec![cluster.file.clone(), cluster.file.with_file_name("credentials")];
         secrets.extend(Fleets::load(cluster)?.files().map(Into::into));
-        let secrets = secrets.iter().flat_map(|path| path.canonicalize()).map(Into::into).collect();
+        let real = secrets.iter().flat_map(|path| path.canonicalize());
+        let secrets = real.chain(secrets.clone()).map(Into::into).collect();
         Ok(Self { directories, secrets })
     }
 

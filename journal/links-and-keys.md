@@ -1,0 +1,32 @@
+# Links and keys
+
+The options below were reasoned, and only the chosen ones were built.
+
+## A mark that a copy loses
+
+`cp -r` drops the time that marks [a cloud's link](a-view-of-home.md).
+
+| Option | Verdict |
+|---|---|
+| Mark its text with `/./` | Survives any copy, but ranks at home read another text, and a rename would have to make links anew |
+| Refuse every link that leads out | Stops `python -m venv`, links to public data, and `mv run archive/run` with a relative link inside |
+| **Refuse where a directory or private file exists and is not served; mark the rest** | Using that link from a cloud would fail the job anyway |
+
+What remains: a link that dangles when it is made, whose target appears later, in a directory that is then copied without times.
+
+Where a link leads is worked out as if all names in the job's directories were directories, since a cloud can swap them afterwards. If one is a link after all, a `..` behind it opens nothing.
+
+Marking every link in a renamed directory failed on a colleague's link, and made the user's own useless in the next job. Only links whose target changes are marked.
+
+## A colleague's link
+
+Serving only files that the colleague owns would stop a project's shared inputs. Their groups cannot be looked up cheaply, so they are taken to be in the group of the directory that they own and linked to.
+
+## Keys
+
+| Option | Verdict |
+|---|---|
+| Search all bytes as they leave | A cloud reads from just past the marker, and blocks leave by another way |
+| Withhold files that only their owner can read | Everything, under `umask 077` |
+| Search whole files when they are opened | Reads a data set twice |
+| **The first 64 KiB of any file, and a tar archive's small members** | One read of 64 KiB at each open and uncached read. Compressed copies pass |
