@@ -20,7 +20,7 @@ use std::ffi::OsString;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Advice, AtFlags, CWD, StatxFlags};
+use rustix::fs::{Advice, AtFlags, CWD, FileType, StatxFlags};
 
 pub(crate) use self::attributes::ATTRIBUTE_CALLS;
 use crate::conceal::Answer;
@@ -54,16 +54,19 @@ pub struct Mounts {
 type Device = (u32, u32);
 
 /// This asks nobody, since the kernel knows.
-fn device_of(path: &Path, flags: AtFlags) -> Option<Device> {
+fn look(path: &Path, flags: AtFlags) -> Option<(Device, FileType)> {
     let flags = flags | AtFlags::STATX_DONT_SYNC;
-    let found = rustix::fs::statx(CWD, path, flags, StatxFlags::empty()).ok()?;
-    Some((found.stx_dev_major, found.stx_dev_minor))
+    let found = rustix::fs::statx(CWD, path, flags, StatxFlags::TYPE).ok()?;
+    Some((
+        (found.stx_dev_major, found.stx_dev_minor),
+        FileType::from_raw_mode(found.stx_mode.into()),
+    ))
 }
 
 impl Mounts {
     pub fn new(points: &[OsString]) -> Self {
         let points = Vec::from_iter(points.iter().map(PathBuf::from));
-        let devices = points.iter().filter_map(|it| device_of(it, AtFlags::empty())).collect();
+        let devices = points.iter().filter_map(|it| Some(look(it, AtFlags::empty())?.0)).collect();
         Self { points, devices }
     }
 
@@ -72,11 +75,14 @@ impl Mounts {
     }
 
     fn device(&self, path: &Path, flags: AtFlags) -> Option<Device> {
-        device_of(path, flags).filter(|device| self.devices.contains(device))
+        look(path, flags).map(|it| it.0).filter(|device| self.devices.contains(device))
     }
 
-    fn has_descriptor(&self, thread: Thread, descriptor: u64) -> bool {
-        self.device(&thread.descriptor(descriptor), AtFlags::empty()).is_some()
+    /// A named pipe there is the kernel's own business.
+    fn has_regular_file(&self, thread: Thread, descriptor: u64) -> bool {
+        look(&thread.descriptor(descriptor), AtFlags::empty()).is_some_and(|(device, kind)| {
+            kind == FileType::RegularFile && self.devices.contains(&device)
+        })
     }
 
     /// Does what must come before a call that the kernel then makes.
@@ -92,7 +98,7 @@ impl Mounts {
     }
 
     fn renew_source(&self, thread: Thread, descriptor: u64) -> io::Result<()> {
-        if self.has_descriptor(thread, descriptor) {
+        if self.has_regular_file(thread, descriptor) {
             let file = thread.duplicate(descriptor)?;
             rustix::fs::fstat(&file)?;
             rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?;

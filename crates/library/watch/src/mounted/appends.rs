@@ -44,7 +44,7 @@ impl Mounts {
         whence: i32,
     ) -> io::Result<()> {
         let Ok(opening) = thread.opening(descriptor) else { return Ok(()) };
-        if !opening.flags.contains(OFlags::APPEND) || !self.has_descriptor(thread, descriptor) {
+        if !opening.flags.contains(OFlags::APPEND) || !self.has_regular_file(thread, descriptor) {
             return Ok(());
         }
         let mut file = File::from(thread.duplicate(descriptor)?);
@@ -74,7 +74,7 @@ impl Mounts {
             flag => flag == libc::RWF_APPEND,
         };
         let is_right = appends == is_appender && !(appends && has_many);
-        if is_right || !self.has_descriptor(thread, descriptor) {
+        if is_right || !self.has_regular_file(thread, descriptor) {
             return None;
         }
         let bytes = gather(thread, pieces)?;
