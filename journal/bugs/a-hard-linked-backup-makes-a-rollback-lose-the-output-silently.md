@@ -1,6 +1,6 @@
 # After a hard-linked backup and a rollback, a model's output goes to nameless files, and the job succeeds
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-hard-linked-backup-makes-a-rollback-lose-the-output-silently`
 - Rank: 1 (model-labelled)
 - Kind: lost data
@@ -13,3 +13,7 @@
 - The tester's idea for a fix: tell restored ranks which inodes were renewed. A descriptor that writes should not fall back on a spare with no word.
 - Found by: the second tester of the fixes (a model)
 - Later: 180e56d on main passes the renewed inodes on, and may cure this. No build of it was at hand, so run this script on it.
+
+## The fix
+
+The cause was as read: a restore still asked for the old inode. A node now asks the console which inodes were replaced, and its check of the image, the restorer and the rank's own check all accept a copy for those. `ranks_go_on_with_the_copies_of_their_archived_and_mapped_files` holds it too, for ranks at home and in a cloud. See [Whose change is it?](../whose-change.md).

@@ -1,6 +1,6 @@
 # The loss of a home node ends the job if its rank had mapped an open file since the snapshot
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-lost-ranks-mapped-file-makes-the-rollback-fail`
 - Rank: 2 (model-labelled)
 - Kind: the job ends
@@ -13,3 +13,7 @@
 - The tester's idea for a fix: the same.
 - Found by: the second tester of the fixes (a model)
 - Later: 180e56d on main passes the renewed inodes on, and may cure this. No build of it was at hand, so run this script on it.
+
+## The fix
+
+The cause was as read: a restore still asked for the old inode. A node now asks the console which inodes were replaced, and its check of the image, the restorer and the rank's own check all accept a copy for those. `ranks_go_on_with_the_copies_of_their_archived_and_mapped_files` holds it too, for ranks at home and in a cloud. See [Whose change is it?](../whose-change.md).

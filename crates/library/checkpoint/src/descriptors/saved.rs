@@ -388,11 +388,16 @@ impl Descriptors {
                         None => !is_served(file.as_raw_fd()),
                     }
         };
-        match (found, spare) {
+        // A file that could be written may be an output that the user has moved, and no spare would take
+        // its writes there. It passes for an input only if it was replaced, as by an editor.
+        let flags = saved.opening_flags();
+        let is_input = !flags.intersects(OFlags::WRONLY | OFlags::RDWR)
+            || found.is_ok() && !flags.contains(OFlags::APPEND);
+        match (found, spare.filter(|_| is_input)) {
             (Ok(file), _) if will_do(&file) => Ok(file),
-            // The process would have gone on with a file that has lost its name.
+            // The process would have gone on with a file that has lost its name. A write to this one fails.
             (_, Some((metadata, content))) => {
-                self.unnamed(path, metadata, content, saved.opening_flags())
+                self.unnamed(path, metadata, content, flags - OFlags::WRONLY - OFlags::RDWR)
             }
             (found, None) => found.and(Err(replaced(self.path(path).to_bytes()))),
         }
