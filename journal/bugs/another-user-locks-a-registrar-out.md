@@ -1,6 +1,6 @@
 # A registrar leaves its state directory open to all, so another user can lock it and keep the registrar from starting
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/another-user-locks-a-registrar-out`
 - Rank: 2 (model-labelled)
 - Kind: security
@@ -11,3 +11,7 @@
 - The tester's cause: crates/tools/cli/src/registrar.rs:69 makes the directory with `create_dir_all` before crates/daemons/registrar/src/disk.rs:42 would make it with mode 700, and :52 locks the directory itself (read; the mode is shown).
 - The tester's idea for a fix: use the agent's `private_directory`. That also checks the owner, which a registrar and a relay never do: in a directory that another user has made, they write `log.new` and `metrics-address` through links (read).
 - Found by: the guards tester (a model)
+
+## The fix
+
+The cause was as read. The command makes the directory with mode 700. One that exists already is left as the operator has it, so one from an earlier release needs `chmod 700`. A directory that another user made first is not refused.

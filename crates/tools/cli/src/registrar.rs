@@ -1,5 +1,6 @@
 //! The command that runs a registrar.
 
+use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -66,7 +67,9 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
     let [node, console] = [node_timeout, run_timeout].map(Duration::from_secs);
     let redundancy = if snapshot_replicas { Redundancy::Replicas } else { Redundancy::Parity };
     crate::raise_descriptor_limit()?;
-    std::fs::create_dir_all(&state).with_context(|| format!("cannot make {}", state.display()))?;
+    // Whoever can open it can lock the registrar out.
+    let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&state);
+    made.with_context(|| format!("cannot make {}", state.display()))?;
     // The mesh runs on the worker, so that this thread may wait for the disk.
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
