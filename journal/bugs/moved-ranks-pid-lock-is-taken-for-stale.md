@@ -11,3 +11,5 @@
 - The tester's cause: each moved rank gets a pid namespace of its own with its old host name (crates/library/checkpoint/restorer/namespaces.rs:36), and nothing stands in for `kill` (read).
 - The tester's idea for a fix: stand in for `kill`, and answer for or forward to the pid of any rank with that host name; or stop the job with the cause; at the least, list it under Limits. `getppid` gives 0 after a move as well.
 - Found by: the moves tester (a model)
+
+Not attempted, for lack of time. `kill` would have to ask, at each `ESRCH`, whether a rank that began on this host has that pid. The console knows the ranks' pids but not their first hosts, and without those a reaped child that had a distant rank's pid would look alive for ever. The next step is to report the host name with the pid, and to ask the agent as `FenceWanted` does.

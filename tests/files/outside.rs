@@ -358,12 +358,8 @@ fn served_libraries_are_on_the_node_before_their_rank_and_keep_their_content() {
     assert_eq!(answers(), ["answer 1", "answer 2"]);
     lab.resize("move j 0:east-0").done();
     let served = rank.ask(&format!("grep -o ' {}/.*' /proc/$PPID/maps | uniq", shown(&lab, "job")));
-    assert_eq!(
-        served,
-        shown(&lab, "job/shell"),
-        "only the program may wait for home in a page fault"
-    );
-    assert_eq!(rank.ask("readlink /proc/$PPID/exe"), served);
+    assert_eq!(served, "", "no code may wait for home in a page fault, or change with its file");
+    assert_eq!(rank.ask("readlink /proc/$PPID/exe"), shown(&lab, "job/shell"));
 
     lab.write("rebuild", &format!("{LIBRARY}; rm job/one.so; library job/one.so 9"));
     lab.exec("home-login", "sh rebuild").succeeded();
