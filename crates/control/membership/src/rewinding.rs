@@ -51,9 +51,6 @@ impl Job {
 
     /// Forgets the spawns since `epoch`, the one in progress included, and what became of any member
     /// of `seats`, which are that epoch's. An undecided attempt is aborted for `reason`.
-    ///
-    /// The program will spawn again, and its children then get the numbers that they had. The console
-    /// knows by those which of their lines it has printed.
     pub(crate) fn take_worlds_back(&mut self, epoch: Epoch, seats: &[Seat], reason: &str) {
         let first_joiner = self.joiners_since(epoch).chain(self.joiners()).next().copied();
         let joiners_nodes = Vec::from_iter(self.joiners().iter().map(|seat| seat.node));
