@@ -16,3 +16,4 @@
 
 A rank says that it has gathered only when it has no collective call open that holds a leaver. All ranks drive progress in the barrier, so a call that all have started ends, and succeeds everywhere.
 Voting against the offer would never release a program that has such a call open at every barrier. Cost: a call that only some ranks have started holds the job in the barrier until the leave is refused.
+That cost was [a bug of its own](a-leave-stops-the-whole-job-while-a-stop-signal-is-posted.md), and is gone.

@@ -57,6 +57,12 @@ impl Context {
         self.0 | channel as u64
     }
 
+    /// The context that has this collective channel, and which of them it is.
+    pub(crate) fn of_collective_channel(channel: u64) -> Option<(Self, usize)> {
+        let which = (channel & Self::CHANNEL_MASK).checked_sub(Channel::Collective as u64)?;
+        Some((Self(channel & !Self::CHANNEL_MASK), which as usize))
+    }
+
     /// The context whose [`Channel::Point`] this is, if it is one.
     pub(crate) fn of_point_channel(channel: u64) -> Option<Self> {
         (channel & Self::CHANNEL_MASK == 0).then_some(Self(channel))

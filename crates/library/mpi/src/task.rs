@@ -6,8 +6,9 @@ use std::collections::VecDeque;
 use causeway_endpoint::{Completion, Envelope, Failure, Label, Mode, Pattern};
 use causeway_wire::MemberId;
 
+use crate::collective::OpenCall;
 use crate::engine::{Endpoint, Engine, Payload, RequestId, Unseen, Work};
-use crate::{Buffer, Communicator, Result, Status, runtime};
+use crate::{Buffer, Result, Status, runtime};
 
 /// A state machine that runs under the library's lock, on any thread.
 pub trait Task: Send {
@@ -24,8 +25,7 @@ pub trait Task: Send {
         None
     }
 
-    /// The communicator of a collective call.
-    fn collective_on(&self) -> Option<&Communicator> {
+    fn collective(&self) -> Option<OpenCall<'_>> {
         None
     }
 
@@ -183,12 +183,10 @@ impl Engine<'_> {
         }
     }
 
-    /// Whether a collective call is open that any of `members` takes part in.
-    pub(crate) fn is_in_collective_with(&self, members: &[MemberId]) -> bool {
-        self.requests.table.iter().any(|(_, request)| {
-            let Work::Task(running) = &request.work else { return false };
-            let communicator = running.task.collective_on();
-            communicator.is_some_and(|it| members.iter().any(|&member| it.contains(member)))
+    pub(crate) fn open_collectives(&self) -> impl Iterator<Item = OpenCall<'_>> {
+        self.requests.table.iter().filter_map(|(_, request)| match &request.work {
+            Work::Task(running) => running.task.collective(),
+            _ => None,
         })
     }
 

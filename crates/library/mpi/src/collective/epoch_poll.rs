@@ -11,6 +11,7 @@ use causeway_endpoint::Label;
 use causeway_wire::RankMap;
 
 use super::execute::Execution;
+use super::open::OpenCall;
 use super::prepare::{Manner, Prepared, Turn};
 use super::{Call, maximum_call, words};
 use crate::communicator::Channel;
@@ -144,8 +145,11 @@ struct Deferred {
 }
 
 impl Task for Deferred {
-    fn collective_on(&self) -> Option<&Communicator> {
-        Some(&self.communicator)
+    fn collective(&self) -> Option<OpenCall<'_>> {
+        let Some((_, Turn { manner, number, .. })) = self.waiting else {
+            return self.execution.as_ref()?.collective();
+        };
+        Some(OpenCall { communicator: &self.communicator, manner, number })
     }
 
     fn advance(&mut self, io: &mut Io) -> Option<Result<Status>> {

@@ -9,6 +9,7 @@ use causeway_wire::{MemberId, RankMap};
 
 use super::call::Summary;
 use super::flow::Flow;
+use super::open::OpenCall;
 use super::prepare::{BALLOT_BYTES, INPUT, Manner, OUTPUT, Prepared, ballot_spans};
 use super::state::everyone;
 use crate::engine::{Endpoint, Engine};
@@ -30,6 +31,7 @@ pub(super) struct Execution {
     reducer: Option<Reducer>,
     ballot: Option<Ballot>,
     manner: Manner,
+    number: u64,
     summary: Summary,
     recorded: Operation,
     flow: Flow,
@@ -58,8 +60,18 @@ impl Execution {
         communicator: Arc<Communicator>,
         prepared: Prepared,
     ) -> Self {
-        let Prepared { plan, buffers, reducer, balloted, manner, label, epoch, summary, flow } =
-            prepared;
+        let Prepared {
+            plan,
+            buffers,
+            reducer,
+            balloted,
+            manner,
+            number,
+            label,
+            epoch,
+            summary,
+            flow,
+        } = prepared;
         endpoint.profiler().collective(label.context, summary.bytes, causeway_endpoint::now);
         // Only blocking calls begin in the same order on all members. Each other has its own history.
         let series = if manner == Manner::Blocking { 0 } else { (label.tag as u64) << 3 };
@@ -85,6 +97,7 @@ impl Execution {
             reducer,
             ballot,
             manner,
+            number,
             summary,
             recorded,
             flow,
@@ -220,8 +233,12 @@ impl Task for Execution {
         Some(outcome.map(|()| Status::EMPTY).map_err(scoped))
     }
 
-    fn collective_on(&self) -> Option<&Communicator> {
-        Some(&self.communicator)
+    fn collective(&self) -> Option<OpenCall<'_>> {
+        Some(OpenCall {
+            communicator: &self.communicator,
+            manner: self.manner,
+            number: self.number,
+        })
     }
 
     fn describe(&self) -> Option<String> {

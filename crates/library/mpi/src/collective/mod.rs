@@ -8,6 +8,7 @@ mod discard;
 mod epoch_poll;
 mod execute;
 mod flow;
+mod open;
 mod prepare;
 mod segments;
 mod state;
@@ -21,6 +22,8 @@ pub use self::call::{Call, Reach, Root};
 pub(crate) use self::discard::discard_messages;
 use self::epoch_poll::EpochPoller;
 use self::execute::Execution;
+pub use self::open::OpenCall;
+pub(crate) use self::open::started_by_all;
 use self::prepare::{Manner, Prepared, Turn};
 pub use self::state::State;
 use crate::communicator::Context;
@@ -79,6 +82,8 @@ pub fn persistent(communicator: Arc<Communicator>, call: Call) -> Result<i32> {
     let mut poller = EpochPoller::new(communicator.collective.map());
     request::persistent(move |engine| {
         communicator.check_current()?;
+        let turn = Turn { number: communicator.collective.count_start(), ..turn };
+        prepared.number = turn.number;
         let mut choice = poller.pass(&call);
         choice.open_poll(engine, &communicator, turn)?;
         let Some(map) = choice.map() else {

@@ -42,6 +42,8 @@ pub(super) enum Manner {
 #[derive(Clone, Copy)]
 pub(super) struct Turn<'a> {
     pub manner: Manner,
+    /// How many calls have been started in this manner, with this one.
+    pub number: u64,
     pub label: Label,
     /// The context whose collective channels it uses.
     pub context: Context,
@@ -66,7 +68,7 @@ impl Turn<'static> {
             context: context.channel(Channel::Collective) + channel as u64,
             tag: (*sequence << STRAND_BITS) as i32 & i32::MAX,
         };
-        Turn { manner, label, context, map: None }
+        Turn { manner, number: *sequence, label, context, map: None }
     }
 }
 
@@ -79,6 +81,7 @@ pub(super) struct Prepared {
     /// Whether the plan works on copies of the input and output that end in a ballot.
     pub balloted: bool,
     pub manner: Manner,
+    pub number: u64,
     /// The tag's low bits are left for the strand.
     pub label: Label,
     pub epoch: Epoch,
@@ -89,7 +92,7 @@ pub(super) struct Prepared {
 impl Prepared {
     #[inline]
     pub fn new(communicator: &Communicator, call: Call, turn: Turn) -> Result<Prepared> {
-        let Turn { manner, label, map, .. } = turn;
+        let Turn { manner, number, label, map, .. } = turn;
         let inter = communicator.remote.is_some();
         let summary = call.summary(history::recording() && !inter);
         let flow = Flow::of(&call, communicator.rank);
@@ -156,6 +159,7 @@ impl Prepared {
             agreed.calls_without_ballot = 0;
         }
         Ok(Prepared {
+            number,
             plan,
             buffers,
             reducer: combining,

@@ -33,6 +33,8 @@ pub(super) struct Agreed {
     poller: EpochPoller,
     /// The calls made so far in each manner.
     pub sequences: [u64; 3],
+    /// How often persistent requests have been started.
+    pub starts: u64,
     pub calls_without_ballot: u32,
     /// For an intercommunicator, both its sides as one intracommunicator.
     pub joined: Option<Arc<Communicator>>,
@@ -94,6 +96,7 @@ impl State {
             other: None,
             poller: EpochPoller::new(map),
             sequences: [0; 3],
+            starts: 0,
             calls_without_ballot: 0,
             joined: None,
             spread: None,
@@ -123,6 +126,13 @@ impl State {
     /// Counts a non-blocking call.
     pub(super) fn pass(&self, call: &Call) -> EpochChoice {
         self.lock().poller.pass(call)
+    }
+
+    /// Counts the start of a persistent request, and gives its number.
+    pub(super) fn count_start(&self) -> u64 {
+        let mut agreed = self.lock();
+        agreed.starts += 1;
+        agreed.starts
     }
 
     /// Counts a blocking call, and says whether a barrier must come before it.

@@ -97,11 +97,15 @@ pub(super) fn vote(
 pub(super) fn gather(mut library: Library, offer: &Offer) -> Result<bool> {
     let attempt = offer.attempt;
     // The leave would fail an open call here that has succeeded elsewhere. All ranks are in this barrier
-    // and drive it on, so it ends if all have started it.
+    // and drive it on, so it ends if all have started it. Any other could not end, and fails after the leave.
     if let Change::Leave(leavers) = &offer.change {
+        let world = library.parts().0.world.clone();
+        // Only a death fails this, and that may part a call's outcome in any case.
+        let started = collective::started_by_all(&mut library, &world, leavers).unwrap_or_default();
         library.wait_on_membership(|_, engine| {
             let is_refused = engine.endpoint.notice().decided >= attempt;
-            (is_refused || !engine.is_in_collective_with(leavers)).then_some(())
+            let is_busy = engine.open_collectives().any(|call| started.includes(&call));
+            (is_refused || !is_busy).then_some(())
         });
     }
     let (membership, engine) = library.parts();
