@@ -2,13 +2,13 @@
 //!
 //! A signal handler may abort while its thread holds the heap's lock, and another thread may hold a
 //! stream's for ever. So a timer is set first. When it rings, the agent is told and the process ends,
-//! with no lock and no heap.
+//! with no lock and no heap. It starts again while the process only waits for the reader of its output.
 
 #![allow(unsafe_code)]
 
 use std::mem::ManuallyDrop;
 use std::os::unix::net::UnixStream;
-use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -32,6 +32,8 @@ static HAS_AGENT: AtomicBool = AtomicBool::new(false);
 static STATUS: AtomicI32 = AtomicI32::new(0);
 static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
 static IS_UNTOLD: AtomicBool = AtomicBool::new(false);
+static IS_FLUSHED: AtomicBool = AtomicBool::new(false);
+static SECONDS_LEFT: AtomicU32 = AtomicU32::new(GRACE_SECONDS);
 
 /// Once this holds, no other stage may be told.
 pub(crate) fn has_begun() -> bool {
@@ -45,30 +47,50 @@ pub(crate) fn note_welcome(stream: &Arc<UnixStream>) {
 
 /// Sets the timer. From here on the process ends with `status`, whether or not it reaches [`finish`].
 pub fn begin(status: i32, is_in_job: bool) {
-    extern "C" fn give_up(_: i32) {
+    STATUS.store(status, SeqCst);
+    HAS_BEGUN.store(true, SeqCst);
+    IS_UNTOLD.store(is_in_job && HAS_AGENT.load(SeqCst), SeqCst);
+    let action = SigAction::new(SigHandler::Handler(tick), SaFlags::SA_RESTART, SigSet::empty());
+    // SAFETY: the handler waits for no lock, and does not use the heap.
+    unsafe {
+        let _ = sigaction(Signal::SIGALRM, &action);
+        libc::alarm(1);
+    }
+    let _ = SigSet::from(Signal::SIGALRM).thread_unblock();
+}
+
+/// Looks every second, since a pipe that is read slowly has room now and then.
+extern "C" fn tick(_: i32) {
+    const LOSS: &str = "causeway: an aborting rank could not flush all its streams, so some output may be missing\n";
+    let is_flushed = IS_FLUSHED.load(SeqCst);
+    if !is_flushed && [libc::STDOUT_FILENO, libc::STDERR_FILENO].into_iter().any(is_full) {
+        SECONDS_LEFT.store(GRACE_SECONDS, SeqCst);
+    } else if SECONDS_LEFT.fetch_sub(1, SeqCst) <= 1 {
+        if !is_flushed {
+            // SAFETY: the text is that long.
+            unsafe { libc::write(libc::STDERR_FILENO, LOSS.as_ptr().cast(), LOSS.len()) };
+        }
         tell_agent();
         // SAFETY: a signal handler may call this.
         unsafe { libc::_exit(exit_status()) }
     }
-    STATUS.store(status, SeqCst);
-    HAS_BEGUN.store(true, SeqCst);
-    IS_UNTOLD.store(is_in_job && HAS_AGENT.load(SeqCst), SeqCst);
-    let action = SigAction::new(SigHandler::Handler(give_up), SaFlags::empty(), SigSet::empty());
-    // SAFETY: the handler waits for no lock, and does not use the heap.
-    unsafe {
-        let _ = sigaction(Signal::SIGALRM, &action);
-        libc::alarm(GRACE_SECONDS);
-    }
-    let _ = SigSet::from(Signal::SIGALRM).thread_unblock();
+    // SAFETY: this only sets the timer again.
+    unsafe { libc::alarm(1) };
+}
+
+fn is_full(fd: i32) -> bool {
+    let mut entry = libc::pollfd { fd, events: libc::POLLOUT, revents: 0 };
+    // SAFETY: there is one entry.
+    unsafe { libc::poll(&mut entry, 1, 0) == 0 }
 }
 
 /// Flushes the C library's streams, tells the agent and exits. In that order, since the agent kills the job.
 pub fn finish() -> ! {
     // SAFETY: a null stream means all of them.
     unsafe { libc::fflush(std::ptr::null_mut()) };
+    IS_FLUSHED.store(true, SeqCst);
     tell_agent();
-    // SAFETY: this only sets the timer again.
-    unsafe { libc::alarm(GRACE_SECONDS) };
+    SECONDS_LEFT.store(GRACE_SECONDS, SeqCst);
     exit(exit_status())
 }
 
@@ -85,6 +107,18 @@ pub fn flush_output() {
 pub fn exit(status: i32) -> ! {
     // SAFETY: the GNU C library allows that.
     unsafe { libc::exit(status) }
+}
+
+/// Ends this thread so that it can be joined. `pthread_exit` would unwind into the program's `catch (...)`.
+/// The main thread stays, since `/proc/self` goes with it.
+pub fn exit_unless_main_thread() {
+    // SAFETY: the caller holds none of the library's locks, and a leaver's requests have all ended, so
+    // nothing refers to this stack. The kernel wakes whoever joins the thread.
+    unsafe {
+        if libc::syscall(libc::SYS_gettid) != libc::getpid().into() {
+            libc::syscall(libc::SYS_exit, 0);
+        }
+    }
 }
 
 /// Outside a job, and before `MPI_Init`, nothing else tells an abort from a success.
