@@ -1,6 +1,6 @@
 # grow never uses a node that its stop command suspended and its start command resumed
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/grow-cannot-use-a-node-that-its-start-command-woke-from-suspension`
 - Rank: 2 (model-labelled)
 - Kind: a refusal of what worked
@@ -12,3 +12,8 @@
 - The tester's cause: crates/control/membership/src/power.rs and coordinator/draining.rs, `drain_of` (read). `Power::stopped` keeps the agent's incarnation, and an agent heard again with it is `Drain::ByStop`. Only `Undrain` clears that, and a start does not.
 - The tester's idea for a fix: a granted `Switch::Start` removes its nodes from `stopped`. If a late stop is still feared, do so only once the start command has succeeded.
 - Found by: the tester of the first fixes (a model)
+
+## The fix
+
+A granted start forgets the stop of each node that is silent at that moment. One that is heard before any start stays closed, since its stop may yet take effect.
+Waiting for the start command's success would take another log record. Cost: a node that was only cut off when it was called stopped, and is still silent at the next start, is trusted again.

@@ -37,8 +37,8 @@ pub struct Switched {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Power {
     pub switchings: BTreeMap<Token, Switching>,
-    /// The agents that fell silent after a stop. One that is heard again was only paused or cut off,
-    /// and its stop may yet take effect.
+    /// The agents that fell silent after a stop. One that is heard again with no start was only
+    /// paused or cut off, and its stop may yet take effect.
     pub stopped: BTreeMap<NodeId, Incarnation>,
 }
 
@@ -58,6 +58,10 @@ impl Power {
             Switch::Start => !self.is_under(Switch::Stop, node),
             Switch::Stop => !self.is_under(Switch::Start, node) && !is_held(node),
         });
+        if new.switch == Switch::Start {
+            // A start may wake a silent node from suspension, with the agent that it had.
+            self.stopped.retain(|node, _| !matches!(new.nodes.get(node), Some((_, None))));
+        }
         self.switchings.entry(token).or_insert(new);
     }
 

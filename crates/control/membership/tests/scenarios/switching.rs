@@ -86,3 +86,13 @@ fn an_agent_that_outlives_its_stop_takes_no_ranks_and_its_successor_does() {
     boot(&mut bench, 2);
     assert_eq!(drain_of(&mut bench, spare()), None);
 }
+
+#[test]
+fn a_start_does_not_open_a_node_that_was_already_heard_after_its_stop() {
+    let mut bench = Bench::new(false);
+    boot(&mut bench, 1);
+    begin(&mut bench, Token(1), Switch::Stop, spare());
+    end(&mut bench, Token(1), &[spare()]);
+    assert!(begin(&mut bench, Token(2), Switch::Start, spare()));
+    assert_eq!(drain_of(&mut bench, spare()), Some(Drain::ByStop));
+}
