@@ -1,6 +1,6 @@
 # A Python leaver with a multiprocessing helper never exits, and neither `leave` nor the job ever ends
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-python-leaver-with-a-helper-process-hangs-the-job`
 - Rank: 2 (model-labelled)
 - Kind: hang
@@ -13,3 +13,10 @@
 - The tester's idea for a fix: terminate `multiprocessing.active_children()` first, and flush the streams before the handlers as well as after. Bound a dismissed leaver's clean-up, or at least name on standard error a leaver that has not exited.
 - Also: a buffered pipe to a child that has ended (`Popen(stdin=PIPE)`) gives EPIPE in the same script, and the whole job then fails with "departing member exited with status 1". The release exits with 0, and Python's own exit ignores it. Seen once.
 - Found by: the tester of the first fixes (a model)
+
+## The fix
+
+In a leaver, a `join` with no time-out on a thread or a process waits only while that helper works. After 5 s with under 2% of a core it gives up, says so, and terminates a process. Later joins allow 1 s.
+Terminating all children first, or a fixed bound, would cut off a writer that an exit handler has told to finish. A broken pipe at the last flush is passed over.
+
+What remains: a helper that spins, or a handler that waits on a queue or an event, still holds the leaver. A helper that waits 5 s for a slow disk is taken for idle; the release waited for none.

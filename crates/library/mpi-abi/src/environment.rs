@@ -56,7 +56,7 @@ calls! {
     }
 
     fn MPI_Finalized(flag: Out<i32>) {
-        flag.set(lifecycle::is_finalised().into())
+        flag.set(lifecycle::appears_finalised().into())
     }
 
     fn MPI_Query_thread(level: Out<i32>) {

@@ -58,6 +58,11 @@ pub(crate) fn is_leaver() -> bool {
     IS_LEAVER.load(SeqCst)
 }
 
+/// Whether another thread runs a leaver's exit.
+pub(crate) fn is_bystander() -> bool {
+    is_leaver() && !LEAVES.get()
+}
+
 pub(crate) fn begin_exiting() {
     IS_EXITING.store(true, SeqCst);
 }
@@ -89,10 +94,11 @@ pub(crate) fn finish() -> Result<()> {
 pub(crate) fn fail(class: i32, text: &str) -> ! {
     let is_of_leaving =
         matches!(Class::from_number(class), Some(Class::ProcAborted | Class::Returned));
+    if is_bystander() && (is_of_leaving || runtime::has_ended()) {
+        abort::exit_unless_main_thread();
+        park();
+    }
     if is_leaver() && is_of_leaving {
-        if !LEAVES.get() {
-            park();
-        }
         let member = runtime::member().unwrap_or_default();
         report(&format!("member {member} has left, so part of its clean-up was cut short: {text}"));
         abort::exit(0);

@@ -22,6 +22,7 @@ static THREAD_LEVEL: AtomicI32 = AtomicI32::new(THREAD_MULTIPLE);
 static OPEN_SESSIONS: AtomicUsize = AtomicUsize::new(0);
 static USED_SESSIONS: AtomicBool = AtomicBool::new(false);
 thread_local!(static MAIN_THREAD: Cell<bool> = const { Cell::new(false) });
+thread_local!(static TELLS_LIBRARIES: Cell<bool> = const { Cell::new(false) });
 
 pub const THREAD_SINGLE: i32 = 0;
 pub const THREAD_MULTIPLE: i32 = 3;
@@ -62,7 +63,11 @@ pub fn finalise() -> Result<()> {
 
 /// Runs the delete functions by which libraries learn of `MPI_Finalize`, which a leaver never reaches.
 pub fn tell_libraries() -> Result<()> {
-    communicator::get(communicator::SELF)?.properties.attributes.clear(communicator::SELF)
+    let alone = communicator::get(communicator::SELF)?;
+    TELLS_LIBRARIES.set(true);
+    let told = alone.properties.attributes.clear(communicator::SELF);
+    TELLS_LIBRARIES.set(false);
+    told
 }
 
 /// Runs after the program's exit handlers. It finishes a leaver, and a process that has used sessions and
@@ -81,8 +86,14 @@ pub fn is_initialised() -> bool {
     INITIALISED.load(SeqCst)
 }
 
-pub fn is_finalised() -> bool {
+fn is_finalised() -> bool {
     FINALISED.load(SeqCst) || runtime::has_ended()
+}
+
+/// `MPI_Finalized`. Clean-up code asks it whether it may communicate, which a leaver may not. The delete
+/// functions on `MPI_COMM_SELF` are promised that it is false.
+pub fn appears_finalised() -> bool {
+    is_finalised() || ending::is_leaver() && !TELLS_LIBRARIES.get()
 }
 
 pub fn thread_level() -> i32 {

@@ -257,7 +257,11 @@ fn search<T>(
         return Ok(Some(library.wait_until(|engine| look(engine, Wait::Yes))?));
     }
     library.poll();
-    Ok(look(&mut library.engine(), Wait::No).transpose()?)
+    match look(&mut library.engine(), Wait::No) {
+        // A leaver's polling thread goes on until an exit handler stops it.
+        Some(Err(_)) if crate::ending::is_bystander() => Ok(None),
+        found => Ok(found.transpose()?),
+    }
 }
 
 pub const MESSAGE_NULL: i32 = 0x2c00_0000;
