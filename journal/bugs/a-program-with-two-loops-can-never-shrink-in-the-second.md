@@ -16,3 +16,5 @@
 ## The fix
 
 On the user's word, any recurring barrier after which the program asks for its size releases. Without it the trace is that of [a long inner loop](leaver-exits-in-mid-step-during-a-long-inner-loop.md), so the leave is refused.
+
+The first version released in mid-step in a vouched program whose step has two barriers, which tests/mpi/sites.rs caught. The barrier must also be the one that came just before.

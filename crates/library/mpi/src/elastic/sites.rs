@@ -68,12 +68,14 @@ pub(super) enum Objection {
 pub(super) struct Sites {
     visited: Vec<Visited>,
     here: Option<CallSite>,
+    /// The barrier before was the same one.
+    is_repeat: bool,
     source_of: fn(&Stack) -> Source,
 }
 
 impl Sites {
     pub const fn new(source_of: fn(&Stack) -> Source) -> Self {
-        Self { visited: Vec::new(), here: None, source_of }
+        Self { visited: Vec::new(), here: None, is_repeat: false, source_of }
     }
 
     /// `has_asked` is whether the program has asked for the world's size since the barrier before.
@@ -84,7 +86,7 @@ impl Sites {
             left.is_heeded |= has_asked;
             left.is_ignored |= !has_asked;
         }
-        self.here = Some(call.site);
+        self.is_repeat = self.here.replace(call.site) == Some(call.site);
         self.current_mut().into_iter().for_each(|here| here.recurs = true);
         let is_new = self.current().is_none() && self.visited.len() < SITES_MAX;
         if is_new {
@@ -133,7 +135,7 @@ impl Sites {
         };
         match head {
             // The program may have gone on to another loop.
-            _ if is_vouched && here.recurs && here.is_heeded => Ok(()),
+            _ if is_vouched && self.is_repeat && here.is_heeded => Ok(()),
             Some(head) if !self.is_here(head) => Err(Objection::Elsewhere),
             Some(_) if here.is_mixed() && !is_vouched => Err(Objection::Mixed),
             None if !here.recurs => Err(Objection::Elsewhere),
@@ -308,6 +310,8 @@ mod tests {
         let sites = after(&[&[10, ASK, 10, ASK][..], &[20, ASK].repeat(1000), &[20]].concat());
         assert!(sites.releases(false).is_err());
         assert_eq!(sites.releases(true), Ok(()));
+        let in_mid_step = after(&[10, ASK, 20, ASK, 10, ASK, 20]);
+        assert_eq!(in_mid_step.releases(true), Err(Objection::Elsewhere));
     }
 
     #[test]
