@@ -21,3 +21,11 @@ So nothing new is ever withheld, and a program that repeats itself gets exactly 
 - A worker takes over another's task, and prints a new line too before the other has printed anything.
 
 Hashes have 64 bits, since they are looked up in a set of millions, where 32 would drop one new line in 500. A stream keeps 8 million, in the same 64 MB as before.
+
+## Second versions
+
+Matching by text alone printed every replayed line that held a time twice on standard output. The independent check, whose lines have random lengths, failed at once, and rightly: models print
+timings in each step. Counting alone is wrong for a farm, and text alone for timings, and at the moment when a new line comes the two look the same.
+
+So the decision is put off. A new line in an old one's place is shown on standard error and withheld. Withheld lines may never outnumber the old lines that are still unmatched, so when an old line does come again,
+the oldest withheld one is printed. A farm then has each result once, and a log each step once. If a stream has both kinds, it has the right number of lines, and perhaps the wrong one of those on standard error.

@@ -16,4 +16,4 @@
 
 - Cause: lines were skipped by count, whatever their text.
 - Fix: only a line that has been printed is skipped. See [Matching replayed output](../matching-replayed-output.md).
-- Cost: a line that differs the second time, as one with a time does, is on its stream in both versions. A note at the end counts them.
+- Cost: a result that comes in the place of another is printed late, once that other has come again.

@@ -13,15 +13,24 @@ use causeway_wire::{MemberId, SnapshotId};
 
 use self::sink::Sink;
 
+const DIFFERING_NOTE: &str = "note: ranks wrote some lines differently after the rollback; \
+    the first versions stand, and the new ones follow here, on standard error:";
+
 pub struct Printer<W> {
     sinks: [Sink<W>; 2],
     /// The next chunk of each copy.
     next: HashMap<CopyId, u64>,
+    /// Whether [`DIFFERING_NOTE`] has been said since the last rollback.
+    has_noted: bool,
 }
 
 impl<W: Write> Printer<W> {
     pub fn new(output: W, error: W, label: bool) -> Self {
-        Self { sinks: [output, error].map(|to| Sink::new(to, label)), next: HashMap::new() }
+        Self {
+            sinks: [output, error].map(|to| Sink::new(to, label)),
+            next: HashMap::new(),
+            has_noted: false,
+        }
     }
 
     pub fn label(&mut self) {
@@ -48,6 +57,15 @@ impl<W: Write> Printer<W> {
             Channel::Error => self.sinks[1].add(copy.member, &chunk.bytes),
             Channel::Command | Channel::Irreversible => Ok(()),
         }
+        .and(self.show_differing())
+    }
+
+    fn show_differing(&mut self) -> io::Result<()> {
+        let lines = self.sinks.each_mut().map(|sink| take(&mut sink.replay.differing)).concat();
+        if !lines.is_empty() && !std::mem::replace(&mut self.has_noted, true) {
+            self.say(DIFFERING_NOTE)?;
+        }
+        self.sinks[1].print(lines)
     }
 
     /// Prints a line of Causeway's own.
@@ -63,11 +81,12 @@ impl<W: Write> Printer<W> {
     /// For the job's end. It prints all that is left, and says where a stream is not that of one run.
     pub fn finish(&mut self) -> io::Result<()> {
         let abandoned = [self.sinks[0].finish()?, self.sinks[1].finish()?];
+        self.show_differing()?;
         for (at, stream) in ["output", "error"].into_iter().enumerate() {
             if let count @ 1.. = abandoned[at] {
                 self.say(&format!(
                     "note: standard {stream} also has lines from before a rollback ({count} in all), \
-                     which ranks then wrote differently, or ended before they had caught up with"
+                     which ranks ended before they had caught up with"
                 ))?;
             }
             if let count @ 1.. = take(&mut self.sinks[at].replay.uncompared) {
@@ -93,6 +112,7 @@ impl<W: Write> Printer<W> {
     }
 
     pub fn roll_back(&mut self, snapshot: SnapshotId) -> io::Result<()> {
+        self.has_noted = false;
         let [output, error] = &mut self.sinks;
         output.roll_back(snapshot).and(error.roll_back(snapshot))
     }
@@ -189,7 +209,7 @@ mod tests {
             ("1a | 2a 1b 2c", "a b c"),
             ("1a | 2a", "a"),
         ] {
-            assert_eq!(play(script, false), [printed, "", ""], "{script}");
+            assert_eq!(play(script, false)[..2], [printed, ""], "{script}");
         }
     }
 
@@ -201,14 +221,27 @@ mod tests {
 
     #[test]
     fn a_label_is_part_of_a_line_unless_its_member_was_spawned() {
-        assert_eq!(play("0a 0b | 0c 1b", true)[0], "[0] a [0] b [0] c [1] b");
+        assert_eq!(play("0a 0b | 0c 1b", true)[0], "[0] a [0] b [1] b");
         assert_eq!(play("5a 6b | 6a 7b", true), ["[5] a [6] b", "", ""]);
     }
 
     #[test]
-    fn a_line_that_differs_is_printed_and_the_abandoned_ones_are_counted() {
-        let [early, late, error] = play("0a 0took9 0b 0c | 0a 0took10 0b", false);
-        assert_eq!([early, late], ["a took9 b c took10", ""]);
+    fn a_second_version_of_a_line_goes_to_standard_error_alone() {
+        for (script, printed, versions) in [
+            ("0a 0took9 0b | 0a 0took10 0b 0c", "a took9 b c", "took10"),
+            ("0t1 0t2 | 0u1 0u2 0u3", "t1 t2 u3", "u1 u2"),
+            ("0t1 0t2 | 0u1 | 0v1 0v2 0v3", "t1 t2 v3", "v1 v2"),
+        ] {
+            let [early, late, error] = play(script, false);
+            assert_eq!([early, late], [printed, ""], "{script}");
+            assert!(error.ends_with(&format!("{DIFFERING_NOTE} {versions}")), "{error}");
+        }
+    }
+
+    #[test]
+    fn a_member_that_ends_before_it_has_caught_up_has_its_new_lines_printed() {
+        let [early, late, error] = play("0a 0b 0c | 0a 0stopped", false);
+        assert_eq!([early, late], ["a b c", "stopped"]);
         assert!(error.contains("standard output") && error.contains("(2 in all)"), "{error}");
     }
 

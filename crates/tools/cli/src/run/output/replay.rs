@@ -3,6 +3,9 @@
 //! A line is skipped only for an equal one that was printed on an abandoned timeline. That is its
 //! member's next, as long as the member repeats itself. Once a member takes another course, its
 //! remaining lines are spare: any member may write them, in any order, as in a task farm.
+//!
+//! A new line in the place of a spare one is usually its second version, with another time in it, so it is
+//! withheld. If the spare ones are then written after all, it was none, and is printed late.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, VecDeque};
@@ -15,6 +18,9 @@ const HASHES_MAX: usize = 8 << 20;
 
 /// A member's doubtful lines are decided once there are this many bytes of them.
 const DOUBTFUL_BYTES_MAX: usize = 64 << 10;
+
+/// Past this, the oldest withheld lines are taken for second versions for good.
+const WITHHELD_BYTES_MAX: usize = 16 << 20;
 
 pub struct Line {
     pub hash: u64,
@@ -30,6 +36,9 @@ pub struct Replay {
     /// The sum of all [`Course::ahead`].
     expected: Bag,
     spare: Bag,
+    withheld: Withheld,
+    /// The withheld lines that standard error has yet to show.
+    pub differing: Due,
     /// The length of all [`Course::recent`].
     recent_count: usize,
     /// How many lines were skipped with no hash to compare.
@@ -46,22 +55,52 @@ struct Course {
     /// What it wrote next before a rollback: so many lines whose hashes are forgotten, and then these.
     forgotten_ahead: u64,
     ahead: VecDeque<u64>,
+    /// How many lines it had printed beyond those and its present ones.
+    places: usize,
     /// Lines that begin with one that another member is expected to repeat. Either both write it, or
     /// this member has taken the other's work, and only the other can show which.
     doubtful: VecDeque<Line>,
     doubtful_bytes: usize,
 }
 
+/// Never more than there are spare lines.
 #[derive(Default)]
-struct Bag(HashMap<u64, u32>);
+struct Withheld {
+    count: usize,
+    /// The latest of them.
+    lines: VecDeque<(MemberId, Vec<u8>)>,
+    bytes: usize,
+}
+
+impl Withheld {
+    fn push(&mut self, member: MemberId, text: Vec<u8>) {
+        (self.count, self.bytes) = (self.count + 1, self.bytes + text.len());
+        self.lines.push_back((member, text));
+        while self.bytes > WITHHELD_BYTES_MAX {
+            self.pop();
+        }
+    }
+
+    fn pop(&mut self) -> Option<(MemberId, Vec<u8>)> {
+        self.lines.pop_front().inspect(|(_, text)| self.bytes -= text.len())
+    }
+}
+
+#[derive(Default)]
+struct Bag {
+    counts: HashMap<u64, u32>,
+    total: usize,
+}
 
 impl Bag {
     fn put(&mut self, hash: u64) {
-        *self.0.entry(hash).or_default() += 1;
+        *self.counts.entry(hash).or_default() += 1;
+        self.total += 1;
     }
 
     fn take(&mut self, hash: u64) -> bool {
-        let Entry::Occupied(mut count) = self.0.entry(hash) else { return false };
+        let Entry::Occupied(mut count) = self.counts.entry(hash) else { return false };
+        self.total -= 1;
         *count.get_mut() -= 1;
         if *count.get() == 0 {
             count.remove();
@@ -70,7 +109,7 @@ impl Bag {
     }
 
     fn has(&self, hash: u64) -> bool {
-        self.0.contains_key(&hash)
+        self.counts.contains_key(&hash)
     }
 }
 
@@ -110,7 +149,9 @@ impl Replay {
     }
 
     fn give_up_course(&mut self, member: MemberId) {
-        for hash in take(&mut self.courses.entry(member).or_default().ahead) {
+        let course = self.courses.entry(member).or_default();
+        course.places += course.ahead.len();
+        for hash in take(&mut course.ahead) {
             self.expected.take(hash);
             self.spare.put(hash);
         }
@@ -124,7 +165,17 @@ impl Replay {
         };
         while let Some(line) = course.doubtful.pop_front_if(|line| is_clear(line, &self.spare)) {
             course.doubtful_bytes -= line.text.len();
-            if !self.spare.take(line.hash) {
+            let (has_place, withheld) = (course.places > 0, &mut self.withheld);
+            course.places -= usize::from(has_place);
+            if self.spare.take(line.hash) {
+                if withheld.count > self.spare.total {
+                    withheld.count -= 1;
+                    due.extend(withheld.pop());
+                }
+            } else if has_place && withheld.count < self.spare.total {
+                self.differing.push((member, line.text.clone()));
+                withheld.push(member, line.text);
+            } else {
                 due.push((member, line.text));
             }
         }
@@ -178,13 +229,17 @@ impl Replay {
         }
     }
 
-    /// For the job's end. Returns how many printed lines were not written again.
+    /// For the job's end. Returns how many printed lines were not written again, in any version.
     pub fn finish(&mut self, due: &mut Due) -> u64 {
         for member in Vec::from_iter(self.courses.keys().copied()) {
             self.give_up_course(member);
         }
         self.decide_all(true, due);
-        take(&mut self.spare).0.into_values().map(u64::from).sum()
+        // A member that ended before it had caught up took another course, and those were its last words.
+        let Withheld { count, lines, .. } = take(&mut self.withheld);
+        let before = due.len();
+        due.extend(lines.into_iter().filter(|(member, _)| self.courses[member].places > 0));
+        (take(&mut self.spare).total + due.len() - before - count) as u64
     }
 }
 

@@ -95,7 +95,7 @@ impl<W: Write> Sink<W> {
         Ok(())
     }
 
-    fn print(&mut self, due: Due) -> io::Result<()> {
+    pub fn print(&mut self, due: Due) -> io::Result<()> {
         let mut bytes = Vec::new();
         for (member, text) in due {
             let rest = text.strip_prefix(&self.shown.remove(&member).unwrap_or_default()[..]);

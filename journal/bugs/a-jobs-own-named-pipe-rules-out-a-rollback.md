@@ -1,0 +1,14 @@
+# A named pipe between a rank and its own command rules out a rollback
+
+- Status: open
+- Test: `tests/bugs/rollback/a-jobs-own-named-pipe-rules-out-a-rollback`
+- Rank: 2 (model-labelled)
+- Kind: the job ends
+- Takes: an ordinary fault (a job that compresses its output through `mkfifo` and `gzip`)
+- Promise: R1
+- Shows: expected a rollback and status 0, as in the release. Got status 1: "it or its command called .../p0, and a replay would do so again". The job made that pipe, and nothing outside it ever opened it.
+- Repeats: 3 of 3 runs at 6e8b354; the control is right in 1 of 1, and the release in 2 of 2.
+- The tester's cause: `Peer::of_open` in crates/library/watch/src/call/contact.rs (30ffe1f) counts every named pipe, and keeper/src/witness.rs makes it irreversible (read). A job that does it in each step has no rollback at almost any time. A socket that the job itself has bound counts too (read).
+- The tester's idea for a fix: leave out a pipe or socket that one of the job's own processes has made.
+- Regression: yes
+- Found by: tester-fixes3 (a model)
