@@ -17,4 +17,4 @@
 
 On the user's word, any recurring barrier after which the program asks for its size releases. Without it the trace is that of [a long inner loop](leaver-exits-in-mid-step-during-a-long-inner-loop.md), so the leave is refused.
 
-The first version released in mid-step in a vouched program whose step has two barriers, which tests/mpi/sites.rs caught. The barrier must also be the one that came just before.
+The first version released in mid-step in a vouched program whose step has an inner loop of barriers, which tests/mpi/sites.rs caught. Requiring the same barrier twice in a row did not help. What does is that the program has never gone back from it to an earlier one.

@@ -36,6 +36,8 @@ struct Visited {
     /// Other calls that the program has made between this barrier and the next.
     witnesses: Vec<Seen>,
     recurs: bool,
+    /// The program has gone back to an earlier barrier since it first came here.
+    is_inner: bool,
     /// The program has asked for the world's size after a visit, and has not after one.
     is_heeded: bool,
     is_ignored: bool,
@@ -68,14 +70,12 @@ pub(super) enum Objection {
 pub(super) struct Sites {
     visited: Vec<Visited>,
     here: Option<CallSite>,
-    /// The barrier before was the same one.
-    is_repeat: bool,
     source_of: fn(&Stack) -> Source,
 }
 
 impl Sites {
     pub const fn new(source_of: fn(&Stack) -> Source) -> Self {
-        Self { visited: Vec::new(), here: None, is_repeat: false, source_of }
+        Self { visited: Vec::new(), here: None, source_of }
     }
 
     /// `has_asked` is whether the program has asked for the world's size since the barrier before.
@@ -86,12 +86,14 @@ impl Sites {
             left.is_heeded |= has_asked;
             left.is_ignored |= !has_asked;
         }
-        self.is_repeat = self.here.replace(call.site) == Some(call.site);
+        self.here = Some(call.site);
+        let later = self.visited.iter_mut().skip_while(|it| it.call.site != call.site).skip(1);
+        later.for_each(|known| known.is_inner = true);
         self.current_mut().into_iter().for_each(|here| here.recurs = true);
         let is_new = self.current().is_none() && self.visited.len() < SITES_MAX;
         if is_new {
-            let (witnesses, [recurs, is_heeded, is_ignored]) = Default::default();
-            self.visited.push(Visited { call, witnesses, recurs, is_heeded, is_ignored });
+            let (witnesses, [recurs, is_inner, is_heeded, is_ignored]) = Default::default();
+            self.visited.push(Visited { call, witnesses, recurs, is_inner, is_heeded, is_ignored });
         }
         is_new
     }
@@ -135,7 +137,7 @@ impl Sites {
         };
         match head {
             // The program may have gone on to another loop.
-            _ if is_vouched && self.is_repeat && here.is_heeded => Ok(()),
+            _ if is_vouched && here.recurs && here.is_heeded && !here.is_inner => Ok(()),
             Some(head) if !self.is_here(head) => Err(Objection::Elsewhere),
             Some(_) if here.is_mixed() && !is_vouched => Err(Objection::Mixed),
             None if !here.recurs => Err(Objection::Elsewhere),
@@ -310,7 +312,7 @@ mod tests {
         let sites = after(&[&[10, ASK, 10, ASK][..], &[20, ASK].repeat(1000), &[20]].concat());
         assert!(sites.releases(false).is_err());
         assert_eq!(sites.releases(true), Ok(()));
-        let in_mid_step = after(&[10, ASK, 20, ASK, 10, ASK, 20]);
+        let in_mid_step = after(&[10, ASK, 20, ASK, 10, ASK, 20, ASK, 20]);
         assert_eq!(in_mid_step.releases(true), Err(Objection::Elsewhere));
     }
 
