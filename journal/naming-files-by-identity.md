@@ -42,6 +42,16 @@ A hold had to be part of the lookup. As a call of its own it could have caught a
 
 When a number passes to a new file, the kernel is told so only if the old one is a directory or is open. Otherwise a rank between its lookup and its open would get `EIO` whenever a neighbour found the successor.
 
+## What was checked
+
+A model-based tester made 205,000 random calls from three domains, with directories swapped, through 140 moves and 55 cuts and lost relays. It found no mismatch. Both seeds of `tests/files/model.rs` fail without these changes.
+
+`tests/site/boot` has still not passed whole. One run was stopped after ten minutes in an MPI-IO case on home's own NFS clients, where a collective write makes one synchronous write for each run. In a second, on a host that was four times overloaded,
+a move stayed pending before NFS was reached, and the cause was not found. A copy without that move and without the two MPI-IO runs passed on NFS 4.2 and 3.
+
+On NFS the small files of `waits.c` waited 736 and 566 times, where a local disk needs under 40. At least 200 are opens without a hold, and in that slow machine answers outlive their second. By arithmetic MITgcm's 68 reopenings
+a day would cost 4 s at 60 ms there. Under a lease on the name's family they could go ahead by path, at the price of a failed job if an outsider takes the name. That was not built.
+
 ## Left
 
 An `O_PATH` descriptor makes no call when it is opened, so the mount cannot hold its file. Once another node has renamed that, calls on it fail with `ESTALE`. They used to act on whatever had the name.
