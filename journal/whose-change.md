@@ -64,6 +64,8 @@ A killed node cannot be told from a paused one, so any lost rank's mapped file i
 
 Linking every file at its first write would let a rollback survive its removal too. But `gzip` and `xz` refuse a file with two links, so it would break the very day that it was meant to save.
 Instead the console looks the latest interval over every 3 s, for at most 2% of the time, and a finding that repeats brings a warning and a new snapshot.
+Repeating was not enough at first: a busy log grows between the reading of its ledger and the look at its size every time, and the independent check got two false warnings. The file must now
+be unchanged between the two findings too. A rollback looks only once the writers have stopped.
 
 ## What it costs
 

@@ -22,6 +22,14 @@ pub struct Clash {
     evidence: &'static str,
     /// False if a lost node's unwritten ledger, or a file server's late stamp, could explain it.
     pub is_certain: bool,
+    /// The inode, size and stamp of the file, if the evidence lies in those.
+    pub state: [u64; 3],
+}
+
+impl Clash {
+    fn about(self, file: &Found) -> Self {
+        Self { state: [file.stat.stx_ino, file.stat.stx_size, stamp_of(file)], ..self }
+    }
 }
 
 impl fmt::Display for Clash {
@@ -32,7 +40,12 @@ impl fmt::Display for Clash {
 
 /// It `needs` so much trust in the ledgers to be certain.
 fn clash(past: &Past, name: &Path, evidence: &'static str, needs: Trust) -> Option<Clash> {
-    Some(Clash { name: name.into(), evidence, is_certain: past.account.trust >= needs })
+    Some(Clash {
+        name: name.into(),
+        evidence,
+        is_certain: past.account.trust >= needs,
+        state: [0; 3],
+    })
 }
 
 /// By names, sizes and stamps.
@@ -108,7 +121,9 @@ fn in_file(past: &Past, id: FileId, old: &OldFile) -> io::Result<Option<Clash>> 
     let mut lost = size / BLOCK_BYTES..old_size.div_ceil(BLOCK_BYTES);
     if size < old_size && old.whole.is_none() && lost.any(|index| !old.blocks.contains_key(&index))
     {
-        return Ok(clash(past, &old.name, "has been cut short", Trust::Partial));
+        return Ok(
+            clash(past, &old.name, "has been cut short", Trust::Partial).map(|it| it.about(&found))
+        );
     }
     Ok(in_bytes(past, &old.name, id, &found))
 }
@@ -148,7 +163,8 @@ fn at_name(
         None => birth.is_none_or(|birth| was.inode() == Some(birth.inode)),
     };
     let evidence = "has stood for a file that the job did not put there";
-    Ok(clash(past, name, evidence, Trust::Sealed).filter(|_| !is_explained))
+    let clash = clash(past, name, evidence, Trust::Sealed).filter(|_| !is_explained);
+    Ok(clash.map(|clash| holder.iter().fold(clash, |clash, holder| clash.about(&holder.found))))
 }
 
 fn in_bytes(past: &Past, name: &Path, id: FileId, found: &Found) -> Option<Clash> {
@@ -158,16 +174,15 @@ fn in_bytes(past: &Past, name: &Path, id: FileId, found: &Found) -> Option<Clash
         old_size.max(tally.end).saturating_add(tally.appended).min(tally.size_max)
     });
     let is_restamped = old.is_none_or(|old| old.modified != now.modified);
-    let has_other_stamp = tally.is_some_and(|tally| {
-        is_restamped && stamp_of(found) > tally.stamp_max
-            || tally.saw_other && tally.authors != Authors::Several
-    });
+    let has_later_stamp = tally.is_some_and(|it| is_restamped && stamp_of(found) > it.stamp_max);
+    let was_seen = tally.is_some_and(|it| it.saw_other && it.authors != Authors::Several);
     if found.kind() != FileType::RegularFile {
         None
     } else if now.size > size_max {
-        clash(past, name, "holds more than the job wrote", Trust::Sealed)
-    } else if has_other_stamp {
-        clash(past, name, "was changed when the job was not writing it", Trust::Local)
+        clash(past, name, "holds more than the job wrote", Trust::Sealed).map(|it| it.about(found))
+    } else if has_later_stamp || was_seen {
+        let clash = clash(past, name, "was changed when the job was not writing it", Trust::Local);
+        clash.map(|it| if was_seen { it } else { it.about(found) })
     } else {
         None
     }

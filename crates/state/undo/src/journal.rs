@@ -8,7 +8,6 @@ use std::time::Instant;
 use causeway_watch::is_local;
 use causeway_wire::{SnapshotId, Timeline};
 
-use crate::clash::Clash;
 use crate::disk::{explain, tolerate};
 use crate::interval::Interval;
 use crate::keeping::Annexes;
@@ -34,6 +33,13 @@ pub struct Journal {
 pub struct Undone {
     /// Files that may have held another writer's bytes too.
     pub doubts: Vec<PathBuf>,
+}
+
+/// Two are equal only if their file has not changed between them.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Obstacle {
+    pub cause: String,
+    state: [u64; 3],
 }
 
 impl Journal {
@@ -123,17 +129,16 @@ impl Journal {
     }
 
     /// What would stop a rollback to this snapshot, as far as that shows without a look at any file's bytes.
-    /// A call that is under way can make for a false alarm.
-    pub fn obstacle(&self, snapshot: SnapshotId) -> Option<String> {
-        let in_store = |store| {
-            let clashes = Rollback::survey(store, snapshot).and_then(|it| it.clashes());
-            let certain = |clashes: Vec<Clash>| clashes.into_iter().find(|clash| clash.is_certain);
-            clashes.map_or_else(
-                |error| Some(error.to_string()),
-                |it| certain(it).map(|it| it.to_string()),
-            )
+    /// The ledgers are read before the files, so while the job runs only one that is found twice is true.
+    pub fn obstacles(&self, snapshot: SnapshotId) -> BTreeSet<Obstacle> {
+        let in_store = |store| match Rollback::survey(store, snapshot).and_then(|it| it.clashes()) {
+            Ok(clashes) => {
+                let certain = clashes.into_iter().filter(|clash| clash.is_certain);
+                certain.map(|it| Obstacle { cause: it.to_string(), state: it.state }).collect()
+            }
+            Err(error) => vec![Obstacle { cause: error.to_string(), state: [0; 3] }],
         };
-        self.stores.iter().find_map(in_store)
+        self.stores.iter().flat_map(in_store).collect()
     }
 
     /// Frees what rollbacks have set aside, as far as the job has written the same bytes again.

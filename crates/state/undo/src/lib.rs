@@ -35,7 +35,7 @@ mod touched;
 mod writer;
 
 pub use causeway_watch::{STORE_PREFIX, is_local};
-pub use journal::{Journal, Undone};
+pub use journal::{Journal, Obstacle, Undone};
 pub use places::Places;
 pub use recorder::{Caller, Recorder, Refusal};
 pub use store::is_store;

@@ -317,7 +317,7 @@ impl Page {
         match effect {
             Effect::Edit(key, path) => {
                 let touched = self.files.get_mut(&key).expect("a page forgets no file");
-                match (touched.end_call(), self.is_local) {
+                match (touched.end_call(has_returned), self.is_local) {
                     (true, true) => touched.stamp(&self.ledger, key, Some(&path))?,
                     (true, false) => _ = self.unstamped.insert(key),
                     (false, _) => {}

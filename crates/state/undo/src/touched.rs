@@ -59,6 +59,8 @@ pub struct Touched {
     /// Whether the tally's stamp says anything of this file.
     has_stamp: bool,
     is_mapped: bool,
+    /// Whether a call was only taken to be over, so that no size is sure to be the last.
+    may_grow: bool,
     open_calls: u32,
     idle_ticks: u32,
 }
@@ -76,6 +78,7 @@ impl Touched {
             tally: Tally { authors: Authors::One(writer), ..Tally::default() },
             has_stamp: false,
             is_mapped: false,
+            may_grow: false,
             open_calls: 0,
             idle_ticks: 0,
         }
@@ -140,7 +143,8 @@ impl Touched {
     }
 
     /// Says whether that was the last one.
-    pub fn end_call(&mut self) -> bool {
+    pub fn end_call(&mut self, has_returned: bool) -> bool {
+        self.may_grow |= !has_returned;
         self.open_calls -= 1;
         self.open_calls == 0
     }
@@ -156,7 +160,9 @@ impl Touched {
         let find = |path: &Path| Found::at(path.into()).ok().filter(|it| FileKey::of(it) == key);
         let Some(found) = path.and_then(find).or_else(|| find(&self.name)) else { return Ok(()) };
         let found = if path.is_some() { found } else { found.afresh()? };
-        self.tally.size_max = found.stat.stx_size;
+        if !self.may_grow {
+            self.tally.size_max = found.stat.stx_size;
+        }
         if !self.is_mapped {
             self.tally.stamp_max = stamp_of(&found);
         }

@@ -497,11 +497,13 @@ fn what_the_replay_has_written_again_is_not_kept_twice() {
 fn what_would_stop_a_rollback_shows_beforehand() {
     let job = Job::new(SETUP);
     job.run("echo last >> b");
-    assert_eq!(job.journal.obstacle(SnapshotId(1)), None);
+    assert_eq!(job.journal.obstacles(SnapshotId(1)), [].into());
     job.outside("gzip b");
-    assert!(job.journal.obstacle(SnapshotId(1)).unwrap().contains("/b has been moved"));
+    let found = job.journal.obstacles(SnapshotId(1));
+    assert!(found.first().unwrap().cause.contains("/b has been moved"));
+    assert_eq!(job.journal.obstacles(SnapshotId(1)), found);
     job.mark(2);
-    assert_eq!(job.journal.obstacle(SnapshotId(2)), None);
+    assert_eq!(job.journal.obstacles(SnapshotId(2)), [].into());
 }
 
 #[test]
@@ -513,4 +515,23 @@ fn the_owner_of_a_link_and_the_mode_of_a_pipe_go_back() {
     assert_ne!(describe(&job), before);
     job.roll_back(1).unwrap();
     assert_eq!(describe(&job), before);
+}
+
+#[test]
+fn a_log_that_threads_append_to_is_no_lasting_obstacle_and_no_clash() {
+    let mut job = Job::new(SETUP);
+    let before = job.tree();
+    let script = "python3 -c \"import os, threading; log = os.open('a', os.O_WRONLY | os.O_APPEND); \
+        work = lambda: [(os.write(log, b'line'), os.access('b', 0)) for _ in range(2000)]; \
+        [threading.Thread(target=work).start() for _ in range(3)]\"";
+    std::thread::scope(|scope| {
+        let (writer, mut earlier) =
+            (scope.spawn(|| assert_eq!(job.run(script), [])), BTreeSet::new());
+        while !writer.is_finished() {
+            let found = job.journal.obstacles(SnapshotId(1));
+            assert_eq!(found.intersection(&earlier).next(), None);
+            earlier = found;
+        }
+    });
+    assert_eq!((job.roll_back(1), job.tree()), (Ok(()), before));
 }

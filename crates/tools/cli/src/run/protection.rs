@@ -241,7 +241,7 @@ impl Protector {
     async fn audit(self: Arc<Self>, versions: watch::Receiver<Arc<Job>>) {
         let is_steady = |job: &&Arc<Job>| job.rollback().is_none() && !job.is_doomed();
         let latest = || Some(Some(&*versions.borrow()).filter(is_steady)?.safe_snapshot()?.id);
-        let (mut delay, mut suspect) = (AUDIT_PERIOD_MIN, None);
+        let (mut delay, mut suspects) = (AUDIT_PERIOD_MIN, (None, BTreeSet::new()));
         loop {
             sleep(delay).await;
             let Some(safe) = latest().filter(|&it| *self.obstructed.lock().unwrap() != Some(it))
@@ -249,11 +249,12 @@ impl Protector {
                 continue;
             };
             let (this, began) = (self.clone(), Instant::now());
-            let found = spawn_blocking(move || this.journal.obstacle(safe)).await.ok().flatten();
+            let found =
+                spawn_blocking(move || this.journal.obstacles(safe)).await.unwrap_or_default();
             delay = AUDIT_PERIOD_MIN.max(began.elapsed() * PERIOD_PER_AUDIT);
-            // What a call that was under way has caused is gone the next time.
-            let earlier = std::mem::replace(&mut suspect, found.clone().map(|cause| (safe, cause)));
-            if let Some(cause) = found.filter(|_| earlier == suspect && latest() == Some(safe)) {
+            let (since, earlier) = std::mem::replace(&mut suspects, (Some(safe), found));
+            let lasting = earlier.into_iter().find(|it| suspects.1.contains(it)).map(|it| it.cause);
+            if let Some(cause) = lasting.filter(|_| since == Some(safe) && latest() == since) {
                 *self.obstructed.lock().unwrap() = Some(safe);
                 let (book, id) = (self.book.clone(), safe.0);
                 let text = format!(
