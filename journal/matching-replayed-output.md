@@ -30,5 +30,4 @@ timings in each step. Counting alone is wrong for a farm, and text alone for tim
 So the decision is put off. A new line in an old one's place is shown on standard error and withheld. Withheld lines may never outnumber the old lines that are still unmatched, so when an old line does come again,
 the oldest withheld one is printed. A farm then has each result once, and a log each step once. If a stream has both kinds, it has the right number of lines, and perhaps the wrong one of those on standard error.
 
-The independent check writes a line of another length in each replay, and demanded the first version alone, so it failed. For such a run it demands every line of the surviving
-course once, no version twice, a step back only for a rollback, and exactly as many other lines as the note counts. An equal line keeps its first place, so it may stand before a newer version of an earlier one.
+Changing the judge to accept both versions was tried at the same time, and taken back: the judge was right.

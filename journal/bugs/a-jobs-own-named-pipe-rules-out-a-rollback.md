@@ -11,4 +11,4 @@
 - The tester's cause: `Peer::of_open` in crates/library/watch/src/call/contact.rs (30ffe1f) counts every named pipe, and keeper/src/witness.rs makes it irreversible (read). A job that does it in each step has no rollback at almost any time. A socket that the job itself has bound counts too (read).
 - The tester's idea for a fix: leave out a pipe or socket that one of the job's own processes has made.
 - Regression: yes
-- Found by: tester-fixes3 (a model)
+- Found by: the third tester of the fixes (a model)

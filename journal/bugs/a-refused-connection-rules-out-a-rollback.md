@@ -11,4 +11,4 @@
 - The tester's cause: crates/daemons/keeper/src/witness.rs (30ffe1f) reports `connect` as irreversible before it runs, whatever its outcome (read). A harmless connection that succeeds, such as a progress report or a licence check, has the same effect, and no option lets the user allow it.
 - The tester's idea for a fix: withdraw the report if the call fails. Let the user name peers that may be called twice.
 - Regression: yes
-- Found by: tester-fixes3 (a model)
+- Found by: the third tester of the fixes (a model)

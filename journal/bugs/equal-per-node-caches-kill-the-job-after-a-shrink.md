@@ -11,4 +11,4 @@
 - The tester's cause: `check_sharing` in crates/state/temporary/src/guard/sharing.rs lets a rank read a stranger's file only if its deed is `Placed`, and `take_over` in guard.rs marks a file that its rank once wrote as `Made` (read).
 - The tester's idea for a fix: allow reads while the file is the version that the rank's own image held, and stop at the first change by either. Otherwise refuse the move, which keeps the job alive.
 - Regression: yes
-- Found by: tester-fixes3 (a model)
+- Found by: the third tester of the fixes (a model)

@@ -11,4 +11,4 @@
 - The tester's cause: `admit_link` in crates/state/files/src/home/links/foreign.rs (8fee776) allows what `is_temporary` knows, and that is not the job's $TMPDIR or /tmp itself (read).
 - The tester's idea for a fix: allow a link to a temporary directory itself, which is the node's own and is never served.
 - Regression: yes
-- Found by: tester-fixes3 (a model)
+- Found by: the third tester of the fixes (a model)

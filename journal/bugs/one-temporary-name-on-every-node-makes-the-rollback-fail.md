@@ -11,4 +11,4 @@
 - The tester's cause: e29d509 lets no rank replace or use another's file (checkpoint/src/temporary/placing.rs, `check_sharing` in state/temporary/src/guard/sharing.rs), but a rollback's placement does not know that two ranks' names clash (read). In the release one file replaced the other, which is wrong only if somebody reads it.
 - The tester's idea for a fix: give ranks of different origins their own view of a temporary directory. Short of that, stop only at a read of a stranger's bytes, prefer a node with no clash, and warn at the snapshot.
 - Regression: yes
-- Found by: tester-fixes3 (a model)
+- Found by: the third tester of the fixes (a model)

@@ -11,4 +11,4 @@
 - The tester's cause: the end of `inquire` in crates/state/temporary/src/guard/sharing.rs stops any listing while a former neighbour has a file there on another node (read). It is the price of a true listing; docs/moving.md's list of three stops does not name it.
 - The tester's idea for a fix: show the other nodes' names in the listing, and stop only at their use.
 - Regression: yes
-- Found by: tester-fixes3 (a model)
+- Found by: the third tester of the fixes (a model)

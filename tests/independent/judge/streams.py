@@ -1,6 +1,5 @@
 """Standard streams, signals and the job's files."""
 
-import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from errno import ENOENT
@@ -30,35 +29,9 @@ def check_lines(facts: Facts, where: str, lines: list[str], writers: set[int]) -
             yield f"{where}: {found[client]} of client {client}'s {written[client]} lines"
 
 
-def check_replayed_lines(facts: Facts, lines: list[str], abandoned: int) -> Iterator[str]:
-    """A line that was written differently after a rollback is there in each version, and `run` counts the old ones."""
-    surviving = {(entry.client, *map(int, entry.words)) for entry in facts.of["line"]}
-    rollbacks = sum("so the job rolls back" in line for line in facts.record.stderr)
-    seen, highest, last, returns = set(), defaultdict(lambda: -1), defaultdict(lambda: -1), Counter()
-    for line in lines:
-        *words, padding = line.split(" ")
-        head = tuple(int(word) for word in words if word.isdigit())
-        if len(head) != 3 or padding != chr(ord("a") + head[1] % 26) * head[2]:
-            yield f"standard output: a broken line of {len(line)} bytes: {line[:40]}...{line[-40:]}"
-            continue
-        client, number, _ = head
-        returns[client] += number <= last[client]
-        if head in seen or number > highest[client] + 1 or returns[client] > rollbacks:
-            yield f"standard output: client {client}'s line {number} is repeated or out of order"
-        seen.add(head)
-        highest[client], last[client] = max(highest[client], number), number
-    yield from (f"standard output lacks {head}" for head in surviving - seen if head[0] in facts.intact)
-    if len(seen - surviving) != abandoned:
-        yield f"standard output has {len(seen - surviving)} abandoned lines, and `run` counts {abandoned}"
-
-
 def output_is_whole_and_in_order(facts: Facts) -> Iterator[str]:
     labelled = [line.partition(" ")[::2] for line in facts.record.stdout]
-    lines = [line for _, line in labelled]
-    if note := re.search(r"standard output also has .*\((\d+) in all\)", "\n".join(facts.record.stderr)):
-        yield from check_replayed_lines(facts, lines, int(note[1]))
-    else:
-        yield from check_lines(facts, "standard output", lines, set(facts.members))
+    yield from check_lines(facts, "standard output", [line for _, line in labelled], set(facts.members))
     labels = {str(client): f"[{member[1:]}]" for client, member in facts.members.items()}
     for label, line in labelled:
         if " " in line and labels.get(line.split(" ", 1)[0]) != label:

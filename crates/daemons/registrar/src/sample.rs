@@ -24,10 +24,9 @@ fn path(version: u32) -> PathBuf {
 
 #[test]
 fn a_log_of_each_version_opens() {
-    // Today's format has no stored sample until it is released.
-    let newest = if path(format::VERSION).exists() { format::VERSION } else { format::VERSION - 1 };
-    (1..=newest).for_each(|version| open(version, &std::fs::read(path(version)).unwrap()));
-    open(format::VERSION, &sample());
+    for version in 1..=format::VERSION {
+        open(version, &std::fs::read(path(version)).unwrap());
+    }
 }
 
 fn open(version: u32, file: &[u8]) {

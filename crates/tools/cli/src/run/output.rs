@@ -201,15 +201,16 @@ mod tests {
 
     #[test]
     fn each_line_comes_once_in_whatever_order_and_from_whichever_member_it_is_replayed() {
-        for (script, printed) in [
-            ("0a 0b | 0c 0b 0a", "a b c"),
-            ("0a 0b | 0b | 0a 0c 0b", "a b c"),
-            ("1a 2b | 2a 1b 1c", "a b c"),
-            ("1a 2b 3c | 2a 3b 4c", "a b c"),
-            ("1a | 2a 1b 2c", "a b c"),
-            ("1a | 2a", "a"),
+        for (script, printed, doubted) in [
+            ("0a 0b | 0c 0b 0a", "a b c", Some("c")),
+            ("0a 0b | 0b | 0a 0c 0b", "a b c", Some("c")),
+            ("1a 2b | 2a 1b 1c", "a b c", None),
+            ("1a 2b 3c | 2a 3b 4c", "a b c", None),
+            ("1a | 2a 1b 2c", "a b c", Some("b")),
+            ("1a | 2a", "a", None),
         ] {
-            assert_eq!(play(script, false)[..2], [printed, ""], "{script}");
+            let error = doubted.map(|line| format!("causeway: {DIFFERING_NOTE} {line}"));
+            assert_eq!(play(script, false), [printed, "", &error.unwrap_or_default()], "{script}");
         }
     }
 
@@ -243,6 +244,53 @@ mod tests {
         let [early, late, error] = play("0a 0b 0c | 0a 0stopped", false);
         assert_eq!([early, late], ["a b c", "stopped"]);
         assert!(error.contains("standard output") && error.contains("(2 in all)"), "{error}");
+    }
+
+    /// What is printed if a rank writes `before`, rolls back to its start, writes `after` a letter at a time and ends.
+    fn replay(before: &str, after: &str) -> [String; 2] {
+        let mut printer = Printer::new(Vec::new(), Vec::new(), false);
+        printer.mark(SnapshotId(1));
+        print(&mut printer, 0, 0, 0, before);
+        printer.roll_back(SnapshotId(1)).unwrap();
+        for (number, letter) in (0..).zip(after.chars()) {
+            print(&mut printer, 0, 1, number, &letter.to_string());
+        }
+        printer.finish().unwrap();
+        printer.sinks.map(|sink| String::from_utf8(sink.writer).unwrap())
+    }
+
+    #[test]
+    fn lines_are_skipped_whatever_their_length() {
+        let noted = format!("causeway: {DIFFERING_NOTE}\ntook 10 s\n");
+        assert_eq!(replay("took 9 s\n", "took 10 s\nnext\n"), ["took 9 s\nnext\n", &noted]);
+        assert_eq!(replay("took 9 s\nend\n", "took 10 s\nend\n"), ["took 9 s\nend\n", &noted]);
+    }
+
+    #[test]
+    fn a_rank_that_takes_another_course_and_runs_on_shows_each_new_line_and_no_old_one() {
+        let lines = |word, numbers: std::ops::Range<u32>| -> String {
+            numbers.map(|number| format!("{word} {number}\n")).collect()
+        };
+        let (before, other) = (lines("step", 0..9000), lines("other", 3000..9000));
+        let [output, error] = replay(&before, &format!("{}{other}end\n", lines("step", 0..3000)));
+        assert!(output == before + "end\n");
+        assert!(error == format!("causeway: {DIFFERING_NOTE}\n{other}"));
+    }
+
+    #[test]
+    fn a_second_version_from_before_a_second_snapshot_is_shown_once() {
+        let mut printer = Printer::new(Vec::new(), Vec::new(), false);
+        printer.mark(SnapshotId(1));
+        print(&mut printer, 0, 0, 0, "1\n2\n");
+        printer.roll_back(SnapshotId(1)).unwrap();
+        print(&mut printer, 0, 1, 0, "one\n");
+        printer.mark(SnapshotId(2));
+        printer.roll_back(SnapshotId(2)).unwrap();
+        print(&mut printer, 0, 2, 0, "2\nbye\n");
+        printer.finish().unwrap();
+        assert_eq!(printer.sinks[0].writer, b"1\n2\nbye\n");
+        let error = format!("causeway: {DIFFERING_NOTE}\none\n");
+        assert_eq!(printer.sinks[1].writer, error.as_bytes());
     }
 
     #[test]

@@ -1,0 +1,18 @@
+# After a rollback, standard output still has one result twice and lacks another, if the lines carry a time
+
+- Status: open
+- Test: `tests/bugs/rollback/results-with-a-time-in-them-are-still-lost-from-the-output`
+- Rank: 1 (model-labelled)
+- Kind: wrong answer
+- Takes: an ordinary fault (a manager that prints results as they arrive, each with its duration)
+- Promise: R1, R15; docs/undo.md: "Each stream has every line of the surviving course once"
+- Shows: expected both tasks on standard output. Got "result of task 1" twice, none for task 2, and status 0. This is rollback-prints-one-result-twice-and-another-never, which is marked fixed, with a time added to each line.
+- Repeats: 2 of 2 runs on a copy of the lead's binary of 14:16, which has cb4cab9; the control is right. The release is wrong too. Build c, before cb4cab9, is right.
+- The tester's cause: `Replay::decide` in crates/tools/cli/src/run/output/replay.rs takes any new line in a spare one's place for its second version, and prints it only if the old one comes again byte for byte (read).
+- The tester's idea for a fix: no guess can be right for both this and a log with times. Cut the output back where it is a file or a spool. Otherwise reopen the bug, and correct docs/undo.md.
+- Found by: tester-fixes3 (a model)
+
+## Why it is open
+
+Printing both versions closes this, and puts every step of a model's log on standard output twice; see [Matching replayed output](../matching-replayed-output.md). No matching can tell the two apart.
+What is left to try is to cut the output back with the job where it is a regular file or a detached job's transcript.
