@@ -1,6 +1,6 @@
 # A shrink succeeds and then the job is killed, because two nodes had equal copies of a file
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/equal-per-node-caches-kill-the-job-after-a-shrink`
 - Rank: 2 (model-labelled)
 - Kind: the job ends
@@ -12,3 +12,19 @@
 - The tester's idea for a fix: allow reads while the file is the version that the rank's own image held, and stop at the first change by either. Otherwise refuse the move, which keeps the job alive.
 - Regression: yes
 - Found by: the third tester of the fixes (a model)
+
+## Cause
+
+As the tester read it. A record names one writer, so the second rank took the file for a stranger's, though its own
+restore had found it equal in bytes and time.
+
+## Fix
+
+A keeper notes the identity and version of each file that its rank found in place. It lets the rank read a stranger's
+file that is still that version, and first marks the file as shared, since the rank may keep it open. From then on
+either rank is stopped if it changes or removes the file. Unit test: `a_files_maker_may_not_change_it_once_a_stranger_reads_it`.
+
+## Cost and limits
+
+The second rank pays an inquiry at each opening, as for any input. A job that removes such a cache at its end is
+stopped there. A write through a descriptor that the first rank already holds is noticed only at the other's next opening.

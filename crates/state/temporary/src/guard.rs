@@ -9,14 +9,14 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use causeway_checkpoint::temporary::{
-    ACCESS_LIST, ARRIVING, Deed, Entry, JournalRecord, RELEASED, UNKNOWN,
+    ACCESS_LIST, ARRIVING, Deed, Entry, JournalRecord, RELEASED, Stamp, UNKNOWN,
 };
 use causeway_watch::{Found, Intent, Naming, is_unwritable};
 use serde::{Deserialize, Serialize};
 
 use crate::agent::Request;
 use crate::census::{path_of, records};
-use crate::counted::{Counted, Kind, PathHash};
+use crate::counted::{Counted, Kind, PathHash, version};
 use crate::journal::identity;
 use crate::left_behind::{LeftBehind, Need};
 use crate::resolver::Resolver;
@@ -70,6 +70,8 @@ pub struct Guard {
     outputs: HashSet<PathHash>,
     /// The inputs that every image of this copy has held. Absent before the first.
     inputs: Option<HashSet<PathHash>>,
+    /// The identity and version of each file that the rank found here as its image held it.
+    brought: HashMap<PathHash, ((u64, u64), u64)>,
     /// The offered files that could not be put in place.
     unplaced: HashSet<PathHash>,
     /// The files here that were found to hold what their namesakes on the origin do.
@@ -92,6 +94,7 @@ impl Guard {
             left_behind: LeftBehind::default(),
             outputs: HashSet::new(),
             inputs: None,
+            brought: HashMap::new(),
             compared: HashSet::new(),
             unplaced: HashSet::new(),
             unfinished: HashMap::new(),
@@ -236,10 +239,18 @@ impl Guard {
 
     /// Records that what came with the image is in use, and which of it the rank has written.
     fn take_over(&mut self, ledger: &[u8]) {
+        let versions = |record| Entry::Version.of(record).or(Entry::Input.of(record));
+        let versions: HashSet<_> = records(ledger).filter_map(versions).collect();
         for record in records(ledger) {
             let output = Entry::HeldOutput.of(record);
             let Some(name) = output.or(Entry::HeldInput.of(record)).map(path_of) else { continue };
             let Ok(status) = name.symlink_metadata() else { continue };
+            // A rank that runs here may have changed it since the restore.
+            let path = name.as_os_str().as_bytes();
+            if Stamp::at(path).is_some_and(|it| versions.contains(&[it.bytes(), path].concat()[..]))
+            {
+                self.brought.insert(PathHash::of(name), (identity(&status), version(&status)));
+            }
             let placed = self.journal.author(name, &status).filter(|it| it.deed == Deed::Placed);
             if placed.is_some_and(|it| output.is_some() || it.origin == 0) {
                 let is_written = output.is_some() && !status.is_dir();
@@ -328,7 +339,9 @@ impl Guard {
         let Some(status) = self.status(name).filter(|_| !self.is_arriving) else { return };
         self.left_behind.settle(name);
         let record = self.journal.author(name, &status);
-        if record.is_some_and(|it| !status.is_dir() && self.is_strangers(&it, name)) {
+        if record.is_some_and(|it| !status.is_dir() && self.is_strangers(&it, name))
+            || self.journal.is_shared(name, &status)
+        {
             return self.objection = Some(sharing::met(name));
         }
         let is_own = |record: &JournalRecord| record.member == self.plan.member;

@@ -169,6 +169,21 @@ impl Journal {
         Ok(())
     }
 
+    /// Where the mark is that says of this very file that it serves ranks of several origins.
+    fn shared_mark(&self, path: &Path, status: &Metadata) -> Option<PathBuf> {
+        let (inode, birth) = identity(status);
+        Some(self.place(path)?.with_file_name(format!("shared-{inode}-{birth}")))
+    }
+
+    pub(crate) fn mark_shared(&self, path: &Path, status: &Metadata) -> io::Result<()> {
+        File::create(self.shared_mark(path, status).ok_or(io::ErrorKind::PermissionDenied)?)
+            .map(drop)
+    }
+
+    pub(crate) fn is_shared(&self, path: &Path, status: &Metadata) -> bool {
+        self.shared_mark(path, status).is_some_and(|mark| mark.exists())
+    }
+
     pub(crate) fn erase(&self, path: &Path) {
         let _ = self.place(path).map(fs::remove_file);
     }
@@ -329,6 +344,28 @@ mod tests {
         Journal::new(directories).undo(|_, _| true).unwrap();
 
         draft.exists() || result.exists()
+    }
+
+    #[test]
+    fn a_files_maker_may_not_change_it_once_a_stranger_reads_it() {
+        let root = tempfile::tempdir().unwrap();
+        let root = root.path().canonicalize().unwrap();
+        let (named, table) = (vec![root.clone().into()], root.join("table"));
+        let directories = Directories { named, store: "store".into(), ..Default::default() };
+        let mut guard = Guard::new(Plan { directories: directories.clone(), ..Default::default() });
+        let mut announce = |intent| {
+            guard.before(&Naming { thread: 1, path: table.clone(), intent, follows: false })
+        };
+        announce(Intent::Overwrite).unwrap();
+        fs::write(&table, "").unwrap();
+        announce(Intent::Change).unwrap();
+
+        Journal::new(directories).mark_shared(&table, &table.metadata().unwrap()).unwrap();
+
+        assert_eq!(announce(Intent::Look), Ok(()));
+        for intent in [Intent::Change, Intent::Overwrite, Intent::Remove] {
+            assert!(matches!(announce(intent), Err(crate::Objection::Stop(_))));
+        }
     }
 
     #[test]

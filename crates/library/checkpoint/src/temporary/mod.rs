@@ -33,6 +33,7 @@ pub use self::saved::INPUT_BYTES_MAX;
 pub(crate) use self::saved::TemporaryFiles;
 use crate::procfs::{self, DELETED};
 use crate::shared::text::PathText;
+pub use version::Stamp;
 
 #[used]
 #[unsafe(link_section = ".init_array")]

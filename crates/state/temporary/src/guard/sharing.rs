@@ -2,7 +2,7 @@
 //! have a file under on another node, or under which a rank from elsewhere has a file here.
 
 use std::collections::HashSet;
-use std::fs::DirBuilder;
+use std::fs::{DirBuilder, Metadata};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
@@ -12,7 +12,7 @@ use causeway_watch::{Intent, Naming};
 use super::{Guard, Objection, stayed};
 use crate::Origin;
 use crate::agent::{Inquiry, Request};
-use crate::counted::{Kind, PathHash};
+use crate::counted::{Kind, PathHash, version};
 use crate::journal::identity;
 use crate::left_behind::Need;
 use crate::origin::{site_number, site_of};
@@ -66,13 +66,15 @@ impl Guard {
         let status = name.symlink_metadata().ok();
         let file = status.as_ref().filter(|status| !status.is_dir());
         let record = file.and_then(|status| self.journal.author(name, status));
-        if let Some(record) = record.filter(|record| self.is_strangers(record, name)) {
+        let mut writer = record.filter(|it| it.deed != Deed::Placed).map(|it| it.member);
+        if let Some((record, file)) = record.filter(|it| self.is_strangers(it, name)).zip(file) {
             let is_equal_input = record.deed == Deed::Placed && self.holds(name);
-            if !(is_equal_input && only_looks) {
+            if !(only_looks && (is_equal_input || self.share(name, file))) {
                 return Err(met(name));
             }
+            // It stands for the rank's own copy, which only its kin can outdate.
+            writer = None;
         }
-        let writer = record.filter(|it| it.deed != Deed::Placed).map(|it| it.member);
         // Whatever else is there, a call that replaces it or wants a free name finds what it would have found.
         let reads = need == Need::Content || call.intent == Intent::MakeOrChange;
         let is_in_doubt = match &status {
@@ -88,6 +90,13 @@ impl Guard {
             }
         };
         if is_in_doubt { self.inquire(&root, name, need, writer, only_looks) } else { Ok(()) }
+    }
+
+    /// Whether a stranger's file is still what the rank's own image held. If so, nobody may change it from here on,
+    /// since the rank may keep it open.
+    fn share(&self, name: &Path, status: &Metadata) -> bool {
+        self.brought.get(&PathHash::of(name)) == Some(&(identity(status), version(status)))
+            && self.journal.mark_shared(name, status).is_ok()
     }
 
     /// `writer` has written the file that has the name here.
