@@ -12,3 +12,11 @@
 - The tester's idea for a fix: give ranks of different origins their own view of a temporary directory. Short of that, stop only at a read of a stranger's bytes, prefer a node with no clash, and warn at the snapshot.
 - Regression: yes
 - Found by: the third tester of the fixes (a model)
+
+## Why it is open
+
+No mend was tried in code. Letting one rank's file replace the other's brings back
+[a silent wrong answer](ranks-brought-together-overwrite-each-others-scratch-file.md), which is worse than a stop that
+names the file. Stopping only at a read is not enough: a descriptor that is already open reads unseen, and a later
+image would carry the stranger's bytes away as the rank's own. The sound mends are a view of the temporary directory
+for each origin, or a rollback that keeps ranks with clashing names apart and may take a node that the job was not offered.

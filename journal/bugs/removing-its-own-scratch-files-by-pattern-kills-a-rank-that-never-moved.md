@@ -1,6 +1,6 @@
 # After a move, `rm $TMPDIR/r0.*` kills a rank, even one that never moved
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/removing-its-own-scratch-files-by-pattern-kills-a-rank-that-never-moved`
 - Rank: 2 (model-labelled)
 - Kind: the job ends
@@ -12,3 +12,29 @@
 - The tester's idea for a fix: show the other nodes' names in the listing, and stop only at their use.
 - Regression: yes
 - Found by: the third tester of the fixes (a model)
+
+## Cause
+
+As the tester read it. The census had a like stop, for a neighbour's file that existed at the move.
+
+## Fix
+
+A node that is asked about a listing gives the names that the job has written there. The keeper answers the first
+`getdents64` itself, with those names before the local ones. Any use of one, removal and overwriting too, is an inquiry,
+and stops the job if the file is still there. A report also leaves out a file that goes while it is looked at, which
+would have had no record and so passed for a staged one.
+
+Tests in `tests/moves/temporary.rs`: `a_listing_shows_a_former_neighbours_files_and_their_use_stops_the_job` and
+`a_moved_rank_lists_what_its_former_neighbour_had_at_the_move`.
+
+## Rejected on paper
+
+- Letting the listing pass: a rank that gathers its neighbours' files would miss them in silence.
+- Waiting until the other file has gone: two ranks that each list before they remove would wait for each other.
+- Placeholders on disk: censuses, restores and the job's end would all have to know them.
+
+## Cost and limits
+
+Names that ranks have written reach their former neighbours' nodes in plain text. The job is still stopped if they do not
+fit in the caller's buffer (32 KiB with glibc), if the kernel lets the keeper answer no calls, or if the lister looks at
+each entry, as `ls -l` does. `seekdir` to the place of such a name starts the listing again.

@@ -197,6 +197,33 @@ fn a_rank_that_stays_does_not_miss_what_its_former_neighbour_makes() {
 }
 
 #[test]
+fn a_listing_shows_a_former_neighbours_files_and_their_use_stops_the_job() {
+    for (command, cause) in [
+        ("rm -f $TMPDIR/t*", "table\", which a rank that began on its node has written"),
+        ("echo $TMPDIR/many/*", "many\", part of which"),
+    ] {
+        let world = World::start("home-0:2", 2, "obeys");
+        world.lab.resize("move j 1:east-0").done();
+        world.obey("cd $TMPDIR; echo 1 > table; mkdir many; tee $(seq -f many/%0200g 200) < table");
+        world.lab.write("first-orders", "cd $TMPDIR; [ \"$(echo *)\" = 'many staged table' ]");
+        world.obey("true");
+        world.lab.write("first-orders", &format!("{command}; true"));
+        world.order("true");
+        world.job.wait().failed().said(cause);
+    }
+}
+
+#[test]
+fn a_moved_rank_lists_what_its_former_neighbour_had_at_the_move() {
+    let world = World::start("home-0:2", 2, "obeys");
+    world.lab.write("first-orders", "[ -e $TMPDIR/table ] || echo 1 > $TMPDIR/table");
+    world.obey("true");
+    world.lab.resize("move j 1:east-0").done();
+    world.obey("cd $TMPDIR; [ \"$(echo *)\" = 'staged table' ]");
+    world.finish();
+}
+
+#[test]
 fn a_key_that_the_rank_has_read_stays_at_home() {
     let script = "echo MC4CAQAwBQYDK2VwBCIEIA > $TMPDIR/copy";
     let world = World::start_after("home-0", 1, "obeys", script);

@@ -12,7 +12,7 @@ use causeway_files::{GuardPlan, LeaseGuard};
 use causeway_temporary::{Guard, Objection};
 use causeway_undo::{Caller, Places, Recorder, Refusal};
 use causeway_watch::mounted::Mounts;
-use causeway_watch::{Call, Intent, Naming, Watched, Watcher};
+use causeway_watch::{Call, Intent, Naming, RemoteEntry, Watched, Watcher};
 use causeway_wire::Timeline;
 use rustix::event::EventfdFlags;
 use serde::{Deserialize, Serialize};
@@ -164,6 +164,14 @@ impl causeway_watch::Observer for Observer {
     fn looks_wanted(&mut self) -> Option<Vec<u64>> {
         let leased = self.guard.as_mut().map_or(Some(Vec::new()), LeaseGuard::barred_looks);
         leased.filter(|_| !self.temporary.is_disturbed())
+    }
+
+    fn remote_entries(&mut self) -> Vec<RemoteEntry> {
+        self.temporary.take_remote_entries()
+    }
+
+    fn before_partial_listing(&mut self) {
+        self.stop(&format!("a moved rank is stopped: {}", self.temporary.partial_listing()))
     }
 
     fn enter(&mut self, thread: u32) {

@@ -1,6 +1,8 @@
 //! Answers the calls through which a program would notice the undo journal or its user namespace: a listing
 //! that holds a store, the link count of a file that a store keeps, and a file's [group](crate::groups).
+//! Also completes a listing with names that lie on other nodes.
 
+use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
 use std::mem::{MaybeUninit, offset_of};
@@ -17,6 +19,16 @@ use crate::thread::{HERE, Thread};
 
 /// A listing may always be shorter than its buffer. The C library asks for 32 KiB.
 const LISTING_BYTES_MAX: usize = 1 << 20;
+
+const NAME_AT: usize = offset_of!(libc::dirent64, d_name);
+
+/// A name that a listing must show, though the directory lacks it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RemoteEntry {
+    pub name: OsString,
+    pub inode: u64,
+    pub mode: u32,
+}
 
 /// What the watcher does in the place of the kernel.
 pub struct Answer {
@@ -108,27 +120,54 @@ fn list(
     Some(Answer { result: bytes.len() as i64, bytes, address })
 }
 
-/// The next entries that are not stores, as `struct linux_dirent64`. There are none only at the end.
+/// Answers `getdents64`, with the remote entries in a listing's first part. It fails if they do not fit there.
+pub fn list_with(
+    remote: &[RemoteEntry],
+    thread: Thread,
+    [descriptor, address, length, ..]: [u64; 6],
+) -> io::Result<Answer> {
+    let mut directory = File::from(thread.duplicate(descriptor)?);
+    let mut bytes = Vec::new();
+    if directory.stream_position()? == 0 {
+        for RemoteEntry { name, inode, mode } in remote {
+            let kind = FileType::from_raw_mode(*mode);
+            push_entry(&mut bytes, (*inode, 0), kind, name.as_encoded_bytes());
+        }
+    }
+    let room = (length as u32 as usize).min(LISTING_BYTES_MAX).saturating_sub(bytes.len());
+    bytes.extend(visible_entries(&directory, room)?);
+    Ok(Answer { result: bytes.len() as i64, bytes, address })
+}
+
+/// The next entries that are not stores. There are none only at the end.
 fn visible_entries(directory: &File, length: usize) -> io::Result<Vec<u8>> {
-    const NAME_AT: usize = offset_of!(libc::dirent64, d_name);
     let mut buffer = vec![MaybeUninit::uninit(); length];
     let (mut entries, mut bytes) = (RawDir::new(directory, &mut buffer), Vec::new());
     while bytes.is_empty() || !entries.is_buffer_empty() {
         let Some(entry) = entries.next().transpose()? else { break };
-        let name = entry.file_name().to_bytes_with_nul();
-        if name.starts_with(STORE_PREFIX.as_bytes()) {
-            continue;
+        let name = entry.file_name().to_bytes();
+        if !name.starts_with(STORE_PREFIX.as_bytes()) {
+            push_entry(
+                &mut bytes,
+                (entry.ino(), entry.next_entry_cookie()),
+                entry.file_type(),
+                name,
+            );
         }
-        let (start, size) = (bytes.len(), (NAME_AT + name.len()).next_multiple_of(8));
-        bytes.extend(entry.ino().to_ne_bytes());
-        bytes.extend(entry.next_entry_cookie().to_ne_bytes());
-        bytes.extend((size as u16).to_ne_bytes());
-        bytes.push(match entry.file_type() {
-            FileType::Unknown => libc::DT_UNKNOWN,
-            kind => (kind.as_raw_mode() >> 12) as u8,
-        });
-        bytes.extend(name);
-        bytes.resize(start + size, 0);
     }
     if bytes.len() > length { Err(Errno::INVAL.into()) } else { Ok(bytes) }
+}
+
+/// Adds a `struct linux_dirent64`.
+fn push_entry(bytes: &mut Vec<u8>, (inode, cookie): (u64, u64), kind: FileType, name: &[u8]) {
+    let (start, size) = (bytes.len(), (NAME_AT + name.len() + 1).next_multiple_of(8));
+    bytes.extend(inode.to_ne_bytes());
+    bytes.extend(cookie.to_ne_bytes());
+    bytes.extend((size as u16).to_ne_bytes());
+    bytes.push(match kind {
+        FileType::Unknown => libc::DT_UNKNOWN,
+        kind => (kind.as_raw_mode() >> 12) as u8,
+    });
+    bytes.extend(name);
+    bytes.resize(start + size, 0);
 }

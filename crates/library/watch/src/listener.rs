@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags, poll};
 
 use crate::call::Call;
-use crate::conceal::{self, Answer};
+use crate::conceal::{self, Answer, RemoteEntry};
 use crate::decode::Decoder;
 use crate::filter::{self, Watched};
 use crate::groups::Groups;
@@ -35,6 +35,14 @@ pub trait Observer: Send + 'static {
     fn looks_wanted(&mut self) -> Option<Vec<u64>> {
         Some(Vec::new())
     }
+
+    /// What must be added to the listing that it has just been shown.
+    fn remote_entries(&mut self) -> Vec<RemoteEntry> {
+        Vec::new()
+    }
+
+    /// Those cannot be added, and the call runs without them when this returns.
+    fn before_partial_listing(&mut self) {}
 }
 
 fn grant_permit(observer: &mut impl Observer, watched: Watched, address: u64) -> Answer {
@@ -95,7 +103,17 @@ pub fn listen(
         // A store that keeps files is only where they are changed directly.
         let may_differ =
             watched == Watched::Lookups || i64::from(notice.data.nr) == libc::SYS_getdents64;
+        let remote = observer.remote_entries();
         let own = match (may_answer, is_question) {
+            _ if !remote.is_empty() => {
+                let listing =
+                    may_answer.then(|| conceal::list_with(&remote, thread, notice.data.args));
+                let listing = listing.and_then(Result::ok);
+                if listing.is_none() && is_waiting() {
+                    observer.before_partial_listing();
+                }
+                listing
+            }
             (true, true) => Some(grant_permit(&mut observer, watched, address)),
             (true, false) if may_differ => conceal::answer((stores, &groups), thread, &notice.data)
                 .or_else(|| groups.change_owner(thread, &notice.data)),

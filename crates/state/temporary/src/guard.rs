@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use causeway_checkpoint::temporary::{
     ACCESS_LIST, ARRIVING, Deed, Entry, JournalRecord, RELEASED, Stamp, UNKNOWN,
 };
-use causeway_watch::{Found, Intent, Naming, is_unwritable};
+use causeway_watch::{Found, Intent, Naming, RemoteEntry, is_unwritable};
 use serde::{Deserialize, Serialize};
 
 use crate::agent::Request;
@@ -76,6 +76,11 @@ pub struct Guard {
     unplaced: HashSet<PathHash>,
     /// The files here that were found to hold what their namesakes on the origin do.
     compared: HashSet<PathHash>,
+    /// The directory that was last listed, and what the present call must be given of it from other nodes.
+    listed: PathBuf,
+    remote_entries: Vec<RemoteEntry>,
+    /// Those names, for each directory as it was last listed.
+    shown: HashMap<PathHash, HashSet<PathHash>>,
     /// The names that each thread's last call may have made or removed.
     unfinished: HashMap<u32, Vec<Unfinished>>,
     /// What has turned up while the present call was recorded.
@@ -97,6 +102,9 @@ impl Guard {
             brought: HashMap::new(),
             compared: HashSet::new(),
             unplaced: HashSet::new(),
+            listed: PathBuf::new(),
+            remote_entries: Vec::new(),
+            shown: HashMap::new(),
             unfinished: HashMap::new(),
             objection: None,
             may_make_file: false,
@@ -267,7 +275,8 @@ impl Guard {
     }
 
     fn check(&mut self, call: &Naming, name: &Path, need: Need) -> Result<(), Objection> {
-        self.check_census(name, need)?;
+        let is_completed = need == Need::Listing && self.origin.is_some() && !self.is_common(name);
+        self.check_census(name, if is_completed { Need::StagedNames } else { need })?;
         self.check_sharing(call, name, need)
     }
 
@@ -286,6 +295,10 @@ impl Guard {
 
     fn is_temporary(&self, name: &Path) -> bool {
         self.plan.directories.root_of(name).is_some_and(|root| root != name)
+    }
+
+    fn is_common(&self, name: &Path) -> bool {
+        self.plan.directories.common.iter().any(|it| it == name)
     }
 
     fn is_free(&self, name: &Path) -> bool {
@@ -455,7 +468,7 @@ impl Guard {
 
 fn stayed(name: &Path, need: Need) -> Objection {
     let (verb, subject) = match need {
-        Need::Listing => ("listed", "part of which"),
+        Need::Listing | Need::StagedNames => ("listed", "part of which"),
         _ => ("used", "which"),
     };
     Objection::Stop(format!(

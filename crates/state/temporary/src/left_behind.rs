@@ -31,6 +31,8 @@ pub enum Need {
     Vacancy,
     Content,
     Listing,
+    /// A listing, to which the keeper adds the files that other ranks have written.
+    StagedNames,
 }
 
 impl LeftBehind {
@@ -88,7 +90,7 @@ impl LeftBehind {
             let (hash, is_last) = (PathHash::of(step), step == path);
             let Some(counted) = self.names.get(&hash) else {
                 let is_unknown = is_uncounted && !self.settled.contains(&hash);
-                let needs_it = !is_last || matches!(need, Need::Content | Need::Listing);
+                let needs_it = !is_last || !matches!(need, Need::Way | Need::Vacancy);
                 if is_unknown && needs_it && step.symlink_metadata().is_err() {
                     return false;
                 }
@@ -107,16 +109,19 @@ impl LeftBehind {
                 return false;
             }
         }
-        need != Need::Listing || !is_uncounted && self.has_all_in(path)
+        !matches!(need, Need::Listing | Need::StagedNames)
+            || !is_uncounted && self.has_all_in(path, need)
     }
 
     /// Other users' names are no part of a job.
-    fn has_all_in(&self, directory: &Path) -> bool {
+    fn has_all_in(&self, directory: &Path, need: Need) -> bool {
         let entries = directory.read_dir().into_iter().flatten().flatten();
         let here: HashSet<_> = entries.map(|entry| PathHash::of(&entry.path())).collect();
         let parent = PathHash::of(directory);
         let mut there = self.names.values().filter(|it| it.parent == parent && it.is_users);
-        there.all(|it| here.contains(&it.name))
+        there.all(|it| {
+            here.contains(&it.name) || need == Need::StagedNames && it.kind == Kind::NeighboursFile
+        })
     }
 }
 

@@ -1,17 +1,18 @@
 //! What other nodes have under a temporary name, and whether a rank would have found that had nobody moved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsString;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use causeway_checkpoint::temporary::{Deed, Site};
+use causeway_watch::RemoteEntry;
 use causeway_wire::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::census::list;
 use crate::counted::{PathHash, version};
-use crate::journal::is_users;
+use crate::journal::{identity, is_users};
 use crate::origin::site_of;
 use crate::{Journal, Origin};
 
@@ -47,11 +48,14 @@ pub struct Sighting {
     writer: Option<(u32, bool)>,
 }
 
-/// What one node has on the way to a name, under it, and perhaps in it. Like a census, it holds only hashes.
+/// What one node has on the way to a name, under it, and perhaps in it. Like a census, it holds only hashes of
+/// the names that are not the job's own.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     site: Option<Site>,
     sightings: Vec<Sighting>,
+    /// The name, inode number and mode of each entry that the job has written in a directory that is listed.
+    written: Vec<(OsString, u64, u32)>,
     /// Whether the file there holds something else than the digest says.
     is_unlike: bool,
 }
@@ -89,12 +93,18 @@ impl Journal {
         let sight = |path: &Path| {
             let status = self.reach(path).symlink_metadata().ok()?;
             let writer = self.author(path, &status).map(|it| (it.member, it.deed == Deed::Placed));
+            // A file's record goes when the file does.
+            if writer.is_none()
+                && identity(&self.reach(path).symlink_metadata().ok()?) != identity(&status)
+            {
+                return None;
+            }
             let (name, found) = (PathHash::of(path), Found::of(&status));
-            Some(Sighting { name, found, is_users: is_users(&status), writer })
+            Some((Sighting { name, found, is_users: is_users(&status), writer }, status))
         };
         let mut report = Report { site: site_of(&self.reach(root)), ..Report::default() };
         for step in way(root, path) {
-            let sighting = sight(step);
+            let sighting = sight(step).map(|it| it.0);
             report.sightings.extend(sighting);
             if step == path
                 && let Some(theirs) = topic.digest
@@ -108,7 +118,12 @@ impl Journal {
         let entries = lists.then(|| list(&self.reach(path))).flatten().into_iter().flatten();
         let paths = entries.map(|entry| path.join(entry.file_name()));
         let inside = paths.filter(|path| self.root_of(path) == Some(root));
-        report.sightings.extend(inside.filter_map(|path| sight(&path)));
+        for path in inside {
+            let Some((sighting, status)) = sight(&path) else { continue };
+            report.sightings.push(sighting);
+            let name = path.file_name().filter(|_| !sighting.is_staged());
+            report.written.extend(name.map(|name| (name.into(), status.ino(), status.mode())));
+        }
         report
     }
 }
@@ -150,6 +165,17 @@ impl Testimony {
                 }
             })
         })
+    }
+
+    /// What the job has written in the directory that is listed, on any node.
+    pub(crate) fn written_in(&self, directory: &Path) -> HashMap<PathHash, RemoteEntry> {
+        let written = self.reports.iter().flat_map(|(_, report)| &report.written).cloned();
+        let entry = |(name, inode, mode): (OsString, _, _)| {
+            let path = directory.join(&name);
+            (path.file_name() == Some(&name))
+                .then(|| (PathHash::of(&path), RemoteEntry { name, inode, mode }))
+        };
+        written.filter_map(entry).collect()
     }
 
     pub(crate) fn is_unlike_on(&self, node: NodeId) -> bool {

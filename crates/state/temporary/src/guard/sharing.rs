@@ -7,7 +7,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use causeway_checkpoint::temporary::{Deed, JournalRecord};
-use causeway_watch::{Intent, Naming};
+use causeway_watch::{Intent, Naming, RemoteEntry};
 
 use super::{Guard, Objection, stayed};
 use crate::Origin;
@@ -78,10 +78,9 @@ impl Guard {
         // Whatever else is there, a call that replaces it or wants a free name finds what it would have found.
         let reads = need == Need::Content || call.intent == Intent::MakeOrChange;
         let is_in_doubt = match &status {
+            None if self.has_shown(name) => true,
             _ if call.intent == Intent::Remove || writer == Some(self.plan.member) => false,
-            Some(status) if status.is_dir() => {
-                need == Need::Listing && !self.plan.directories.common.iter().any(|it| it == name)
-            }
+            Some(status) if status.is_dir() => need == Need::Listing && !self.is_common(name),
             Some(_) => reads || writer.is_some(),
             None => {
                 reads
@@ -159,13 +158,37 @@ impl Guard {
         // The rest lie in the directory that is being listed.
         let entries = lists.then(|| name.read_dir().ok()).flatten().into_iter().flatten().flatten();
         let here: HashSet<_> = entries.map(|entry| PathHash::of(&entry.path())).collect();
-        match binding.iter().any(|it| it.is_users && !here.contains(&it.name)) {
-            true => Err(Objection::Stop(format!(
-                "it listed {name:?}, part of which lies on another node since a move; \
-                 put that in the job's directory"
-            ))),
-            false => Ok(()),
+        let missing = binding.iter().filter(|it| it.is_users && !here.contains(&it.name));
+        let missing: HashSet<_> = missing.map(|it| it.name).collect();
+        if missing.is_empty() {
+            self.shown.remove(&PathHash::of(name));
+            return Ok(());
         }
+        let mut written = testimony.written_in(name);
+        let entries: Option<_> = missing.iter().map(|hash| written.remove(hash)).collect();
+        self.listed = name.into();
+        self.remote_entries = entries.ok_or_else(|| Objection::Stop(self.partial_listing()))?;
+        self.shown.insert(PathHash::of(name), missing);
+        Ok(())
+    }
+
+    /// What the listing that was just checked must show of other nodes.
+    pub fn take_remote_entries(&mut self) -> Vec<RemoteEntry> {
+        std::mem::take(&mut self.remote_entries)
+    }
+
+    /// Why the rank is stopped if it cannot.
+    pub fn partial_listing(&self) -> String {
+        format!(
+            "it listed {:?}, part of which lies on another node since a move; \
+             put that in the job's directory",
+            self.listed
+        )
+    }
+
+    fn has_shown(&self, name: &Path) -> bool {
+        let names = name.parent().and_then(|parent| self.shown.get(&PathHash::of(parent)));
+        names.is_some_and(|names| names.contains(&PathHash::of(name)))
     }
 
     fn make_directory(&mut self, path: &Path, mode: u32) -> bool {
