@@ -1,6 +1,6 @@
 # `ln -s $TMPDIR scratch` in a cloud fails the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/linking-to-tmpdir-in-a-cloud-fails-the-job`
 - Rank: 2 (model-labelled)
 - Kind: the job ends
@@ -12,3 +12,11 @@
 - The tester's idea for a fix: allow a link to a temporary directory itself, which is the node's own and is never served.
 - Regression: yes
 - Found by: the third tester of the fixes (a model)
+
+## The fix
+
+- Cause: home knew only of folders in `/tmp` and `/var/tmp`, and nothing of the job's scratch directories.
+- Fix: a rank may link to those two, to the job's `$TMPDIR` and to a `--scratch` directory. No link that leads there, directly or through another, opens anything at home, so a copy that loses the mark gains nothing.
+- Not taken: allowing the link and no more. A copy of it would serve home's whole `/tmp`.
+- Limit: a copy that drops times, run with another `$TMPDIR`, takes the link for the user's, and serves the old directory read-only if it still exists.
+- Still refused: `ln -s .. up`, and a link to a private interpreter that is not served. They cannot be told from a link that is meant to open those. `--files` allows them.

@@ -9,7 +9,9 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-pub use places::{KERNEL, describes_machine, is_fixed, is_system, is_under, temporary_folder};
+pub use places::{
+    KERNEL, TEMPORARY, describes_machine, is_fixed, is_system, is_under, temporary_folder,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::programs::Cargo;

@@ -150,6 +150,9 @@ impl Home {
         if self.tree.holds(&target) || self.tree.hides(&target) || self.is_temporary(&target) {
             return None;
         }
+        if self.leads_through_scratch(link) {
+            return None;
+        }
         if self.targets.add(&target, stranger) {
             new.push(target.clone());
         }

@@ -13,6 +13,7 @@ use rustix::io::Errno;
 use super::links::links_on_the_way;
 use super::mounts::Mounts;
 pub use crate::descriptors::path_of;
+use crate::sight::TEMPORARY;
 
 /// What to serve. All paths but the secrets are canonical.
 #[derive(Default)]
@@ -23,6 +24,8 @@ pub struct Scope {
     /// The user's home directory. Its dot files hold keys and start-up scripts, and are served only
     /// where one of `directories` names them.
     pub home: Option<PathBuf>,
+    /// `$TMPDIR` and the like, of which each node has its own.
+    pub scratch: Vec<PathBuf>,
 }
 
 /// A [`Scope`], with every name of what it hides.
@@ -32,10 +35,11 @@ struct Bounds {
     homes: Vec<PathBuf>,
     /// The links by which the user reaches the secrets. What took their place would be trusted.
     ways: Vec<PathBuf>,
+    scratch: Vec<PathBuf>,
 }
 
 impl Bounds {
-    fn of(Scope { directories, secrets, home }: Scope) -> io::Result<Self> {
+    fn of(Scope { directories, secrets, home, scratch }: Scope) -> io::Result<Self> {
         let mounts = Mounts::read()?;
         let names = |path: PathBuf| mounts.names_of(&path);
         let links = secrets.iter().flat_map(|path| links_on_the_way(path).unwrap_or_default());
@@ -43,6 +47,7 @@ impl Bounds {
             ways: links.map(|(link, _)| link).flat_map(names).collect(),
             secrets: secrets.iter().flat_map(|path| path.canonicalize()).flat_map(names).collect(),
             homes: home.into_iter().flat_map(names).collect(),
+            scratch: scratch.into_iter().chain(TEMPORARY.map(Into::into)).collect(),
             directories,
         })
     }
@@ -104,6 +109,13 @@ impl Tree {
             roots: sorted.into_iter().map(open).collect::<io::Result<_>>()?,
             scope: Bounds::of(scope)?,
         })
+    }
+
+    /// Whether a node that goes there is in a directory of its own. Below one that holds a job's directory, it may not be.
+    pub fn is_scratch(&self, path: &Path) -> bool {
+        let is_apart = |top| !self.roots().any(|root| root.starts_with(top));
+        let mut tops = self.scope.scratch.iter();
+        !self.holds(path) && tops.any(|top| path == top || path.starts_with(top) && is_apart(top))
     }
 
     pub fn roots(&self) -> impl Iterator<Item = &PathBuf> {
@@ -211,6 +223,7 @@ mod tests {
             directories: vec![at(""), at(".conda/env")],
             secrets: vec![at("link/credentials")],
             home: Some(at("")),
+            ..Scope::default()
         };
         let tree = Tree::new(scope).unwrap();
         let opens = |path| tree.open(at(path).as_os_str(), OFlags::RDONLY, Mode::empty()).is_ok();

@@ -50,7 +50,7 @@ const MACHINE: Places = &[
 pub const KERNEL: [&str; 3] = ["/dev", "/proc", "/sys"];
 
 /// Each node has its own.
-const TEMPORARY: [&str; 2] = ["/tmp", "/var/tmp"];
+pub const TEMPORARY: [&str; 2] = ["/tmp", "/var/tmp"];
 
 pub fn is_under(path: &Path, places: &[impl AsRef<Path>]) -> bool {
     places.iter().any(|place| path.starts_with(place))

@@ -162,6 +162,16 @@ async fn run(
     };
     let find = || Served::find(cluster, options, &programs);
     let scope = tenure.daemon.as_ref().map_or_else(find, |daemon| daemon.served(find))?.scope();
+    let environment: Vec<_> = std::env::vars_os()
+        .chain(options.genv.iter().cloned())
+        .chain(options.core_variables())
+        .collect();
+    let variables = environment.iter().chain(parts.iter().flat_map(|part| &part.env));
+    let temporary = variables.filter(|(name, _)| name == "TMPDIR").map(|(_, path)| path.as_ref());
+    let scratch = options.scratch.iter().map(|path| path.as_path()).chain(temporary);
+    let scratch: Vec<_> = scratch.flat_map(std::path::absolute).collect();
+    let real_scratch = scratch.iter().flat_map(|path| path.canonicalize()).collect();
+    let scope = causeway_files::Scope { scratch: real_scratch, ..scope };
     let book = tenure.book.clone();
     let files = Server::new(scope, move |trouble| match trouble {
         Trouble::FailedWrite(text) | Trouble::Refused(text) => book.fail_files(text),
@@ -173,24 +183,13 @@ async fn run(
     let offer = |(program, part): (_, &Part)| {
         programs::offer(&files, program, [&options.genv[..], &part.env].concat())
     };
-    let environment: Vec<_> = std::env::vars_os()
-        .chain(options.genv.iter().cloned())
-        .chain(options.core_variables())
-        .collect();
-    let variables = environment.iter().chain(parts.iter().flat_map(|part| &part.env));
-    let temporary = variables.filter(|(name, _)| name == "TMPDIR").map(|(_, path)| path.as_ref());
-    let scratch = options.scratch.iter().map(|path| path.as_path()).chain(temporary);
     // What lies in one of the job's directories is home's, like all else there.
     let is_nodes_own = |path: &std::path::PathBuf| {
         let real = path.canonicalize().unwrap_or_else(|_| path.clone());
         !files.roots().any(|root| real.starts_with(root))
     };
     let context = Context {
-        scratch: scratch
-            .flat_map(std::path::absolute)
-            .filter(is_nodes_own)
-            .map(Into::into)
-            .collect(),
+        scratch: scratch.into_iter().filter(is_nodes_own).map(Into::into).collect(),
         environment,
         limits,
         baseline: options.cpu_baseline,

@@ -44,6 +44,7 @@ impl Served {
             directories: self.directories.iter().map(PathBuf::from).filter(is_there).collect(),
             secrets: self.secrets.iter().map(Into::into).collect(),
             home: std::env::home_dir().and_then(|home| home.canonicalize().ok()),
+            scratch: Vec::new(),
         }
     }
 }

@@ -37,6 +37,7 @@ impl Home {
         let is_harmless = is_system(&target)
             || describes_machine(&target)
             || self.is_temporary(&target)
+            || self.tree.is_scratch(&target)
             || self.outside.code.is_shipped(&target)
             || is_public_file(&target)
             || target.symlink_metadata().is_err();
@@ -45,6 +46,16 @@ impl Home {
         }
         self.search_for_links(Instant::now());
         if is_served() { Ok(()) } else { Err(self.refuse(&target, Refusal::Linked)) }
+    }
+
+    /// Whether a node that follows a link is taken to its own scratch directory. Any node may have made
+    /// such a link, so it opens nothing at home, marked or not.
+    pub(super) fn leads_through_scratch(&self, link: &Path) -> bool {
+        let aim = |link: &Path| self.aim(link, link.read_link().ok()?.as_os_str());
+        links_on_the_way(link).map_or(true, |links| {
+            let served = links.iter().filter(|(link, _)| self.tree.holds(link));
+            served.filter_map(|(link, _)| aim(link)).any(|target| self.tree.is_scratch(&target))
+        })
     }
 
     /// Where a link would lead if all names in the job's directories were directories, as a node can
