@@ -1,6 +1,6 @@
 # A named pipe between a rank and its own command rules out a rollback
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-jobs-own-named-pipe-rules-out-a-rollback`
 - Rank: 2 (model-labelled)
 - Kind: the job ends
@@ -12,3 +12,12 @@
 - The tester's idea for a fix: leave out a pipe or socket that one of the job's own processes has made.
 - Regression: yes
 - Found by: the third tester of the fixes (a model)
+
+## The fix
+
+- Cause: every open of a named pipe for writing counted, whoever read it.
+- Fix: a pipe counts at the first write after such an open, unless the rank or one of its commands has opened it just for reading (`Pipes` in `watch/src/call/contact.rs`). The open is too early to tell, since the writer may come first.
+- Not taken: leaving out pipes that the job made. An outsider may read one, and would then be told twice.
+- Cost: one more `statx` for each open for reading by a watched rank that writes its files directly.
+- Limits: a pipe between two ranks, one that is opened only with `O_RDWR`, and a socket that the job bound still count. A pipe that is opened and never written does not, nor one that both the rank and an outsider read.
+- Other tests: `a_named_pipe_counts_unless_the_rank_reads_it_too`.

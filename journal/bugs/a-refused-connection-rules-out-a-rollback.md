@@ -1,6 +1,6 @@
 # A connection that was refused rules out a rollback
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-refused-connection-rules-out-a-rollback`
 - Rank: 2 (model-labelled)
 - Kind: the job ends
@@ -12,3 +12,12 @@
 - The tester's idea for a fix: withdraw the report if the call fails. Let the user name peers that may be called twice.
 - Regression: yes
 - Found by: the third tester of the fixes (a model)
+
+## The fix
+
+- Cause: the keeper sees a call only before it runs, and so took every `connect` for a contact.
+- Fix: the keeper starts the handshake on the caller's own socket, and waits up to 50 ms (`Connection` in `watch/src/call/contact.rs`). A failure counts for nothing. Otherwise the console is told before the caller can send a byte. The caller gets the kernel's own result either way.
+- Not taken: a probe of the keeper's own, which a server would see as a second client; the table of listening ports, which knows only this node and may change; withdrawing the report, which leaves a window in every step.
+- Cost: a rank's watched calls wait for one round trip, at most 50 ms, at each TCP connection.
+- Limits: a later refusal, a stale Unix socket and a harmless connection that succeeds still count. The peer sees the bare connection just before the console knows of it.
+- Other tests: `a_refused_connection_does_not_count_and_its_caller_gets_the_error`. By hand, Python's connections with and without a timeout worked under the watcher, and one that succeeded still ruled the rollback out.

@@ -7,8 +7,9 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
 use rustix::fs::{FileType, OFlags};
+use rustix::io::Errno;
 
-use crate::call::contact::{Peer, socket_path};
+use crate::call::contact::{Connection, Pipes, socket_path};
 use crate::call::{Call, Edit, Found, is_unwritable};
 use crate::filter::{
     ARCHITECTURE, COMMANDS, FOREIGN_CALLS, SYS_REMOVEXATTRAT, SYS_SETXATTRAT, Watched,
@@ -31,6 +32,9 @@ pub struct Decoder {
     watched: Watched,
     /// The threads whose last call was a write at a descriptor's position. It may not have moved that yet.
     writing: HashMap<u32, Write>,
+    pipes: Pipes,
+    /// The result of the last call, if it had to be made to learn its effects.
+    pub result: Option<Result<(), Errno>>,
 }
 
 struct Write {
@@ -40,7 +44,7 @@ struct Write {
 
 impl Decoder {
     pub fn new(watched: Watched) -> Self {
-        Self { watched, writing: HashMap::new() }
+        Self { watched, writing: HashMap::new(), pipes: Pipes::default(), result: None }
     }
 
     pub fn decode(&mut self, thread: u32, data: &libc::seccomp_data) -> Vec<Call> {
@@ -56,15 +60,11 @@ impl Decoder {
         let looks_at_files = self.watched == Watched::Lookups;
         let is_open = [libc::SYS_open, libc::SYS_openat, libc::SYS_openat2, libc::SYS_creat]
             .contains(&number);
-        // If this fails, so does the call or the search for its other effects.
-        let pipe = naming
-            .iter()
-            .filter(|_| is_open && looks_at_files)
-            .flat_map(Peer::of_open)
-            .flatten()
-            .next();
+        if let Some(naming) = naming.as_ref().filter(|_| is_open && looks_at_files) {
+            // If this fails, so does the call or the search for its other effects.
+            let _ = self.pipes.before_open(naming);
+        }
         let mut calls = Vec::from_iter(naming.map(Call::Name));
-        calls.extend(pipe.map(Call::Contact));
         if let Some(path) = look {
             calls.push(Call::Look(path));
             return calls;
@@ -149,9 +149,11 @@ impl Decoder {
             libc::SYS_futimesat => edit(file(first, second, 0)?, Edit::Times),
             libc::SYS_utimensat => edit(file(first, second, fourth)?, Edit::Times),
             libc::SYS_bind => bind(thread, second, third),
-            libc::SYS_connect => Ok(Vec::from_iter(
-                Peer::of_connect(thread, first, second, third)?.map(Call::Contact),
-            )),
+            libc::SYS_connect => {
+                let connection = Connection::of(thread, first, second, third)?;
+                self.result = connection.result;
+                Ok(Vec::from_iter(connection.peer.map(Call::Contact)))
+            }
             libc::SYS_creat => {
                 open(thread.path(HERE, first)?, (libc::O_CREAT | libc::O_TRUNC) as u64)
             }
@@ -207,7 +209,7 @@ impl Decoder {
     ) -> Calls {
         let file = Found::at(thread.descriptor(descriptor)).map_err(Unread::of_thread)?;
         if file.kind() != FileType::RegularFile {
-            return Ok(Vec::new());
+            return Ok(Vec::from_iter(self.pipes.before_write(&file).map(Call::Contact)));
         }
         // Only a position that is read afterwards is sure to be past the writes that have returned.
         let is_crowded = self.writing.len() > WRITING_MAX;

@@ -119,6 +119,8 @@ pub fn listen(
                 .or_else(|| groups.change_owner(thread, &notice.data)),
             _ => None,
         };
+        let own =
+            own.or(decoder.result.take().map(|it| Answer::of(it.map(|()| 0).map_err(Into::into))));
         let own = own.or_else(|| match mounts.prepare(thread, &notice.data) {
             Ok(()) => (may_answer && !mounts.is_empty() && is_waiting())
                 .then(|| mounts.perform(thread, &notice.data))?,

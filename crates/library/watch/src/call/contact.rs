@@ -1,11 +1,16 @@
 //! Calls that reach another process by a connection or a named pipe, whatever that then does.
 
+use std::collections::{HashMap, VecDeque};
 use std::ffi::OsStr;
+use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{FileType, OFlags};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{FileType, OFlags, fcntl_getfl, fcntl_setfl};
+use rustix::io::Errno;
 use rustix::net::{SocketType, sockopt::socket_type};
 
 use crate::call::Found;
@@ -28,6 +33,12 @@ const LOOKUP_PLACES: [&str; 9] = [
     "/var/lib/sss",
 ];
 
+/// How long a caller is held to see whether its connection is refused. A later refusal counts as a contact.
+const REFUSAL_TIME_MAX: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
+
+/// A pipe that was opened for reading before this many others is taken to be an outsider's.
+const READ_PIPES_MAX: usize = 256;
+
 /// What is at the other end.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Peer {
@@ -36,34 +47,101 @@ pub enum Peer {
     Local(PathBuf),
 }
 
-impl Peer {
+/// What comes of a call to `connect`.
+#[derive(Default)]
+pub(crate) struct Connection {
+    pub peer: Option<Peer>,
+    /// The call's result, if the watcher has made it for the caller.
+    pub result: Option<Result<(), Errno>>,
+}
+
+impl Connection {
     /// Datagram sockets are connected just to learn a route, and abstract names are Causeway's own.
-    pub(crate) fn of_connect(
-        thread: Thread,
-        socket: u64,
-        address: u64,
-        length: u64,
-    ) -> Result<Option<Self>, Unread> {
+    pub fn of(thread: Thread, socket: u64, address: u64, length: u64) -> Result<Self, Unread> {
         let length = (length as u32 as usize).min(size_of::<libc::sockaddr_un>());
         let address = thread.read(address, length)?;
         if let Some(path) = socket_path(thread, &address) {
-            return Self::at(Found::at(path)?, FileType::Socket);
+            return Ok(Self { peer: Peer::at(Found::at(path)?, FileType::Socket)?, result: None });
         }
-        let is_datagram =
-            || thread.duplicate(socket).is_ok_and(|it| socket_type(it) == Ok(SocketType::DGRAM));
         let host = host_address(&address).filter(|host| !LOOKUP_PORTS.contains(&host.port()));
-        Ok(host.filter(|_| !is_datagram()).map(Self::Host))
+        let Some(host) = host else { return Ok(Self::default()) };
+        let begun = match thread.duplicate(socket).map(|it| (socket_type(&it), it)) {
+            Ok((Ok(SocketType::DGRAM), _)) => return Ok(Self::default()),
+            Ok((Ok(SocketType::STREAM), socket)) => Self::begin(&socket, &address, host).ok(),
+            _ => None,
+        };
+        Ok(begun.unwrap_or(Self { peer: Some(Peer::Host(host)), result: None }))
     }
 
-    pub(crate) fn of_open(naming: &Naming) -> Result<Option<Self>, Unread> {
+    /// Starts the handshake on the caller's socket, to learn whether anybody answers before the caller can send.
+    /// A call that blocks then takes that handshake up, and gets its outcome from the kernel.
+    #[allow(unsafe_code)]
+    fn begin(socket: &OwnedFd, address: &[u8], host: SocketAddr) -> io::Result<Self> {
+        let flags = fcntl_getfl(socket)?;
+        fcntl_setfl(socket, flags | OFlags::NONBLOCK)?;
+        // SAFETY: the kernel only reads `address`.
+        let status = unsafe {
+            libc::connect(socket.as_raw_fd(), address.as_ptr().cast(), address.len() as u32)
+        };
+        let error = Errno::from_io_error(&io::Error::last_os_error()).filter(|_| status != 0);
+        fcntl_setfl(socket, flags)?;
+        let is_pending = matches!(error, Some(Errno::INPROGRESS | Errno::ALREADY));
+        let has_failed = if is_pending {
+            // Reading the socket's error would take it from the caller.
+            let mut polled = [PollFd::new(socket, PollFlags::OUT)];
+            poll(&mut polled, Some(&REFUSAL_TIME_MAX)).is_ok()
+                && polled[0].revents().contains(PollFlags::ERR)
+        } else {
+            error.is_some()
+        };
+        let is_answered = !is_pending || flags.contains(OFlags::NONBLOCK);
+        Ok(Self {
+            peer: (!has_failed).then_some(Peer::Host(host)),
+            result: is_answered.then_some(error.map_or(Ok(()), Err)),
+        })
+    }
+}
+
+/// A device, an inode and its time of birth, since inodes are soon used again.
+type PipeId = (u64, u64, i64, u32);
+
+/// The named pipes that a rank and its commands have opened. One that they read themselves leads to no outsider.
+/// The writer may come first, so that is known only at its first write.
+#[derive(Default)]
+pub(crate) struct Pipes {
+    read: VecDeque<PipeId>,
+    unwritten: HashMap<PipeId, Peer>,
+}
+
+impl Pipes {
+    pub fn before_open(&mut self, naming: &Naming) -> Result<(), Unread> {
+        let file = Found::at(naming.path.clone())?;
+        let id = Self::id(&file);
         match naming.intent {
             Intent::Change | Intent::MakeOrChange | Intent::Overwrite => {
-                Self::at(Found::at(naming.path.clone())?, FileType::Fifo)
+                self.unwritten.extend(Peer::at(file, FileType::Fifo)?.map(|peer| (id, peer)));
             }
-            _ => Ok(None),
+            Intent::Look if file.kind() == FileType::Fifo && !self.read.contains(&id) => {
+                self.read.push_front(id);
+                self.read.truncate(READ_PIPES_MAX);
+            }
+            _ => {}
         }
+        Ok(())
     }
 
+    pub fn before_write(&mut self, file: &Found) -> Option<Peer> {
+        let id = Self::id(file);
+        self.unwritten.remove(&id).filter(|_| !self.read.contains(&id))
+    }
+
+    fn id(file: &Found) -> PipeId {
+        let born = file.stat.stx_btime;
+        (file.device(), file.stat.stx_ino, born.tv_sec, born.tv_nsec)
+    }
+}
+
+impl Peer {
     fn at(file: Found, kind: FileType) -> Result<Option<Self>, Unread> {
         if file.kind() != kind {
             return Ok(None);
@@ -109,7 +187,8 @@ fn host_address(address: &[u8]) -> Option<SocketAddr> {
 #[cfg(test)]
 mod tests {
     use std::net::{TcpListener, UdpSocket};
-    use std::os::fd::AsRawFd;
+
+    use rustix::net::{AddressFamily, sockopt::socket_error};
 
     use super::*;
 
@@ -117,28 +196,76 @@ mod tests {
         Thread(std::process::id())
     }
 
-    fn connect(socket: &impl AsRawFd, family: i32, rest: &[u8]) -> Option<String> {
+    fn stream() -> OwnedFd {
+        rustix::net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap()
+    }
+
+    fn connect(socket: &impl AsRawFd, family: i32, rest: &[u8]) -> Connection {
         let address = [&(family as u16).to_ne_bytes(), rest].concat();
         let (socket, at) = (socket.as_raw_fd() as u64, address.as_ptr() as u64);
-        Some(Peer::of_connect(own(), socket, at, address.len() as u64).ok()??.to_string())
+        Connection::of(own(), socket, at, address.len() as u64).unwrap_or_default()
+    }
+
+    fn connect_to_port(socket: &impl AsRawFd, port: u16) -> Connection {
+        connect(
+            socket,
+            libc::AF_INET,
+            &[&port.to_be_bytes()[..], &[127, 0, 0, 1], &[0; 8]].concat(),
+        )
     }
 
     #[test]
     fn a_connection_counts_unless_it_only_looks_up_a_name_or_a_route() {
-        let stream = TcpListener::bind("127.0.0.1:0").unwrap();
-        let (queue, names) = ([0x1a, 0xa1, 127, 0, 0, 1], [0, 53, 127, 0, 0, 1]);
-        assert_eq!(connect(&stream, libc::AF_INET, &queue).unwrap(), "127.0.0.1:6817");
-        assert_eq!(connect(&stream, libc::AF_INET, &names), None);
-        assert_eq!(connect(&UdpSocket::bind("127.0.0.1:0").unwrap(), libc::AF_INET, &queue), None);
-        assert_eq!(connect(&stream, libc::AF_UNIX, b"\0abstract"), None);
-        assert_eq!(connect(&stream, libc::AF_UNIX, b"/absent/socket"), None);
+        let server = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (queue, socket) = (server.local_addr().unwrap(), stream());
+        let connection = connect_to_port(&socket, queue.port());
+        assert_eq!((connection.peer, connection.result), (Some(Peer::Host(queue)), None));
+        assert_eq!(rustix::net::connect(&socket, &queue), Ok(()), "the caller's own call");
+        assert_eq!(connect_to_port(&server, 53).peer, None);
+        let datagrams = UdpSocket::bind("127.0.0.1:0").unwrap();
+        assert_eq!(connect_to_port(&datagrams, queue.port()).peer, None);
+        assert_eq!(connect(&server, libc::AF_UNIX, b"\0abstract").peer, None);
+        assert_eq!(connect(&server, libc::AF_UNIX, b"/absent/socket").peer, None);
+    }
+
+    #[test]
+    fn a_refused_connection_does_not_count_and_its_caller_gets_the_error() {
+        let deaf = stream();
+        rustix::net::bind(&deaf, &SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
+        let address = SocketAddr::try_from(rustix::net::getsockname(&deaf).unwrap()).unwrap();
+        let (blocking, eager) = (stream(), stream());
+        let connection = connect_to_port(&blocking, address.port());
+        assert_eq!((connection.peer, connection.result), (None, None));
+        assert_eq!(rustix::net::connect(&blocking, &address), Err(Errno::CONNREFUSED));
+        fcntl_setfl(&eager, OFlags::NONBLOCK).unwrap();
+        let connection = connect_to_port(&eager, address.port());
+        assert_eq!((connection.peer, connection.result), (None, Some(Err(Errno::INPROGRESS))));
+        assert_eq!(socket_error(&eager), Ok(Err(Errno::CONNREFUSED)));
+    }
+
+    fn write_after(path: &Path, opens: &[Intent]) -> Option<Peer> {
+        let mut pipes = Pipes::default();
+        for intent in opens.iter().cloned() {
+            let naming = Naming { thread: own().0, path: path.into(), intent, follows: true };
+            assert!(pipes.before_open(&naming).is_ok());
+        }
+        pipes.before_write(&Found::at(path.into()).unwrap())
+    }
+
+    #[test]
+    fn a_named_pipe_counts_unless_the_rank_reads_it_too() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().canonicalize().unwrap().join("pipe");
+        rustix::fs::mknodat(rustix::fs::CWD, &path, FileType::Fifo, 0o600.into(), 0).unwrap();
+        assert_eq!(write_after(&path, &[Intent::Overwrite]), Some(Peer::Local(path.clone())));
+        assert_eq!(write_after(&path, &[Intent::Overwrite, Intent::Look]), None);
+        assert_eq!(write_after(&path, &[Intent::Look, Intent::Overwrite]), None);
     }
 
     #[test]
     fn a_pipe_with_no_name_does_not_count() {
         let (_reader, writer) = std::io::pipe().unwrap();
         let path = own().descriptor(writer.as_raw_fd() as u64);
-        let naming = Naming { thread: own().0, path, intent: Intent::Overwrite, follows: true };
-        assert!(matches!(Peer::of_open(&naming), Ok(None)));
+        assert_eq!(write_after(&path, &[Intent::Overwrite]), None);
     }
 }
