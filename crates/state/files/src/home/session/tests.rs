@@ -87,10 +87,32 @@ fn a_failed_write_is_reported_once_and_stops_later_ones() {
 /// Like NFS past its quota: one file, whose writes succeed until a descriptor is closed.
 struct LateFailure;
 
+fn some_file() -> FileAttr {
+    FileAttr::try_from(&std::fs::metadata("/proc/self/exe").unwrap()).unwrap()
+}
+
 impl fuser::Filesystem for LateFailure {
     fn lookup(&self, _: &fuser::Request, _: INodeNo, _: &OsStr, reply: fuser::ReplyEntry) {
-        let file = FileAttr::try_from(&std::fs::metadata("/proc/self/exe").unwrap()).unwrap();
-        reply.entry(&Duration::from_secs(600), &file, fuser::Generation(0));
+        reply.entry(
+            &Duration::from_secs(600),
+            &FileAttr { size: 0, ..some_file() },
+            fuser::Generation(0),
+        );
+    }
+
+    fn getattr(
+        &self,
+        _: &fuser::Request,
+        ino: INodeNo,
+        _: Option<FileHandle>,
+        reply: fuser::ReplyAttr,
+    ) {
+        let kind = if ino == INodeNo::ROOT {
+            fuser::FileType::Directory
+        } else {
+            fuser::FileType::RegularFile
+        };
+        reply.attr(&Duration::from_secs(600), &FileAttr { ino, kind, size: 0, ..some_file() });
     }
 
     fn write(
