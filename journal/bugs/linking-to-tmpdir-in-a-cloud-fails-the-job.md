@@ -7,7 +7,7 @@
 - Takes: plain use (a run script links a name in its directory to the node's scratch directory, or to /tmp)
 - Promise: B1
 - Shows: expected status 0, as at home and in the release. Got EACCES and status 1: "a remote rank tried to aim a link at a path that is not served; run with --files ...". A link to a directory inside $TMPDIR works. `python3 -m venv` fails a job in the same way if the interpreter lies in a home directory of mode 700, and so does `ln -s .. up`.
-- Repeats: 3 of 3 runs on a copy of the `view` fixer's binary of 14:05, since build c lacks 8fee776. The control, build c and the release are right.
+- Repeats: 3 of 3 runs on a build with 8fee776. The control, a build without it and the release are right.
 - The tester's cause: `admit_link` in crates/state/files/src/home/links/foreign.rs (8fee776) allows what `is_temporary` knows, and that is not the job's $TMPDIR or /tmp itself (read).
 - The tester's idea for a fix: allow a link to a temporary directory itself, which is the node's own and is never served.
 - Regression: yes
