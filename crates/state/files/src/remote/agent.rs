@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicI32, Ordering};
 use std::time::Duration;
 
 use causeway_wire::{JobId, codec};
@@ -20,6 +21,7 @@ pub struct Agent {
     /// Leads through `_directory`, since the socket's own path may lie under one of our mounts.
     route: PathBuf,
     _directory: File,
+    process: AtomicI32,
 }
 
 impl Agent {
@@ -29,7 +31,12 @@ impl Agent {
         let directory = File::open(parent)?;
         let route =
             Path::new(&format!("/proc/thread-self/fd/{}", directory.as_raw_fd())).join(name);
-        Ok(Self { job, socket: socket.to_owned(), route, _directory: directory })
+        Ok(Self { job, socket: socket.to_owned(), route, _directory: directory, process: 0.into() })
+    }
+
+    /// The agent that was last reached, or zero.
+    pub fn process(&self) -> i32 {
+        self.process.load(Ordering::Relaxed)
     }
 
     /// Waits until an agent has been sent the request.
@@ -39,6 +46,8 @@ impl Agent {
             if let Ok(mut stream) = crate::listener::connect(&self.socket, &self.route)
                 && stream.write_all(&request).await.is_ok()
             {
+                let process = stream.peer_cred().ok().and_then(|peer| peer.pid());
+                self.process.store(process.unwrap_or(0), Ordering::Relaxed);
                 return stream;
             }
             tokio::time::sleep(RETRY_DELAY).await;

@@ -55,6 +55,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn lookup(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        self.0.last_requests.note(caller);
         self.0.find_entry(caller.pid(), Some(parent), self.0.child(parent, name), reply);
     }
 
@@ -385,7 +386,8 @@ impl fuser::Filesystem for Filesystem {
         self.0.sync(Handle(handle.0), data_only, self.reply(caller, reply, done));
     }
 
-    fn opendir(&self, _: &Caller, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+    fn opendir(&self, caller: &Caller, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        self.0.last_requests.note(caller);
         let handle = FileHandle(self.0.session.new_handle().0);
         let request = |target| Request::Access { target, mask: libc::R_OK as u32 };
         self.0.call_about(ino, request, move |outcome| match outcome {
@@ -396,12 +398,13 @@ impl fuser::Filesystem for Filesystem {
 
     fn readdir(
         &self,
-        _: &Caller,
+        caller: &Caller,
         ino: INodeNo,
         handle: FileHandle,
         position: u64,
         reply: ReplyDirectory,
     ) {
+        self.0.last_requests.note(caller);
         self.0.list(ino, Handle(handle.0), position, reply);
     }
 
@@ -429,7 +432,8 @@ impl fuser::Filesystem for Filesystem {
         self.0.call_about(ino, request, |outcome| done(reply, outcome));
     }
 
-    fn statfs(&self, _: &Caller, ino: INodeNo, reply: ReplyStatfs) {
+    fn statfs(&self, caller: &Caller, ino: INodeNo, reply: ReplyStatfs) {
+        self.0.last_requests.note(caller);
         self.0.call_about(ino, Request::Space, |outcome| space(reply, outcome));
     }
 
@@ -493,6 +497,7 @@ impl fuser::Filesystem for Filesystem {
         room: u32,
         reply: ReplyIoctl,
     ) {
+        self.0.last_requests.note(caller);
         match command {
             TRUE_POSITION => {
                 self.0.tell_true_position((caller.pid(), ino, Handle(handle.0)), input, reply)

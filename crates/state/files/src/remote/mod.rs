@@ -31,6 +31,7 @@ mod session;
 mod settling;
 mod special;
 mod standing;
+mod stranded;
 mod view;
 mod volume;
 mod waits;
@@ -101,15 +102,22 @@ pub fn mount(plan: MountPlan) -> io::Result<()> {
             runtime,
         )
     };
+    let watch = |volume: &Arc<Volume>, device| {
+        let (requests, agent) = (volume.last_requests.clone(), agent.clone());
+        runtime.spawn(requests.release(move || agent.process(), device));
+    };
     let mut volumes = Vec::new();
     for root in &plan.roots {
         let volume = new_volume(root);
-        volumes.push((volume.clone(), serve(Filesystem(volume), namespace.add_root(root)?)?));
+        let device = namespace.add_root(root)?;
+        watch(&volume, namespace.copy_device(&device)?);
+        volumes.push((volume.clone(), serve(Filesystem(volume), device)?));
     }
     if let Some(directory) = &plan.view {
         let (own, targets) =
             (OwnRoot::new(std::fs::File::open("/")?.into()), new_volume("/".as_ref()));
         let (device, mount_points) = namespace.add_view()?;
+        watch(&targets, namespace.copy_device(&device)?);
         let view = View::new(session.clone(), agent.clone(), own, mount_points);
         let filesystem = ViewFilesystem::new(view.clone(), Filesystem(targets.clone()));
         volumes.push((targets, serve(filesystem, device)?));

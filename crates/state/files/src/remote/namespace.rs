@@ -105,6 +105,13 @@ impl Namespace {
         Ok((device, self.own.iter().chain(&self.served).map(|(path, _)| path.clone()).collect()))
     }
 
+    /// Another descriptor of a device, for a server's thread.
+    pub fn copy_device(&mut self, device: &OwnedFd) -> io::Result<fs::File> {
+        let copy = device.try_clone()?;
+        self.devices.push(copy.as_raw_fd());
+        Ok(copy.into())
+    }
+
     /// Gives the calling thread, which must be the first, the namespace that ranks will enter. The other
     /// threads keep the node's own paths, and so never wait for a file system that they serve.
     ///

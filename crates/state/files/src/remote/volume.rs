@@ -18,6 +18,7 @@ use super::lookup::LOOKUPS_SAVED_FIRST;
 use super::numbers::Numbers;
 use super::reader::{ReadAhead, Reader};
 use super::session::Session;
+use super::stranded::LastRequests;
 use crate::protocol::{Handle, Request};
 
 /// The kernel's `__FMODE_EXEC`, among the flags of an open.
@@ -32,6 +33,7 @@ pub struct Volume {
     local: Vec<PathBuf>,
     /// On the node's own disk.
     pub spill_directory: PathBuf,
+    pub last_requests: Arc<LastRequests>,
     state: Mutex<State>,
 }
 
@@ -126,6 +128,7 @@ impl Volume {
             kernel: OnceLock::new(),
             local,
             spill_directory,
+            last_requests: Arc::default(),
             state: Mutex::new(state),
         })
     }
