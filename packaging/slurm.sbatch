@@ -28,9 +28,12 @@ outlast() {
 keep_agent() {
   # Slurm may signal only this step, and ranks outside the allocation must hear of it through `run`.
   if [[ $SLURMD_NODENAME == "$1" ]]; then forward_signals "$2"; else forward_signals ""; fi
+  mkdir -p "${TMPDIR:-/tmp}"
+  # Another user could make a directory first whose name can be foreseen.
+  local state
+  state=$(mktemp -d "${TMPDIR:-/tmp}/causeway-$SLURM_JOB_ID-$SLURM_NODEID.XXXXXX") || return 1
   while true; do
-    causeway agent --domain "${CAUSEWAY_DOMAIN:-home}" --name "$SLURMD_NODENAME" \
-      --state "${TMPDIR:-/tmp}/causeway-$SLURM_JOB_ID-$SLURM_NODEID" &
+    causeway agent --domain "${CAUSEWAY_DOMAIN:-home}" --name "$SLURMD_NODENAME" --state "$state" &
     outlast $!
     # An agent that was refused its options, or told to end, stays down. One that crashed comes back.
     case $? in 1 | 2 | 127) return 1 ;; 129 | 143) return 0 ;; *) sleep 1 ;; esac

@@ -7,18 +7,17 @@ mod mark;
 
 use std::collections::BTreeSet;
 use std::io;
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use causeway_wire::socket::Stem;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{UnixListener, UnixStream};
 
 pub(crate) use self::mark::DrainMark;
 use crate::Follower;
 
-const SOCKET_PREFIX: &str = "causeway-drain-";
+const SOCKET_PURPOSE: &str = "drain";
 
 /// The command sends this. The agent answers with a line that names the node, and
 /// with [`EMPTY`] once no job holds the node.
@@ -31,11 +30,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_secs(1);
 
 /// Takes requests for the node called `node_name`, for as long as the runtime lasts.
 pub fn listen(follower: Follower, node_name: String) -> io::Result<()> {
-    let name = format!("{SOCKET_PREFIX}{:016x}", rand::random::<u64>());
-    let listener =
-        std::os::unix::net::UnixListener::bind_addr(&SocketAddr::from_abstract_name(name)?)?;
-    listener.set_nonblocking(true)?;
-    let listener = UnixListener::from_std(listener)?;
+    let listener = UnixListener::from_std(Stem::new(SOCKET_PURPOSE).listen(rand::random())?)?;
     tokio::spawn(async move {
         loop {
             let Ok((stream, _)) = listener.accept().await else {
@@ -76,33 +71,34 @@ async fn serve(
 
 /// The sockets of the agents on this machine, whoever runs them.
 pub fn agents() -> anyhow::Result<BTreeSet<String>> {
-    let sockets =
-        std::fs::read("/proc/net/unix").context("cannot look for agents in /proc/net/unix")?;
-    let sockets = String::from_utf8_lossy(&sockets);
-    let names = sockets.lines().filter_map(|line| line.split_once(" @")).map(|(_, name)| name);
-    Ok(names.filter(|name| name.starts_with(SOCKET_PREFIX)).map(String::from).collect())
+    Stem::new(SOCKET_PURPOSE).names().context("cannot look for agents in /proc/net/unix")
 }
 
-/// A command's connection to an agent that has drained its node.
+/// A command's connection to an agent, or for root to anything that a user has named like one.
 pub struct Visit {
-    pub node_name: String,
+    pub user: u32,
     stream: BufReader<UnixStream>,
 }
 
 impl Visit {
-    /// `None` means that the agent has gone, or is another user's.
-    pub async fn drain(socket: &str) -> Option<Self> {
-        let mut stream = BufReader::new(UnixStream::connect(format!("\0{socket}")).await.ok()?);
-        let user = stream.get_ref().peer_cred().ok()?.uid();
-        may_drain(rustix::process::geteuid().as_raw(), user).then_some(())?;
-        stream.write_u8(DRAIN).await.ok()?;
-        let mut answer = String::new();
-        (&mut stream).take(ANSWER_BYTES_MAX).read_line(&mut answer).await.ok()?;
-        Some(Self { node_name: answer.strip_suffix('\n')?.replace(char::is_control, " "), stream })
+    /// It does not wait. `None` means that the agent has gone, or is another user's.
+    pub async fn begin(socket: &str) -> Option<Self> {
+        let stream = UnixStream::connect(format!("\0{socket}")).await.ok()?;
+        let user = stream.peer_cred().ok()?.uid();
+        may_drain(rustix::process::geteuid().as_raw(), user)
+            .then(|| Self { user, stream: BufReader::new(stream) })
     }
 
-    /// Gives the node's name once no job holds it, or `None` if the agent ends first.
-    pub async fn await_empty(mut self) -> Option<String> {
-        (self.stream.read_u8().await.ok()? == EMPTY).then_some(self.node_name)
+    /// Gives the node's name once it is drained, or `None` if the agent ends first.
+    pub async fn drain(&mut self) -> Option<String> {
+        self.stream.write_u8(DRAIN).await.ok()?;
+        let mut answer = String::new();
+        (&mut self.stream).take(ANSWER_BYTES_MAX).read_line(&mut answer).await.ok()?;
+        Some(answer.strip_suffix('\n')?.replace(char::is_control, " "))
+    }
+
+    /// Returns once no job holds the node, or with `None` if the agent ends first.
+    pub async fn await_empty(mut self) -> Option<()> {
+        (self.stream.read_u8().await.ok()? == EMPTY).then_some(())
     }
 }

@@ -4,11 +4,11 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
-use causeway_wire::socket::{has_own_user, twin};
+use causeway_wire::socket::{Stem, has_own_user};
 use tokio::net::{UnixListener, UnixStream};
 
 /// The named socket comes first.
-pub struct Listener(Vec<UnixListener>);
+pub struct Listener([UnixListener; 2]);
 
 impl Listener {
     /// Listens in place of whoever did before.
@@ -17,14 +17,8 @@ impl Listener {
         let named = UnixListener::bind(socket).map_err(|error| {
             io::Error::other(format!("cannot listen at {}: {error}", socket.display()))
         })?;
-        let twin = std::os::unix::net::UnixListener::bind_addr(&twin(socket)?).and_then(|twin| {
-            twin.set_nonblocking(true)?;
-            UnixListener::from_std(twin)
-        });
-        let twin = twin.inspect_err(|error| {
-            tracing::warn!("cannot listen at the abstract socket @{}: {error}", socket.display());
-        });
-        Ok(Self([named].into_iter().chain(twin).collect()))
+        let twin = UnixListener::from_std(Stem::twin(socket).listen(rand::random())?)?;
+        Ok(Self([named, twin]))
     }
 
     /// Waits for a process of this user, and outlasts a shortage of descriptors.

@@ -7,8 +7,6 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::Path;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::JoinHandle;
@@ -21,8 +19,10 @@ use causeway_membership::messages::ConsoleRequest;
 use causeway_membership::timing::CONSOLE_SUSPECT;
 use causeway_membership::{ConsoleSite, Job, usable_nodes};
 use causeway_membership_driver::Client;
+use causeway_wire::socket::Stem;
 use causeway_wire::{DomainId, JobId, Lane, NodeId, codec};
 use serde::{Deserialize, Serialize};
+use tokio::net::UnixListener;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
@@ -117,11 +117,14 @@ impl Daemon {
         let store = spool.file_name().unwrap_or_default().to_string_lossy().into_owned();
         let mut inherited = None;
         if let Some(id) = daemon.duty.job {
-            let only_standby = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(&store)?);
+            let post = free_post(&store).context("it cannot look for another standby")?;
             let job = client.job_by_id(id).await?;
             report_ready(id)?;
-            inherited =
-                if only_standby.is_ok() { daemon.stand_by(client, job).await? } else { None };
+            let Some(post) = post else { return Ok(None) };
+            inherited = tokio::select! {
+                job = daemon.stand_by(client, job) => job?,
+                never = answer_callers(post) => match never {},
+            };
             let Some(_) = inherited else { return Ok(None) };
         }
         let writer = Writer::succeed(spool, inherited.as_ref().map_or(0, |job| job.version()));
@@ -278,6 +281,22 @@ impl Daemon {
             spool::finish(self.spool())?;
         }
         Ok(0)
+    }
+}
+
+/// The socket that shows a job's standby on this machine, unless it has one already.
+fn free_post(store: &str) -> io::Result<Option<UnixListener>> {
+    let stem = Stem::new(&format!("standby{store}"));
+    let listen = || UnixListener::from_std(stem.listen(rand::random())?);
+    stem.connect()?.is_none().then(listen).transpose()
+}
+
+/// A socket whose queue is full would not be found.
+async fn answer_callers(post: UnixListener) -> std::convert::Infallible {
+    loop {
+        if post.accept().await.is_err() {
+            sleep(CLAIM_PERIOD).await;
+        }
     }
 }
 
