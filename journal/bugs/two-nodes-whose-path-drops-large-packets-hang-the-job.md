@@ -1,6 +1,6 @@
 # Two nodes whose path drops large packets hang the job, though a relay could carry their messages
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/two-nodes-whose-path-drops-large-packets-hang-the-job`
 - Rank: 3 (model-labelled)
 - Kind: hang
@@ -11,3 +11,13 @@
 - The tester's cause: crates/net/forward/src/forwarder/mod.rs, `establish` and `close` (read). The handshake is small and succeeds, which forgives the dial. The connection then dies of its user time-out, which does not count as a failure, so the next chunk dials it again.
 - The tester's idea for a fix: count a direct connection that ends by time-out as a failed dial, so that the relays carry the pair meanwhile.
 - Found by: the core tester (a model)
+
+## The fix
+
+The cause was as read. After the greetings of any connection inside a domain, each end sends 9,000 bytes, reads the other's, and confirms with one byte (`transport/src/full_size.rs`). On such a path the dial fails with "check the MTU of the path", and the ways round a failed dial apply. By hand, the same holds for one relay whose inner path drops large packets (2 of 2).
+
+The tester's idea was not taken: each retry would carry traffic, and hold it up for 3 s, for as long as the fault lasts, and it would not cover relays. Padding the greetings alone was the second idea. The end that writes last then believes in a hop that the other has given up.
+
+Links between domains are not probed. QUIC finds the MTU there, so a site whose wide area drops large TCP segments works, and a probe would have stopped it.
+
+It costs 9 kB each way and one more round trip inside the domain for each connection.

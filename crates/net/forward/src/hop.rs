@@ -60,6 +60,7 @@ pub struct Hop {
     pub(crate) is_in_grid: bool,
     /// Its carrier takes round trips to speed up after a rest.
     pub(crate) starts_slowly: bool,
+    pub(crate) is_lossy: bool,
 }
 
 impl Hop {
@@ -76,6 +77,11 @@ impl Hop {
     #[inline]
     pub(crate) fn is_prompt(&self) -> bool {
         self.phase == Phase::Open && self.health == Health::Good && !self.liveness.is_slow()
+    }
+
+    /// Its worth as a route.
+    pub(crate) fn worth(&self) -> Health {
+        if self.is_lossy { self.health.min(Health::Lossy) } else { self.health }
     }
 
     pub fn silence(&self, now: Duration) -> Duration {
@@ -143,6 +149,7 @@ impl Hops {
             has_dropped: false,
             is_in_grid: false,
             starts_slowly: false,
+            is_lossy: false,
         })
     }
 

@@ -25,6 +25,8 @@ pub enum Health {
     Suspect,
     /// A path between two clouds that passes through home.
     Indirect,
+    /// A link that answers in time, but loses too much to carry bulk data.
+    Lossy,
     Good,
 }
 

@@ -65,7 +65,7 @@ impl Routes {
             let way_in = |may_be_stranded: bool| {
                 let usable =
                     inside.clone().filter(|hop| may_be_stranded || !hop.advert.is_stranded);
-                best(usable.map(|hop| (*hop, hop.health)))
+                best(usable.map(|hop| (*hop, hop.worth())))
             };
             // The only relay of a domain that has no node yet is stranded too.
             let mut path = way_in(false)

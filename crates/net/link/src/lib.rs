@@ -10,6 +10,7 @@
 mod congestion;
 mod datagram;
 mod field;
+mod heavy_loss;
 mod link;
 mod pacer;
 mod parity;

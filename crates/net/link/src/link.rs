@@ -9,6 +9,7 @@ use crate::congestion::Congestion;
 use crate::datagram::{
     Arrivals, Channel, Content, HEADER_BYTES, Header, LENGTH_BYTES, Status, Violation, expand,
 };
+use crate::heavy_loss::HeavyLoss;
 use crate::pacer::Pacer;
 use crate::receiver::ChannelReceiver;
 use crate::sender::ChannelSender;
@@ -56,6 +57,7 @@ pub struct Link {
     senders: [ChannelSender; 2],
     receivers: [ChannelReceiver; 2],
     congestion: Congestion,
+    heavy_loss: HeavyLoss,
     pacer: Pacer,
     buffer: BytesMut,
     serial: u64,
@@ -81,6 +83,7 @@ impl Link {
             senders: Channel::ALL.map(ChannelSender::new),
             receivers: Default::default(),
             congestion: Congestion::new(round_trip, now),
+            heavy_loss: HeavyLoss::default(),
             pacer: Pacer::default(),
             buffer: BytesMut::new(),
             serial: 0,
@@ -275,6 +278,7 @@ impl Link {
             return Ok(());
         }
         self.reported = arrivals.expected;
+        self.heavy_loss.report(arrivals, now);
         let age = (now.as_micros() as u32).wrapping_sub(arrivals.stamp);
         let sent_at = now.saturating_sub(Duration::from_micros(age.into()));
         for (sender, gaps) in self.senders.iter_mut().zip(&status.channels) {
@@ -283,6 +287,11 @@ impl Link {
         self.congestion.is_overloaded = self.senders[Channel::Urgent as usize].is_backlogged(now);
         self.congestion.report(arrivals, sent_at, self.pacer.limited_for, now);
         Ok(())
+    }
+
+    /// Whether the path goes on losing more on the way out than the link can make up for.
+    pub fn is_lossy(&self) -> bool {
+        self.heavy_loss.is_lasting()
     }
 
     pub fn statistics(&self, now: Duration) -> Statistics {

@@ -15,6 +15,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use crate::full_size;
+
 /// Several times a greeting with the longest name.
 const GREETING_BYTES_MAX: usize = 1024;
 /// TLS reads one record at a time, so a buffer below it saves most system calls.
@@ -53,12 +55,14 @@ pub struct Peer {
 pub struct Tls {
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
+    domain: DomainId,
 }
 
 impl Tls {
     pub fn new(credentials: Credentials) -> anyhow::Result<Tls> {
+        let domain = Grant::of(&credentials.certificate)?.domain;
         let (client, server) = credentials.into_tls()?;
-        Ok(Tls { client: Arc::new(client), server: Arc::new(server) })
+        Ok(Tls { client: Arc::new(client), server: Arc::new(server), domain })
     }
 
     /// `may_greet` is asked once the other host has shown its certificate.
@@ -88,7 +92,7 @@ impl Tls {
             peer.greeting.name,
             cluster.domain_name(peer.grant.domain)
         );
-        Ok((connection, peer))
+        self.finish(connection, peer).await
     }
 
     /// A host that has credentials, but that `admit` or the cluster file refuses, is told why.
@@ -110,7 +114,20 @@ impl Tls {
         let answer = peer.as_ref().map(|_| own).map_err(|error| format!("{error:#}"));
         let written = write(&mut connection, PROTOCOL_VERSION, &answer).await;
         let peer = peer?;
-        written.map(|()| (connection, peer))
+        written?;
+        self.finish(connection, peer).await
+    }
+
+    /// A link between domains is not probed, since QUIC finds the MTU where TCP cannot.
+    async fn finish(
+        &self,
+        mut connection: Connection,
+        peer: Peer,
+    ) -> anyhow::Result<(Connection, Peer)> {
+        if peer.grant.domain == self.domain {
+            full_size::prove(&mut connection).await?;
+        }
+        Ok((connection, peer))
     }
 }
 

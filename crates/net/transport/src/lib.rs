@@ -1,6 +1,7 @@
 //! Authenticated connections between two hosts: TLS over TCP, and QUIC datagrams beside it.
 
 pub mod exporter;
+mod full_size;
 pub mod handshake;
 mod patience;
 pub mod quic;

@@ -223,6 +223,14 @@ impl Forwarder {
         }
     }
 
+    /// Says whether a hop's carrier loses too much for bulk data, so that any other is better.
+    pub fn set_lossy(&mut self, id: HopId, is_lossy: bool) {
+        if let Some(hop) = self.hops.get_mut(id) {
+            hop.is_lossy = is_lossy;
+            self.replan(false);
+        }
+    }
+
     /// Takes a connection that the forwarder did not ask for, or one from the host to itself.
     pub fn open(
         &mut self,

@@ -14,7 +14,8 @@ mod tuning;
 use std::time::Duration;
 
 use self::descent::{Descent, Swing};
-use self::path::{LOSS_MAX, Path, QUEUE_AT_LOSS, Stretch};
+pub use self::path::LOSS_MAX;
+use self::path::{Path, QUEUE_AT_LOSS, Stretch};
 use self::streak::Streak;
 use self::tuning::*;
 use crate::datagram::Arrivals;

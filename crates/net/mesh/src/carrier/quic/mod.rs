@@ -184,8 +184,12 @@ async fn forward(
         let mut busy = false;
         if let Some(waited) = connection.receive()? {
             let now = host.now();
+            let was_lossy = link.is_lossy();
             while let Some(datagram) = connection.next_datagram() {
                 link.receive(datagram, waited, now)?;
+            }
+            if link.is_lossy() != was_lossy {
+                host.forward(|forwarder, _| forwarder.set_lossy(hop.id, !was_lossy));
             }
             busy = true;
         }

@@ -1,0 +1,71 @@
+//! Whether a path loses more than parity and the rate can make up for.
+//!
+//! Such a link still carries pings in time, while bulk data crawls. The router asks, so that it can
+//! prefer another.
+
+use std::time::Duration;
+
+use crate::congestion::LOSS_MAX;
+use crate::datagram::Arrivals;
+
+/// Loss is judged over at least this long, and this many datagrams.
+const SPAN_MIN: Duration = Duration::from_millis(750);
+const DATAGRAMS_MIN: u64 = 40;
+/// A link that looks for its rate can overflow the path for one span.
+const HEAVY_SPANS_MIN: u32 = 2;
+
+#[derive(Default)]
+pub struct HeavyLoss {
+    /// The report with which the present span began, and when it came.
+    first: (Arrivals, Duration),
+    heavy_spans: u32,
+}
+
+impl HeavyLoss {
+    pub fn report(&mut self, arrivals: Arrivals, now: Duration) {
+        let (first, since) = self.first;
+        let sent = arrivals.expected - first.expected;
+        if sent < DATAGRAMS_MIN || now < since + SPAN_MIN {
+            return;
+        }
+        let received = arrivals.datagrams.saturating_sub(first.datagrams);
+        let share_lost = 1.0 - received as f64 / sent as f64;
+        // An avoided link carries few datagrams, and some of its spans are lucky.
+        let share_max = if self.is_lasting() { LOSS_MAX / 3.0 } else { LOSS_MAX };
+        self.heavy_spans =
+            if share_lost > share_max { self.heavy_spans.saturating_add(1) } else { 0 };
+        self.first = (arrivals, now);
+    }
+
+    pub fn is_lasting(&self) -> bool {
+        self.heavy_spans >= HEAVY_SPANS_MIN
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The verdict after each second, in which 100 datagrams leave and so many are lost.
+    fn verdicts<const N: usize>(losses: [u64; N]) -> [bool; N] {
+        let (mut loss, mut arrivals, mut now) =
+            (HeavyLoss::default(), Arrivals::default(), Duration::ZERO);
+        losses.map(|lost| {
+            now += Duration::from_secs(1);
+            arrivals.expected += 100;
+            arrivals.datagrams += 100 - lost;
+            loss.report(arrivals, now);
+            loss.is_lasting()
+        })
+    }
+
+    #[test]
+    fn an_overflow_and_loss_that_parity_covers_do_not_count() {
+        assert_eq!(verdicts([90, 0, 60, 12, 12, 12]), [false; 6]);
+    }
+
+    #[test]
+    fn heavy_loss_counts_from_its_second_span_until_it_has_all_but_ended() {
+        assert_eq!(verdicts([0, 20, 20, 10, 2]), [false, false, true, true, false]);
+    }
+}
