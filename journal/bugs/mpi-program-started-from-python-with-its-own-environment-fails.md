@@ -1,6 +1,6 @@
 # An MPI tool that a Python rank starts with a copy of `os.environ` fails in `MPI_Init`
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/mpi-program-started-from-python-with-its-own-environment-fails`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,9 @@
 - The tester's cause: crates/library/mpi-abi/src/launcher.rs, `release` (read), takes the ticket out of C's environment, but Python copied that before `MPI_Init`.
 - The tester's idea for a fix: have the stand-ins for `execve` and `posix_spawn` drop the ticket once this process has used it.
 - Found by: the clients tester (a model)
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: once a process has used its ticket, the stand-ins for `execve` and `posix_spawn` drop that ticket and `PMI_FD` from any environment that they are given.
+  Python calls them after a `vfork`, where an allocation would stay in the parent, so the new list lies on the stack.

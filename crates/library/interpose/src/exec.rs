@@ -9,9 +9,10 @@ use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use causeway_wire::environment::{SONAME, has_other_launcher, substitute, withdraw};
+use causeway_wire::environment::{PMI_VARIABLE, SONAME, has_other_launcher, substitute, withdraw};
 use causeway_wire::local::TICKET_VARIABLE;
 use libc::pid_t;
+use smallvec::SmallVec;
 
 use crate::next;
 
@@ -74,9 +75,15 @@ unsafe fn with_environment(given: Strings, start: impl FnOnce(Strings) -> c_int)
     let look_up = |name: &str| find(name).map(|value| OsStr::from_bytes(value).to_owned());
     // Whoever drops the ticket alone wants a job of one rank. `env -i` drops all, and means no such thing.
     let is_cleared = [TICKET_VARIABLE, "LD_PRELOAD"].iter().all(|name| find(name).is_none());
-    let lost = TICKET.get().filter(|_| is_cleared && !IS_TICKET_USED.load(Ordering::Relaxed));
+    let is_used = IS_TICKET_USED.load(Ordering::Relaxed);
+    let lost = TICKET.get().filter(|_| is_cleared && !is_used);
+    let is_own = TICKET.get().is_some_and(|own| find(TICKET_VARIABLE) == Some(own.as_bytes()));
     let changes: Vec<(&str, OsString)> = match LIBRARY.get() {
         Some(library) if has_other_launcher(look_up) => withdraw(library, look_up).into(),
+        // An interpreter has copied the environment before `MPI_Init` took these out.
+        _ if is_used && is_own => {
+            [TICKET_VARIABLE, PMI_VARIABLE].map(|name| (name, OsString::new())).into()
+        }
         Some(library) if find(TICKET_VARIABLE).is_some() || lost.is_some() => {
             let ticket = Vec::from_iter(lost.map(|ticket| (TICKET_VARIABLE, ticket.clone())));
             // A wrapper is also where sites set OpenMP's variables.
@@ -95,7 +102,8 @@ unsafe fn with_environment(given: Strings, start: impl FnOnce(Strings) -> c_int)
         .collect();
     let is_kept = |entry: &&CStr| changes.iter().all(|(name, _)| value_of(entry, name).is_none());
     let all = entries().filter(is_kept).chain(added.iter().map(CString::as_c_str));
-    let pointers: Vec<_> = all.map(CStr::as_ptr).chain([std::ptr::null()]).collect();
+    let pointers: SmallVec<[_; 256]> = all.map(CStr::as_ptr).chain([std::ptr::null()]).collect();
+    drop(changes);
     start(pointers.as_ptr())
 }
 
