@@ -1,6 +1,6 @@
 # Under a limit of 250 descriptors, a job of two ranks fails with "Bad file descriptor"
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/ranks-cannot-start-under-a-small-descriptor-limit`
 - Rank: 3 (model-labelled)
 - Kind: crash
@@ -11,3 +11,10 @@
 - The tester's cause: the keeper calls `dup2` onto `PMI_DESCRIPTOR`, which is 250 (crates/daemons/keeper/src/child.rs, `spawn`; crates/core/wire/src/environment.rs:15) (read).
 - The tester's idea for a fix: have the agent check its limit as it starts, and say what it needs.
 - Found by: the operator's-tools tester (a model)
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: under such a limit the keeper leaves the descriptor out, and the job runs. It only serves to explain a rank that has loaded stock MPICH. With `PMI_FD` naming
+  a closed descriptor, MPICH 4.0.2 and 5.0.2 both fail in `MPI_Init` with status 15 (tried), so such a job still cannot split silently.
+- Not taken: a lower number. The library must close the descriptor even if a wrapper has cleared the variable that names it.

@@ -92,7 +92,9 @@ impl Keeper {
         let stdio = [their_input, outputs.open(Channel::Output)?, outputs.open(Channel::Error)?];
         let mut pmi = Pmi::default();
         let mut passed = Vec::from_iter(extra.map(|descriptor| (descriptor, EXTRA_DESCRIPTOR)));
-        if launch.watches_pmi {
+        // Without the descriptor stock MPICH still fails, in its own words.
+        let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+        if launch.watches_pmi && limit.is_none_or(|limit| limit > PMI_DESCRIPTOR as u64) {
             passed.push((pmi.open()?, PMI_DESCRIPTOR));
         }
         let witness = Witness::new()?;
