@@ -42,7 +42,30 @@ pub(crate) enum Signature {
     /// One predefined type, as often as the size says.
     Uniform(&'static Predefined),
     /// So many of each type in turn. None of them is empty.
-    Mixed(Arc<[(usize, Datatype)]>),
+    Mixed(Vec<(usize, Datatype)>),
+}
+
+impl Description {
+    fn give_up_parts(&mut self, all: &mut Vec<(usize, Datatype)>) {
+        if let Signature::Mixed(parts) = &mut self.signature {
+            all.append(parts);
+        }
+    }
+}
+
+/// Without recursion, since types nest to any depth.
+impl Drop for Description {
+    fn drop(&mut self) {
+        let mut parts = Vec::new();
+        self.give_up_parts(&mut parts);
+        while let Some((_, Datatype(part))) = parts.pop() {
+            if let Shared::Counted(part) = part
+                && let Some(mut last) = Arc::into_inner(part)
+            {
+                last.give_up_parts(&mut parts);
+            }
+        }
+    }
 }
 
 /// `count` consecutive items of a type, at a displacement in bytes.
@@ -268,33 +291,36 @@ impl Datatype {
     }
 
     fn convert(&self, amount: usize, from: Unit, to: Unit) -> Option<usize> {
-        if amount == 0 {
-            return Some(0);
-        }
-        let mut done = amount.checked_div(from.of(self))?.checked_mul(to.of(self))?;
-        let mut left = amount % from.of(self);
-        match &self.description().signature {
-            _ if left == 0 => Some(done),
-            Signature::Uniform(row) => {
-                let item = Datatype::predefined(row.handle)?;
-                done += left / from.of(&item) * to.of(&item);
-                // Only a pair can be cut, after its value.
-                let value = |unit| if unit == Unit::Bytes { row.scalar.size() } else { 1 };
-                match (left % from.of(&item), row.family) {
-                    (0, _) => Some(done),
-                    (rest, Family::Pair(_)) if rest == value(from) => Some(done + value(to)),
-                    _ => None,
+        let (mut cut, mut done, mut left) = (self, 0usize, amount);
+        while left > 0 {
+            done = done.checked_add(left.checked_div(from.of(cut))?.checked_mul(to.of(cut))?)?;
+            left %= from.of(cut);
+            let parts = match &cut.description().signature {
+                Signature::Mixed(parts) => parts,
+                Signature::Uniform(row) => return Some(done + convert_items(row, left, from, to)?),
+            };
+            for (count, part) in parts {
+                if left < count * from.of(part) {
+                    cut = part;
+                    break;
                 }
-            }
-            Signature::Mixed(parts) => {
-                for (count, part) in parts.iter() {
-                    let take = left.min(count * from.of(part));
-                    done += part.convert(take, from, to)?;
-                    left -= take;
-                }
-                Some(done)
+                done += count * to.of(part);
+                left -= count * from.of(part);
             }
         }
+        Some(done)
+    }
+}
+
+fn convert_items(row: &Predefined, amount: usize, from: Unit, to: Unit) -> Option<usize> {
+    let item = Datatype::predefined(row.handle)?;
+    let done = amount / from.of(&item) * to.of(&item);
+    // Only a pair can be cut, after its value.
+    let value = |unit| if unit == Unit::Bytes { row.scalar.size() } else { 1 };
+    match (amount % from.of(&item), row.family) {
+        (0, _) => Some(done),
+        (rest, Family::Pair(_)) if rest == value(from) => Some(done + value(to)),
+        _ => None,
     }
 }
 

@@ -62,14 +62,19 @@ impl Datatype {
     }
 
     fn each_scalar(&self, count: usize, visit: &mut dyn FnMut(Scalar, usize)) {
-        match &self.description().signature {
-            _ if self.size() == 0 => {}
-            Signature::Uniform(row) => (0..count * self.size() / row.size())
-                .flat_map(|_| row.scalars())
-                .for_each(|(scalar, external_size)| visit(scalar, external_size)),
-            Signature::Mixed(parts) => (0..count)
-                .flat_map(|_| parts.iter())
-                .for_each(|(count, part)| part.each_scalar(*count, visit)),
+        // Each type with how many of it are still to come. The next is last.
+        let mut stack = vec![(count, self)];
+        while let Some((count, datatype)) = stack.pop() {
+            match &datatype.description().signature {
+                _ if count == 0 || datatype.size() == 0 => {}
+                Signature::Uniform(row) => (0..count * datatype.size() / row.size())
+                    .flat_map(|_| row.scalars())
+                    .for_each(|(scalar, external_size)| visit(scalar, external_size)),
+                Signature::Mixed(parts) => {
+                    stack.push((count - 1, datatype));
+                    stack.extend(parts.iter().rev().map(|(count, part)| (*count, part)));
+                }
+            }
         }
     }
 }

@@ -3,6 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+/// Shapes up to this depth are walked by recursion. A program may nest types deeper than any stack.
+const RECURSION_MAX: usize = 32;
+
 /// `count` stretches of `length` bytes each, `stride` apart, the first at `offset`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Runs {
@@ -21,9 +24,16 @@ pub(crate) struct Layout {
     shape: Option<Arc<Shape>>,
 }
 
-/// No part of a shape is empty.
 #[derive(Debug)]
-enum Shape {
+struct Shape {
+    /// How many shapes lie inside one another here, with this one.
+    depth: usize,
+    parts: Parts,
+}
+
+/// None of them is empty.
+#[derive(Debug)]
+enum Parts {
     Repeat {
         stride: i64,
         part: Layout,
@@ -51,18 +61,21 @@ impl Layout {
         if size == 0 {
             return Layout::contiguous(0, 0);
         }
-        let shape = match self.shape.as_deref() {
+        let shape = match self.shape.as_ref().map(|shape| &shape.parts) {
             _ if count == 1 => self.shape.clone(),
             None if stride == self.size as i64 => None,
             // A repeat that carries on at its own pace is one longer repeat.
-            Some(Shape::Repeat { stride: inner, part })
+            Some(Parts::Repeat { stride: inner, part })
                 if inner.checked_mul((self.size / part.size) as i64) == Some(stride) =>
             {
                 self.shape.clone()
             }
             _ => {
                 let part = Layout { offset: 0, ..self.clone() };
-                Some(Arc::new(Shape::Repeat { stride, part }))
+                Some(Arc::new(Shape {
+                    depth: part.depth() + 1,
+                    parts: Parts::Repeat { stride, part },
+                }))
             }
         };
         Layout { offset: self.offset, size, shape }
@@ -80,9 +93,15 @@ impl Layout {
             }
         }
         if parts.len() > 1 {
-            return Layout { offset: 0, size, shape: Some(Arc::new(Shape::List(parts))) };
+            let depth = parts.iter().map(|(_, part)| part.depth()).max().unwrap_or(0) + 1;
+            let shape = Shape { depth, parts: Parts::List(parts) };
+            return Layout { offset: 0, size, shape: Some(Arc::new(shape)) };
         }
         parts.pop().map_or(Layout::contiguous(0, 0), |(_, only)| only)
+    }
+
+    fn depth(&self) -> usize {
+        self.shape.as_ref().map_or(0, |shape| shape.depth)
     }
 
     fn runs_into(&self, next: &Layout) -> bool {
@@ -100,6 +119,7 @@ impl Layout {
                 let offset = base.wrapping_add(range.start as i64);
                 visit(Runs { offset, length: range.len(), count: 1, stride: 0 });
             }
+            Some(shape) if shape.depth > RECURSION_MAX => shape.walk_deep(base, range, visit),
             Some(shape) => shape.walk(base, range, visit),
         }
     }
@@ -138,12 +158,12 @@ impl Layout {
 
 impl Shape {
     fn walk(&self, base: i64, range: Range<usize>, visit: &mut impl FnMut(Runs)) {
-        match self {
-            Shape::Repeat { stride, part } => part.walk_repeated(base, *stride, range, visit),
-            Shape::List(parts) => {
+        match &self.parts {
+            Parts::Repeat { stride, part } => part.walk_repeated(base, *stride, range, visit),
+            Parts::List(parts) => {
                 let first = match range.start {
                     0 => 0,
-                    _ => parts.partition_point(|(start, _)| *start <= range.start) - 1,
+                    at => index_at(parts, at),
                 };
                 for (start, part) in
                     parts[first..].iter().take_while(|(start, _)| *start < range.end)
@@ -153,6 +173,61 @@ impl Shape {
                     part.walk(base, within, visit);
                 }
             }
+        }
+    }
+
+    /// As [`Shape::walk`], with a stack on the heap down to the parts that are shallow.
+    #[cold]
+    fn walk_deep(&self, base: i64, range: Range<usize>, visit: &mut impl FnMut(Runs)) {
+        let mut stack = vec![(self, base, range)];
+        while let Some((shape, base, range)) = stack.last_mut() {
+            if Range::is_empty(range) {
+                stack.pop();
+                continue;
+            }
+            let (start, part, shift) = shape.part_at(range.start);
+            let within = range.start - start..part.size.min(range.end - start);
+            let base = base.wrapping_add(shift);
+            range.start = start + within.end;
+            match part.shape.as_deref().filter(|inner| inner.depth > RECURSION_MAX) {
+                Some(inner) => stack.push((inner, base.wrapping_add(part.offset), within)),
+                None => part.walk(base, within, visit),
+            }
+        }
+    }
+
+    /// The part that holds a packed byte, between its packed start and its shift in memory.
+    fn part_at(&self, at: usize) -> (usize, &Layout, i64) {
+        match &self.parts {
+            Parts::Repeat { stride, part } => {
+                (at - at % part.size, part, stride.wrapping_mul((at / part.size) as i64))
+            }
+            Parts::List(parts) => {
+                let (start, part) = &parts[index_at(parts, at)];
+                (*start, part, 0)
+            }
+        }
+    }
+
+    fn give_up_inner(&mut self, inner: &mut Vec<Arc<Shape>>) {
+        match &mut self.parts {
+            Parts::Repeat { part, .. } => inner.extend(part.shape.take()),
+            Parts::List(parts) => inner.extend(parts.drain(..).filter_map(|(_, part)| part.shape)),
+        }
+    }
+}
+
+fn index_at(parts: &[(usize, Layout)], at: usize) -> usize {
+    parts.partition_point(|(start, _)| *start <= at) - 1
+}
+
+/// Without recursion.
+impl Drop for Shape {
+    fn drop(&mut self) {
+        let mut inner = Vec::new();
+        self.give_up_inner(&mut inner);
+        while let Some(shape) = inner.pop() {
+            Arc::into_inner(shape).iter_mut().for_each(|shape| shape.give_up_inner(&mut inner));
         }
     }
 }

@@ -5,6 +5,7 @@ mod fortran;
 pub mod pack;
 
 use std::collections::BTreeMap;
+use std::mem::ManuallyDrop;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 
@@ -143,10 +144,18 @@ impl Held {
     }
 }
 
+/// Without recursion, since types nest to any depth.
 impl Drop for Held {
     fn drop(&mut self) {
-        if !is_named(self.0) {
-            TYPES.release(self.0).expect("a held handle is in the table");
+        let (mut next, mut inner) = (Some(self.0), Vec::new());
+        while let Some(handle) = next {
+            if !is_named(handle)
+                && let Some(entry) = TYPES.release(handle).expect("a held handle is in the table")
+                && let Some(object) = Arc::into_inner(entry.object)
+            {
+                inner.extend(object.recipe.types.into_iter().map(|held| ManuallyDrop::new(held).0));
+            }
+            next = inner.pop();
         }
     }
 }
