@@ -59,15 +59,15 @@ fn report(status: StatusOut, outcome: Status) -> Result<()> {
 /// The calls that move data from one kind of position. A non-blocking or split call does all its
 /// work at once; a non-blocking collective one waits for no other rank, and so works alone.
 macro_rules! transfers {
-    ($($direction:ident ($($offset:ident)?) $position:expr, $together:literal:
+    ($($direction:ident ($($offset:ident)?) $position:expr, $is_collective:literal:
         $blocking:ident $(, $immediate:ident)? $(; $begin:ident $end:ident)?.)*) => {$(
         const _: () = {
             fn transfer(
-                file: FileHandle, $($offset: i64,)? data: Address, count: impl Into<i64>, datatype: Type, may_wait: bool,
+                file: FileHandle, $($offset: i64,)? data: Address, count: impl Into<i64>, datatype: Type, is_blocking: bool,
             ) -> Result<Status> {
                 let (file, data, datatype) = (file.get()?, data.buffer(count, datatype)?, datatype.committed()?);
-                let (direction, together) = (Direction::$direction, $together && may_wait);
-                file.transfer(Transfer { direction, position: $position, together, data, datatype })
+                let (direction, position, is_collective) = (Direction::$direction, $position, $is_collective);
+                file.transfer(Transfer { direction, position, is_collective, is_blocking, data, datatype })
             }
             transfers!(@forms ($($offset)?) $blocking [$($immediate)?] [$($begin $end)?]);
         };

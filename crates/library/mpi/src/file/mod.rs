@@ -58,7 +58,8 @@ struct State {
     /// How many views have been set.
     views: u64,
     /// In elementary types.
-    position: u64,
+    /// The individual pointer, in visible bytes. A short read can leave it inside an elementary type.
+    pointer: u64,
     atomic: bool,
     /// Since the last sync, a collective call has had some ranks write the data of others.
     has_delegated: bool,
@@ -89,8 +90,14 @@ pub fn open(parent: &Arc<Communicator>, name: &[u8], mode: i32) -> Result<i32> {
     let memory =
         Memory::given(Flavour::Allocated, Segment { address: 0, size: SHARED_BYTES as _, unit: 1 });
     let view = Arc::new(View::of_bytes()?);
-    let state =
-        State { view, views: 0, position, atomic: false, has_delegated: false, split: None };
+    let state = State {
+        view,
+        views: 0,
+        pointer: position,
+        atomic: false,
+        has_delegated: false,
+        split: None,
+    };
     let file = File {
         mode,
         path: std::path::absolute(path).unwrap_or_else(|_| path.into()),
@@ -245,7 +252,7 @@ impl File {
         *locked(&self.view_barrier) = Some(barrier);
         let mut state = locked(&self.state);
         state.views += 1;
-        (state.view, state.position) = (Arc::new(earlier.and(view)?), 0);
+        (state.view, state.pointer) = (Arc::new(earlier.and(view)?), 0);
         Ok(())
     }
 

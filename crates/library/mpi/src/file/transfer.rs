@@ -28,15 +28,17 @@ pub enum Position {
 pub struct Transfer {
     pub direction: Direction,
     pub position: Position,
-    /// Whether all ranks make the call and may wait for each other.
-    pub together: bool,
+    pub is_collective: bool,
+    /// Whether the call may wait for other ranks.
+    pub is_blocking: bool,
     pub data: Buffer,
     pub datatype: Datatype,
 }
 
 impl File {
     pub fn transfer(&self, transfer: Transfer) -> Result<Status> {
-        let Transfer { direction, position, together, data, datatype } = transfer;
+        let Transfer { direction, position, is_collective, is_blocking, data, datatype } = transfer;
+        let together = is_collective && is_blocking;
         match together {
             true => causeway_endpoint::file_turns::note_turn(),
             false => causeway_endpoint::file_turns::note_call(),
@@ -50,11 +52,16 @@ impl File {
                 data.len().checked_div(datatype.size()).unwrap_or(0) * datatype.external_size(),
             ),
         };
-        let visible =
-            self.advance(position, self.check_access(direction).and(view.units(stored.len())));
-        let visible = visible
-            .and_then(|position| view.range(position, stored.len()))
+        let units = self.check_access(direction).and(view.units(stored.len()));
+        let visible = self
+            .advance(position, &view, units)
+            .and_then(|start| view.range(start, stored.len()))
             .map(|range| range.start);
+        // As in MPICH, a plain read that meets the file's end leaves the pointer there.
+        let stops_at_end = matches!(position, Position::Individual)
+            && if is_collective { self.communicator().size() == 1 } else { is_blocking }
+            && datatype.is_packed()
+            && !view.has_gaps();
         let mut bytes = if together && !self.is_atomic() {
             self.move_together(direction, &view, visible, &stored)?
         } else if self.is_atomic() && self.communicator().size() > 1 {
@@ -65,6 +72,10 @@ impl File {
         } else {
             self.move_bytes(direction, &view, visible?, &stored)?
         };
+        if stops_at_end {
+            let pointer = &mut locked(&self.state).pointer;
+            *pointer = pointer.saturating_sub((stored.len() - bytes) as u64);
+        }
         if converts && bytes > 0 {
             bytes = datatype.native_prefix(bytes);
             if direction == Direction::Read {
@@ -85,15 +96,15 @@ impl File {
         if direction == Direction::Write { self.check_writable() } else { Ok(()) }
     }
 
-    /// Moves a pointer on by `units`, and gives where it was. An ordered call is collective, and so
-    /// goes through even where this rank's arguments are bad.
-    fn advance(&self, position: Position, units: Result<u64>) -> Result<u64> {
-        match position {
+    /// Moves a pointer on by `units`, and gives the visible byte at which it was. An ordered call is
+    /// collective, and so goes through even where this rank's arguments are bad.
+    fn advance(&self, position: Position, view: &View, units: Result<u64>) -> Result<u64> {
+        let start = match position {
             Position::At(offset) => self.check_seekable().and(units).and(offset_of(0, offset)),
             Position::Individual => {
-                let units = self.check_seekable().and(units)?;
-                let position = &mut locked(&self.state).position;
-                Ok(std::mem::replace(position, position.saturating_add(units)))
+                let bytes = view.bytes_before(self.check_seekable().and(units)?);
+                let pointer = &mut locked(&self.state).pointer;
+                return Ok(std::mem::replace(pointer, pointer.saturating_add(bytes)));
             }
             Position::Shared => {
                 units.and_then(|units| self.update_shared(|old| Ok(old.saturating_add(units))))
@@ -110,7 +121,8 @@ impl File {
                 };
                 units.and(Ok(collective::maximum(communicator, start)? + sum(communicator.rank)))
             }
-        }
+        };
+        start.map(|position| view.bytes_before(position))
     }
 
     /// Changes the shared pointer, and gives where it was.
@@ -132,7 +144,9 @@ impl File {
     }
 
     pub fn position(&self) -> Result<u64> {
-        self.check_seekable().map(|()| locked(&self.state).position)
+        self.check_seekable()?;
+        let state = locked(&self.state);
+        Ok(state.view.position_of(state.pointer))
     }
 
     pub fn shared_position(&self) -> Result<u64> {
@@ -141,7 +155,8 @@ impl File {
 
     pub fn seek(&self, offset: i64, whence: i32) -> Result<()> {
         let position = self.sought(self.position()?, offset, whence)?;
-        locked(&self.state).position = position;
+        let state = &mut *locked(&self.state);
+        state.pointer = state.view.bytes_before(position);
         Ok(())
     }
 

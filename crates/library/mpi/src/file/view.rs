@@ -124,14 +124,27 @@ impl View {
         Ok((bytes / self.unit) as u64)
     }
 
-    /// The visible bytes that `length` bytes from a position are.
-    pub(super) fn range(&self, position: u64, length: usize) -> Result<Range<usize>> {
+    /// How many visible bytes lie before a position.
+    pub(super) fn bytes_before(&self, position: u64) -> u64 {
+        position.saturating_mul(self.unit as u64)
+    }
+
+    /// The position of the elementary type that holds a visible byte.
+    pub(super) fn position_of(&self, visible: u64) -> u64 {
+        visible / self.unit as u64
+    }
+
+    pub(super) fn has_gaps(&self) -> bool {
+        !self.layout.is_packed()
+    }
+
+    /// The `length` visible bytes from `start`, if a file can hold them.
+    pub(super) fn range(&self, start: u64, length: usize) -> Result<Range<usize>> {
         if length == 0 {
             return Ok(0..0);
         }
         ensure!(self.layout.size() > 0, Io, "the view has no data");
-        let start = (position as usize).checked_mul(self.unit);
-        let range = start.and_then(|start| Some(start..start.checked_add(length)?));
+        let range = (start as usize).checked_add(length).map(|end| start as usize..end);
         let reachable = |range: &Range<usize>| {
             let tiles =
                 ((range.end - 1) / self.layout.size()) as i128 * i128::from(self.layout.extent());
@@ -140,9 +153,9 @@ impl View {
             )
             .is_ok()
         };
-        range
-            .filter(reachable)
-            .ok_or_else(|| error!(Arg, "position {position} is beyond the largest file"))
+        range.filter(reachable).ok_or_else(|| {
+            error!(Arg, "position {} is beyond the largest file", self.position_of(start))
+        })
     }
 
     /// Where some visible bytes are in the file.
@@ -193,7 +206,7 @@ impl View {
         if self.layout.size() == 0 {
             return Ok(self.displacement);
         }
-        Ok(self.runs(self.range(position, 1)?)[0].0)
+        Ok(self.runs(self.range(self.bytes_before(position), 1)?)[0].0)
     }
 
     /// The first position at or after the end of a file of `size` bytes.
