@@ -57,7 +57,7 @@ static void partitions_arrive_whole(void) {
 }
 
 static void communicators_have_the_right_members(void) {
-    MPI_Comm half, inter, merged, grid, row, node, twin;
+    MPI_Comm half, inter, merged, grid, row, point, node, twin;
     MPI_Comm_split(WORLD, rank % 2, -rank, &half);
     CHECK(rank_in(half) == 2 - rank / 2 && sum_over(half, rank) == (rank % 2 ? 9 : 6));
     MPI_Intercomm_create(half, 0, WORLD, rank % 2 ? 4 : 5, 7, &inter);
@@ -67,6 +67,8 @@ static void communicators_have_the_right_members(void) {
     MPI_Cart_create(WORLD, 2, (int[]){2, 3}, (int[]){0, 1}, 1, &grid);
     MPI_Cart_sub(grid, (int[]){0, 1}, &row);
     CHECK(sum_over(row, rank) == (rank < 3 ? 3 : 12));
+    MPI_Cart_sub(grid, (int[]){0, 0}, &point);
+    CHECK(sum_over(point, rank) == rank);
     MPI_Comm_split_type(WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &node);
     CHECK(size_of(node) == 1);
 

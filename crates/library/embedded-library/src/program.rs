@@ -20,6 +20,11 @@ pub enum ProgramError {
     #[error("{} was built for Open MPI; rebuild it with MPICH's mpicc or mpifort", .0.display())]
     OpenMpi(PathBuf),
     #[error(
+        "{} was built for MPI's standard ABI (libmpi_abi), and Causeway has MPICH's; \
+         rebuild it with mpicc in place of mpicc_abi", .0.display()
+    )]
+    StandardAbi(PathBuf),
+    #[error(
         "{} has MPI linked in statically, so Causeway's library cannot replace it; \
          link it against the shared MPICH library", .0.display()
     )]
@@ -55,6 +60,8 @@ pub fn check(path: &Path) -> Result<Report, ProgramError> {
         || uses_mpi && (mentions("libmpi.so.40\0") || mentions("libmpi_mpifh.so"))
     {
         return Err(ProgramError::OpenMpi(path.into()));
+    } else if uses_mpi && mentions("\0libmpi_abi.so.") {
+        return Err(ProgramError::StandardAbi(path.into()));
     }
 
     let interpreted =

@@ -164,11 +164,7 @@ pub fn cartesian(parent: &Communicator, grid: Grid) -> Made {
 }
 
 pub fn cartesian_slice(parent: &Communicator, grid: &Grid, kept: &[bool]) -> Made {
-    let (slice, mut ranks) = grid.slice(parent.rank, kept)?;
-    if slice.axes.is_empty() {
-        // As in MPICH, only rank 0 gets a grid of no dimensions.
-        ranks = vec![0];
-    }
+    let (slice, ranks) = grid.slice(parent.rank, kept)?;
     subset(parent, parent.local.include(&ranks)?, Some(Topology::Cartesian(slice)))
 }
 

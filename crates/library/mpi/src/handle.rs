@@ -17,6 +17,8 @@ pub fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 /// As in MPICH, the top two bits set tell a handle that was made at run time from a predefined one.
 const MADE: u32 = 0xc000_0000;
 const INDEX_MASK: u32 = 0x03ff_ffff;
+/// The predefined handles of MPI 5's standard ABI lie here, and none of MPICH's does.
+const STANDARD_ABI: std::ops::Range<i32> = 0x20..0x400;
 
 /// Objects of one kind, each with a count of the references to its handle.
 pub struct Table<T> {
@@ -85,7 +87,11 @@ impl<T> Table<T> {
         if handle == self.null {
             return Error::new(self.class, "the handle is null");
         }
-        Error::new(self.class, format!("handle {handle:#x} is predefined, freed or never made"))
+        let mut text = format!("handle {handle:#x} is predefined, freed or never made");
+        if STANDARD_ABI.contains(&handle) {
+            text += "; if a library was built for MPI's standard ABI, rebuild it for MPICH's";
+        }
+        Error::new(self.class, text)
     }
 }
 
