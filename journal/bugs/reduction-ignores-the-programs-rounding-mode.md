@@ -1,6 +1,6 @@
 # MPI_SUM ignores the rounding mode that all ranks have set, so an upper bound comes out too low
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/reduction-ignores-the-programs-rounding-mode`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
@@ -12,7 +12,10 @@
 - The tester's idea for a fix: use the mode of one fixed rank of the call, or warn once when a rank's mode is not the standard one.
 - Found by: the known tester (a model)
 
-## Why it is open
+## The fix
 
-Using the combining rank's mode would make the bits depend on placement whenever modes differ, which `tests/collectives/programs/bits.c` forbids. The ranks must learn whether they share a mode before the first combination, and
-that needs a round trip or a flag in each operand. Not tried.
+- Cause: as the tester read.
+- Fix: each value of the fixed tree has a direction, which is the one that all its ranks gave, or else to nearest. [The design](../rounding-directions.md) has the options.
+  The same mistake was in `MPI_Reduce_local`, accumulates and the formats that are computed in software.
+- Cost: a rank that does not round to nearest copies each operand that it sends. No message is added, and others send the same bytes as before.
+- Tests: `collectives::reductions_round_in_the_direction_that_their_ranks_share`. The plans' unit tests draw directions for runs of ranks.

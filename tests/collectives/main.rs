@@ -1,6 +1,6 @@
 //! Collectives, windows and files on a real lab, through moves, cuts and a death.
 
-use causeway_harness::{Lab, Program, compile, eventually};
+use causeway_harness::{Lab, Program, compile, compile_with, eventually};
 
 const THREE_DOMAINS: &str = "--domain home:2 --domain east:2 --domain west:2 --rtt-ms 4";
 
@@ -23,6 +23,28 @@ fn reductions_give_the_same_bits_wherever_ranks_start_or_move() {
     for placement in ["home:3,east:5,west:3", "east:1,west:10"] {
         lab.run(&format!("--on {placement} -n 11 {bits}")).wait().succeeded().said(&expected);
     }
+}
+
+#[test]
+fn reductions_round_in_the_direction_that_their_ranks_share() {
+    let lab = Lab::up(THREE_DOMAINS);
+    let rounding =
+        compile_with("tests/collectives/programs/rounding.c", &["-frounding-math", "-lm"]);
+    for placement in ["home:2 -n 2", "home:3,east:5,west:3 -n 11"] {
+        lab.run(&format!("--on {placement} {rounding}")).wait().succeeded();
+    }
+}
+
+#[test]
+fn an_own_operation_may_wait_for_a_thread_that_communicates() {
+    let lab = Lab::up("--domain home:2");
+    lab.run(&format!("-n 3 {}", program("locking"))).wait().succeeded();
+}
+
+#[test]
+fn a_short_read_leaves_the_pointer_where_mpich_does() {
+    let lab = Lab::up("--domain home:1");
+    lab.run(&format!("-n 1 {}", program("short_reads"))).wait().succeeded();
 }
 
 #[test]

@@ -45,11 +45,21 @@ impl Span {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+/// Where a run keeps the rounding direction of one value of a reduction: the one that all its ranks
+/// gave, or else to nearest. So that too depends on the fixed tree alone.
+///
+/// A message of values ends in a byte for each one's direction, unless they are all to nearest.
+pub(crate) type Slot = u32;
+
+/// That of this member's input.
+pub(crate) const OWN_SLOT: Slot = 0;
+
+#[derive(Clone, Debug)]
 pub(crate) enum Step {
     Send {
         to: MemberId,
         from: Span,
+        slots: Box<[Slot]>,
     },
     /// Posted when the run first waits, and awaited here. So nothing may use `into` between the moment
     /// that the sender could send and this step.
@@ -57,6 +67,8 @@ pub(crate) enum Step {
         from: MemberId,
         into: Span,
         exact: bool,
+        /// There is room for a byte each after `into`.
+        slots: Range<Slot>,
     },
     Copy {
         from: Span,
@@ -66,6 +78,8 @@ pub(crate) enum Step {
     Combine {
         left: Span,
         right: Span,
+        /// Of the left operand, the right one and the result.
+        slots: [Slot; 3],
     },
 }
 
@@ -78,6 +92,7 @@ pub struct Plan {
     /// The first step of each strand.
     starts: Vec<usize>,
     pub(crate) scratch_bytes: usize,
+    last_slot: Slot,
     /// Copies, from and into, that are made before any step.
     pub(crate) saved: Vec<(Span, Span)>,
 }
@@ -107,7 +122,7 @@ impl Plan {
             }
         }
         for &(from, into) in receives.iter().filter(|(from, into)| *from != me && into.length > 0) {
-            self.steps.push(Step::Receive { from, into, exact: false });
+            self.steps.push(Step::Receive { from, into, exact: false, slots: 0..0 });
         }
     }
 
@@ -152,16 +167,42 @@ impl Plan {
         assert!(self.starts.len() <= 1 << STRAND_BITS);
     }
 
+    pub(crate) fn new_slots(&mut self, count: usize) -> Range<Slot> {
+        let first = self.last_slot + 1;
+        self.last_slot += count as Slot;
+        first..self.last_slot + 1
+    }
+
     pub(crate) fn send(&mut self, to: MemberId, from: Span) {
+        self.send_values(to, from, &[]);
+    }
+
+    /// Sends values that are still to be combined, one for each of the `slots`.
+    pub(crate) fn send_values(&mut self, to: MemberId, from: Span, slots: &[Slot]) {
         if from.length > 0 {
-            self.steps.push(Step::Send { to, from });
+            self.steps.push(Step::Send { to, from, slots: slots.into() });
         }
     }
 
     pub(crate) fn receive(&mut self, from: MemberId, into: Span) {
         if into.length > 0 {
-            self.steps.push(Step::Receive { from, into, exact: true });
+            self.steps.push(Step::Receive { from, into, exact: true, slots: 0..0 });
         }
+    }
+
+    /// Receives what [`Self::send_values`] sent: `count` values of `length` bytes each.
+    pub(crate) fn receive_values(
+        &mut self,
+        from: MemberId,
+        count: usize,
+        length: usize,
+    ) -> impl Iterator<Item = (Span, Slot)> + use<> {
+        let into = self.scratch(count * (length + 1)).part(0..count * length);
+        let slots = self.new_slots(count);
+        if into.length > 0 {
+            self.steps.push(Step::Receive { from, into, exact: true, slots: slots.clone() });
+        }
+        (0..count).map(move |index| into.part(index * length..(index + 1) * length)).zip(slots)
     }
 
     pub(crate) fn copy(&mut self, from: Span, into: Span) {

@@ -6,8 +6,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use causeway_wire::MemberId;
+
 use crate::hierarchy::{Exchange, Group, Hierarchy, Link, Role, Turn};
-use crate::plan::{self, Area, Plan, Span, Step};
+use crate::plan::{self, Area, OWN_SLOT, Plan, Slot, Span, Step};
 use crate::tree::Subtree;
 
 /// Recursive halving swaps a piece of this length whole.
@@ -172,14 +174,14 @@ impl Plan {
             role.below.iter().for_each(|link| strand.receive_forest(link, input.length));
             strand.trade_prefixes(&role, input.length);
             for link in role.below.iter().rev() {
-                let prefixes: Vec<Span> =
+                let prefixes: Vec<Value> =
                     strand.starts(link.group).map(|start| strand.prefix(start)).collect();
-                let message = strand.plan.concatenate(&prefixes);
-                strand.plan.send(link.member, message);
+                let message = strand.message(&prefixes);
+                strand.send(link.member, &message);
             }
             let result = match ((rank > 0).then(|| strand.prefix(rank)), inclusive) {
                 (Some(before), true) => strand.combine(before, input.into()).span,
-                (Some(before), false) => before,
+                (Some(before), false) => before.span,
                 (None, true) => input,
                 (None, false) => continue,
             };
@@ -193,12 +195,26 @@ struct Value {
     span: Span,
     /// Whether a result may overwrite it: it is scratch, and no send or later step reads it.
     spare: bool,
+    slot: Slot,
 }
 
+impl Value {
+    fn kept(self) -> Value {
+        Value { spare: false, ..self }
+    }
+}
+
+/// This member's input, or a value that is exact in any order.
 impl From<Span> for Value {
     fn from(span: Span) -> Value {
-        Value { span, spare: false }
+        Value { span, spare: false, slot: OWN_SLOT }
     }
+}
+
+/// Values that lie one after the other.
+struct Message {
+    span: Span,
+    slots: Vec<Slot>,
 }
 
 /// The values that this member will have at the current point of one strand.
@@ -207,7 +223,7 @@ struct Strand<'a> {
     hierarchy: &'a Hierarchy,
     values: BTreeMap<Subtree, Value>,
     /// For a scan: by rank, the reduction of all ranks before it.
-    prefixes: BTreeMap<u32, Span>,
+    prefixes: BTreeMap<u32, Value>,
     /// Whether a value is needed again after it has been combined.
     reuses: bool,
 }
@@ -244,11 +260,11 @@ impl<'a> Strand<'a> {
         role.below.iter().for_each(|link| self.receive_forest(link, input.length));
         if let Some(above) = role.above {
             let message = self.forest_message(above.group);
-            self.plan.send(above.member, message);
+            self.send(above.member, &message);
         }
         for exchange in &role.exchanges {
             let message = self.forest_message(exchange.known);
-            exchange.to.iter().for_each(|&to| self.plan.send(to, message));
+            exchange.to.iter().for_each(|&to| self.send(to, &message));
             exchange.from.iter().for_each(|link| self.receive_forest(link, input.length));
         }
         role.above
@@ -269,17 +285,16 @@ impl<'a> Strand<'a> {
                 let middle = length / item_bytes / 2 * item_bytes;
                 let (own, other) =
                     if is_left { (0..middle, middle..length) } else { (middle..length, 0..middle) };
-                self.plan.send(partner, value.span.part(other.clone()));
+                self.plan.send_values(partner, value.span.part(other.clone()), &[value.slot]);
                 given.push((partner, kept.part(own.clone()), kept.part(other)));
                 (value.span, kept) = (value.span.part(own.clone()), kept.part(own));
             } else {
-                self.plan.send(partner, value.span);
+                self.plan.send_values(partner, value.span, &[value.slot]);
                 value.spare = false;
             }
-            let theirs = Value { span: self.plan.scratch(value.span.length), spare: true };
-            self.plan.receive(partner, theirs.span);
+            let theirs = self.receive(partner, 1, value.span.length).next().expect("one value");
             let (left, right) = if is_left { (value, theirs) } else { (theirs, value) };
-            value = self.combine(left.span, right);
+            value = self.combine(left, right);
         }
         self.plan.copy(value.span, kept.part(0..value.span.length));
         for (partner, own, other) in given.into_iter().rev() {
@@ -294,29 +309,47 @@ impl<'a> Strand<'a> {
         links.iter().filter(|link| !hierarchy.forest(link.group).is_empty()).fold(
             first,
             |total, link| {
-                let next = Value { span: self.plan.scratch(length), spare: true };
+                let next = Value { spare: true, ..self.plan.scratch(length).into() };
                 self.plan.receive(link.member, next.span);
-                Some(total.map_or(next, |total| self.combine(total.span, next)))
+                Some(total.map_or(next, |total| self.combine(total, next)))
             },
         )
     }
 
-    fn receive_forest(&mut self, link: &Link, length: usize) {
-        let forest = self.hierarchy.forest(link.group);
-        let message = self.plan.scratch(forest.len() * length);
-        self.plan.receive(link.member, message);
-        for (index, &subtree) in forest.iter().enumerate() {
-            let span = message.part(index * length..(index + 1) * length);
-            self.values.insert(subtree, Value { span, spare: !self.reuses });
-        }
+    fn receive(
+        &mut self,
+        from: MemberId,
+        count: usize,
+        length: usize,
+    ) -> impl Iterator<Item = Value> + use<> {
+        let spare = !self.reuses;
+        self.plan.receive_values(from, count, length).map(move |(span, slot)| Value {
+            span,
+            spare,
+            slot,
+        })
     }
 
-    fn forest_message(&mut self, group: &Group) -> Span {
+    fn receive_forest(&mut self, link: &Link, length: usize) {
+        let forest = self.hierarchy.forest(link.group);
+        let values = self.receive(link.member, forest.len(), length);
+        self.values.extend(forest.iter().copied().zip(values));
+    }
+
+    fn message(&mut self, values: &[Value]) -> Message {
+        let (spans, slots): (Vec<_>, _) = values.iter().map(|it| (it.span, it.slot)).unzip();
+        Message { span: self.plan.concatenate(&spans), slots }
+    }
+
+    fn send(&mut self, to: MemberId, message: &Message) {
+        self.plan.send_values(to, message.span, &message.slots);
+    }
+
+    fn forest_message(&mut self, group: &Group) -> Message {
         let forest = self.hierarchy.forest(group);
-        let spans: Vec<Span> = forest.iter().map(|&subtree| self.value(subtree).span).collect();
-        self.values
-            .extend(forest.iter().zip(&spans).map(|(&subtree, &span)| (subtree, span.into())));
-        self.plan.concatenate(&spans)
+        let values: Vec<Value> = forest.iter().map(|&subtree| self.value(subtree).kept()).collect();
+        self.values.extend(forest.iter().copied().zip(values.iter().copied()));
+        self.message(&values)
     }
 
     fn value(&mut self, subtree: Subtree) -> Value {
@@ -325,16 +358,18 @@ impl<'a> Strand<'a> {
         }
         let (left, right) = subtree.halves();
         let (left, right) = (self.value(left), self.value(right));
-        let value = self.combine(left.span, right);
+        let value = self.combine(left, right);
         self.values.insert(subtree, value);
         value
     }
 
-    fn combine(&mut self, left: Span, right: Value) -> Value {
-        let span = if right.spare { right.span } else { self.plan.scratch(left.length) };
+    fn combine(&mut self, left: Value, right: Value) -> Value {
+        let span = if right.spare { right.span } else { self.plan.scratch(left.span.length) };
         self.plan.copy(right.span, span);
-        self.plan.steps.push(Step::Combine { left, right: span });
-        Value { span, spare: !self.reuses }
+        let slot = self.plan.new_slots(1).start;
+        let slots = [left.slot, right.slot, slot];
+        self.plan.steps.push(Step::Combine { left: left.span, right: span, slots });
+        Value { span, spare: !self.reuses, slot }
     }
 
     /// The ranks at which a group needs a prefix from outside.
@@ -346,19 +381,16 @@ impl<'a> Strand<'a> {
     fn trade_prefixes(&mut self, role: &Role, length: usize) {
         if let Some(Link { member, group }) = role.above {
             let message = self.forest_message(group);
-            self.plan.send(member, message);
-            let prefixes = self.plan.scratch(self.starts(group).count() * length);
-            self.plan.receive(member, prefixes);
-            for (index, start) in self.starts(group).enumerate() {
-                self.prefixes.insert(start, prefixes.part(index * length..(index + 1) * length));
-            }
+            self.send(member, &message);
+            let prefixes = self.receive(member, self.starts(group).count(), length);
+            self.prefixes.extend(self.starts(group).zip(prefixes));
         }
         let hierarchy = self.hierarchy;
         let precedes = |a, b| hierarchy.forest(a).first() < hierarchy.forest(b).last();
         for Exchange { known, from: others, .. } in &role.exchanges {
             let message = self.forest_message(known);
             for link in others.iter().filter(|link| precedes(known, link.group)) {
-                self.plan.send(link.member, message);
+                self.send(link.member, &message);
             }
             for link in others.iter().filter(|link| precedes(link.group, known)) {
                 self.receive_forest(link, length);
@@ -366,7 +398,7 @@ impl<'a> Strand<'a> {
         }
     }
 
-    fn prefix(&mut self, rank: u32) -> Span {
+    fn prefix(&mut self, rank: u32) -> Value {
         if let Some(&known) = self.prefixes.get(&rank) {
             return known;
         }
@@ -376,7 +408,7 @@ impl<'a> Strand<'a> {
             let earlier = self.prefix(last.start);
             prefix = self.combine(earlier, prefix);
         }
-        self.prefixes.insert(rank, prefix.span);
-        prefix.span
+        self.prefixes.insert(rank, prefix);
+        prefix
     }
 }

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use causeway_datatype::Buffer;
+use causeway_datatype::{Buffer, Rounding};
 use causeway_wire::{DomainId, MemberId, NodeId};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -20,12 +20,20 @@ fn mix(left: u64, right: u64) -> u64 {
         .wrapping_add(right.wrapping_mul(31))
 }
 
-fn operation(order: Order) -> fn(u64, u64) -> u64 {
-    if order == Order::Fixed { mix } else { u64::wrapping_add }
+/// One item of a value, and how all its ranks round.
+type Item = (u64, Rounding);
+
+fn operation(order: Order) -> fn(Item, Item) -> Item {
+    match order {
+        Order::Fixed => |(left, one), (right, other)| {
+            (mix(left, right) ^ one.shared(other) as u64, one.shared(other))
+        },
+        Order::Any => |(left, _), (right, _)| (left.wrapping_add(right), Rounding::Nearest),
+    }
 }
 
 /// The fixed tree, stated another way: neighbours pair up, level by level.
-fn tree(mut values: Vec<u64>, combine: fn(u64, u64) -> u64) -> u64 {
+fn tree(mut values: Vec<Item>, combine: fn(Item, Item) -> Item) -> Item {
     while values.len() > 1 {
         values =
             values.chunks(2).map(|pair| pair.iter().copied().reduce(combine).unwrap()).collect();
@@ -63,12 +71,21 @@ struct Channel {
 struct Network<'a> {
     channels: BTreeMap<(usize, usize, u32), Channel>,
     matched: Vec<(usize, usize, u32)>,
+    /// The rank, step, operands and rounding of each combination that is put off.
+    combinations: Vec<(usize, StepId, [Buffer; 2], Rounding)>,
     acting: usize,
     case: &'a mut Case,
     link_bytes: BTreeMap<(DomainId, DomainId), usize>,
 }
 
 impl Network<'_> {
+    fn apply(&self, left: &[u8], right: &mut [u8], rounding: Rounding) {
+        for (left, right) in left.as_chunks().0.iter().zip(right.as_chunks_mut().0) {
+            let [a, b] = [*left, *right].map(|bytes| (u64::from_ne_bytes(bytes), rounding));
+            *right = operation(self.case.order)(a, b).0.to_ne_bytes();
+        }
+    }
+
     fn push(&mut self, step: Option<StepId>, to: MemberId, strand: u32, data: Buffer) {
         let key = (self.acting, to.index(), strand);
         let [from, to] = [key.0, key.1].map(|rank| self.case.seats[rank].1.domain());
@@ -98,12 +115,12 @@ impl Immediate for Network<'_> {
         Some(data.len())
     }
 
-    fn try_combine(&mut self, left: &[u8], right: &mut [u8]) -> bool {
-        for (left, right) in left.as_chunks().0.iter().zip(right.as_chunks_mut().0) {
-            let [a, b] = [*left, *right].map(u64::from_ne_bytes);
-            *right = operation(self.case.order)(a, b).to_ne_bytes();
+    fn try_combine(&mut self, left: &[u8], right: &mut [u8], rounding: Rounding) -> bool {
+        let at_once = !self.case.puts_off_combining;
+        if at_once {
+            self.apply(left, right, rounding);
         }
-        true
+        at_once
     }
 }
 
@@ -117,6 +134,10 @@ impl Transport for Network<'_> {
         let channel = self.channels.entry(key).or_default();
         channel.receives.push_back((step, into));
         self.matched.extend((channel.receives.len() <= channel.sends.len()).then_some(key));
+    }
+
+    fn combine(&mut self, step: StepId, left: Buffer, right: Buffer, rounding: Rounding) {
+        self.combinations.push((self.acting, step, [left, right], rounding));
     }
 }
 
@@ -136,6 +157,9 @@ struct Case {
     broken: Option<usize>,
     /// The input lies in the output's buffer.
     in_place: bool,
+    /// Ranks round in one direction in runs of this length, or all to nearest.
+    rounding_run: Option<usize>,
+    puts_off_combining: bool,
 }
 
 impl Case {
@@ -150,8 +174,16 @@ impl Case {
             root: random.random_range(0..size),
             broken: None,
             in_place: false,
+            rounding_run: [None, None, Some(1), Some(3), Some(8), Some(1000)]
+                [seed as usize / 4 % 6],
+            puts_off_combining: seed % 5 < 2,
             random,
         }
+    }
+
+    fn rounding(&self, rank: usize) -> Option<Rounding> {
+        let bits = self.rounding_run.map_or(0, |run| rank / run + 1);
+        (self.order == Order::Fixed).then(|| Rounding::from_bits(bits as u8))
     }
 
     fn operands(&self) -> Operands {
@@ -162,10 +194,16 @@ impl Case {
         }
     }
 
-    fn reduced(&self, ranks: std::ops::Range<usize>) -> Vec<u64> {
-        let column =
-            |item: usize| self.inputs[ranks.clone()].iter().map(|input| input[item]).collect();
+    fn items(&self, ranks: std::ops::Range<usize>) -> Vec<Item> {
+        let given = |rank: usize, item: usize| {
+            (self.inputs[rank][item], self.rounding(rank).unwrap_or_default())
+        };
+        let column = |item| ranks.clone().map(|rank| given(rank, item)).collect();
         (0..self.inputs[0].len()).map(|item| tree(column(item), operation(self.order))).collect()
+    }
+
+    fn reduced(&self, ranks: std::ops::Range<usize>) -> Vec<u64> {
+        self.items(ranks).into_iter().map(|item| item.0).collect()
     }
 
     /// `build` makes a rank's plan and says how long its output is. Each run also checks that no
@@ -183,13 +221,14 @@ impl Case {
             let given = [buffer(&self.inputs[rank]), outputs[rank].clone()];
             // Scratch that an earlier run has left is not blank.
             let used = Buffer::from_vec(vec![0xee; 4096]);
-            runs.push(Run::new(plans[rank].clone(), given.into(), used));
+            runs.push(Run::new(plans[rank].clone(), given.into(), used, self.rounding(rank)));
         }
         assert!(self.crossings(&plans) <= 1);
 
         let (channels, link_bytes) = (BTreeMap::new(), BTreeMap::new());
+        let (matched, combinations) = Default::default();
         let mut network =
-            Network { channels, matched: Vec::new(), acting: 0, case: self, link_bytes };
+            Network { channels, matched, combinations, acting: 0, case: self, link_bytes };
         let mut ended = Vec::new();
         for (rank, run) in runs.iter_mut().enumerate() {
             network.acting = rank;
@@ -201,7 +240,15 @@ impl Case {
                 network.acting = rank;
                 ended[rank] = ended[rank].or_else(|| runs[rank].advance(&mut network));
             }
-            if network.matched.is_empty() {
+            let is_quiet = network.matched.is_empty();
+            if let Some((rank, step, [left, right], rounding)) =
+                network.combinations.pop_if(|_| is_quiet || network.case.random.random())
+            {
+                right.modify(|right| network.apply(&left.bytes(), right, rounding));
+                runs[rank].finish(step, Ok(0));
+                awake.push(rank);
+                continue;
+            } else if is_quiet {
                 break;
             }
             let next = network.case.random.random_range(0..network.matched.len());
@@ -372,11 +419,14 @@ fn a_scan_folds_the_subtrees_before_each_rank() {
             let bits = (0..16).rev().filter(|bit| rank >> bit & 1 == 1);
             let before = bits.map(|bit| rank >> (bit + 1) << (bit + 1)..rank >> bit << bit);
             let values =
-                before.chain(inclusive.then_some(rank..rank + 1)).map(|ranks| case.reduced(ranks));
+                before.chain(inclusive.then_some(rank..rank + 1)).map(|ranks| case.items(ranks));
             let expected =
                 values.reduce(|a, b| a.into_iter().zip(b).map(|(a, b)| combine(a, b)).collect());
             assert!(
-                expected.is_none_or(|expected| output == Ok(expected)),
+                expected.is_none_or(|expected| output
+                    .unwrap()
+                    .into_iter()
+                    .eq(expected.iter().map(|it| it.0))),
                 "seed {seed}, rank {rank}"
             );
         }

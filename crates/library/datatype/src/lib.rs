@@ -16,6 +16,7 @@ mod reduce;
 #[cfg(test)]
 mod tests;
 
+pub use arithmetic::Rounding;
 pub use array::{ArrayOrder, DistributedAxis, Distribution, SubarrayAxis};
 pub use buffer::Buffer;
 pub use datatype::{Block, Datatype, DatatypeError};

@@ -13,6 +13,8 @@ pub enum Scalar {
     U32,
     U64,
     F16,
+    /// The upper half of an `F32`.
+    BF16,
     F32,
     F64,
     /// C's `long double`: the x87 format, padded to 16 bytes.
@@ -25,7 +27,7 @@ impl Scalar {
     pub const fn size(self) -> usize {
         match self {
             I8 | U8 => 1,
-            I16 | U16 | F16 => 2,
+            I16 | U16 | F16 | BF16 => 2,
             I32 | U32 | F32 => 4,
             I64 | U64 | F64 => 8,
             I128 | F80 | F128 => 16,
@@ -33,7 +35,7 @@ impl Scalar {
     }
 
     pub fn is_floating(self) -> bool {
-        matches!(self, F16 | F32 | F64 | F80 | F128)
+        matches!(self, F16 | BF16 | F32 | F64 | F80 | F128)
     }
 }
 
@@ -123,6 +125,7 @@ pub(crate) static TABLE: &[Predefined] = &[
     row("MPI_DOUBLE", 0x4c00080b, Floating, F64),
     row("MPI_LONG_DOUBLE", 0x4c00100c, Floating, F80),
     row("MPIX_C_FLOAT16", 0x4c000246, Floating, F16),
+    row("MPIX_BFLOAT16", 0x4c00024c, Floating, BF16),
     row("MPI_PACKED", 0x4c00010f, Opaque, U8),
     row("MPI_LB", 0x4c000010, LowerMarker, U8),
     row("MPI_UB", 0x4c000011, UpperMarker, U8),

@@ -4,9 +4,9 @@
 //! processor. The formats that Rust lacks are computed in software, with the same rounding.
 
 use rustc_apfloat::Float;
-use rustc_apfloat::ieee::{Half, Quad, X87DoubleExtended};
+use rustc_apfloat::ieee::{BFloat, Half, Quad, X87DoubleExtended};
 
-use crate::arithmetic::in_standard_mode;
+use crate::arithmetic::{Rounding, software_rounding};
 use crate::{Family, Predefined, Scalar};
 
 /// The bits of a `long double` that are not padding.
@@ -41,8 +41,8 @@ type Loop = fn(left: &[u8], right: &mut [u8]);
 impl Kernel {
     /// Sets `right[i] = left[i] op right[i]`, for two packed arrays of one length.
     #[inline]
-    pub fn apply(self, left: &[u8], right: &mut [u8]) {
-        in_standard_mode(self.0, left, right);
+    pub fn apply(self, left: &[u8], right: &mut [u8], rounding: Rounding) {
+        rounding.call(self.0, left, right);
     }
 }
 
@@ -50,7 +50,8 @@ impl Kernel {
 macro_rules! with_number {
     ($scalar:expr, $name:ident => $body:expr) => {
         with_number!($scalar, $name => $body, I8 i8, I16 i16, I32 i32, I64 i64, I128 i128, U8 u8,
-            U16 u16, U32 u32, U64 u64, F16 Half, F32 f32, F64 f64, F80 X87DoubleExtended, F128 Quad)
+            U16 u16, U32 u32, U64 u64, F16 Half, BF16 BFloat, F32 f32, F64 f64,
+            F80 X87DoubleExtended, F128 Quad)
     };
     ($scalar:expr, $name:ident => $body:expr, $($variant:ident $type:ty),*) => {
         match $scalar {
@@ -225,7 +226,8 @@ macro_rules! packed_in_software {
         }
     )*};
 }
-packed_in_software!(Half: u16 = 0xffff, X87DoubleExtended: u128 = X87_BITS, Quad: u128 = u128::MAX);
+packed_in_software!(Half: u16 = 0xffff, BFloat: u16 = 0xffff, X87DoubleExtended: u128 = X87_BITS,
+    Quad: u128 = u128::MAX);
 
 macro_rules! numbers {
     ($($type:ty),*: |$value:ident| $truth:expr, |$a:ident, $b:ident| $plus:expr, $minus:expr, $times:expr) => {$(
@@ -245,5 +247,6 @@ numbers!(i8, i16, i32, i64, i128, u8, u16, u32, u64:
 // Of two NaNs a processor keeps the first, and a compiler may swap the operands in one part of a loop.
 numbers!(f32, f64: |value| value.into(),
     |a, b| if a.is_nan() { a } else { a + b }, a - b, if a.is_nan() { a } else { a * b });
-numbers!(Half, X87DoubleExtended, Quad:
-    |value| Self::from_u128(value.into()).value, |a, b| (a + b).value, (a - b).value, (a * b).value);
+numbers!(Half, BFloat, X87DoubleExtended, Quad:
+    |value| Self::from_u128(value.into()).value, |a, b| a.add_r(b, software_rounding()).value,
+    a.sub_r(b, software_rounding()).value, a.mul_r(b, software_rounding()).value);

@@ -99,6 +99,29 @@ fn any_range_of_any_type_is_where_its_type_map_says() {
 }
 
 #[test]
+fn types_nest_deeper_than_the_stack_could_follow() {
+    let (char, short) = (named("MPI_CHAR"), named("MPI_SHORT"));
+    let (mut all, mut expected, mut elements) = (char.clone(), vec![0], 1);
+    for level in 1..50_000 {
+        let (count, item) = (1 + usize::from(level == 100), [&char, &short][level % 2]);
+        let old = Block { count, displacement: 0, datatype: &all };
+        let new = Block { count: 1, displacement: 8 * level as i64 + 4096, datatype: item };
+        if count == 2 {
+            expected.extend(expected.clone().iter().map(|at| at + all.extent()));
+        }
+        expected.extend((new.displacement..).take(item.size()));
+        (all, elements) = (Datatype::indexed(&[old, new]).unwrap(), count * elements + 1);
+    }
+    for range in [0..all.size(), 0..1, 17..299, 151..all.size() - 1] {
+        assert_eq!(offsets(&all, range.clone()), expected[range]);
+    }
+    assert_eq!((all.element_count(3), all.element_count(2)), (Some(2), None));
+    assert_eq!(all.element_bytes(elements + 2), Some(all.size() + 3));
+    let packed: Vec<u8> = expected.iter().map(|&at| at as u8).collect();
+    assert_eq!(all.from_external(&all.to_external(&packed)), packed);
+}
+
+#[test]
 fn a_struct_is_padded_unless_a_bound_was_set() {
     let (double, char) = (named("MPI_DOUBLE"), named("MPI_CHAR"));
     let block = |displacement, datatype| Block { count: 1, displacement, datatype };
@@ -149,7 +172,11 @@ fn external32_is_big_endian_with_a_four_byte_long() {
 
 fn reduce(reduction: Reduction, name: &str, left: &[u8], right: &[u8]) -> Vec<u8> {
     let mut right = right.to_vec();
-    reduction.kernel(named(name).uniform().unwrap()).unwrap().apply(left, &mut right);
+    reduction.kernel(named(name).uniform().unwrap()).unwrap().apply(
+        left,
+        &mut right,
+        Rounding::Nearest,
+    );
     right
 }
 
@@ -158,6 +185,12 @@ fn real16_keeps_bits_that_a_double_loses() {
     let (one, tiny) = (0x3fff_u128 << 112, (0x3fff_u128 - 112) << 112);
     let sum = reduce(Reduction::Sum, "MPI_REAL16", &one.to_ne_bytes(), &tiny.to_ne_bytes());
     assert_eq!(sum, (one + 1).to_ne_bytes());
+}
+
+#[test]
+fn bfloat16_is_the_upper_half_of_a_float() {
+    let half = |value: f32| ((value.to_bits() >> 16) as u16).to_ne_bytes();
+    assert_eq!(reduce(Reduction::Sum, "MPIX_BFLOAT16", &half(1.5), &half(96.0)), half(97.5));
 }
 
 #[test]

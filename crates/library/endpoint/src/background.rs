@@ -121,16 +121,16 @@ impl<L: Layer> Background<L> {
     }
 
     fn work(&mut self, locked: &mut Locked<L>) {
-        let mut changed = locked.advance(true);
+        let mut changed = locked.advance();
         let now = now();
         if self.tick_at.is_some_and(|at| now >= at) {
             self.tick_at = None;
             locked.endpoint.delivery.tick(now);
             locked.endpoint.paths.direct.tick();
-            changed |= locked.advance(true);
+            changed |= locked.advance();
         }
         while locked.endpoint.changed || locked.endpoint.delivery.has_completions() {
-            changed |= locked.advance(true);
+            changed |= locked.advance();
         }
         if changed {
             locked.wake_waiters(&self.runtime.turn);

@@ -22,7 +22,7 @@ pub trait Layer: Send + 'static {
 
     /// Takes all completions, epochs and returned messages, and advances whatever waited for them. It runs
     /// after every poll that changed something, on the program's threads and on the background thread.
-    fn progress(&mut self, endpoint: &mut Endpoint<Self::Buffer>, background: bool);
+    fn progress(&mut self, endpoint: &mut Endpoint<Self::Buffer>);
 
     /// The call that the program is blocked in, for `causeway status`.
     fn waits(&self) -> Option<String> {
@@ -125,11 +125,6 @@ impl<L: Layer> Runtime<L> {
         Guard { locked: self.turn.lock(&self.locked), turn: &self.turn, is_quiet: false }
     }
 
-    #[inline]
-    pub fn try_lock(&self) -> Option<Guard<'_, L>> {
-        Some(Guard { locked: self.locked.try_lock()?, turn: &self.turn, is_quiet: false })
-    }
-
     /// For a rank that has been dismissed: ends the background thread, and closes every descriptor.
     pub fn stop(&self) {
         let mut locked = self.turn.lock(&self.locked);
@@ -178,12 +173,12 @@ fn alone<B: Buffer>() -> Endpoint<B> {
 impl<L: Layer> Locked<L> {
     /// One round of work. Returns whether anything changed.
     #[inline]
-    pub(crate) fn advance(&mut self, background: bool) -> bool {
+    pub(crate) fn advance(&mut self) -> bool {
         let Self { layer, endpoint } = self;
         endpoint.pump();
         let changed = std::mem::take(&mut endpoint.changed) || endpoint.delivery.has_completions();
         if changed {
-            layer.progress(endpoint, background);
+            layer.progress(endpoint);
             endpoint.advance_stage();
         }
         changed

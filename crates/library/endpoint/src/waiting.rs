@@ -149,7 +149,7 @@ impl<L: Layer> Guard<'_, L> {
     #[inline]
     pub fn poll(&mut self) -> bool {
         let sent = self.locked.endpoint.unpolled_sends > 0;
-        let changed = self.locked.advance(false);
+        let changed = self.locked.advance();
         let polls_a_yield = if self.endpoint.paths.shares_cores { 4 } else { 8 * POLLS_A_LOOK };
         let empty_polls = &mut self.locked.endpoint.threads.patience.empty_polls;
         *empty_polls = if changed || sent { 0 } else { empty_polls.wrapping_add(1) };
@@ -207,7 +207,7 @@ impl<L: Layer> Guard<'_, L> {
         let spins = wait.leading && !self.endpoint.paths.shares_cores;
         loop {
             wait.polls += 1;
-            if self.locked.advance(false) {
+            if self.locked.advance() {
                 wait.idle_since = None;
                 self.locked.wake_waiters(self.turn);
                 // A stream of traffic must not keep the other threads from the lock.
@@ -294,7 +294,7 @@ impl<L: Layer> Guard<'_, L> {
             threads.led = false;
             // What came while this thread attended woke nobody.
             if paths.port.as_mut().is_some_and(|port| !port.depart()) {
-                self.locked.advance(false);
+                self.locked.advance();
             }
             self.locked.wake_waiters(self.turn);
         }

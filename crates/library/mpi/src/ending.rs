@@ -12,7 +12,7 @@ use causeway_endpoint::abort;
 use causeway_history::rank as history;
 
 use crate::runtime::{self, Library, report};
-use crate::{Class, Result, elastic, task};
+use crate::{Class, Result, elastic};
 
 static IS_LEAVER: AtomicBool = AtomicBool::new(false);
 /// The program's exit handlers have all run.
@@ -106,7 +106,7 @@ pub(crate) fn fail(class: i32, text: &str) -> ! {
     abort(if (1..256).contains(&class) { class } else { 1 }, format_args!("{text}"))
 }
 
-/// Ends the job with `status`. A reduction operation or a signal handler may call this with any lock held.
+/// Ends the job with `status`. A signal handler may call this with any lock held.
 pub fn abort(status: i32, cause: std::fmt::Arguments) -> ! {
     if ABORTS.replace(true) {
         abort::finish();
@@ -115,8 +115,7 @@ pub fn abort(status: i32, cause: std::fmt::Arguments) -> ! {
     }
     abort::begin(status, !runtime::has_ended());
     abort::flush_output();
-    let patience = Duration::from_secs(if task::is_running() { 0 } else { 1 });
-    let mut library = runtime::lock_within(patience);
+    let mut library = runtime::lock_within(Duration::from_secs(1));
     match (&mut library, runtime::member()) {
         (Some(library), _) => {
             let (membership, engine) = library.parts();

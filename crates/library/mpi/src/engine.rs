@@ -47,8 +47,6 @@ impl causeway_endpoint::Buffer for Payload {
 pub struct Engine<'a> {
     pub requests: &'a mut Requests,
     pub endpoint: &'a mut Endpoint,
-    /// Whether this is the library's own thread.
-    pub(crate) background: bool,
 }
 
 impl Engine<'_> {
@@ -214,11 +212,6 @@ impl Engine<'_> {
     /// Takes the endpoint's completions, and runs the tasks that they concern.
     #[inline]
     pub(crate) fn advance(&mut self) {
-        if !self.background {
-            while let Some(id) = self.requests.deferred.pop() {
-                self.wake(id);
-            }
-        }
         loop {
             while let Some((token, from)) = self.endpoint.next_match() {
                 let id = RequestId::of(token);

@@ -8,6 +8,7 @@ pub mod error;
 
 pub mod attribute;
 pub mod buffered;
+mod callback;
 mod carrier;
 pub mod collective;
 pub mod communicator;

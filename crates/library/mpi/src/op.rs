@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use causeway_collective::Order;
-use causeway_datatype::{Buffer, Datatype, Kernel, Reduction};
+use causeway_datatype::{Buffer, Datatype, Kernel, Reduction, Rounding};
 
 use crate::datatype::{self, Held};
 use crate::handle::Table;
@@ -105,11 +105,16 @@ impl Reducer {
         matches!(self.method, Method::User(_))
     }
 
+    /// Whether the result depends on the rounding direction that [`Reducer::combine`] is given.
+    pub(crate) fn rounds(&self) -> bool {
+        self.order == Order::Fixed && !self.calls_program()
+    }
+
     /// Sets `right = left op right`.
-    pub(crate) fn combine(&self, left: &[u8], right: &mut [u8]) {
+    pub(crate) fn combine(&self, left: &[u8], right: &mut [u8], rounding: Rounding) {
         match &self.method {
             _ if right.is_empty() => {}
-            Method::Predefined(kernel) => kernel.apply(left, right),
+            Method::Predefined(kernel) => kernel.apply(left, right, rounding),
             Method::User(user) => {
                 let (function, datatype, held) = &**user;
                 let (_copy, left_address) = as_laid_out(left.as_ptr() as usize, left, datatype);
@@ -134,7 +139,7 @@ impl Reducer {
             Method::User(user) if count > 0 => {
                 user.0(addresses[0], addresses[1], count, user.1.extent(), user.2.handle())
             }
-            _ => right.modify(|right| self.combine(&left.bytes(), right)),
+            _ => right.modify(|right| self.combine(&left.bytes(), right, Rounding::of_thread())),
         }
     }
 }

@@ -172,7 +172,10 @@ impl Library {
     #[inline]
     pub(crate) fn wait_until_done(&mut self, id: RequestId) {
         if !self.engine().requests.is_done(id) {
-            self.wait_until(|engine| engine.requests.is_done(id).then_some(()));
+            self.wait_for(Some(id), |_, engine| {
+                engine.advance();
+                engine.requests.is_done(id).then_some(())
+            });
         }
     }
 

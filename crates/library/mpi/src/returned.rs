@@ -121,7 +121,7 @@ pub fn are_waiting() -> bool {
 /// One whose handler is `MPI_ERRORS_RETURN` becomes this call's code if it
 /// communicates, and the rest wait their turn. A leaver's go to the job's report instead.
 pub fn report_at(call: &str) -> i32 {
-    if crate::task::is_running() || ending::is_leaver() {
+    if crate::callback::is_running() || ending::is_leaver() {
         return 0;
     }
     loop {

@@ -1,6 +1,7 @@
 //! The library's life: its start, the state under its lock, and progress.
 
 use std::io::Write;
+use std::ops::ControlFlow::{Break, Continue};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
@@ -9,11 +10,11 @@ use causeway_endpoint::{Guard, Layer, Locked, Pattern, Runtime};
 use causeway_history::rank as history;
 use causeway_wire::MemberId;
 
+use crate::Result;
 use crate::communicator::Context;
 use crate::elastic::Membership;
-use crate::engine::{Endpoint, Engine, Payload, Requests};
+use crate::engine::{Endpoint, Engine, Payload, RequestId, Requests};
 use crate::handle::locked;
-use crate::{Result, task};
 
 /// All that the library's one lock protects, besides the endpoint.
 pub struct State {
@@ -22,26 +23,32 @@ pub struct State {
 }
 
 impl State {
-    fn advance(&mut self, endpoint: &mut Endpoint, background: bool) {
-        let mut engine = Engine { requests: &mut self.requests, endpoint, background };
-        while let Some(adopted) = engine.endpoint.next_epoch() {
-            if let Some(causeway_wire::Change::Rollback { .. }) = adopted.change {
-                history::rolled_back();
-            }
-            history::adopted(&adopted.map);
-            self.membership.adopt(&mut engine, adopted);
-            self.membership.names.serve_if_first(&mut engine);
-        }
-        engine.follow_placement();
-        engine.advance();
+    #[inline]
+    fn parts<'a>(&'a mut self, endpoint: &'a mut Endpoint) -> (&'a mut Membership, Engine<'a>) {
+        (&mut self.membership, Engine { requests: &mut self.requests, endpoint })
     }
+}
+
+/// Takes all that has happened.
+fn advance(membership: &mut Membership, engine: &mut Engine) {
+    while let Some(adopted) = engine.endpoint.next_epoch() {
+        if let Some(causeway_wire::Change::Rollback { .. }) = adopted.change {
+            history::rolled_back();
+        }
+        history::adopted(&adopted.map);
+        membership.adopt(engine, adopted);
+        membership.names.serve_if_first(engine);
+    }
+    engine.follow_placement();
+    engine.advance();
 }
 
 impl Layer for State {
     type Buffer = Payload;
 
-    fn progress(&mut self, endpoint: &mut Endpoint, background: bool) {
-        self.advance(endpoint, background);
+    fn progress(&mut self, endpoint: &mut Endpoint) {
+        let (membership, mut engine) = self.parts(endpoint);
+        advance(membership, &mut engine);
     }
 
     fn waits(&self) -> Option<String> {
@@ -63,10 +70,7 @@ impl Library {
 
     pub(crate) fn parts(&mut self) -> (&mut Membership, Engine<'_>) {
         let Locked { layer, endpoint } = &mut *self.0;
-        (
-            &mut layer.membership,
-            Engine { requests: &mut layer.requests, endpoint, background: false },
-        )
+        layer.parts(endpoint)
     }
 
     pub fn endpoint(&mut self) -> &mut Endpoint {
@@ -78,14 +82,16 @@ impl Library {
     pub fn poll(&mut self) {
         self.0.poll();
         self.engine().advance();
+        while let Some(callback) = self.0.layer.requests.callbacks.take(None) {
+            self.call_back(callback);
+        }
     }
 
     /// Drives progress until `ready` gives a value. Other threads get the lock meanwhile.
     pub fn wait_until<T>(&mut self, mut ready: impl FnMut(&mut Engine) -> Option<T>) -> T {
-        self.0.wait_until(|state, endpoint| {
-            let mut engine = Engine { requests: &mut state.requests, endpoint, background: false };
+        self.wait_for(None, |_, engine| {
             engine.advance();
-            ready(&mut engine)
+            ready(engine)
         })
     }
 
@@ -94,11 +100,30 @@ impl Library {
         &mut self,
         mut ready: impl FnMut(&mut Membership, &mut Engine) -> Option<T>,
     ) -> T {
-        self.0.wait_until(|state, endpoint| {
-            state.advance(endpoint, false);
-            let mut engine = Engine { requests: &mut state.requests, endpoint, background: false };
-            ready(&mut state.membership, &mut engine)
+        self.wait_for(None, |membership, engine| {
+            advance(membership, engine);
+            ready(membership, engine)
         })
+    }
+
+    /// Waits until `ready` gives a value, and meanwhile runs the callbacks that are anyone's or `awaited`'s.
+    #[inline]
+    pub(crate) fn wait_for<T>(
+        &mut self,
+        awaited: Option<RequestId>,
+        mut ready: impl FnMut(&mut Membership, &mut Engine) -> Option<T>,
+    ) -> T {
+        loop {
+            let next = self.0.wait_until(|state, endpoint| {
+                let (membership, mut engine) = state.parts(endpoint);
+                let value = ready(membership, &mut engine).map(Break);
+                value.or_else(|| state.requests.callbacks.take(awaited).map(Continue))
+            });
+            match next {
+                Break(value) => return value,
+                Continue(callback) => self.call_back(callback),
+            }
+        }
     }
 
     /// For a call that has done nothing for other threads' requests.
@@ -155,15 +180,7 @@ fn started() -> Result<&'static (&'static Runtime<State>, MemberId)> {
 #[inline(always)]
 pub fn lock() -> Result<Library> {
     ensure!(!has_ended(), Other, "MPI has been finalised, or this process is a fork of a rank");
-    let runtime = started()?.0;
-    runtime.try_lock().map_or_else(|| await_lock(runtime), |guard| Ok(Library(guard)))
-}
-
-/// A thread inside a task holds the lock, so only this path needs to look at the thread's variables.
-#[cold]
-fn await_lock(runtime: &'static Runtime<State>) -> Result<Library> {
-    ensure!(!task::is_running(), Other, "a reduction operation may not communicate");
-    Ok(Library(runtime.lock()))
+    Ok(Library(started()?.0.lock()))
 }
 
 /// This process's identity.

@@ -1,11 +1,11 @@
 //! Requests that take many messages, such as collective calls, and services that never end.
 
-use std::cell::Cell;
 use std::collections::VecDeque;
 
 use causeway_endpoint::{Completion, Envelope, Failure, Label, Mode, Pattern};
 use causeway_wire::MemberId;
 
+use crate::callback::{Callback, Callbacks};
 use crate::collective::OpenCall;
 use crate::engine::{Endpoint, Engine, Payload, RequestId, Unseen, Work};
 use crate::{Buffer, Result, Status, runtime};
@@ -45,7 +45,9 @@ pub struct Transfer {
 
 #[derive(Default)]
 struct Transfers {
+    /// Callbacks count too.
     open: usize,
+    returned: Vec<u32>,
     ended: VecDeque<Transfer>,
     matched: Option<(u32, MemberId)>,
 }
@@ -54,8 +56,6 @@ pub(crate) struct Running {
     task: Box<dyn Task>,
     transfers: Transfers,
     queued: bool,
-    /// It is among those that wait for one of the program's threads.
-    is_deferred: bool,
     result: Option<Result<Status>>,
 }
 
@@ -63,6 +63,11 @@ impl Running {
     pub fn complete(&mut self, step: u32, buffer: Buffer, outcome: Result<Envelope, Failure>) {
         self.transfers.open -= 1;
         self.transfers.ended.push_back(Transfer { step, buffer, outcome });
+    }
+
+    pub fn note_return(&mut self, step: u32) {
+        self.transfers.open -= 1;
+        self.transfers.returned.push(step);
     }
 
     pub fn note_match(&mut self, step: u32, from: MemberId) {
@@ -80,8 +85,7 @@ pub struct Io<'a> {
     pub(crate) scratch: &'a mut Buffer,
     id: RequestId,
     transfers: &'a mut Transfers,
-    background: bool,
-    deferred: bool,
+    callbacks: &'a mut Callbacks,
     woken: Vec<RequestId>,
 }
 
@@ -123,11 +127,21 @@ impl Io<'_> {
         self.transfers.ended.pop_front()
     }
 
-    /// Whether the program's own code may run now. If not, the task is advanced again as soon as
-    /// one of the program's threads drives progress.
-    pub fn on_program_thread(&mut self) -> bool {
-        self.deferred |= self.background;
-        !self.background
+    /// Has one of the program's threads run `code`, without the library's lock. If `is_private`, that is
+    /// the one in [`Library::wait`](runtime::Library::wait) for this task.
+    pub(crate) fn call_back(
+        &mut self,
+        step: u32,
+        is_private: bool,
+        code: impl FnOnce() + Send + 'static,
+    ) {
+        self.callbacks.push(Callback { task: self.id, step, is_private, code: Box::new(code) });
+        self.transfers.open += 1;
+    }
+
+    /// The step of a callback that has returned.
+    pub(crate) fn returned(&mut self) -> Option<u32> {
+        self.transfers.returned.pop()
     }
 
     /// This task's request, by which another can [`Io::wake`] it.
@@ -150,18 +164,11 @@ impl Io<'_> {
     }
 }
 
-thread_local!(static RUNNING: Cell<bool> = const { Cell::new(false) });
-
-/// Whether this thread is inside a task, and so holds the library's lock already.
-pub(crate) fn is_running() -> bool {
-    RUNNING.get()
-}
-
 impl Engine<'_> {
     /// Opens a request for `task`, and runs it as far as it goes.
     pub fn start(&mut self, task: impl Task + 'static) -> RequestId {
         let (task, transfers) = (Box::new(task), Transfers::default());
-        let running = Running { task, transfers, queued: false, is_deferred: false, result: None };
+        let running = Running { task, transfers, queued: false, result: None };
         let id = self.requests.insert(Work::Task(Box::new(running)));
         self.run_task(id);
         id
@@ -198,20 +205,13 @@ impl Engine<'_> {
     pub(crate) fn run_task(&mut self, id: RequestId) {
         let Work::Task(running) = &mut self.requests.table[id.0].work else { return };
         running.queued = false;
-        running.is_deferred &= self.background;
         let mut woken = Vec::new();
         if running.result.is_none() {
-            let (transfers, background) = (&mut running.transfers, self.background);
+            let (transfers, callbacks) = (&mut running.transfers, &mut self.requests.callbacks);
             let (endpoint, scratch) = (&mut *self.endpoint, &mut self.requests.scratch);
-            let mut io =
-                Io { endpoint, scratch, id, transfers, background, deferred: false, woken };
-            RUNNING.set(true);
+            let mut io = Io { endpoint, scratch, id, transfers, callbacks, woken };
             running.result = running.task.advance(&mut io);
-            RUNNING.set(false);
             woken = io.woken;
-            if io.deferred && !std::mem::replace(&mut running.is_deferred, true) {
-                self.requests.deferred.push(id);
-            }
             let is_own = |token| RequestId::of(token) == id;
             match running.result.as_ref().filter(|_| running.transfers.open > 0) {
                 Some(Ok(_)) => self.endpoint.fail_receives(Failure::Cancelled, |it, _| is_own(it)),

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use causeway_datatype::Rounding;
 use causeway_history::{Fingerprint, Fingerprinter};
 
 use crate::op::Reducer;
@@ -155,10 +156,13 @@ impl Call {
 }
 
 impl Summary {
-    pub fn input(&self) -> Option<Fingerprint> {
+    pub fn input(&self, rounding: Option<Rounding>) -> Option<Fingerprint> {
         let (handles, contribution) = self.operands.as_ref()?;
         let mut hash = Fingerprinter::default();
         handles.iter().for_each(|handle| hash.add(&handle.to_le_bytes()));
+        if let Some(directed) = rounding.filter(|&it| it != Rounding::Nearest) {
+            hash.add(&[directed as u8]);
+        }
         hash.add(&contribution.bytes());
         Some(hash.finish())
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use causeway_collective::{Area, Fault, Immediate, Plan, Run, Span, StepId, Transport};
+use causeway_datatype::Rounding;
 use causeway_endpoint::{Failure, Label, Mode, Pattern};
 use causeway_history::{Operation, rank as history};
 use causeway_wire::{MemberId, RankMap};
@@ -64,6 +65,7 @@ impl Execution {
             plan,
             buffers,
             reducer,
+            rounding,
             balloted,
             manner,
             number,
@@ -73,14 +75,15 @@ impl Execution {
             flow,
         } = prepared;
         endpoint.profiler().collective(label.context, summary.bytes, causeway_endpoint::now);
+        let rounding = reducer.as_ref().is_some_and(Reducer::rounds).then_some(rounding);
         // Only blocking calls begin in the same order on all members. Each other has its own history.
         let series = if manner == Manner::Blocking { 0 } else { (label.tag as u64) << 3 };
         let members = std::iter::once_with(|| everyone(&communicator)).flatten();
         let recorded =
             history::collective(summary.name, label.context ^ series, epoch, members, || {
-                summary.input()
+                summary.input(rounding)
             });
-        let run = Run::new(plan, buffers, std::mem::take(spare));
+        let run = Run::new(plan, buffers, std::mem::take(spare), rounding);
         let ballot = balloted.then(|| {
             let newest = endpoint.map().filter(|_| manner == Manner::Blocking);
             let vote = newest.map_or(DIVIDED, |map| map.epoch().0.into());
@@ -136,7 +139,10 @@ impl Execution {
             reducer: self.reducer.as_ref(),
             balloted: self.ballot.is_some(),
         };
-        let mut network = Network { io, steps };
+        while let Some(step) = io.returned() {
+            self.run.finish(step, Ok(0));
+        }
+        let mut network = Network { io, steps, is_blocking: self.manner == Manner::Blocking };
         let mut transfer = network.io.ended();
         loop {
             while let Some(ended) = transfer {
@@ -271,22 +277,33 @@ impl Steps<'_> {
         Label { tag: self.label.tag | strand as i32, ..self.label }
     }
 
+    /// Declines if that would call the program, since the library's lock is held.
     #[inline]
-    fn calls_program(&self) -> bool {
-        self.reducer.is_some_and(Reducer::calls_program)
-    }
-
-    #[inline]
-    fn combine(&self, left: &[u8], right: &mut [u8]) {
-        let length = left.len() - if self.balloted { BALLOT_BYTES } else { 0 };
-        let (value, vote) = right.split_at_mut(length);
-        if let Some(vote) = vote.first_chunk_mut::<BALLOT_BYTES>()
-            && Some(&*vote) != left.last_chunk()
-        {
-            *vote = DIVIDED.to_ne_bytes();
+    fn try_combine(&self, left: &[u8], right: &mut [u8], rounding: Rounding) -> bool {
+        let allowed = !self.reducer.is_some_and(Reducer::calls_program);
+        if allowed {
+            combine(self.reducer, self.balloted, left, right, rounding);
         }
-        self.reducer.inspect(|reducer| reducer.combine(&left[..length], value));
+        allowed
     }
+}
+
+#[inline]
+fn combine(
+    reducer: Option<&Reducer>,
+    balloted: bool,
+    left: &[u8],
+    right: &mut [u8],
+    rounding: Rounding,
+) {
+    let length = left.len() - if balloted { BALLOT_BYTES } else { 0 };
+    let (value, vote) = right.split_at_mut(length);
+    if let Some(vote) = vote.first_chunk_mut::<BALLOT_BYTES>()
+        && Some(&*vote) != left.last_chunk()
+    {
+        *vote = DIVIDED.to_ne_bytes();
+    }
+    reducer.inspect(|reducer| reducer.combine(&left[..length], value, rounding));
 }
 
 /// The calling thread's own way through a blocking call.
@@ -317,20 +334,16 @@ impl Immediate for Hurry<'_> {
         self.endpoint.foresee_receive(from, length);
     }
 
-    /// Only a task may call the program, since it refuses the program's own MPI calls meanwhile.
     #[inline]
-    fn try_combine(&mut self, left: &[u8], right: &mut [u8]) -> bool {
-        let allowed = !self.steps.calls_program();
-        if allowed {
-            self.steps.combine(left, right);
-        }
-        allowed
+    fn try_combine(&mut self, left: &[u8], right: &mut [u8], rounding: Rounding) -> bool {
+        self.steps.try_combine(left, right, rounding)
     }
 }
 
 struct Network<'a, 'io> {
     io: &'a mut Io<'io>,
     steps: Steps<'a>,
+    is_blocking: bool,
 }
 
 impl Immediate for Network<'_, '_> {
@@ -345,12 +358,8 @@ impl Immediate for Network<'_, '_> {
         None
     }
 
-    fn try_combine(&mut self, left: &[u8], right: &mut [u8]) -> bool {
-        let allowed = !self.steps.calls_program() || self.io.on_program_thread();
-        if allowed {
-            self.steps.combine(left, right);
-        }
-        allowed
+    fn try_combine(&mut self, left: &[u8], right: &mut [u8], rounding: Rounding) -> bool {
+        self.steps.try_combine(left, right, rounding)
     }
 }
 
@@ -361,5 +370,14 @@ impl Transport for Network<'_, '_> {
 
     fn receive(&mut self, step: StepId, from: MemberId, strand: u32, into: Buffer) {
         self.io.receive(step, Pattern::exact(from, self.steps.label(strand)), into);
+    }
+
+    fn combine(&mut self, step: StepId, left: Buffer, right: Buffer, rounding: Rounding) {
+        let (reducer, balloted) = (self.steps.reducer.cloned(), self.steps.balloted);
+        self.io.call_back(step, self.is_blocking, move || {
+            right.modify(|right| {
+                combine(reducer.as_ref(), balloted, &left.bytes(), right, rounding)
+            });
+        });
     }
 }

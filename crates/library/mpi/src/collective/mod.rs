@@ -15,7 +15,7 @@ mod state;
 
 use std::sync::Arc;
 
-use causeway_datatype::Reduction;
+use causeway_datatype::{Reduction, Rounding};
 use causeway_wire::DomainId;
 
 pub use self::call::{Call, Reach, Root};
@@ -82,8 +82,9 @@ pub fn persistent(communicator: Arc<Communicator>, call: Call) -> Result<i32> {
     let mut poller = EpochPoller::new(communicator.collective.map());
     request::persistent(move |engine| {
         communicator.check_current()?;
-        let turn = Turn { number: communicator.collective.count_start(), ..turn };
-        prepared.number = turn.number;
+        let (number, rounding) = (communicator.collective.count_start(), Rounding::of_thread());
+        let turn = Turn { number, rounding, ..turn };
+        (prepared.number, prepared.rounding) = (number, rounding);
         let mut choice = poller.pass(&call);
         choice.open_poll(engine, &communicator, turn)?;
         let Some(map) = choice.map() else {

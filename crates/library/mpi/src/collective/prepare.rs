@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use causeway_collective::{Operands, Order, Plan, STRAND_BITS, Span, UNSLICED_BYTES_MAX};
+use causeway_datatype::Rounding;
 use causeway_endpoint::Label;
 use causeway_history::rank as history;
 use causeway_wire::{Epoch, MemberId, RankMap};
@@ -49,6 +50,8 @@ pub(super) struct Turn<'a> {
     pub context: Context,
     /// What to plan from, if not the epoch that the communicator has agreed on.
     pub map: Option<&'a Arc<RankMap>>,
+    /// That of the thread which started the call. Another may plan it.
+    pub rounding: Rounding,
 }
 
 impl Turn<'static> {
@@ -68,7 +71,14 @@ impl Turn<'static> {
             context: context.channel(Channel::Collective) + channel as u64,
             tag: (*sequence << STRAND_BITS) as i32 & i32::MAX,
         };
-        Turn { manner, number: *sequence, label, context, map: None }
+        Turn {
+            manner,
+            number: *sequence,
+            label,
+            context,
+            map: None,
+            rounding: Rounding::of_thread(),
+        }
     }
 }
 
@@ -78,6 +88,7 @@ pub(super) struct Prepared {
     pub plan: Arc<Plan>,
     pub buffers: SmallVec<[Buffer; 2]>,
     pub reducer: Option<Reducer>,
+    pub rounding: Rounding,
     /// Whether the plan works on copies of the input and output that end in a ballot.
     pub balloted: bool,
     pub manner: Manner,
@@ -92,7 +103,7 @@ pub(super) struct Prepared {
 impl Prepared {
     #[inline]
     pub fn new(communicator: &Communicator, call: Call, turn: Turn) -> Result<Prepared> {
-        let Turn { manner, number, label, map, .. } = turn;
+        let Turn { manner, number, label, map, rounding, .. } = turn;
         let inter = communicator.remote.is_some();
         let summary = call.summary(history::recording() && !inter);
         let flow = Flow::of(&call, communicator.rank);
@@ -163,6 +174,7 @@ impl Prepared {
             plan,
             buffers,
             reducer: combining,
+            rounding,
             balloted,
             manner,
             label,

@@ -7,6 +7,7 @@ use causeway_history::Operation;
 use causeway_wire::MemberId;
 use slab::Slab;
 
+use crate::callback::Callbacks;
 use crate::request::{Generalized, Persistent};
 use crate::task::Running;
 use crate::{Buffer, Communicator, Error, Result, Status, communicator, returned};
@@ -121,8 +122,7 @@ pub struct Requests {
     /// Counts the requests that have finished, so that a waiter knows when to look again.
     pub(crate) finished: u64,
     pub(crate) runnable: Vec<RequestId>,
-    /// Tasks that wait for one of the program's threads.
-    pub(crate) deferred: Vec<RequestId>,
+    pub(crate) callbacks: Callbacks,
     pub(crate) buffered_bytes: usize,
     /// Memory that the last collective call has left for the next.
     pub(crate) scratch: Buffer,

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use causeway_datatype::{Family, Reduction};
+use causeway_datatype::{Family, Reduction, Rounding};
 use causeway_endpoint::{Mode, Pattern};
 use causeway_wire::MemberId;
 
@@ -175,7 +175,7 @@ fn reduction(op: i32, datatype: &Datatype, bytes: usize) -> Result<Update> {
         (Reduction::Replace, _) => Ok(Update::Replace),
         _ if bytes == 0 => Ok(Update::Replace),
         (_, Some(row)) if reduction.kernel(row).is_some() => {
-            Ok(Update::Reduce { op, datatype: row.handle })
+            Ok(Update::Reduce { op, datatype: row.handle, rounding: Rounding::of_thread() as u8 })
         }
         (_, Some(row)) => Err(error!(Op, "{reduction:?} is not defined for {}", row.name)),
         (_, None) => Err(error!(Type, "an accumulate takes data of one predefined type")),

@@ -40,10 +40,11 @@ pub enum Lock {
 pub enum Update {
     Leave,
     Replace,
-    /// The handles of a predefined operation and type.
+    /// The handles of a predefined operation and type, and the bits of the origin's rounding direction.
     Reduce {
         op: i32,
         datatype: i32,
+        rounding: u8,
     },
     /// The data is the value to compare with, and then the new one.
     Swap,

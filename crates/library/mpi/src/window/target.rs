@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 
-use causeway_datatype::Reduction;
+use causeway_datatype::{Reduction, Rounding};
 use causeway_endpoint::{Mode, Pattern};
 use causeway_wire::MemberId;
 
@@ -213,11 +213,11 @@ fn apply(
             Some(new) => new,
             None => return Some(before),
         },
-        Update::Reduce { op, datatype } => {
+        Update::Reduce { op, datatype, rounding } => {
             let kernel =
                 Reduction::predefined(op)?.kernel(Datatype::predefined(datatype)?.uniform()?)?;
             reduced = if fetch { before.clone() } else { std::mem::take(&mut before) };
-            kernel.apply(data, &mut reduced);
+            kernel.apply(data, &mut reduced, Rounding::from_bits(rounding));
             &reduced
         }
     };
