@@ -1,0 +1,11 @@
+# Two ranks that began on one node both win a lock in $TMPDIR once one has moved
+
+- Status: open
+- Test: `tests/bugs/moves/parted-neighbours-both-win-a-lock-in-tmpdir`
+- Rank: 2 (model-labelled)
+- Found by: a tester (a model)
+- Promise: What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause.
+- The tester's cause: `check_sharing` in crates/state/temporary/src/guard/sharing.rs takes a call that wants a free name to find what it would have found. That holds for the random names of mkstemp, and not for a fixed one (read).
+- The tester's idea for a fix: inquire for `mkdir`, `link` and O_EXCL as well, and give EEXIST or stop the job. To spare mkstemp the round trip, tell the kin's nodes afterwards and fail the job on a clash.
+- Shows: the ranks of a node choose one of themselves by `mkdir $TMPDIR/lock`, with a barrier between their tries, and the winner appends a record. Stock MPICH gives one record. After rank 1 has moved there are two, with status 0 and no warning.
+- Repeats: 3 of 3 runs at f683c38; the control is right. The release 4d4e689 has it too.

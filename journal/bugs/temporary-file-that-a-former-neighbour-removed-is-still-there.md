@@ -1,0 +1,11 @@
+# A temporary file that a former neighbour has removed is still there for its writer
+
+- Status: open
+- Test: `tests/bugs/moves/temporary-file-that-a-former-neighbour-removed-is-still-there`
+- Rank: 2 (model-labelled)
+- Found by: a tester (a model)
+- Promise: What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause.
+- The tester's cause: `check_sharing` in crates/state/temporary/src/guard/sharing.rs never inquires for `Intent::Remove`, unless a listing has shown the name (read). `rm` is stopped only because it calls stat first. C's remove and Python's os.remove do not.
+- The tester's idea for a fix: inquire at a removal unless the rank itself wrote the file, and stop if one of its kin has that name elsewhere.
+- Shows: rank 1 writes a flag and moves, and rank 0 writes one afterwards. Each unlinks the other's, as a consumer does. Rank 0's call succeeds on the copy that was left behind, and rank 1's fails with ENOENT. Both writers still find their flags, with status 0. Under stock MPICH both are gone.
+- Repeats: 3 of 3 runs at f683c38; the control is right. The release 4d4e689 has it too.
