@@ -31,3 +31,26 @@ So the decision is put off. A new line in an old one's place is shown on standar
 the oldest withheld one is printed. A farm then has each result once, and a log each step once. If a stream has both kinds, it has the right number of lines, and perhaps the wrong one of those on standard error.
 
 Changing the judge to accept both versions was tried at the same time, and taken back: the judge was right.
+
+## Cutting back after all
+
+Testers then found two losses in that: a notice that the replay does not print leaves a place open, which swallows a later result, and timed results that change places look like second versions.
+
+The second has no remedy by matching. Take the old line `task 1 after 3 s`, and the replay `task 2 after 1 s`, `task 1 after 4 s`. Take also the old line `step 1 took 3 s`, and the replay
+`step 1 took 1 s`, `step 2 took 4 s`. Both are one old line and two new ones that equal nothing. The first needs its first new line printed, and the second its last. Only knowing which number is the time would tell them apart.
+
+So where the stream can be taken back, it is, and nothing is matched. The two objections in the table were met like this:
+
+- A file is cut only if its size is that at the mark plus what `run` has written since, so no other writer's line goes. If it once cannot be cut, it never is again, since its later sizes include abandoned lines.
+- `tail -f` starts over, as it does on the job's own logs. That is the price.
+
+| Option | Verdict |
+|---|---|
+| Cut only once the replay differs | Spares `tail -f` if a program repeats itself. But a snapshot follows each rollback, in mid-replay, and its mark would be no offset in the file. Models print times anyway |
+| Take our lines out of a shared file, and keep the others' | A writer that comes between the read and the cut loses its line, and one with its own offset leaves a hole |
+| Cut a file that is both streams | Not needed: every version is in it already. A doubted line was there twice, though, once as each stream's, and is now there once |
+| Judge by likeness, such as equal letters or the longest common start | Mends the cases at hand, and is another guess for the next program to defeat |
+| `attach` leaves out what was undone, for any ended job | A job that failed soon after a rollback would lose its last lines. Only success shows that it has passed them again |
+
+For pipes the guess was narrowed. A place means something only while its member keeps in step: each line is either the old one in that place, or like no spare one. At the first spare line out of place, the member's withheld lines
+are printed and no more are withheld. That errs by adding: a bare `0.5 s` that happens to equal another step's gives the rest of that replay's timed lines in both versions.

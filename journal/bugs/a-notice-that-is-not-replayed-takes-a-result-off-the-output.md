@@ -1,6 +1,6 @@
 # A notice that the replay does not print takes a later result off standard output
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-notice-that-is-not-replayed-takes-a-result-off-the-output`
 - Rank: 1 (model-labelled)
 - Kind: lost data
@@ -12,7 +12,8 @@
 - The tester's idea for a fix: once a member has matched a later line of its old course, give up the places of the lines before that. Short of that, withhold a line only if it equals the old one apart from its digits.
 - Found by: tester-fixes3 (a model)
 
-## Why it is open
+The cause was as read: places were only counted, so the notice's stayed open for result 2.
 
-Printing both versions closes this, and puts every step of a model's log on standard output twice; see [Matching replayed output](../matching-replayed-output.md). No matching can tell the two apart.
-What is left to try is to cut the output back with the job where it is a regular file or a detached job's transcript.
+Standard output that is a file of its own is now cut back with the job, and nothing is matched. On a pipe a member that is seen to be out of step with its old lines has nothing withheld
+(`a-notice-that-is-not-replayed-takes-a-result-out-of-a-pipe`).
+It costs a restart of `tail -f` at each rollback. [Matching replayed output](../matching-replayed-output.md) has the options.

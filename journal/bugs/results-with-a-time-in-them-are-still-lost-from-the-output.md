@@ -1,6 +1,6 @@
 # After a rollback, standard output still has one result twice and lacks another, if the lines carry a time
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/results-with-a-time-in-them-are-still-lost-from-the-output`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -12,7 +12,6 @@
 - The tester's idea for a fix: no guess can be right for both this and a log with times. Cut the output back where it is a file or a spool. Otherwise reopen the bug, and correct docs/undo.md.
 - Found by: tester-fixes3 (a model)
 
-## Why it is open
-
-Printing both versions closes this, and puts every step of a model's log on standard output twice; see [Matching replayed output](../matching-replayed-output.md). No matching can tell the two apart.
-What is left to try is to cut the output back with the job where it is a regular file or a detached job's transcript.
+The cause was as read, and no matching can mend it. Standard output that is a file of its own is now cut back with the job, and what is cut is set aside with the job's other files.
+`attach` does the same, or leaves the undone lines out (`attach-shows-an-abandoned-result-in-place-of-a-real-one`). A pipe is still open: `timed-results-that-change-places-are-missing-from-a-pipe`.
+It costs a restart of `tail -f` at each rollback. [Matching replayed output](../matching-replayed-output.md) has the options.

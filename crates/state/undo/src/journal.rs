@@ -1,14 +1,17 @@
 //! The console's side: opening and merging intervals, and rolling back.
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use causeway_watch::is_local;
 use causeway_wire::{SnapshotId, Timeline};
 
-use crate::disk::{explain, tolerate};
+use crate::aside::{Aside, PIECE_INFIX, Pending};
+use crate::disk::{explain, path_of, tolerate};
 use crate::interval::Interval;
 use crate::keeping::Annexes;
 use crate::ledger::Trust;
@@ -126,6 +129,18 @@ impl Journal {
         self.mark(timeline, snapshot)?;
         self.stores.iter().try_for_each(|store| make_room(store, timeline))?;
         Ok(Undone { doubts: doubts.into_iter().collect() })
+    }
+
+    /// Keeps bytes that the caller is about to take out of a file, with what this timeline's rollback has undone.
+    pub fn set_aside(&self, timeline: Timeline, file: &File, bytes: Range<u64>) -> io::Result<()> {
+        let (path, suffix) = (path_of(file), format!("{PIECE_INFIX}{}", bytes.start));
+        let name = path.read_link()?;
+        let store = self.existing().find(|store| name.starts_with(store.root()));
+        let store = store.or(self.existing().next()).ok_or(io::ErrorKind::NotFound)?;
+        let aside = Aside { directory: store.aside(timeline), root: store.root() };
+        let Pending { draft, place } = aside.copy(&path, bytes, &name, &suffix)?;
+        draft.file().sync_data()?;
+        draft.publish(&place)
     }
 
     /// What would stop a rollback to this snapshot, as far as that shows without a look at any file's bytes.

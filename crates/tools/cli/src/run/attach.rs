@@ -1,16 +1,20 @@
 //! `causeway attach`: a detached job's output from its start, and its exit status.
 
+use std::collections::HashMap;
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use causeway_keeper::Channel;
 use causeway_membership::Job;
 use causeway_membership_driver::{Client, JOB_FORGOTTEN, NoLeader};
 use tokio::task::spawn_blocking;
 
 use super::supervise::Signals;
+use super::transcript::{Entry, Transcript};
 use super::{spool, supervise, tenure};
 
 /// How often to look for new output. No shared file system tells of it.
@@ -61,6 +65,27 @@ pub async fn attach(client: &Client, name: &str, label: bool) -> anyhow::Result<
     }
 }
 
+/// The numbers of the entries that rollbacks have taken back, if the job has succeeded. Only that shows
+/// that it has passed those points again.
+fn undone_entries(spool: &Path) -> io::Result<Vec<Range<u64>>> {
+    let (mut marks, mut undone, mut number) = (HashMap::new(), Vec::new(), 0);
+    let mut has_succeeded = false;
+    if spool::is_finished(spool) {
+        spool::Reader::new(spool).read(|entry| {
+            match entry {
+                Entry::Mark(snapshot) => _ = marks.entry(snapshot).or_insert(number),
+                Entry::RollBack(_, snapshot) => {
+                    undone.extend(marks.get(&snapshot).map(|&at| at..number))
+                }
+                Entry::Exit(status) => has_succeeded = status == 0,
+                _ => {}
+            }
+            Ok(number += 1)
+        })?;
+    }
+    Ok(if has_succeeded { undone } else { Vec::new() })
+}
+
 /// Returns the status at the transcript's end, unless no console has lived to write it.
 fn print(
     spool: &Path,
@@ -69,16 +94,32 @@ fn print(
 ) -> anyhow::Result<Option<u8>> {
     let (mut transcript, mut reader) =
         (tenure::printing_transcript(label)?, spool::Reader::new(spool));
+    let unreadable = || format!("cannot read the job's output in {}", spool.display());
+    let (undone, mut numbers) = (undone_entries(spool).with_context(unreadable)?, 0..);
+    let mut apply = |transcript: &mut Transcript, mut entry| {
+        let is_undone = numbers.next().is_some_and(|at| undone.iter().any(|it| it.contains(&at)));
+        match &mut entry {
+            Entry::Output(_, chunk) if is_undone && chunk.channel == Channel::Output => {
+                chunk.bytes = Default::default()
+            }
+            // The spool keeps what is cut.
+            Entry::RollBack(_, snapshot) => {
+                transcript.printer.cut_back(*snapshot, |_, _| Ok(()))?
+            }
+            _ => {}
+        }
+        transcript.apply(&entry)
+    };
     let printed = loop {
         let (is_last, mut printed) = (is_abandoned(), Ok(()));
         let read = reader.read(|entry| {
-            printed = transcript.apply(&entry);
+            printed = apply(&mut transcript, entry);
             printed.as_ref().copied().map_err(|error| error.kind().into())
         });
         if printed.is_err() {
             break printed;
         }
-        read.with_context(|| format!("cannot read the job's output in {}", spool.display()))?;
+        read.with_context(unreadable)?;
         if transcript.exit_status.is_some() || is_last {
             break transcript.printer.finish();
         }

@@ -1,16 +1,24 @@
 //! Printing the ranks' output: each chunk once, in whole lines, and in each rank's order.
 
+mod file;
 mod replay;
 mod sink;
+#[cfg(test)]
+mod tests;
 
 use std::collections::HashMap;
+use std::fs::File;
 use std::io::{self, Write};
 use std::mem::take;
+use std::ops::Range;
+use std::os::fd::BorrowedFd;
 
 use causeway_keeper::{Channel, Chunk};
 use causeway_membership::CopyId;
 use causeway_wire::{MemberId, SnapshotId};
+use rustix::fs::{FileType, fstat};
 
+use self::file::OutputFile;
 use self::sink::Sink;
 
 const DIFFERING_NOTE: &str = "note: ranks wrote some lines differently after the rollback; \
@@ -26,11 +34,20 @@ pub struct Printer<W> {
 
 impl<W: Write> Printer<W> {
     pub fn new(output: W, error: W, label: bool) -> Self {
-        Self {
-            sinks: [output, error].map(|to| Sink::new(to, label)),
-            next: HashMap::new(),
-            has_noted: false,
+        let mut sinks = [output, error].map(|to| Sink::new(to, label));
+        sinks[1].replay.shares_standard_error = true;
+        Self { sinks, next: HashMap::new(), has_noted: false }
+    }
+
+    /// Learns where the two writers lead.
+    pub fn examine(&mut self, output: BorrowedFd, error: BorrowedFd) -> io::Result<()> {
+        let (sink, first, second) = (&mut self.sinks[0], fstat(output)?, fstat(error)?);
+        if (first.st_dev, first.st_ino) == (second.st_dev, second.st_ino) {
+            sink.replay.shares_standard_error = true;
+        } else if FileType::from_raw_mode(first.st_mode) == FileType::RegularFile {
+            sink.file = Some(OutputFile::new(output.try_clone_to_owned()?.into()));
         }
+        Ok(())
     }
 
     pub fn label(&mut self) {
@@ -111,197 +128,18 @@ impl<W: Write> Printer<W> {
         self.sinks[0].has_mark(snapshot)
     }
 
+    /// Comes just before [`Self::roll_back`], and cuts standard output back if that is a file of its own.
+    pub fn cut_back(
+        &mut self,
+        snapshot: SnapshotId,
+        set_aside: impl FnOnce(&File, Range<u64>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.sinks[0].cut_back(snapshot, set_aside)
+    }
+
     pub fn roll_back(&mut self, snapshot: SnapshotId) -> io::Result<()> {
         self.has_noted = false;
         let [output, error] = &mut self.sinks;
         output.roll_back(snapshot).and(error.roll_back(snapshot))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use causeway_wire::AttemptId;
-
-    use super::*;
-
-    fn print(printer: &mut Printer<Vec<u8>>, member: u32, attempt: u32, number: u64, text: &str) {
-        let copy = CopyId { member: MemberId(member), made_by: AttemptId(attempt) };
-        printer
-            .print(copy, &Chunk { number, channel: Channel::Output, bytes: text.into() })
-            .unwrap();
-        assert_eq!(printer.next(copy), number + 1);
-    }
-
-    #[test]
-    fn a_line_stays_whole_through_other_ranks_repeats_and_a_move() {
-        let mut printer = Printer::new(Vec::new(), Vec::new(), true);
-        let chunks = [
-            (0, 0, 0, "a\nb"),
-            (1, 0, 0, "x\ny"),
-            (0, 0, 0, "a\nb"),
-            (0, 1, 0, "c\nd"),
-            (1, 0, 1, "z"),
-        ];
-        for (member, attempt, number, text) in chunks {
-            print(&mut printer, member, attempt, number, text);
-        }
-        printer.release().unwrap();
-        assert_eq!(printer.sinks[0].writer, b"[0] a\n[1] x\n[0] bc\n[0] d\n[1] yz");
-    }
-
-    #[test]
-    fn text_comes_once_wherever_the_snapshot_the_prompt_and_two_rollbacks_fall() {
-        let text = "ab\n\ncde\nf";
-        let points = || 0..=text.len();
-        for (mark, first, second) in
-            points().flat_map(|a| points().flat_map(move |b| points().map(move |c| (a, b, c))))
-        {
-            for prompts in [false, true].into_iter().filter(|_| mark <= first.min(second)) {
-                let mut printer = Printer::new(Vec::new(), Vec::new(), false);
-                print(&mut printer, 0, 0, 0, &text[..mark]);
-                printer.mark(SnapshotId(1));
-                for (attempt, end) in [(1, first), (2, second)] {
-                    print(&mut printer, 0, attempt, 0, &text[mark..end]);
-                    prompts.then(|| printer.release().unwrap());
-                    printer.roll_back(SnapshotId(1)).unwrap();
-                }
-                print(&mut printer, 0, 3, 0, &text[mark..]);
-                printer.release().unwrap();
-                assert_eq!(
-                    printer.sinks[0].writer,
-                    text.as_bytes(),
-                    "{mark} {first} {second} {prompts}"
-                );
-                printer.finish().unwrap();
-                assert_eq!(printer.sinks[1].writer, b"", "{mark} {first} {second} {prompts}");
-            }
-        }
-    }
-
-    /// Plays words such as `1a`, for member 1's line `a`, and `|` for a rollback to the start. Returns the
-    /// lines that are printed by then, those that the job's end adds, and standard error.
-    fn play(script: &str, label: bool) -> [String; 3] {
-        let mut printer = Printer::new(Vec::new(), Vec::new(), label);
-        printer.set_first_spawned(MemberId(5));
-        printer.mark(SnapshotId(1));
-        for (attempt, word) in (0..).zip(script.split(' ')) {
-            match word.split_at(1) {
-                ("|", _) => printer.roll_back(SnapshotId(1)).unwrap(),
-                (at, line) => {
-                    print(&mut printer, at.parse().unwrap(), attempt, 0, &format!("{line}\n"))
-                }
-            }
-        }
-        let early = take(&mut printer.sinks[0].writer);
-        printer.finish().unwrap();
-        let [late, error] = printer.sinks.map(|sink| sink.writer);
-        [early, late, error]
-            .map(|bytes| String::from_utf8(bytes).unwrap().trim().replace('\n', " "))
-    }
-
-    #[test]
-    fn each_line_comes_once_in_whatever_order_and_from_whichever_member_it_is_replayed() {
-        for (script, printed, doubted) in [
-            ("0a 0b | 0c 0b 0a", "a b c", Some("c")),
-            ("0a 0b | 0b | 0a 0c 0b", "a b c", Some("c")),
-            ("1a 2b | 2a 1b 1c", "a b c", None),
-            ("1a 2b 3c | 2a 3b 4c", "a b c", None),
-            ("1a | 2a 1b 2c", "a b c", Some("b")),
-            ("1a | 2a", "a", None),
-        ] {
-            let error = doubted.map(|line| format!("causeway: {DIFFERING_NOTE} {line}"));
-            assert_eq!(play(script, false), [printed, "", &error.unwrap_or_default()], "{script}");
-        }
-    }
-
-    #[test]
-    fn members_that_repeat_themselves_keep_their_order_though_their_lines_are_alike() {
-        assert_eq!(play("0- 0a | 1- 1b 0- 0a", false), ["- a - b", "", ""]);
-        assert_eq!(play("0- | 1- 0-", false), ["- -", "", ""]);
-    }
-
-    #[test]
-    fn a_label_is_part_of_a_line_unless_its_member_was_spawned() {
-        assert_eq!(play("0a 0b | 0c 1b", true)[0], "[0] a [0] b [1] b");
-        assert_eq!(play("5a 6b | 6a 7b", true), ["[5] a [6] b", "", ""]);
-    }
-
-    #[test]
-    fn a_second_version_of_a_line_goes_to_standard_error_alone() {
-        for (script, printed, versions) in [
-            ("0a 0took9 0b | 0a 0took10 0b 0c", "a took9 b c", "took10"),
-            ("0t1 0t2 | 0u1 0u2 0u3", "t1 t2 u3", "u1 u2"),
-            ("0t1 0t2 | 0u1 | 0v1 0v2 0v3", "t1 t2 v3", "v1 v2"),
-        ] {
-            let [early, late, error] = play(script, false);
-            assert_eq!([early, late], [printed, ""], "{script}");
-            assert!(error.ends_with(&format!("{DIFFERING_NOTE} {versions}")), "{error}");
-        }
-    }
-
-    #[test]
-    fn a_member_that_ends_before_it_has_caught_up_has_its_new_lines_printed() {
-        let [early, late, error] = play("0a 0b 0c | 0a 0stopped", false);
-        assert_eq!([early, late], ["a b c", "stopped"]);
-        assert!(error.contains("standard output") && error.contains("(2 in all)"), "{error}");
-    }
-
-    /// What is printed if a rank writes `before`, rolls back to its start, writes `after` a letter at a time and ends.
-    fn replay(before: &str, after: &str) -> [String; 2] {
-        let mut printer = Printer::new(Vec::new(), Vec::new(), false);
-        printer.mark(SnapshotId(1));
-        print(&mut printer, 0, 0, 0, before);
-        printer.roll_back(SnapshotId(1)).unwrap();
-        for (number, letter) in (0..).zip(after.chars()) {
-            print(&mut printer, 0, 1, number, &letter.to_string());
-        }
-        printer.finish().unwrap();
-        printer.sinks.map(|sink| String::from_utf8(sink.writer).unwrap())
-    }
-
-    #[test]
-    fn lines_are_skipped_whatever_their_length() {
-        let noted = format!("causeway: {DIFFERING_NOTE}\ntook 10 s\n");
-        assert_eq!(replay("took 9 s\n", "took 10 s\nnext\n"), ["took 9 s\nnext\n", &noted]);
-        assert_eq!(replay("took 9 s\nend\n", "took 10 s\nend\n"), ["took 9 s\nend\n", &noted]);
-    }
-
-    #[test]
-    fn a_rank_that_takes_another_course_and_runs_on_shows_each_new_line_and_no_old_one() {
-        let lines = |word, numbers: std::ops::Range<u32>| -> String {
-            numbers.map(|number| format!("{word} {number}\n")).collect()
-        };
-        let (before, other) = (lines("step", 0..9000), lines("other", 3000..9000));
-        let [output, error] = replay(&before, &format!("{}{other}end\n", lines("step", 0..3000)));
-        assert!(output == before + "end\n");
-        assert!(error == format!("causeway: {DIFFERING_NOTE}\n{other}"));
-    }
-
-    #[test]
-    fn a_second_version_from_before_a_second_snapshot_is_shown_once() {
-        let mut printer = Printer::new(Vec::new(), Vec::new(), false);
-        printer.mark(SnapshotId(1));
-        print(&mut printer, 0, 0, 0, "1\n2\n");
-        printer.roll_back(SnapshotId(1)).unwrap();
-        print(&mut printer, 0, 1, 0, "one\n");
-        printer.mark(SnapshotId(2));
-        printer.roll_back(SnapshotId(2)).unwrap();
-        print(&mut printer, 0, 2, 0, "2\nbye\n");
-        printer.finish().unwrap();
-        assert_eq!(printer.sinks[0].writer, b"1\n2\nbye\n");
-        let error = format!("causeway: {DIFFERING_NOTE}\none\n");
-        assert_eq!(printer.sinks[1].writer, error.as_bytes());
-    }
-
-    #[test]
-    fn other_text_in_the_place_of_a_prompt_begins_a_line() {
-        let mut printer = Printer::new(Vec::new(), Vec::new(), false);
-        printer.mark(SnapshotId(1));
-        print(&mut printer, 0, 0, 0, "1\nyour name? ");
-        printer.release().unwrap();
-        printer.roll_back(SnapshotId(1)).unwrap();
-        print(&mut printer, 0, 1, 0, "1\nbye\nok");
-        printer.finish().unwrap();
-        assert_eq!(printer.sinks[0].writer, b"1\nyour name? \nbye\nok");
     }
 }

@@ -312,6 +312,9 @@ impl Protector {
             ));
         }
         self.feeder.roll_back(snapshot);
+        let set_aside = |file: &_, bytes| self.journal.set_aside(timeline, file, bytes);
+        let cut = self.book.open().printer.cut_back(snapshot, set_aside);
+        cut.map_err(|error| format!("its output cannot be taken back: {error}"))?;
         self.book.enter(Entry::RollBack(timeline, snapshot));
         Ok(())
     }

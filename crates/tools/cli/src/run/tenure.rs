@@ -14,7 +14,7 @@ use super::daemon::Daemon;
 use super::input::Feeder;
 use super::output::Printer;
 use super::patient::Patient;
-use super::transcript::{Entry, Transcript};
+use super::transcript::{Entry, Sink, Transcript};
 
 /// How often unfinished lines, such as prompts, are shown on a terminal.
 const PROMPT_DELAY: Duration = Duration::from_millis(500);
@@ -39,11 +39,10 @@ pub fn own(stream: impl AsFd) -> io::Result<Patient> {
 
 /// A transcript that prints on this process's streams.
 pub fn printing_transcript(label: bool) -> io::Result<Transcript> {
-    Ok(Transcript::new(Printer::new(
-        Box::new(own(io::stdout())?),
-        Box::new(own(io::stderr())?),
-        label,
-    )))
+    let (output, error) = (io::stdout(), io::stderr());
+    let mut printer = Printer::<Sink>::new(Box::new(own(&output)?), Box::new(own(&error)?), label);
+    printer.examine(output.as_fd(), error.as_fd())?;
+    Ok(Transcript::new(printer))
 }
 
 impl Tenure {

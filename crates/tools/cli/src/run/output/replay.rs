@@ -5,7 +5,8 @@
 //! remaining lines are spare: any member may write them, in any order, as in a task farm.
 //!
 //! A new line in the place of a spare one is usually its second version, with another time in it, so it is
-//! withheld. If the spare ones are then written after all, it was none, and is printed late.
+//! withheld. If the spare ones are then written after all, or its member turns out to be out of step with
+//! its old course, it was none, and is printed late.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, VecDeque};
@@ -39,6 +40,8 @@ pub struct Replay {
     withheld: Withheld,
     /// The withheld lines that standard error has yet to show.
     pub differing: Due,
+    /// Standard error is this very stream, so that a line which it has shown is not printed again.
+    pub shares_standard_error: bool,
     /// The length of all [`Course::recent`].
     recent_count: usize,
     /// How many lines were skipped with no hash to compare.
@@ -55,12 +58,21 @@ struct Course {
     /// What it wrote next before a rollback: so many lines whose hashes are forgotten, and then these.
     forgotten_ahead: u64,
     ahead: VecDeque<u64>,
-    /// How many lines it had printed beyond those and its present ones.
-    places: usize,
+    /// The lines that it had printed beyond those and its present ones, while it keeps in step with them.
+    places: VecDeque<u64>,
     /// Lines that begin with one that another member is expected to repeat. Either both write it, or
     /// this member has taken the other's work, and only the other can show which.
     doubtful: VecDeque<Line>,
     doubtful_bytes: usize,
+}
+
+impl Course {
+    /// Returns how many lines have gone, and the hashes of the last of them.
+    fn shorten(&mut self, count: u64) -> (u64, VecDeque<u64>) {
+        let undone = self.count.saturating_sub(count);
+        self.count -= undone;
+        (undone, self.recent.split_off(self.recent.len().saturating_sub(undone as usize)))
+    }
 }
 
 /// Never more than there are spare lines.
@@ -73,8 +85,8 @@ struct Withheld {
 }
 
 impl Withheld {
-    fn push(&mut self, member: MemberId, text: Vec<u8>) {
-        (self.count, self.bytes) = (self.count + 1, self.bytes + text.len());
+    fn keep(&mut self, member: MemberId, text: Vec<u8>) {
+        self.bytes += text.len();
         self.lines.push_back((member, text));
         while self.bytes > WITHHELD_BYTES_MAX {
             self.pop();
@@ -83,6 +95,16 @@ impl Withheld {
 
     fn pop(&mut self) -> Option<(MemberId, Vec<u8>)> {
         self.lines.pop_front().inspect(|(_, text)| self.bytes -= text.len())
+    }
+
+    fn release(&mut self, member: MemberId, due: &mut Due) {
+        self.lines.retain_mut(|(writer, text)| {
+            if *writer == member {
+                (self.count, self.bytes) = (self.count - 1, self.bytes - text.len());
+                due.push((member, take(text)));
+            }
+            *writer != member
+        });
     }
 }
 
@@ -150,8 +172,8 @@ impl Replay {
 
     fn give_up_course(&mut self, member: MemberId) {
         let course = self.courses.entry(member).or_default();
-        course.places += course.ahead.len();
-        for hash in take(&mut course.ahead) {
+        for hash in take(&mut course.ahead).into_iter().rev() {
+            course.places.push_front(hash);
             self.expected.take(hash);
             self.spare.put(hash);
         }
@@ -165,16 +187,23 @@ impl Replay {
         };
         while let Some(line) = course.doubtful.pop_front_if(|line| is_clear(line, &self.spare)) {
             course.doubtful_bytes -= line.text.len();
-            let (has_place, withheld) = (course.places > 0, &mut self.withheld);
-            course.places -= usize::from(has_place);
+            let (place, withheld) = (course.places.pop_front(), &mut self.withheld);
             if self.spare.take(line.hash) {
+                // A line has come or gone, or the order has changed. A place then says nothing.
+                if place.is_some_and(|place| place != line.hash) {
+                    course.places.clear();
+                    withheld.release(member, due);
+                }
                 if withheld.count > self.spare.total {
                     withheld.count -= 1;
                     due.extend(withheld.pop());
                 }
-            } else if has_place && withheld.count < self.spare.total {
-                self.differing.push((member, line.text.clone()));
-                withheld.push(member, line.text);
+            } else if place.is_some() && withheld.count < self.spare.total {
+                withheld.count += 1;
+                if !self.shares_standard_error {
+                    withheld.keep(member, line.text.clone());
+                }
+                self.differing.push((member, line.text));
             } else {
                 due.push((member, line.text));
             }
@@ -211,14 +240,18 @@ impl Replay {
         }
     }
 
+    /// Each member's lines past this count are no longer in the stream.
+    pub fn unprint(&mut self, line_count: impl Fn(MemberId) -> u64) {
+        for (&member, course) in &mut self.courses {
+            self.recent_count -= course.shorten(line_count(member)).1.len();
+        }
+    }
+
     pub fn go_back(&mut self, line_count: impl Fn(MemberId) -> u64, due: &mut Due) {
         self.decide_all(true, due);
         for (&member, course) in &mut self.courses {
-            let undone = course.count.saturating_sub(line_count(member));
-            let hashes =
-                course.recent.split_off(course.recent.len().saturating_sub(undone as usize));
+            let (undone, hashes) = course.shorten(line_count(member));
             self.recent_count -= hashes.len();
-            course.count -= undone;
             // Forgotten lines come first, so hashes from before some are of no use.
             let usable = if course.forgotten_ahead > 0 { VecDeque::new() } else { hashes };
             course.forgotten_ahead += undone - usable.len() as u64;
@@ -238,7 +271,7 @@ impl Replay {
         // A member that ended before it had caught up took another course, and those were its last words.
         let Withheld { count, lines, .. } = take(&mut self.withheld);
         let before = due.len();
-        due.extend(lines.into_iter().filter(|(member, _)| self.courses[member].places > 0));
+        due.extend(lines.into_iter().filter(|(member, _)| !self.courses[member].places.is_empty()));
         (take(&mut self.spare).total + due.len() - before - count) as u64
     }
 }

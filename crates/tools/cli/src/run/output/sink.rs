@@ -1,12 +1,15 @@
 //! One of the job's streams: whole lines from many members, through rollbacks.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, Write};
 use std::mem::take;
+use std::ops::Range;
 
 use causeway_wire::{MemberId, SnapshotId};
 
+use super::file::OutputFile;
 use super::replay::{Due, Line, Replay};
 
 /// A longer line counts as several.
@@ -14,6 +17,8 @@ const LINE_BYTES_MAX: usize = 1 << 20;
 
 pub struct Sink<W> {
     pub writer: W,
+    /// What the writer writes to, for as long as every rollback could cut it back.
+    pub file: Option<OutputFile>,
     pub label: bool,
     /// Members from this one on were spawned, and a replay may give them other numbers.
     pub first_spawned: MemberId,
@@ -22,8 +27,13 @@ pub struct Sink<W> {
     unfinished: BTreeMap<MemberId, Vec<u8>>,
     /// What is printed of each member's next line, such as a prompt.
     shown: BTreeMap<MemberId, Vec<u8>>,
-    marks: BTreeMap<SnapshotId, BTreeMap<MemberId, Cursor>>,
+    marks: BTreeMap<SnapshotId, Mark>,
     /// The member whose unfinished line was printed last.
+    in_line: Option<MemberId>,
+}
+
+struct Mark {
+    cursors: BTreeMap<MemberId, Cursor>,
     in_line: Option<MemberId>,
 }
 
@@ -32,14 +42,15 @@ struct Cursor {
     unfinished: Vec<u8>,
 }
 
-fn line_count(mark: &BTreeMap<MemberId, Cursor>, member: MemberId) -> u64 {
-    mark.get(&member).map_or(0, |cursor| cursor.line_count)
+fn line_count(mark: &Mark, member: MemberId) -> u64 {
+    mark.cursors.get(&member).map_or(0, |cursor| cursor.line_count)
 }
 
 impl<W: Write> Sink<W> {
     pub fn new(writer: W, label: bool) -> Self {
         Self {
             writer,
+            file: None,
             label,
             first_spawned: MemberId(u32::MAX),
             replay: Replay::default(),
@@ -108,13 +119,18 @@ impl<W: Write> Sink<W> {
             bytes.extend(rest.unwrap_or(&text));
             self.in_line = (!text.ends_with(b"\n")).then_some(member);
         }
-        self.writer.write_all(&bytes)
+        self.write(&bytes)
     }
 
     /// Prints a line of Causeway's own.
     pub fn say(&mut self, text: &str) -> io::Result<()> {
         let break_line = if self.in_line.take().is_some() { "\n" } else { "" };
-        self.writer.write_all(format!("{break_line}causeway: {text}\n").as_bytes())
+        self.write(format!("{break_line}causeway: {text}\n").as_bytes())
+    }
+
+    fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file.iter_mut().for_each(|file| file.written += bytes.len() as u64);
+        self.writer.write_all(bytes)
     }
 
     pub fn mark(&mut self, snapshot: SnapshotId) {
@@ -122,7 +138,10 @@ impl<W: Write> Sink<W> {
             let line_count = self.replay.line_count(member);
             (member, Cursor { line_count, unfinished: text.clone() })
         };
-        self.marks.entry(snapshot).or_insert_with(|| self.unfinished.iter().map(cursor).collect());
+        self.marks.entry(snapshot).or_insert_with(|| {
+            self.file.iter_mut().for_each(|file| file.mark(snapshot));
+            Mark { cursors: self.unfinished.iter().map(cursor).collect(), in_line: self.in_line }
+        });
     }
 
     pub fn has_mark(&self, snapshot: SnapshotId) -> bool {
@@ -131,15 +150,32 @@ impl<W: Write> Sink<W> {
 
     pub fn retain_marks(&mut self, needed: &[SnapshotId]) {
         self.marks.retain(|snapshot, _| needed.contains(snapshot));
+        self.file.iter_mut().for_each(|file| file.retain_marks(needed));
         let oldest = self.marks.values().next();
         self.replay.forget(|member| oldest.map_or(u64::MAX, |mark| line_count(mark, member)));
+    }
+
+    /// Takes the lines since a snapshot out of the stream if it can, so that their replay is simply printed.
+    pub fn cut_back(
+        &mut self,
+        snapshot: SnapshotId,
+        set_aside: impl FnOnce(&File, Range<u64>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        // Once abandoned lines have stayed, no later size of the file stands for a snapshot.
+        if let (Some(mut file), Some(mark)) = (self.file.take(), self.marks.get(&snapshot))
+            && file.cut_back(snapshot, set_aside)?
+        {
+            self.replay.unprint(|member| line_count(mark, member));
+            (self.file, self.in_line) = (Some(file), mark.in_line);
+        }
+        Ok(())
     }
 
     pub fn roll_back(&mut self, snapshot: SnapshotId) -> io::Result<()> {
         let (Some(mark), mut due) = (self.marks.get(&snapshot), Due::new()) else { return Ok(()) };
         self.replay.go_back(|member| line_count(mark, member), &mut due);
         for (member, text) in &mut self.unfinished {
-            *text = mark.get(member).map(|cursor| cursor.unfinished.clone()).unwrap_or_default();
+            *text = mark.cursors.get(member).map_or(Vec::new(), |it| it.unfinished.clone());
         }
         self.print(due)
     }
