@@ -195,6 +195,15 @@ def take_back_all(record: Record) -> None:
     record.abandoned.append((rollbacks.times(Facts(record))[0] + 1e-6, record.entries[:2]))
 
 
+def take_back_what_came_before_a_release(record: Record) -> None:
+    """It came after the last `snapshot`, so only the resize speaks for it."""
+    record.stderr.clear()
+    release = next(resize for resize in record.account["resizes"] if "precedes_a_loss" in resize)
+    entry = record.entries[0]._replace(time=release["began"] - 1e-3)
+    rollback = next(time for time in rollbacks.times(Facts(record)) if time > release["ended"])
+    record.abandoned.append((rollback + 1e-6, [entry, entry]))
+
+
 def receive_from_an_abandoned_timeline(record: Record) -> None:
     facts = Facts(record)
     abandoned = {entry.values[0]: entry for _, entries in record.abandoned for entry in entries if entry.kind == "post"}
@@ -317,6 +326,7 @@ OF_A_RECOVERING_JOB: Forgeries = [
     (rollbacks.only_a_loss_causes_a_rollback, lambda record: record.account["plan"].update(snapshots="off")),
     (rollbacks.a_rollback_is_announced, lambda record: record.stderr.clear()),
     (rollbacks.a_safe_snapshot_is_kept, take_back_all),
+    (rollbacks.a_safe_snapshot_is_kept, take_back_what_came_before_a_release),
     (rollbacks.a_loss_fails_no_spawn, fail_a_spawn_in_the_calm),
     (messages.what_arrives_was_sent, receive_from_an_abandoned_timeline),
     (epochs.one_copy_of_a_rank_runs, write_on_in_an_abandoned_timeline),

@@ -110,7 +110,7 @@ class Plan:
 
 
 class Job:
-    def __init__(self, lab: Lab, client: Path, folder: Path, plan: Plan, round_trip_seconds: float) -> None:
+    def __init__(self, lab: Lab, client: Path, folder: Path, plan: Plan, round_trip_seconds: float, pipes: bool) -> None:
         self.lab, self.folder, self.plan, self.name = lab, folder, plan, folder.name
         self.logs, self.work = folder / "logs", lab.work / folder.name
         self.faults = Faults(lab, round_trip_seconds, plan.is_deadly)
@@ -121,6 +121,9 @@ class Job:
         self.work.mkdir()
         shutil.copy(client, self.work)
         (folder / "stdin").write_text(INPUT)
+        if plan.loses_nodes:
+            # East will be abandoned, and a spawn that any snapshot holds would wait for that cut to heal.
+            (self.logs / "spawn-not-in-east").touch()
         for number, archive in enumerate(archives()):
             (self.work / f"archive-{number}").write_bytes(archive)
         # Outside all that the job names, and not in /tmp or /var/tmp, which ranks may always write.
@@ -145,7 +148,10 @@ class Job:
         line += ["-n", str(sum(plan.places.values())), "./client", str(self.logs), str(plan.bytes_max), *plan.features]
         with open(folder / "stdin") as stdin, open(folder / "stdout", "w") as stdout:
             with open(folder / "stderr", "w") as stderr:
-                self.run = lab.start(*line, folder=self.work, stdin=stdin, stdout=stdout, stderr=stderr)
+                # A rollback cuts a file back, and must match its replay against what a pipe has had.
+                output = subprocess.PIPE if pipes else stdout
+                self.run = lab.start(*line, folder=self.work, stdin=stdin, stdout=output, stderr=stderr)
+            self.copier = subprocess.Popen(["cat"], stdin=self.run.stdout, stdout=stdout) if pipes else None
 
     def has_ended(self) -> bool:
         return self.run.poll() is not None
@@ -315,6 +321,8 @@ class Job:
     def save(self, hang: str | None) -> None:
         """Adds what only the driver saw, and the job's files as home has them."""
         self.follower.stop()
+        if self.copier and self.has_ended():
+            self.copier.wait()
         account = {
             "plan": asdict(self.plan),
             "status": self.run.poll(),

@@ -72,9 +72,17 @@ def abandon_a_cloud(job: Job, draws: random.Random) -> None:
     with job.faults.cutting("east", draws.choice([[], ["--one-way"]])):
         time.sleep(draws.uniform(0, 2))
         job.resize("shrink", "east", "--abandon", expected=DONE)
-        # A spawn into east waits for the cut to heal, and a snapshot may hold one that has been asked for.
-        if "spawn" not in job.plan.features:
-            job.wait_for_steps()
+        job.wait_for_steps()
+
+
+def lose_a_node_after_a_release(job: Job, draws: random.Random) -> None:
+    """No `snapshot` comes between them, so only the resize can have kept the steps before it."""
+    if all(seat["domain"] != "west" for seat in job.seats()):
+        job.resize("move", "0:west", expected=DONE)
+        protect(job)
+        job.wait_for_steps()
+    job.resize("shrink", "west", expected=DONE)["precedes_a_loss"] = True
+    lose(job, [draws.choice([seat for seat in job.seats() if seat["domain"] == "home"])["node"]], draws, "wipe")
 
 
 def lose_a_node_during_a_spawn(job: Job, draws: random.Random) -> None:
@@ -90,7 +98,7 @@ def lose_a_node_during_a_spawn(job: Job, draws: random.Random) -> None:
 def outlive_each_loss(job: Job, draws: random.Random) -> None:
     """The same kinds for every seed, so that each record holds the evidence for each."""
     aimed = [lose_a_node_during_a_spawn] * 2 * ("spawn" in job.plan.features)
-    for loss in (*aimed, pause_a_node_until_it_is_given_up, lose_a_pair, abandon_a_cloud):
+    for loss in (*aimed, pause_a_node_until_it_is_given_up, lose_a_pair, abandon_a_cloud, lose_a_node_after_a_release):
         job.settle()
         protect(job)
         job.wait_for_steps()

@@ -9,7 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
 from job import Job
+from judge.messages import ledger
 from lab import REFUSED, eventually
+from record import Facts
 
 # As the client numbers them.
 ONE_WAY_SCENES, SILENCE_SCENE = range(1, 6), 6
@@ -82,8 +84,21 @@ def cut_a_half_finished_move(job: Job, draws: random.Random) -> None:
             time.sleep(6)
         job.settle()
         if job.resizes[-1]["status"] != REFUSED:
+            job.resizes[-1]["half_moved"] = mover["member"]
             return
     raise AssertionError(f"the move was refused {MOVE_TRIES} times, so the cut never came at its instant")
+
+
+def has_sent_to_the_mover(facts: Facts) -> bool:
+    """Whether that scene showed anything. If east's logs lie beyond the cut, only others can record a send."""
+    move = next(resize for resize in facts.resizes if "half_moved" in resize)
+    cut = next(cut for cut in facts.cuts if cut["certain_from"] > move["began"])
+    return any(
+        facts.members.get(message.receiver) == move["half_moved"] != facts.members.get(message.post.client)
+        and cut["certain_from"] < message.post.time < cut["certain_until"]
+        and (message.post.domain == "east" or facts.account["has_private_files"])
+        for message in ledger(facts).values()
+    )
 
 
 def kill_a_leaver(job: Job, draws: random.Random) -> None:

@@ -227,7 +227,8 @@ void spawn_children(const char *program, const char *folder) {
     MPI_Comm children;
     MPI_Info info;
     MPI_Info_create(&info);
-    MPI_Info_set(info, "domain", domains[mix(world.step) % 3]);
+    int domain = mix(world.step) % 3;
+    MPI_Info_set(info, "domain", domains[domain == 1 && is_told("spawn-not-in-east") ? 2 : domain]);
     record("spawning %d", world.step);
     int code = MPI_Comm_spawn(program, arguments, 2, info, 0, MPI_COMM_WORLD, &children, MPI_ERRCODES_IGNORE);
     MPI_Info_free(&info);

@@ -50,18 +50,36 @@ def a_rollback_is_announced(facts: Facts) -> Iterator[str]:
             yield f"{entries[0]} was gone at {noticed:.3f}"
 
 
+def maps_between(facts: Facts, began: float, ended: float) -> list[list[dict[str, Any]]]:
+    first = max(number for number, epoch in enumerate(facts.epochs) if time_of(epoch) < began or number == 0)
+    return [seats for epoch, seats in zip(facts.epochs[first:], facts.seats[first:]) if time_of(epoch) < ended]
+
+
 def needs_homes_copy(facts: Facts, began: float, ended: float) -> bool:
     """Images lie on three of the job's nodes in their own domain, or on as many as it has there."""
-    lost, is_abandoned = causes(facts, began, ended)
-    first = max(number for number, epoch in enumerate(facts.epochs) if time_of(epoch) < began or number == 0)
-    maps = [seats for epoch, seats in zip(facts.epochs[first:], facts.seats[first:]) if time_of(epoch) < ended]
+    (lost, is_abandoned), maps = causes(facts, began, ended), maps_between(facts, began, ended)
     clouds = [{seat["node"] for seat in seats if seat["domain"] == cloud} for seats in maps for cloud in DOMAINS[1:]]
     return is_abandoned or len(lost) > 2 or any(nodes and nodes <= lost for nodes in clouds)
 
 
+def needs_a_new_snapshot(facts: Facts, resize: dict[str, Any], snapshots: list[dict[str, Any]]) -> bool:
+    """It released a node that had had ranks since before the last `snapshot`, and so held images of the safe one.
+
+    Its own snapshot may fail in a fault, or else `run` must say so."""
+    began, ended = resize["began"], resize["ended"]
+    since = max((snapshot["began"] for snapshot in snapshots if snapshot["ended"] < began), default=None)
+    if resize["status"] != DONE or since is None or any(since < time < ended for time in times(facts)):
+        return False
+    holders = set.intersection(*({seat["node"] for seat in seats} for seats in maps_between(facts, since, began)))
+    is_excused = any(fault["began"] < ended and began < fault.get("ended", inf) for fault in facts.faults)
+    is_excused |= any("gets no new snapshot" in line for line in facts.record.stderr)
+    return not is_excused and not holders.isdisjoint(resize["answer"].get("plan", {}).get("released_nodes", []))
+
+
 def a_safe_snapshot_is_kept(facts: Facts) -> Iterator[str]:
-    """What was done before a `snapshot` that succeeded stays done, unless home's copy is needed."""
+    """What was done before a `snapshot`, or a resize that needs one, stays done, unless home's copy is needed."""
     safe = [command for command in facts.account["snapshots"] if command["status"] == DONE]
+    safe += [resize for resize in facts.resizes if needs_a_new_snapshot(facts, resize, safe)]
     for noticed, entries in facts.record.abandoned:
         # The first record may have had its time before the freeze, and been written after it.
         oldest = entries[1].time if entries[1:] else inf
