@@ -110,7 +110,9 @@ class Plan:
 
 
 class Job:
-    def __init__(self, lab: Lab, client: Path, folder: Path, plan: Plan, round_trip_seconds: float, pipes: bool) -> None:
+    def __init__(
+        self, lab: Lab, client: Path, folder: Path, plan: Plan, round_trip_seconds: float, pipes: bool
+    ) -> None:
         self.lab, self.folder, self.plan, self.name = lab, folder, plan, folder.name
         self.logs, self.work = folder / "logs", lab.work / folder.name
         self.faults = Faults(lab, round_trip_seconds, plan.is_deadly)

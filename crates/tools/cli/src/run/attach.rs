@@ -80,7 +80,8 @@ fn undone_entries(spool: &Path) -> io::Result<Vec<Range<u64>>> {
                 Entry::Exit(status) => has_succeeded = status == 0,
                 _ => {}
             }
-            Ok(number += 1)
+            number += 1;
+            Ok(())
         })?;
     }
     Ok(if has_succeeded { undone } else { Vec::new() })

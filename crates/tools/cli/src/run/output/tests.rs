@@ -1,4 +1,3 @@
-
 use std::os::fd::AsFd;
 use std::path::Path;
 
@@ -192,7 +191,11 @@ fn on_files(directory: &Path, error: &str, appends: bool) -> Printer<File> {
 /// Returns what was set aside.
 fn cut_back(printer: &mut Printer<File>, snapshot: u32) -> Option<Range<u64>> {
     let mut aside = None;
-    printer.cut_back(SnapshotId(snapshot), |_, bytes| Ok(aside = Some(bytes))).unwrap();
+    let set_aside = |_: &File, bytes| {
+        aside = Some(bytes);
+        Ok(())
+    };
+    printer.cut_back(SnapshotId(snapshot), set_aside).unwrap();
     printer.roll_back(SnapshotId(snapshot)).unwrap();
     aside
 }
