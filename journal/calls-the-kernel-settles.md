@@ -28,4 +28,22 @@ That costs each about 12 µs, beside the 70 or more of a request to the mount. R
 - Before Linux 5.19 a signal can take a caller out of a call that the keeper is making, so there the keeper only prepares (`lseek`, splices) and makes none.
 - A `read` at the position that an append left, with no `lseek` between, starts at the kernel's idea of it.
 - A rename from a node's own temporary directory into the job's gives `EXDEV`, as it does at home on all but one-disk machines.
-- A `flock` on a directory. The keeper sees it, but a lock that blocks cannot be taken on the thread that answers all of the rank's calls.
+
+## Groups
+
+The kernel refuses to change a file whose group its namespace lacks, so the mount must go on showing the rank's own.
+
+| Option | |
+|---|---|
+| Send every `stat` on a mount to the keeper | Three requests for one, and a cut would hold the keeper, and so all of the rank's calls |
+| Carry the group in spare bits of `st_blocks` | One request, but a process that nobody corrects reads nonsense |
+| **Double `st_blksize` for a file of another group; the library then asks the keeper, which reads an attribute** | Taken. Harmless where it is not corrected, and other files cost what they did |
+
+`chown` goes through the keeper even for the rank's own group. If the mount took it, then before Linux 5.19, where `stat` is not corrected, `sed -i` would take a file out of a set-group-id directory's group.
+
+## A lock on a directory
+
+The keeper asks for it on a thread of its own. The caller cannot be interrupted while the keeper has its call, so `flock -w` and a snapshot's stop would never return.
+But the first signal moves it from an interruptible sleep to a killable one, which `/proc` shows as state `D`. The keeper then gives up its place and answers `ERESTARTSYS`, and the kernel does the rest.
+The pending sets in `/proc` would not do: they do not say which thread a process's signal has woken, and with none the program would see error 512.
+A stand-in in the library would miss static commands.

@@ -50,6 +50,27 @@ fn pipes_and_sockets_work_on_the_node_that_made_them() {
     holds_through_moves("pipes");
 }
 
+/// What a script prints in a cloud must be what it prints at home.
+fn is_as_at_home(script: &str) {
+    let lab = Lab::up(LAB);
+    lab.write("script", script);
+    let run = |domain: &str| {
+        fs::create_dir(lab.path(domain)).unwrap();
+        let job =
+            lab.run(&format!("--on {domain}:1 -n 1 --wdir {domain} --files . sh -e ../script"));
+        job.wait().succeeded().stdout
+    };
+    assert_eq!(run("east"), run("home"));
+}
+
+#[test]
+fn a_wait_for_a_directorys_lock_ends_with_a_signal_or_with_the_holders_close() {
+    is_as_at_home(
+        "mkdir d; exec 5< d; flock 5; flock -n d true || echo held; flock -w 0.2 d true || echo interrupted
+         flock -s 5; flock -s d echo shared; flock d echo granted 5<&- & exec 5<&-; wait; flock d echo free",
+    );
+}
+
 #[test]
 fn opening_another_hosts_pipe_fails_the_job_with_the_cause() {
     let lab = Lab::up(LAB);

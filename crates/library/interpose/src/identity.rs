@@ -30,6 +30,7 @@ unsafe fn translate(
             links: (*status).st_nlink,
             mode: (*status).st_mode,
             group: (*status).st_gid,
+            block_bytes: (*status).st_blksize as u32,
         };
         look(number, arguments, subject, seen)
     };
@@ -127,6 +128,7 @@ unsafe extern "C" fn statx(
             links: (*status).stx_nlink.into(),
             mode: (*status).stx_mode.into(),
             group: (*status).stx_gid,
+            block_bytes: (*status).stx_blksize,
         };
         look(libc::SYS_statx, arguments, Subject::Path(path, flags), seen)
     };

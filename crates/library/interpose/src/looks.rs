@@ -3,6 +3,7 @@
 use std::ffi::{CStr, c_char, c_int, c_long};
 use std::io::Write;
 
+use causeway_watch::mounted::REGROUPED_BLOCK_BYTES;
 use causeway_watch::{Permit, UNMAPPED, is_shielded, read_link_unwatched, unwatched};
 
 /// The parts of an answer that say whether the keeper would have given another.
@@ -11,6 +12,7 @@ pub struct Seen {
     pub links: u64,
     pub mode: libc::mode_t,
     pub group: libc::gid_t,
+    pub block_bytes: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -43,6 +45,7 @@ pub unsafe fn look(
         match outcome {
             _ if is_leased => {}
             Ok(seen) if is_kept(&seen) || permit.hides_links() && seen.group == UNMAPPED => {}
+            Ok(seen) if permit.shows_groups() && seen.block_bytes == REGROUPED_BLOCK_BYTES => {}
             Ok(_) => return 0,
             Err(error) => {
                 // SAFETY: this is the thread's own.

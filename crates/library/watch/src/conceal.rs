@@ -6,16 +6,16 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
 use std::mem::{MaybeUninit, offset_of};
-use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, CWD, FileType, RawDir, StatxFlags};
+use rustix::fs::{FileType, RawDir};
 use rustix::io::Errno;
 
 use crate::call::Found;
 use crate::filter::ARCHITECTURE;
 use crate::groups::Groups;
 use crate::kept::{STORE_PREFIX, Stores};
-use crate::thread::{HERE, Thread};
+use crate::status::{Shown, StatCall};
+use crate::thread::Thread;
 
 /// A listing may always be shorter than its buffer. The C library asks for 32 KiB.
 const LISTING_BYTES_MAX: usize = 1 << 20;
@@ -55,53 +55,15 @@ pub fn answer(
     if data.arch != ARCHITECTURE {
         return None;
     }
-    let [first, second, third, fourth, fifth, _] = data.args;
-    let flags = |bits: u64| AtFlags::from_bits_retain(bits as u32);
-    let path = |directory, address| thread.path(directory, address).ok();
-    // An empty path stands for a descriptor, which is reached through a link in `/proc`.
-    let at = |bits| match thread.text(second).ok().filter(|_| second != 0) {
-        Some(text) if text.as_encoded_bytes().ends_with(b"/") => None,
-        Some(text) if !text.is_empty() => Some((path(first, second)?, flags(bits))),
-        _ => flags(bits)
-            .contains(AtFlags::EMPTY_PATH)
-            .then(|| (thread.descriptor(first), flags(bits) - AtFlags::SYMLINK_NOFOLLOW)),
-    };
-    // The link count to show, if the kernel's answer would be wrong in that or in the group.
-    let correct = |path: &Path, flags: AtFlags| {
-        let flags = (flags & AtFlags::SYMLINK_NOFOLLOW) | AtFlags::STATX_DONT_SYNC;
-        let stat = rustix::fs::statx(CWD, path, flags, StatxFlags::BASIC_STATS).ok()?;
-        let links = stores.own_links(&Found { path: path.into(), stat });
-        links.or_else(|| groups.is_hidden(stat.stx_gid, thread).then_some(stat.stx_nlink))
-    };
-    let stat = |(path, flags): (PathBuf, AtFlags), address| {
-        let links = correct(&path, flags)?;
-        let mut found = rustix::fs::statat(CWD, &path, flags).ok()?;
-        found.st_nlink = links.into();
-        Some(Answer { bytes: bytes_of(&found), address, result: 0 })
-    };
-    match data.nr.into() {
-        libc::SYS_stat => stat((path(HERE, first)?, AtFlags::empty()), second),
-        libc::SYS_lstat => stat((path(HERE, first)?, AtFlags::SYMLINK_NOFOLLOW), second),
-        libc::SYS_fstat => stat((thread.descriptor(first), AtFlags::empty()), second),
-        libc::SYS_newfstatat => stat(at(fourth)?, third),
-        libc::SYS_statx => {
-            let (path, flags) = at(third)?;
-            let links = correct(&path, flags)?;
-            let wanted = StatxFlags::from_bits_retain(fourth as u32);
-            let mut found = rustix::fs::statx(CWD, &path, flags, wanted).ok()?;
-            found.stx_nlink = links;
-            Some(Answer { bytes: bytes_of(&found), address: fifth, result: 0 })
-        }
-        libc::SYS_getdents64 => list(stores, thread, first, second, third as u32 as usize),
-        _ => None,
+    let [first, second, third, ..] = data.args;
+    if i64::from(data.nr) == libc::SYS_getdents64 {
+        return list(stores, thread, first, second, third as u32 as usize);
     }
-}
-
-/// Only for the kernel's structures, whose padding is in named fields.
-#[allow(unsafe_code)]
-fn bytes_of<T: Copy>(value: &T) -> Vec<u8> {
-    // SAFETY: the kernel has filled every byte of the value.
-    unsafe { std::slice::from_raw_parts((&raw const *value).cast(), size_of::<T>()) }.to_vec()
+    let call = StatCall::of(thread, data)?;
+    let stat = call.peek()?;
+    let links = stores.own_links(&Found { path: call.path.clone(), stat });
+    (links.is_some() || groups.is_hidden(stat.stx_gid, thread)).then_some(())?;
+    call.answer(|shown| Some(Shown { links: links.unwrap_or(shown.links), ..shown }))
 }
 
 fn list(

@@ -15,6 +15,7 @@ use crate::filter::{
     ARCHITECTURE, COMMANDS, FOREIGN_CALLS, SYS_REMOVEXATTRAT, SYS_SETXATTRAT, Watched,
 };
 use crate::naming::{Intent, Naming};
+use crate::status::is_fstat;
 use crate::thread::{HERE, Progress, Thread, Unread, name, name_to_create};
 
 /// Linux moves no more in one call.
@@ -53,6 +54,10 @@ impl Decoder {
             return vec![Call::Hidden("it ran a 32-bit program".into())];
         }
         let (thread, number) = (Thread(thread), data.nr.into());
+        // These are shown only for the sake of the rank's mounts.
+        if number == libc::SYS_flock || self.watched == Watched::Names && is_fstat(data) {
+            return Vec::new();
+        }
         let naming = Naming::of(thread, number, data.args);
         let is_command = COMMANDS.contains(&number);
         let looked_at = naming.as_ref().filter(|it| it.intent == Intent::Look && !is_command);

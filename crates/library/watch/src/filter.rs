@@ -119,7 +119,10 @@ pub fn may_change_files(call: c_long) -> bool {
 }
 
 /// What a rank with [mounts](crate::mounted) shows besides.
-const ON_MOUNTS: [c_long; 5] = [
+const ON_MOUNTS: [c_long; 8] = [
+    libc::SYS_fstat,
+    libc::SYS_fchown,
+    libc::SYS_flock,
     libc::SYS_lseek,
     libc::SYS_sendfile,
     libc::SYS_splice,
@@ -159,7 +162,7 @@ fn program(watched: Watched, has_mounts: bool) -> Vec<sock_filter> {
             program.extend([unless(BPF_JGE, PIECES_SAFE + 1, 1), show, load(NUMBER_AT)]);
         }
     }
-    let on_descriptor = if watched == Watched::Lookups { show } else { allow };
+    let on_descriptor = if watched == Watched::Lookups || has_mounts { show } else { allow };
     for (call, place) in BY_EITHER {
         program.extend(by_flag(call, place, libc::AT_EMPTY_PATH, [on_descriptor, show]));
     }

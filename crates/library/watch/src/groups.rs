@@ -35,29 +35,39 @@ impl Groups {
 
     /// Makes a `chown` to such a group in the kernel's place.
     pub fn change_owner(&self, thread: Thread, data: &libc::seccomp_data) -> Option<Answer> {
+        let ChownCall { path, flags, user, group } = ChownCall::of(thread, data)?;
+        let group = group.filter(|&group| self.is_hidden(group, thread))?;
+        let changed = rustix::fs::chownat(
+            CWD,
+            path,
+            user.map(Uid::from_raw),
+            Some(Gid::from_raw(group)),
+            flags,
+        );
+        Some(Answer::of(changed.map(|()| 0).map_err(Into::into)))
+    }
+}
+
+pub struct ChownCall {
+    pub path: PathBuf,
+    pub flags: AtFlags,
+    pub user: Option<u32>,
+    pub group: Option<u32>,
+}
+
+impl ChownCall {
+    pub fn of(thread: Thread, data: &libc::seccomp_data) -> Option<Self> {
         let [first, second, third, fourth, fifth, _] = data.args;
         let unfollowed = libc::AT_SYMLINK_NOFOLLOW as u64;
-        let ((directory, address), [user, group], flags) = match data.nr.into() {
+        let ((path, flags), ids) = match data.nr.into() {
             _ if data.arch != ARCHITECTURE => return None,
-            libc::SYS_chown => ((HERE, first), [second, third], 0),
-            libc::SYS_lchown => ((HERE, first), [second, third], unfollowed),
-            libc::SYS_fchown => ((first, 0), [second, third], 0),
-            libc::SYS_fchownat => ((first, second), [third, fourth], fifth),
+            libc::SYS_chown => (thread.file(HERE, first, 0)?, [second, third]),
+            libc::SYS_lchown => (thread.file(HERE, first, unfollowed)?, [second, third]),
+            libc::SYS_fchown => (thread.open_file(first)?, [second, third]),
+            libc::SYS_fchownat => (thread.file(first, second, fifth)?, [third, fourth]),
             _ => return None,
         };
-        if !self.is_hidden(group as u32, thread) {
-            return None;
-        }
-        let path = thread.path(directory, address).ok()?;
-        // An empty path stands for a descriptor, which is reached through a link in `/proc`.
-        let is_descriptor = path == thread.descriptor(directory);
-        if is_descriptor && address != 0 && flags as i32 & libc::AT_EMPTY_PATH == 0 {
-            return None;
-        }
-        let flags = AtFlags::from_bits_retain(if is_descriptor { 0 } else { flags as u32 });
-        let user = Some(user as u32).filter(|&user| user != u32::MAX).map(Uid::from_raw);
-        let changed =
-            rustix::fs::chownat(CWD, path, user, Some(Gid::from_raw(group as u32)), flags);
-        Some(Answer::of(changed.map(|()| 0).map_err(Into::into)))
+        let [user, group] = ids.map(|id| Some(id as u32).filter(|&id| id != u32::MAX));
+        Some(Self { path, flags, user, group })
     }
 }

@@ -105,7 +105,7 @@ impl Watcher {
                     let (hidden, mounts) = (self.hidden.clone(), self.mounts.clone());
                     // If this fails, the listener closes and the calls fail, so none goes unseen.
                     std::thread::Builder::new().spawn(move || {
-                        listener::listen(&listener, watched, &hidden, &mounts, observer)
+                        listener::listen(&listener.into(), watched, &hidden, &mounts, observer)
                     })?;
                 }
                 unwatched().map_or(Ok(()), |name| write!(caller, "`{name}` began before the watch"))

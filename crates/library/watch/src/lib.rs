@@ -18,6 +18,7 @@ pub mod mounted;
 mod naming;
 mod permit;
 mod shield;
+mod status;
 mod thread;
 mod unwatched;
 

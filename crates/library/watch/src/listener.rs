@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
@@ -12,8 +13,8 @@ use crate::decode::Decoder;
 use crate::filter::{self, Watched};
 use crate::groups::Groups;
 use crate::kept::Stores;
-use crate::mounted::Mounts;
-use crate::permit::{self, COVERS_PATHS, HIDES_LINKS, QUESTION};
+use crate::mounted::{DirectoryLock, Mounts};
+use crate::permit::{self, COVERS_PATHS, HIDES_LINKS, QUESTION, SHOWS_GROUPS};
 use crate::thread::Thread;
 
 /// `SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP`, of Linux 6.6: the watcher runs on the core that the caller leaves.
@@ -45,17 +46,70 @@ pub trait Observer: Send + 'static {
     fn before_partial_listing(&mut self) {}
 }
 
-fn grant_permit(observer: &mut impl Observer, watched: Watched, address: u64) -> Answer {
+fn grant_permit(
+    observer: &mut impl Observer,
+    watched: Watched,
+    mounts: &Mounts,
+    address: u64,
+) -> Answer {
     let wanted = observer.looks_wanted();
     let covers = if wanted.is_some() { COVERS_PATHS } else { 0 };
     let hides = if watched == Watched::Lookups { HIDES_LINKS } else { 0 };
-    Answer { bytes: permit::encode(&wanted.unwrap_or_default()), address, result: covers | hides }
+    let shows = if mounts.is_empty() { 0 } else { SHOWS_GROUPS };
+    Answer {
+        bytes: permit::encode(&wanted.unwrap_or_default()),
+        address,
+        result: covers | hides | shows,
+    }
+}
+
+/// A call that waits for the watcher.
+#[derive(Clone)]
+struct HeldCall {
+    listener: Arc<OwnedFd>,
+    id: u64,
+    thread: Thread,
+}
+
+#[allow(unsafe_code)]
+impl HeldCall {
+    fn is_waiting(&self) -> bool {
+        let listener = self.listener.as_raw_fd();
+        // SAFETY: the kernel only reads the id. It fails if the caller has been killed.
+        unsafe { libc::ioctl(listener, libc::SECCOMP_IOCTL_NOTIF_ID_VALID, &self.id) == 0 }
+    }
+
+    /// With no answer of the watcher's own, the kernel makes the call.
+    fn release(&self, own: Option<Answer>) {
+        let (val, error, flags) = match own {
+            None => (0, 0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
+            Some(own) if self.is_waiting() && self.thread.write(own.address, &own.bytes) => {
+                (own.result, 0, 0)
+            }
+            Some(_) => (0, -libc::EFAULT, 0),
+        };
+        let answer = libc::seccomp_notif_resp { id: self.id, val, error, flags };
+        // SAFETY: the kernel only reads the answer. It fails if the caller has given up, which is harmless.
+        unsafe { libc::ioctl(self.listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &answer) };
+    }
+
+    /// Answers it on another thread, since the rank's other calls must go on meanwhile.
+    fn lock_apart(&self, lock: io::Result<DirectoryLock>) {
+        let call = self.clone();
+        let waiter = lock.and_then(|lock| {
+            std::thread::Builder::new()
+                .spawn(move || call.release(Some(lock.take(|| call.is_waiting()))))
+        });
+        if waiter.is_err() {
+            self.release(Some(Answer::of(Err(rustix::io::Errno::NOLCK.into()))));
+        }
+    }
 }
 
 /// Shows `observer` each call, and then lets it run, until no process has the filter.
 #[allow(unsafe_code)]
 pub fn listen(
-    listener: &OwnedFd,
+    listener: &Arc<OwnedFd>,
     watched: Watched,
     stores: &Stores,
     mounts: &Mounts,
@@ -97,9 +151,11 @@ pub fn listen(
             }
         }
         let thread = Thread(notice.pid);
-        // SAFETY: the kernel only reads the id. It fails if the caller has been killed.
-        let is_waiting =
-            || unsafe { libc::ioctl(number, libc::SECCOMP_IOCTL_NOTIF_ID_VALID, &notice.id) } == 0;
+        let held = HeldCall { listener: listener.clone(), id: notice.id, thread };
+        if let Some(lock) = mounts.directory_lock(thread, &notice.data).filter(|_| may_answer) {
+            held.lock_apart(lock);
+            continue;
+        }
         // A store that keeps files is only where they are changed directly.
         let may_differ =
             watched == Watched::Lookups || i64::from(notice.data.nr) == libc::SYS_getdents64;
@@ -109,12 +165,12 @@ pub fn listen(
                 let listing =
                     may_answer.then(|| conceal::list_with(&remote, thread, notice.data.args));
                 let listing = listing.and_then(Result::ok);
-                if listing.is_none() && is_waiting() {
+                if listing.is_none() && held.is_waiting() {
                     observer.before_partial_listing();
                 }
                 listing
             }
-            (true, true) => Some(grant_permit(&mut observer, watched, address)),
+            (true, true) => Some(grant_permit(&mut observer, watched, mounts, address)),
             (true, false) if may_differ => conceal::answer((stores, &groups), thread, &notice.data)
                 .or_else(|| groups.change_owner(thread, &notice.data)),
             _ => None,
@@ -122,19 +178,10 @@ pub fn listen(
         let own =
             own.or(decoder.result.take().map(|it| Answer::of(it.map(|()| 0).map_err(Into::into))));
         let own = own.or_else(|| match mounts.prepare(thread, &notice.data) {
-            Ok(()) => (may_answer && !mounts.is_empty() && is_waiting())
+            Ok(()) => (may_answer && !mounts.is_empty() && held.is_waiting())
                 .then(|| mounts.perform(thread, &notice.data))?,
             Err(error) => Some(Answer::of(Err(error))),
         });
-        let (val, error, flags) = match own {
-            None => (0, 0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
-            Some(own) if is_waiting() && thread.write(own.address, &own.bytes) => {
-                (own.result, 0, 0)
-            }
-            Some(_) => (0, -libc::EFAULT, 0),
-        };
-        let answer = libc::seccomp_notif_resp { id: notice.id, val, error, flags };
-        // SAFETY: the kernel only reads the answer. It fails if the caller has given up, which is harmless.
-        unsafe { libc::ioctl(number, libc::SECCOMP_IOCTL_NOTIF_SEND, &answer) };
+        held.release(own);
     }
 }

@@ -9,11 +9,15 @@
 //! | `writev` of many pieces, to append | Splits it | Joins the pieces |
 //! | `pwritev2` with `RWF_APPEND` or `RWF_NOAPPEND` | Hides the flag | Writes through a descriptor that has it |
 //! | Access lists | `EOPNOTSUPP`, in a user namespace | Asks under another name |
+//! | `stat`, `chown` | Knows only the rank's own group | Reads and sets home's |
+//! | `flock` on a directory | Locks it on this node alone | Has home lock it |
 //!
-//! The watcher speaks to the mount by the extended attributes and the `ioctl` that are named here.
+//! The watcher speaks to the mount by the extended attributes and the requests of `ioctl` that are named here.
 
 mod appends;
 mod attributes;
+mod groups;
+mod locks;
 mod names;
 
 use std::ffi::OsString;
@@ -23,8 +27,11 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{Advice, AtFlags, CWD, FileType, StatxFlags};
 
 pub(crate) use self::attributes::ATTRIBUTE_CALLS;
+pub(crate) use self::locks::DirectoryLock;
 use crate::conceal::Answer;
 use crate::filter::ARCHITECTURE;
+use crate::groups::ChownCall;
+use crate::status::StatCall;
 use crate::thread::{HERE, Thread};
 
 /// Setting this on a directory, to a name, says where the thread's next [`RENAME`] or [`LINK`] leads.
@@ -35,10 +42,20 @@ pub const RENAME: &str = "system.causeway.rename";
 pub const LINK: &str = "system.causeway.link";
 /// It exists if the mount has been asked for a rename by this thread, since the thread last read it.
 pub const HAS_RENAMED: &str = "system.causeway.has-renamed";
+/// A file's group at home in four bytes, or none for the rank's own. When it is read, the inode number comes first.
+pub const GROUP: &str = "system.causeway.group";
 /// Before the name of an access list's attribute.
 pub const ALIAS_PREFIX: &str = "system.causeway.alias.";
 /// `_IOWR('C', 3, uint64_t)`. It turns the position of a descriptor into the true one, and forgets the last append.
 pub const TRUE_POSITION: u32 = 0xc008_4303;
+/// `_IOW('C', 4, int)`, with the operation of `flock`. One that would wait fails, but keeps a place in the queue.
+/// Zero gives that place up.
+pub const LOCK_DIRECTORY: u32 = 0x4004_4304;
+
+/// A file's `st_blksize`. Programs size their buffers by this, and each request costs a trip through the mount.
+pub const BLOCK_BYTES: u32 = 128 << 10;
+/// What the mount gives instead for a file that has a [`GROUP`].
+pub const REGROUPED_BLOCK_BYTES: u32 = 2 * BLOCK_BYTES;
 
 /// A `writev` of no more pieces than this is split only if it is nearly too long for one request anyway.
 pub(crate) const PIECES_SAFE: u32 = 8;
@@ -80,9 +97,12 @@ impl Mounts {
 
     /// A named pipe there is the kernel's own business.
     fn has_regular_file(&self, thread: Thread, descriptor: u64) -> bool {
-        look(&thread.descriptor(descriptor), AtFlags::empty()).is_some_and(|(device, kind)| {
-            kind == FileType::RegularFile && self.devices.contains(&device)
-        })
+        self.has_open(thread, descriptor, FileType::RegularFile)
+    }
+
+    fn has_open(&self, thread: Thread, descriptor: u64, wanted: FileType) -> bool {
+        let found = thread.open_file(descriptor).and_then(|(path, flags)| look(&path, flags));
+        found.is_some_and(|(device, kind)| kind == wanted && self.devices.contains(&device))
     }
 
     /// Does what must come before a call that the kernel then makes.
@@ -110,6 +130,10 @@ impl Mounts {
     pub(crate) fn perform(&self, thread: Thread, data: &libc::seccomp_data) -> Option<Answer> {
         if data.arch != ARCHITECTURE {
             return None;
+        } else if let Some(call) = StatCall::of(thread, data) {
+            return self.show_group(thread, call);
+        } else if let Some(call) = ChownCall::of(thread, data) {
+            return self.change_group(thread, call);
         }
         let [first, second, third, fourth, fifth, sixth] = data.args;
         let path = |directory, address| thread.path(directory, address).ok();

@@ -19,7 +19,8 @@ const WORDS: usize = 512;
 // The bits of the watcher's answer.
 pub const COVERS_PATHS: i64 = 1;
 pub const HIDES_LINKS: i64 = 2;
-const ANSWER_BITS: u32 = 2;
+pub const SHOWS_GROUPS: i64 = 4;
+const ANSWER_BITS: u32 = 3;
 
 /// The watcher fills this.
 static LEASED: [AtomicU64; WORDS] = [const { AtomicU64::new(0) }; WORDS];
@@ -88,6 +89,11 @@ impl Permit {
     /// Whether the watcher may show a file with fewer links than the kernel does.
     pub fn hides_links(self) -> bool {
         self.0 & HIDES_LINKS as u64 != 0
+    }
+
+    /// Whether the watcher shows the groups that [mounts](crate::mounted) cannot.
+    pub fn shows_groups(self) -> bool {
+        self.0 & SHOWS_GROUPS as u64 != 0
     }
 
     /// Whether what a call has just found by a path, be it nothing, is what the watcher would have let it find.

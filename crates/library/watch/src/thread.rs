@@ -6,7 +6,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::OFlags;
+use rustix::fs::{AtFlags, OFlags};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use crate::call::{is_dead_end, name_of};
@@ -118,13 +118,22 @@ impl Thread {
 
     /// A descriptor that shares its position with the thread's.
     pub fn duplicate(self, number: u64) -> io::Result<OwnedFd> {
-        let status = std::fs::read(format!("/proc/{}/status", self.0))?;
-        let status = String::from_utf8_lossy(&status);
-        let leader =
-            status.lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok());
+        let leader = self.status("Tgid:")?.parse().ok();
         let leader = leader.and_then(Pid::from_raw).ok_or(io::ErrorKind::NotFound)?;
         let process = pidfd_open(leader, PidfdFlags::empty())?;
         Ok(pidfd_getfd(process, number as i32, PidfdGetfdFlags::empty())?)
+    }
+
+    fn status(self, field: &str) -> io::Result<String> {
+        let status = std::fs::read(format!("/proc/{}/status", self.0))?;
+        let status = String::from_utf8_lossy(&status);
+        let value = status.lines().find_map(|line| line.strip_prefix(field));
+        Ok(value.ok_or(io::ErrorKind::NotFound)?.trim().into())
+    }
+
+    /// Whether a signal waits for the call to end. The first one puts the thread into a deeper sleep.
+    pub fn is_signalled(self) -> bool {
+        self.status("State:").is_ok_and(|state| state.starts_with('D'))
     }
 
     pub fn words(self, address: u64, count: usize) -> Result<Vec<u64>, Unread> {
@@ -172,6 +181,25 @@ impl Thread {
             Some(join(Path::new(&format!("/proc/{}", self.0)).join(meaning), rest))
         });
         Ok(own.unwrap_or_else(|| join(self.descriptor(directory), &given)))
+    }
+
+    /// As [`Self::path`], for a call with `AT_` flags, which it gives too. Nothing, if the call names no file.
+    pub fn file(self, directory: u64, address: u64, flags: u64) -> Option<(PathBuf, AtFlags)> {
+        let (path, flags) =
+            (self.path(directory, address).ok()?, AtFlags::from_bits_retain(flags as u32));
+        // An empty path stands for a descriptor, which is reached through a link in `/proc`.
+        let is_empty = path.as_os_str() == self.descriptor(directory).as_os_str();
+        match is_empty {
+            true => flags
+                .contains(AtFlags::EMPTY_PATH)
+                .then_some((path, flags - AtFlags::SYMLINK_NOFOLLOW)),
+            false => Some((path, flags)),
+        }
+    }
+
+    /// As [`Self::file`], for a call that takes only a descriptor.
+    pub fn open_file(self, number: u64) -> Option<(PathBuf, AtFlags)> {
+        (number as i32 >= 0).then(|| (self.descriptor(number), AtFlags::empty()))
     }
 }
 

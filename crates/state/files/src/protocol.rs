@@ -114,6 +114,7 @@ pub enum Request {
     Alter {
         target: Target,
         mode: Option<u32>,
+        group: Option<Group>,
         size: Option<u64>,
         times: [Option<Time>; 2],
     },
@@ -154,6 +155,11 @@ pub enum Request {
         handle: Handle,
         flags: u32,
         mode: NewMode,
+    },
+    /// Opens a directory, to lock it.
+    OpenDirectory {
+        target: Target,
+        handle: Handle,
     },
     /// Answered as an open is, with the file's present contents.
     Look(Handle),
@@ -324,8 +330,11 @@ impl Request {
 
     /// Whether it takes one of home's descriptors.
     pub fn opens(&self) -> bool {
-        use Request::{Create, CreateUnnamed, Open};
-        matches!(self.bare(), Open { .. } | Create { .. } | CreateUnnamed { .. })
+        use Request::{Create, CreateUnnamed, Open, OpenDirectory};
+        matches!(
+            self.bare(),
+            Open { .. } | OpenDirectory { .. } | Create { .. } | CreateUnnamed { .. }
+        )
     }
 
     /// The paths that it names, in order. A target that is a handle has a place, but no path.
@@ -342,6 +351,7 @@ impl Request {
             | Request::Access { target, .. }
             | Request::List { target, .. }
             | Request::Open { target, .. }
+            | Request::OpenDirectory { target, .. }
             | Request::Sync { target, .. }
             | Request::GetAttribute { target, .. }
             | Request::SetAttribute { target, .. }
@@ -395,6 +405,8 @@ pub struct Sighting {
     pub is_held: bool,
     /// The directory's device, if making, renaming and removing files there is all but sure to succeed.
     pub writable_device: Option<u64>,
+    /// The [group](Stat::group) that a new file there gets.
+    pub new_group: Option<u32>,
     /// A device and its room, as in [`Opened`].
     pub room: Option<(u64, u64)>,
     pub census: Option<Census>,
@@ -417,6 +429,13 @@ pub enum Time {
     /// By the clock of home's file system.
     Now,
     At(FileTime),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Group {
+    /// The rank's own, whatever its number is on the node.
+    Own,
+    Other(u32),
 }
 
 /// Home applies the rank's mask, since a directory's default access list may overrule it.

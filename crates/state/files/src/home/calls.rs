@@ -11,12 +11,12 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use bytes::Bytes;
 use nix::sched::CloneFlags;
 use rustix::fs::{
-    AtFlags, CWD, Dir, FileType, Mode, OFlags, StatxFlags, Timespec, Timestamps, XattrFlags,
+    AtFlags, CWD, Dir, FileType, Gid, Mode, OFlags, StatxFlags, Timespec, Timestamps, XattrFlags,
 };
 use rustix::io::Errno;
 
 use crate::descriptors::{path_of, reopen};
-use crate::protocol::{Answer, Entry, NewMode, Stat, Time, inode_number};
+use crate::protocol::{Answer, Entry, Group, NewMode, Stat, Time, inode_number};
 
 /// The most entries in one answer.
 const PAGE_ENTRIES_MAX: usize = 16 << 10;
@@ -126,14 +126,22 @@ pub fn set_attribute(
 
 pub fn alter(
     found: &File,
-    mode: Option<u32>,
+    (mode, group): (Option<u32>, Option<Group>),
     size: Option<u64>,
     times: [Option<Time>; 2],
 ) -> io::Result<()> {
-    let kind = found.metadata()?.file_type();
+    let metadata = found.metadata()?;
+    let kind = metadata.file_type();
+    if let Some(group) = group {
+        let group = match group {
+            Group::Other(number) => Some(Gid::from_raw_unchecked(number)),
+            // If the file seems to have that group already, the rank means no change.
+            Group::Own => Stat::from(&metadata).group.map(|_| rustix::process::getegid()),
+        };
+        rustix::fs::chownat(found, "", None, group, AtFlags::EMPTY_PATH)?;
+    }
     if let Some(mode) = mode {
-        // On a directory, the set-group-id bit only chooses the group of new files.
-        let mode = permissions(mode).bits() | if kind.is_dir() { mode & libc::S_ISGID } else { 0 };
+        let mode = permissions(mode).bits() | mode & libc::S_ISGID;
         std::fs::set_permissions(path_of(found), Permissions::from_mode(mode))?;
     }
     if let Some(size) = size {

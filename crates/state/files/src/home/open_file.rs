@@ -41,7 +41,7 @@ pub fn error_number(error: io::Error) -> i32 {
 impl OpenFile {
     pub fn new(home: &Home, file: File, readable: bool) -> io::Result<Self> {
         let stat = calls::stat(&file)?;
-        if !stat.is_regular() {
+        if !(stat.is_regular() || stat.is_directory() && !readable) {
             return Err(Errno::NXIO.into());
         }
         let (nfs, file, number) = (NfsCache::of(&file), Arc::new(file), stat.number());

@@ -82,9 +82,9 @@ impl Session {
             Request::Stat(target) => {
                 return calls::stat(&*files.find(home, &target)?).map(Answer::Stat);
             }
-            Request::Alter { target, mode, size, times } => {
+            Request::Alter { target, mode, group, size, times } => {
                 let found = files.find(home, &target)?;
-                calls::alter(&found, mode, size, times)?;
+                calls::alter(&found, (mode, group), size, times)?;
                 return calls::stat(&found).map(Answer::Stat);
             }
             Request::ReadLink(target) => {
@@ -102,6 +102,10 @@ impl Session {
                     return Err(home.refuse(&name_of(&*found), Refusal::Special));
                 }
                 return files.add(home, handle, reopen(&found, flags)?, flags);
+            }
+            Request::OpenDirectory { target, handle } => {
+                let directory = reopen(&*files.find(home, &target)?, OFlags::DIRECTORY)?;
+                files.open.insert(handle, OpenFile::new(home, directory, false)?);
             }
             Request::Create { path, handle, flags, mode, .. } => {
                 let flags = allowed(flags) | OFlags::CREATE;

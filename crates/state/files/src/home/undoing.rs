@@ -215,8 +215,10 @@ fn changes(
         Request::Open { target, flags, .. } if truncates(flags) => {
             Vec::from_iter(emptying(find(target)?))
         }
-        Request::Alter { target, mode, size, .. } => {
-            let (file, other) = (find(target)?, mode.map_or(Edit::Times, |_| Edit::Attributes));
+        Request::Alter { target, mode, group, size, .. } => {
+            let other =
+                if mode.is_some() || group.is_some() { Edit::Attributes } else { Edit::Times };
+            let file = find(target)?;
             let edits = size.map(Edit::Resize).into_iter().chain([other]);
             edits.map(|edit| Call::Edit(file.clone(), edit)).collect()
         }

@@ -2,8 +2,10 @@
 
 use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
+use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
+use rustix::process::{Gid, getegid, geteuid, getgroups};
 use serde::{Deserialize, Serialize};
 
 /// As the kernel's `timespec`. Models stamp files with dates before 1970.
@@ -59,6 +61,8 @@ pub struct Stat {
     /// As in [`Identity`].
     pub generation: u64,
     pub mode: u32,
+    /// Absent if ranks are to take the file's group for their own.
+    pub group: Option<u32>,
     pub links: u32,
     pub size: u64,
     pub blocks: u64,
@@ -75,6 +79,7 @@ impl From<&Metadata> for Stat {
             inode: file.ino(),
             generation: 0,
             mode: file.mode(),
+            group: shown_group(file.gid()),
             links: file.nlink() as u32,
             size: file.size(),
             blocks: file.blocks(),
@@ -83,6 +88,16 @@ impl From<&Metadata> for Stat {
             changed: Duration::new(file.ctime().max(0) as u64, file.ctime_nsec() as u32),
         }
     }
+}
+
+/// A rank's own group stands for the user's primary one. Root's tools stop where they cannot give a copy its
+/// group, as on a node's own disk, so root is shown only those that it is in.
+fn shown_group(group: u32) -> Option<u32> {
+    static IDS: LazyLock<(Gid, Option<Vec<Gid>>)> =
+        LazyLock::new(|| (getegid(), geteuid().is_root().then(|| getgroups().unwrap_or_default())));
+    let (primary, roots) = &*IDS;
+    let is_shown = roots.as_ref().is_none_or(|all| all.iter().any(|it| it.as_raw() == group));
+    (is_shown && group != primary.as_raw()).then_some(group)
 }
 
 /// Whether a change may be unknown to an answer that is still believed, even if home's clocks disagree by seconds.

@@ -1,19 +1,20 @@
-//! A file's mode, size, times and extended attributes.
+//! A file's mode, group, size, times and extended attributes.
 
 use std::ffi::OsStr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use causeway_watch::mounted::HAS_RENAMED;
+use causeway_watch::mounted::{GROUP, HAS_RENAMED};
 use fuser::{INodeNo, SetAttr, TimeOrNow};
 
 use super::following::Reach;
 use super::forwarded::name_at_home;
 use super::holds::Confirmation;
+use super::lookup::stat_in;
 use super::numbers::NUMBERS_ATTRIBUTE;
 use super::volume::Volume;
 use super::waits::WAITS_ATTRIBUTE;
-use crate::protocol::{Answer, Handle, Outcome, Request, Target, Time};
+use crate::protocol::{Answer, Group, Handle, Outcome, Request, Target, Time};
 
 impl Volume {
     pub fn alter(
@@ -37,7 +38,7 @@ impl Volume {
         let mode = changes.mode.map(|mode| mode.bits().into());
         let request = move |target| {
             let target = handle.map_or(target, Target::Open);
-            Request::Alter { target, mode, size: changes.size, times }
+            Request::Alter { target, mode, group: None, size: changes.size, times }
         };
         let cuts_by_name = changes.size.is_some() && handle.is_none();
         let is_meant = !cuts_by_name
@@ -88,6 +89,14 @@ impl Volume {
             let has_renamed = self.session.forwarded.lock().unwrap().have_renamed.remove(&thread);
             return then(has_renamed.then(|| Answer::Bytes(Bytes::new())).ok_or(libc::ENODATA));
         }
+        if text == GROUP {
+            return self.describe(self.horizon(thread), number, |outcome| {
+                then(stat_in(outcome).map(|stat| {
+                    let group = stat.group.into_iter().flat_map(u32::to_ne_bytes);
+                    Answer::Bytes(stat.number().to_ne_bytes().into_iter().chain(group).collect())
+                }))
+            });
+        }
         // The kernel itself asks before it cuts or writes a file. No program has capabilities on this mount.
         if text == "security.capability" {
             return then(Err(libc::ENODATA));
@@ -136,6 +145,18 @@ impl Volume {
         flags: u32,
         then: impl FnOnce(Outcome) + Send + 'static,
     ) {
+        if let Some(value) = value.filter(|_| name == GROUP) {
+            let group =
+                Some(value.try_into().map(u32::from_ne_bytes).map_or(Group::Own, Group::Other));
+            let request = move |target| Request::Alter {
+                target,
+                mode: None,
+                group,
+                size: None,
+                times: [None; 2],
+            };
+            return self.change((number, Reach::Anyhow), request, then);
+        }
         let (name, value) = (name_at_home(name), value.map(Bytes::copy_from_slice));
         let request = move |target| Request::SetAttribute {
             target,

@@ -7,7 +7,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use causeway_watch::mounted::TRUE_POSITION;
+use causeway_watch::mounted::{LOCK_DIRECTORY, TRUE_POSITION};
 use fuser::{
     AccessFlags, Errno, FallocateFlags, FileHandle, FileType, FopenFlags, INodeNo, InitFlags,
     IoctlFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
@@ -416,7 +416,7 @@ impl fuser::Filesystem for Filesystem {
         _: OpenFlags,
         reply: ReplyEmpty,
     ) {
-        self.0.state().listings.remove(&Handle(handle.0));
+        self.0.close_directory(Handle(handle.0));
         reply.ok();
     }
 
@@ -502,6 +502,7 @@ impl fuser::Filesystem for Filesystem {
             TRUE_POSITION => {
                 self.0.tell_true_position((caller.pid(), ino, Handle(handle.0)), input, reply)
             }
+            LOCK_DIRECTORY => self.0.lock_directory(ino, Handle(handle.0), input, reply),
             NUMBER_AT_HOME => self.0.tell_number_at_home(ino, Handle(handle.0), reply),
             _ => self.0.describe_locks(Handle(handle.0), command, room, reply),
         }

@@ -18,6 +18,17 @@ const DESCRIBE_LOCKS: u32 = 0x9000_4301;
 /// `_IOR('C', 16, uint64_t[2])`: see [`Request::CountUsers`].
 const COUNT_USERS: u32 = 0x8010_4310;
 
+/// The lock that a keeper asks for on a directory, and whether that is about its place in the queue.
+pub fn directory_lock(operation: &[u8]) -> Option<(Lock, bool)> {
+    let operation = i32::from_ne_bytes(operation.try_into().ok()?);
+    let lock = match operation & !libc::LOCK_NB {
+        libc::LOCK_SH => Lock::Shared,
+        libc::LOCK_EX => Lock::Exclusive,
+        _ => Lock::None,
+    };
+    Some((lock, operation & (libc::LOCK_NB | libc::LOCK_UN) == 0))
+}
+
 impl Volume {
     /// With a `waiter`, tries until it has the lock or that request is interrupted.
     pub fn lock(
@@ -72,8 +83,46 @@ impl Volume {
         outcome.await
     }
 
+    /// Answers a keeper's [`LOCK_DIRECTORY`](causeway_watch::mounted::LOCK_DIRECTORY).
+    pub fn lock_directory(
+        self: &Arc<Self>,
+        inode: INodeNo,
+        handle: Handle,
+        operation: &[u8],
+        reply: ReplyIoctl,
+    ) {
+        let request = match directory_lock(operation) {
+            Some((lock, true)) => Request::Queue { handle, lock },
+            Some((lock, false)) => Request::Lock { handle, lock, records: None },
+            None => return reply.error(Errno::EINVAL),
+        };
+        if self.state().locked_directories.insert(handle) {
+            // If this fails, so does the lock.
+            self.call_about(inode, move |target| Request::OpenDirectory { target, handle }, drop);
+        }
+        self.after_stores(|volume| {
+            volume.change_names(request, |volume, _, outcome| {
+                volume.with_fresh_pages(|| match outcome {
+                    Ok(_) => reply.ioctl(0, &[]),
+                    Err(libc::ESTALE) => reply.error(Errno::ENOLCK),
+                    failed => reply.error(errno(failed)),
+                })
+            })
+        });
+    }
+
+    pub fn close_directory(self: &Arc<Self>, handle: Handle) {
+        self.state().listings.remove(&handle);
+        if self.state().locked_directories.remove(&handle) {
+            self.after_stores(move |volume| volume.session.defer(Request::Close(handle), drop));
+        }
+    }
+
     pub fn describe_locks(&self, handle: Handle, command: u32, room: u32, reply: ReplyIoctl) {
-        let has_locked = self.state().files.get(&handle).is_some_and(|file| file.has_locked);
+        let state = self.state();
+        let has_locked = state.files.get(&handle).is_some_and(|file| file.has_locked)
+            || state.locked_directories.contains(&handle);
+        drop(state);
         let request = match command {
             DESCRIBE_LOCKS if has_locked => Request::DescribeLocks(handle),
             DESCRIBE_LOCKS => return reply.ioctl(0, &[]),

@@ -199,7 +199,7 @@ impl Volume {
         &self,
         state: &mut State,
         (parent, name): (INodeNo, &OsStr),
-        sighting: Sighting,
+        mut sighting: Sighting,
         asked: Asked,
     ) -> bool {
         let Some(directory) = state.inodes.find(parent) else { return false };
@@ -211,7 +211,7 @@ impl Volume {
             None => sighting.file.is_some_and(|stat| self.is_fresh(&stat)),
         };
         names.set(name, file, asked, fence);
-        names.note_prospects(sighting.writable_device, sighting.census, asked);
+        names.note_prospects(&mut sighting, asked);
         let moved_to = sighting.moved_to.map(PathBuf::from).filter(|path| *path != directory.path);
         let has_moved = moved_to.map(|path| directory.path = path).is_some();
         if is_news || has_moved {

@@ -8,6 +8,7 @@ use fuser::INodeNo;
 
 use super::knowledge::Asked;
 use crate::census::{Census, Family, fingerprint};
+use crate::protocol::Sighting;
 
 /// Past this many, all is forgotten. That costs one round trip.
 const ENTRIES_MAX: usize = 64 << 10;
@@ -30,6 +31,8 @@ pub struct Names {
     used: VecDeque<OsString>,
     /// Home's device, if home expects that files can be made and removed here.
     pub writable_device: Option<u64>,
+    /// As in [`Sighting`].
+    pub new_group: Option<u32>,
 }
 
 pub enum Finding {
@@ -116,14 +119,11 @@ impl Names {
         }
     }
 
-    pub fn note_prospects(
-        &mut self,
-        writable_device: Option<u64>,
-        census: Option<Census>,
-        asked: Asked,
-    ) {
-        self.writable_device = writable_device;
-        if let Some(Census { family, names }) = census.filter(|_| asked.stamp > self.cleared) {
+    pub fn note_prospects(&mut self, sighting: &mut Sighting, asked: Asked) {
+        (self.writable_device, self.new_group) = (sighting.writable_device, sighting.new_group);
+        if let Some(Census { family, names }) =
+            sighting.census.take().filter(|_| asked.stamp > self.cleared)
+        {
             self.censuses.retain(|_, (_, asked)| asked.is_current(Horizon::default()));
             self.censuses.insert(family, (names.into_iter().collect(), asked));
         }

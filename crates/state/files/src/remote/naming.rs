@@ -148,7 +148,7 @@ impl Volume {
             });
         };
         let number = self.session.new_provisional_number();
-        let stat = new_file(device, number, mode);
+        let stat = new_file(device, number, mode, state.inodes.get(parent).names.new_group);
         // Without `O_TRUNC`, the file is empty only if the name really was free.
         let asked = if flags as i32 & libc::O_TRUNC != 0 { self.asking() } else { absent };
         let volume = self.clone();
@@ -270,7 +270,7 @@ impl Volume {
     }
 }
 
-fn new_file(device: u64, number: u64, mode: NewMode) -> Stat {
+fn new_file(device: u64, number: u64, mode: NewMode, group: Option<u32>) -> Stat {
     let now = SystemTime::now().into();
     Stat {
         device,
@@ -278,6 +278,7 @@ fn new_file(device: u64, number: u64, mode: NewMode) -> Stat {
         inode: inode_number(device, number),
         generation: 0,
         mode: libc::S_IFREG | mode.asked & !mode.umask & 0o1777,
+        group,
         links: 1,
         size: 0,
         blocks: 0,

@@ -4,15 +4,13 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
+use causeway_watch::mounted::{BLOCK_BYTES, REGROUPED_BLOCK_BYTES};
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, LockType, ReplyAttr,
     ReplyCreate, ReplyData, ReplyEmpty, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
 };
 
 use crate::protocol::{Answer, FileTime, Handle, Lock, Outcome, Stat};
-
-/// Programs size their buffers by this, and each request costs a trip through this process.
-const BLOCK_SIZE_HINT: u32 = 128 << 10;
 
 const NAME_BYTES_MAX: u32 = 255;
 
@@ -32,7 +30,7 @@ pub fn kind(mode: u32) -> FileType {
     }
 }
 
-/// Home's user ids mean nothing here. Home checks each access as the user who runs the job.
+/// Home's user ids mean nothing here. Home checks each access as the user who runs the job. The keeper shows the group.
 pub fn attributes(stat: &Stat) -> FileAttr {
     FileAttr {
         ino: INodeNo(stat.number()),
@@ -48,7 +46,7 @@ pub fn attributes(stat: &Stat) -> FileAttr {
         uid: rustix::process::getuid().as_raw(),
         gid: rustix::process::getgid().as_raw(),
         rdev: 0,
-        blksize: BLOCK_SIZE_HINT,
+        blksize: stat.group.map_or(BLOCK_BYTES, |_| REGROUPED_BLOCK_BYTES),
         flags: 0,
     }
 }
@@ -62,6 +60,7 @@ pub fn waypoint(path: &Path) -> Stat {
         inode,
         generation: 0,
         mode,
+        group: None,
         links: 2,
         size: 0,
         blocks: 0,

@@ -46,6 +46,8 @@ pub struct State {
     pub holds: Holds,
     /// The requests that wait for a lock and have not been interrupted.
     pub lock_waiters: HashSet<u64>,
+    /// The open directories that home has open too, since a lock was asked for.
+    pub locked_directories: HashSet<Handle>,
     /// The files, other than code, of which the kernel has read pages.
     pub mapped: HashSet<INodeNo>,
     /// How far the node may write ahead, on each of home's devices.
@@ -113,6 +115,7 @@ impl Volume {
             listings: HashMap::new(),
             holds: Holds::default(),
             lock_waiters: HashSet::new(),
+            locked_directories: HashSet::new(),
             mapped: HashSet::new(),
             rooms: HashMap::new(),
             has_exposed_mappings: false,

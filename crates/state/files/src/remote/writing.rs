@@ -140,7 +140,8 @@ impl Volume {
         known.resize(size);
         let (target, stat) = (Target::Open(handle), known.stat);
         inode.changed = self.session.fence.stamp();
-        let request = Request::Alter { target, mode: None, size: Some(size), times: [None; 2] };
+        let request =
+            Request::Alter { target, mode: None, group: None, size: Some(size), times: [None; 2] };
         self.session.defer(request.deferred(), drop);
         Some(stat)
     }

@@ -89,6 +89,7 @@ impl Session {
         let census = wants_census.then(|| home.censuses.take(directory, name, home.rooms.mounts()));
         Ok(Sighting {
             writable_device: (is_plain && may_change && has_inodes).then_some(metadata.dev()),
+            new_group: Stat::from(&metadata).group.filter(|_| metadata.mode() & libc::S_ISGID != 0),
             room: Some((metadata.dev(), room)),
             census: census.and_then(Result::ok).flatten(),
             ..Sighting::default()

@@ -170,7 +170,7 @@ fn damaged_requests_and_replies_are_refused_or_harmless() {
         Request::Write { handle, place: Place::At(5), bytes: "text".into(), deferred: false },
         Request::Read { handle, offset: u64::MAX - 1, length: u32::MAX },
         Request::Look(handle),
-        Request::Alter { target: Target::Open(handle), mode: None, size: None, times },
+        Request::Alter { target: Target::Open(handle), mode: None, group: None, size: None, times },
         Request::Lock { handle, lock, records: Some(records.clone()) },
         Request::FindConflict { handle, lock, records },
         Request::List { target: Target::Path(root.clone().into()), position: 0 },

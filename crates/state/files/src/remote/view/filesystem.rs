@@ -7,6 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
+use causeway_watch::mounted::LOCK_DIRECTORY;
 use fuser::{
     AccessFlags, Errno, FileHandle, FileType, FopenFlags, Generation, INodeNo, IoctlFlags,
     KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate,
@@ -18,8 +19,9 @@ use fuser::{
 use super::numbers::stat_of;
 use super::reading::Opened;
 use super::{Node, View};
-use crate::protocol::{Answer, Stat};
+use crate::protocol::{Answer, Lock, Stat};
 use crate::remote::filesystem::Filesystem;
+use crate::remote::locks::directory_lock;
 use crate::remote::replies::{attributes, done, errno, extended, kind, waypoint};
 use crate::sight::{Change, Query};
 
@@ -359,6 +361,13 @@ impl fuser::Filesystem for ViewFilesystem {
     ) {
         match self.is_target(ino) {
             true => self.targets.ioctl(caller, ino, handle, flags, command, input, room, reply),
+            // As for a file.
+            false if command == LOCK_DIRECTORY => match directory_lock(input) {
+                Some((Lock::Exclusive, _)) => {
+                    self.refuse(self.path(ino), Change::Content, |error| reply.error(error))
+                }
+                _ => reply.ioctl(0, &[]),
+            },
             false => reply.error(Errno::ENOTTY),
         }
     }

@@ -24,5 +24,5 @@ pub fn stat_of(path: &Path, node: &Node) -> Stat {
         }
         Node::Target => unreachable!("targets have their own volume"),
     };
-    Stat { device: 0, inode, ..stat }
+    Stat { device: 0, inode, group: None, ..stat }
 }

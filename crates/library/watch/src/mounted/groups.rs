@@ -1,0 +1,49 @@
+//! Files' groups. A rank's user namespace has one, and the kernel lets nobody change a file of any other. So the
+//! mount gives every file the rank's own, and marks those that have another at home by their block size.
+
+use rustix::fs::{AtFlags, XattrFlags};
+use rustix::io::Errno;
+
+use super::{BLOCK_BYTES, GROUP, Mounts, REGROUPED_BLOCK_BYTES};
+use crate::conceal::Answer;
+use crate::groups::ChownCall;
+use crate::status::{Shown, StatCall};
+use crate::thread::Thread;
+
+/// The name may pass to another file between two calls, though hardly so often in a row.
+const TRIES_MAX: usize = 8;
+
+/// The one number that a thread's namespace has, by its `uid_map` or `gid_map`. A moved rank's are not its keeper's.
+fn own_id(thread: Thread, map: &str) -> Option<u32> {
+    let map = std::fs::read_to_string(format!("/proc/{}/{map}", thread.0)).ok()?;
+    map.split_whitespace().next()?.parse().ok()
+}
+
+impl Mounts {
+    pub(super) fn show_group(&self, thread: Thread, call: StatCall) -> Option<Answer> {
+        let known = call.peek().filter(|known| known.stx_blksize == REGROUPED_BLOCK_BYTES)?;
+        self.devices.contains(&(known.stx_dev_major, known.stx_dev_minor)).then_some(())?;
+        let (user, own_group) = own_id(thread, "uid_map").zip(own_id(thread, "gid_map"))?;
+        let correct = |shown: Shown| {
+            let mut value = [0; 12];
+            let get = if call.follows() { rustix::fs::getxattr } else { rustix::fs::lgetxattr };
+            let length = get(&call.path, GROUP, &mut value[..]).ok()?;
+            let group = value[..length].strip_prefix(&shown.inode.to_ne_bytes())?;
+            let group = group.try_into().map_or(own_group, u32::from_ne_bytes);
+            Some(Shown { user, group, block_bytes: BLOCK_BYTES, ..shown })
+        };
+        (0..TRIES_MAX).find_map(|_| call.answer(correct))
+    }
+
+    pub(super) fn change_group(&self, thread: Thread, call: ChownCall) -> Option<Answer> {
+        let (group, unfollowed) = (call.group?, call.flags & AtFlags::SYMLINK_NOFOLLOW);
+        self.device(&call.path, unfollowed)?;
+        if call.user.is_some() && call.user != own_id(thread, "uid_map") {
+            return Some(Answer::of(Err(Errno::PERM.into())));
+        }
+        let other = (group != own_id(thread, "gid_map")?).then(|| group.to_ne_bytes());
+        let set = if unfollowed.is_empty() { rustix::fs::setxattr } else { rustix::fs::lsetxattr };
+        let changed = set(&call.path, GROUP, other.as_slice().as_flattened(), XattrFlags::empty());
+        Some(Answer::of(changed.map(|()| 0).map_err(Into::into)))
+    }
+}
