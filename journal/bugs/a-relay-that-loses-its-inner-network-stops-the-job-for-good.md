@@ -16,4 +16,6 @@
 
 The cause was as read. A relay that has heard no member and no sibling for 4 s says so in its advert, which now goes over every wide-area hop. Far relays use it only if all of that domain's say the same, and count a disruption, so that ranks send again. Home believes nothing else in a cloud's advert.
 
+That flag has since been replaced: see [two relays that hear only each other](two-relays-that-hear-only-each-other-stop-the-job.md).
+
 The health of the siblings alone was the first idea. With two relays both then look stranded. The health of members' hops would take 20 s, since a relay seldom pings them, but their own pings come every 1.5 s.

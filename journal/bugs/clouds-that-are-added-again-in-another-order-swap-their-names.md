@@ -1,6 +1,6 @@
 # Two clouds that are deleted and added again in another order swap their names, and `shrink east` empties west
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/clouds-that-are-added-again-in-another-order-swap-their-names`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -11,3 +11,9 @@ East and west are revoked and deleted from the file. Later west is added, then e
 new east. `shrink model east` moves no rank, releases west's node and exits with 0. East is switched off, and the job fails with 1.
 `status model` shows the rank in east in one table and in west in the next. Commands print only a `WARN` line about the roster.
 It showed in 2 of 2 runs, and the control (east added first) is right. The last release has it too.
+
+## The fix
+
+The cause was as read. The rule that a name passes to the higher generation held only for an id that was new to the host. It holds for a known id too, so the older namesake is forgotten, and comes back with its own notice. `two_names_can_change_places_though_each_comes_alone` tries both orders. It costs nothing.
+
+Sending all domains in one notice would have mended the swap, but not a host that has only one half of it from a witness.

@@ -1,6 +1,6 @@
 # `revoke` drops the cluster file's owner and group, so the relay cannot read it and nobody is shut out
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/revoke-takes-the-cluster-file-from-the-relays-group`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -12,3 +12,9 @@ and leaves the file `root:root` with mode 640. The relay logs "Permission denied
 No daemon of that user can read the file at its next start. `add-domain` writes the file in the same way.
 It showed in 2 of 2 runs, and the control (mode 644) is right. The last release does not have it: it came with the fix of
 `revoke-and-add-domain-make-a-private-cluster-file-readable-by-all`.
+
+## The fix
+
+The cause was as read. `replace_file` gives every file that it replaces the old one's owner, group and access list before the rename, so the same holds for credentials that root issues again for a service account. If the owner cannot be kept, the command fails and the file stays, unless everybody may read it anyway.
+
+Writing in place would keep all of that for nothing, but a daemon could then read half a file.

@@ -2,7 +2,6 @@
 //! certificate's only name says which: `relay.d2.g1.causeway`.
 
 use std::fs;
-use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
@@ -13,6 +12,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use crate::file::{Cluster, Domain};
+use crate::replace::replace_file;
 
 /// The name that every certificate also has. TLS checks this one; we check the grant afterwards.
 pub const SERVER_NAME: &str = "causeway";
@@ -168,20 +168,4 @@ fn write_private(path: &Path, text: &str) -> anyhow::Result<()> {
     let directory = path.parent().context("credentials have a directory")?;
     fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
     replace_file(path, text, 0o600)
-}
-
-/// Writes a whole file or nothing, since daemons may read it at any moment.
-pub fn replace_file(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
-    let write = || {
-        // A link stays, or the file that the daemons read would miss a revocation.
-        let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
-        let directory = path.parent().context("it is not in a directory")?;
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        file.as_file().set_permissions(fs::Permissions::from_mode(mode))?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist(&path)?;
-        anyhow::Ok(fs::File::open(directory)?.sync_all()?)
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -9,8 +9,9 @@ use std::time::SystemTime;
 use anyhow::{Context, ensure};
 use causeway_wire::{DomainId, Role};
 
-use crate::credentials::{Authority, Credentials, Grant, replace_file};
+use crate::credentials::{Authority, Credentials, Grant};
 use crate::file::{Cluster, Domain, Registrar, Relay};
+use crate::replace::replace_file;
 use crate::rules;
 
 /// The name that [`init`] gives the cluster file.

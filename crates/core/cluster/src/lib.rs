@@ -3,10 +3,12 @@
 mod credentials;
 mod file;
 mod init;
+mod replace;
 mod rules;
 mod tls;
 
-pub use credentials::{Credentials, Grant, SERVER_NAME, replace_file, role_name};
+pub use credentials::{Credentials, Grant, SERVER_NAME, role_name};
 pub use file::{Cluster, Domain, Registrar, Relay};
 pub use init::{CLUSTER_FILE, DomainPlan, add_domain, init, revoke};
+pub use replace::replace_file;
 pub use rules::{Mistake, check, check_name};

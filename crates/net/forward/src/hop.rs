@@ -7,6 +7,7 @@ use causeway_wire::{DomainId, HostId, Lane};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use crate::absent::Absent;
 use crate::credit::{Allowance, Ledger};
 use crate::liveness::{Health, Liveness};
 use crate::outbox::Outbox;
@@ -43,6 +44,9 @@ pub struct Hop {
     pub(crate) allowances: FxHashMap<(DomainId, Lane), Allowance>,
     pub(crate) ledgers: FxHashMap<(DomainId, Lane), Ledger>,
     pub(crate) advert: Advert,
+    /// The hosts that the relay at the other end has said it lacks, and those that this one has.
+    pub(crate) absent_there: Absent,
+    pub(crate) absent_here: Absent,
     pub(crate) liveness: Liveness,
     pub(crate) heard_at: Duration,
     /// It has carried something since the last ping that makes its health matter.
@@ -139,6 +143,8 @@ impl Hops {
             allowances: FxHashMap::default(),
             ledgers: FxHashMap::default(),
             advert: Advert::default(),
+            absent_there: Absent::default(),
+            absent_here: Absent::default(),
             liveness: Liveness::new(relation.down_after(), round_trip, now),
             heard_at: now,
             is_used: false,

@@ -5,6 +5,7 @@
 //! on the [`Event`]s that follow. `routes` picks the next hop, whose `outbox` holds the packet.
 //! `turns` has the one rule for when an outbox is written.
 
+mod absent;
 mod credit;
 mod dials;
 mod forwarder;

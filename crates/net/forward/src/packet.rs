@@ -182,6 +182,11 @@ pub enum Signal {
         window: u64,
     },
     Advert(Advert),
+    /// Relay to a member or a far relay: whether this host of its domain is connected to it.
+    Presence {
+        host: HostId,
+        is_connected: bool,
+    },
 }
 
 #[cfg(test)]

@@ -15,15 +15,13 @@ use crate::relation::Relation;
 /// A link with this much queued is at its limit, and what needs no order spills over to the others.
 const SPILL_BYTES: usize = 4 * CHUNK_BYTES;
 
-/// What a relay can reach. It tells its members and the other domains, of which only a cloud sends through it.
+/// What a relay can reach. It tells its members, and home's relays tell the clouds'.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Advert {
     /// Counts up, since adverts can pass each other when a link changes carrier.
     pub version: u64,
     pub domains: BTreeMap<DomainId, Health>,
     pub disruptions: u64,
-    /// It hears nobody in its own domain.
-    pub is_stranded: bool,
 }
 
 /// The best hops toward one domain, in the order of their hosts.
@@ -38,7 +36,12 @@ struct NextHops {
 impl NextHops {
     /// The highest hash wins, so that losing a relay moves only the keys that used it.
     fn by_hash(&self, key: u64) -> Option<HopId> {
-        self.hops.iter().max_by_key(|(relay, _)| mix(key ^ relay.0)).map(|(_, hop)| *hop)
+        self.by_hash_among(key, |_| true)
+    }
+
+    fn by_hash_among(&self, key: u64, is_fit: impl Fn(HopId) -> bool) -> Option<HopId> {
+        let fit = self.hops.iter().filter(|(_, hop)| is_fit(*hop));
+        fit.max_by_key(|(relay, _)| mix(key ^ relay.0)).map(|(_, hop)| *hop)
     }
 }
 
@@ -62,14 +65,7 @@ impl Routes {
             let inside = relays.iter().filter(|hop| hop.peer.domain() == domain);
             // No path to this host's own domain leads through another.
             let others = relays.iter().filter(|_| domain != own.domain());
-            let way_in = |may_be_stranded: bool| {
-                let usable =
-                    inside.clone().filter(|hop| may_be_stranded || !hop.advert.is_stranded);
-                best(usable.map(|hop| (*hop, hop.worth())))
-            };
-            // The only relay of a domain that has no node yet is stranded too.
-            let mut path = way_in(false)
-                .or_else(|| way_in(true))
+            let mut path = best(inside.map(|hop| (*hop, hop.worth())))
                 .or_else(|| best(others.map(|hop| (*hop, onward(hop, domain)))))?;
             let partner = self.partner(own, domain);
             path.partner =
@@ -127,7 +123,8 @@ impl Routes {
             ids.max_by_key(|id| hops[*id].room(to.domain(), header.lane))
         };
         let has_room = |id: &HopId| hops[*id].queued_bytes(header.lane) < SPILL_BYTES;
-        match (header.kind, header.lane) {
+        let pair = header.source.0.rotate_left(17) ^ to.0;
+        let first = match (header.kind, header.lane) {
             // A node sends all its deferred datagrams to one relay, so that they share its writes.
             (Kind::Deferred, _) if !is_relay => path.by_hash(own.0),
             // It takes them from that relay too, which the relay on the other side can work out.
@@ -141,8 +138,14 @@ impl Routes {
             (_, lane) => path
                 .partner
                 .filter(|id| lane != Lane::Small || !hops[*id].starts_slowly)
-                .or_else(|| path.by_hash(header.source.0.rotate_left(17) ^ to.0)),
-        }
+                .or_else(|| path.by_hash(pair)),
+        }?;
+        let reaches = |id: HopId| !hops[id].absent_there.contains(to);
+        Some(if reaches(first) {
+            first
+        } else {
+            path.by_hash_among(pair, reaches).unwrap_or(first)
+        })
     }
 }
 

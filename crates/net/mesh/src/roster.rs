@@ -161,21 +161,19 @@ fn raise_generation(domains: &mut [Domain], news: &Domain) {
 /// Addresses change only on the word of a file or of a relay nearer to home. A domain is forgotten only
 /// when its name passes to one that was added later, which has the higher generation.
 fn merge(domains: &mut Vec<Domain>, news: Domain, authoritative: bool) {
-    let known = domains.iter().position(|domain| domain.id == news.id);
+    let is_known = domains.iter().any(|domain| domain.id == news.id);
     let is_namesake = |other: &Domain| other.name == news.name && other.id != news.id;
     let age = |domain: &Domain| (domain.generation, domain.id);
     if domains.iter().any(|other| is_namesake(other) && age(other) > age(&news)) {
         return;
     }
-    match known {
-        None => {
-            domains.retain(|other| !is_namesake(other));
-            domains.push(news);
-        }
-        Some(at) if authoritative => {
-            domains[at] = Domain { generation: domains[at].generation, ..news };
-        }
-        Some(_) => {}
+    if is_known && !authoritative {
+        return;
+    }
+    domains.retain(|other| !is_namesake(other));
+    match domains.iter_mut().find(|domain| domain.id == news.id) {
+        Some(known) => *known = Domain { generation: known.generation, ..news },
+        None => domains.push(news),
     }
 }
 
@@ -266,6 +264,20 @@ mod tests {
         let known = learn(&[home.clone(), old.clone()], vec![new.clone()], true);
         assert_eq!(known, [home, new]);
         assert_eq!(learn(&known, vec![old], true), known);
+    }
+
+    #[test]
+    fn two_names_can_change_places_though_each_comes_alone() {
+        let home = domain("home", 0, 1);
+        let old = [home.clone(), domain("east", 1, 2), domain("west", 2, 2)];
+        let new = [home, domain("west", 1, 900), domain("east", 2, 901)];
+        let learnt = |order: [usize; 2]| {
+            let mut known = old.to_vec();
+            order.into_iter().for_each(|at| known = learn(&known, vec![new[at].clone()], true));
+            known.sort_by_key(|domain| domain.id);
+            known
+        };
+        assert_eq!([learnt([1, 2]), learnt([2, 1])], [new.clone(), new.clone()]);
     }
 
     #[test]

@@ -62,7 +62,7 @@ impl Forwarder {
             if destination == self.own {
                 received.arrivals.push((header, payload));
             } else {
-                self.forward(header, payload, &mut receipt, now);
+                self.forward(from, header, payload, &mut receipt, now);
             }
             if let Some(receipt) = receipt {
                 self.repay(receipt, lane, now);
@@ -74,12 +74,17 @@ impl Forwarder {
     #[inline]
     fn forward(
         &mut self,
+        from: HopId,
         mut header: Header,
         payload: &[u8],
         receipt: &mut Option<Receipt>,
         now: Duration,
     ) {
-        let Some(next) = self.route(&mut header, payload.len(), now) else {
+        let next = self.route(&mut header, payload.len(), now);
+        if next.is_none_or(|next| self.hops[next].peer != header.destination) {
+            self.tell_of_absence(from, header.destination, now);
+        }
+        let Some(next) = next else {
             self.counters.unroutable_packets += 1;
             return;
         };
@@ -137,10 +142,10 @@ impl Forwarder {
                 }
             }
             Signal::Advert(advert) if hop.relation.leads_up(hop.peer) => self.hear(id, advert),
-            Signal::Advert(Advert { version, is_stranded, .. })
-                if hop.relation == Relation::Wide =>
+            Signal::Presence { host, is_connected }
+                if matches!(hop.relation, Relation::Uplink | Relation::Wide) =>
             {
-                self.hear(id, Advert { version, is_stranded, ..Advert::default() });
+                hop.absent_there.learn(host, is_connected)?;
             }
             _ => bail!("it sent a signal that is not its to send"),
         }
@@ -153,13 +158,11 @@ impl Forwarder {
             return;
         }
         let is_disrupted = hop.has_advert() && advert.disruptions != hop.advert.disruptions;
-        let has_dropped =
-            hop.relation == Relation::Wide && advert.is_stranded && !hop.advert.is_stranded;
         hop.advert = advert;
         // Home's troubles with other domains matter to a cloud only if it sends through home.
         let relation = hop.relation;
         let relies = relation == Relation::Uplink
             || self.advert.domains.values().any(|health| *health == Health::Indirect);
-        self.note_change(relation, is_disrupted && relies || has_dropped);
+        self.note_change(relation, is_disrupted && relies);
     }
 }

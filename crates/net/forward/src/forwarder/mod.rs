@@ -1,5 +1,6 @@
 //! A host's hops, the routes over them, and what it can reach.
 
+mod absences;
 mod inbound;
 mod outbound;
 mod watching;
@@ -154,8 +155,7 @@ impl Forwarder {
 
     /// Tells the other end what this relay can reach, if that relies on it.
     pub fn advertise(&mut self, hop: HopId, now: Duration) {
-        let relies = |hop: &Hop| matches!(hop.relation, Relation::Member | Relation::Wide);
-        if self.hops.get(hop).is_some_and(relies) {
+        if self.hops.get(hop).is_some_and(|hop| hop.relation.leads_down(self.own)) {
             self.signal(hop, Lane::Control, &Signal::Advert(self.advert.clone()), now);
         }
     }
@@ -268,6 +268,7 @@ impl Forwarder {
         if let Some(old) = replaced {
             self.close(old, now);
         }
+        self.tell_of_arrival(peer, now);
         self.note_change(relation, replaced.is_some());
     }
 
@@ -324,7 +325,7 @@ impl Forwarder {
         }
         let before = &self.advert;
         if before.version == 0 || (&domains, disruptions) != (&before.domains, before.disruptions) {
-            self.advert = Advert { version: before.version + 1, domains, disruptions, ..*before };
+            self.advert = Advert { version: before.version + 1, domains, disruptions };
         }
     }
 }

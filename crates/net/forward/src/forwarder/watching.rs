@@ -20,9 +20,6 @@ const OVERLOAD_MEMORY: Duration = Duration::from_secs(2);
 /// An overloaded host's writes are large, and it comes round to each neighbour only this often.
 const OVERLOAD_SILENCE: Duration = Duration::from_millis(300);
 
-/// Members and siblings ping a relay more than twice in this time.
-const STRANDED_AFTER: Duration = Duration::from_secs(4);
-
 impl Hop {
     /// Whether a hop that has been used is due a ping.
     fn is_in_doubt(&self, now: Duration) -> bool {
@@ -71,11 +68,7 @@ impl Forwarder {
     /// Pings and judges a hop, and says when to call again, or why the hop must end. Call it on the
     /// thread that reads the hop: time for which that stands still is not held against the other host.
     pub fn watch(&mut self, id: HopId, now: Duration) -> anyhow::Result<Duration> {
-        let Some(hop) = self.hops.get(id) else { anyhow::bail!("it was replaced or refused") };
-        if hop.relation == Relation::Wide {
-            self.judge_own_domain(now);
-        }
-        let hop = &mut self.hops[id];
+        let Some(hop) = self.hops.get_mut(id) else { anyhow::bail!("it was replaced or refused") };
         let idle_at = hop.liveness.pinged_at() + hop.relation.idle_ping();
         if hop.liveness.is_waiting() {
             self.look(id, now)?;
@@ -87,18 +80,6 @@ impl Forwarder {
         }
         self.hops[id].is_unwatched = false;
         Ok(now + TICK)
-    }
-
-    /// A relay that has lost its own domain's network still answers the far relays, so it must tell them.
-    fn judge_own_domain(&mut self, now: Duration) {
-        let is_heard = |hop: &Hop| {
-            matches!(hop.relation, Relation::Member | Relation::Sibling)
-                && hop.silence(now) < STRANDED_AFTER
-        };
-        let is_stranded = !self.hops.iter().any(is_heard);
-        if std::mem::replace(&mut self.advert.is_stranded, is_stranded) != is_stranded {
-            self.advert.version += 1;
-        }
     }
 
     /// Looks at a hop whose ping is unanswered.
