@@ -30,3 +30,9 @@ Serving only files that the colleague owns would stop a project's shared inputs.
 | Withhold files that only their owner can read | Everything, under `umask 077` |
 | Search whole files when they are opened | Reads a data set twice |
 | **The first 64 KiB of any file, and a tar archive's small members** | One read of 64 KiB at each open and uncached read. Compressed copies pass |
+
+The search before each uncached read, and each write over a file's start, took 7.7 µs on a busy machine of 32 AMD EPYC cores (the best of 30 runs of 500, from the page cache).
+Not zeroing its buffer made that 6.7 µs. The `fstat` in it takes 0.6 µs, and reading 1 MiB 48 µs. Each such request has crossed a link of 30 ms or more.
+Remembering the result by the file's change time would save the rest, but a write through a mapping, or one within the clock's tick, does not move that time, so it was not done.
+
+The `tar` crate reads the headers. The parser before it knew only octal sizes, so it stopped at a member of 8 GiB and missed a key behind that.

@@ -2,12 +2,11 @@
 
 use std::ffi::OsString;
 use std::io;
-use std::path::Path;
 use std::process::Stdio;
 
 use anyhow::ensure;
 use causeway_mesh::Stream;
-use causeway_wire::Role;
+use causeway_wire::{Role, codec};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -16,7 +15,10 @@ use crate::console::Variables;
 /// A command sends an [`Invocation`], and gets an [`Outcome`].
 pub const SERVICE: &str = "start-console";
 
-/// How to run `causeway console`.
+/// How to run `causeway console`, which reads this from its standard input.
+///
+/// It takes the environment and the directory on only once it is loaded, since either may lead the
+/// loader to a library that a cloud has written.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Invocation {
     pub environment: Variables,
@@ -35,24 +37,24 @@ pub async fn serve(stream: Stream) -> anyhow::Result<()> {
     ensure!(stream.peer().role() == Role::Operator, "{:?} may not start a console", stream.peer());
     let (mut reader, mut writer) = stream.messages();
     let invocation: Invocation = reader.expect().await?;
-    let directory = Path::new(&invocation.directory).display();
     let refusal = |error| Outcome {
         answer: Vec::new(),
-        complaint: format!("cannot enter {directory}: {error}"),
+        complaint: format!("cannot start a console: {error}"),
     };
     Ok(writer.send(&start(&invocation).await.unwrap_or_else(refusal)).await?)
 }
 
 async fn start(invocation: &Invocation) -> io::Result<Outcome> {
     let mut command = tokio::process::Command::new("/proc/self/exe");
-    command.arg0("causeway").arg("console").current_dir(&invocation.directory);
-    command.env_clear().envs(invocation.environment.iter().cloned());
+    command.arg0("causeway").arg("console").current_dir("/");
+    let read_early = invocation.environment.iter().filter(|(name, _)| name == "CAUSEWAY_LOG");
+    command.env_clear().envs(read_early.cloned());
     let mut child =
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
     let streams = child.stdin.take().zip(child.stdout.take()).zip(child.stderr.take());
     let ((mut input, mut output), mut errors) = streams.expect("they are piped");
     tokio::spawn(async move { child.wait().await });
-    input.write_all(&invocation.input).await?;
+    input.write_all(&codec::frame(invocation)).await?;
     drop(input);
     let (mut answer, mut complaint) = (Vec::new(), Vec::new());
     tokio::try_join!(output.read_to_end(&mut answer), errors.read_to_end(&mut complaint))?;

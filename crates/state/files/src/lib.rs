@@ -17,7 +17,9 @@ mod sight;
 mod watchlist;
 
 pub use blocks::{Fetcher, serve_domain, write_block};
-pub use home::{Marker, MountTable, Scope, Server, Share, Trouble, is_key, real_path};
+pub use home::{
+    Marker, MountTable, Scope, Server, Share, Trouble, is_key, links_on_the_way, real_path,
+};
 pub use programs::{Cargo, Landed, Warehouse};
 pub use protocol::{BlockKey, MountRequest, SESSION_SERVICE};
 pub use remote::{MountPlan, VIEW_SOCKET, id_maps, lies_in_view, mount};

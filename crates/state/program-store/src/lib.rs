@@ -1,6 +1,8 @@
 //! Content hashes of files, and the files that were shipped to this node: the programs and libraries
 //! that a job starts with, and those that an arriving rank has mapped.
 
+mod needs;
+
 use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
 use std::io;
@@ -9,6 +11,7 @@ use std::path::{Component, Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
+pub use needs::{NEEDED_MAX, Needs, expand, search_path};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 

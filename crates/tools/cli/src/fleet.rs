@@ -6,6 +6,7 @@ mod hostlist;
 mod names;
 mod own;
 mod power;
+pub mod reach;
 mod spot;
 
 use std::process::ExitCode;

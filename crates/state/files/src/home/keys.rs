@@ -1,7 +1,8 @@
 //! Knows any cluster's private keys by their text, since a copy can have any name and lie anywhere.
 
+use std::cell::Cell;
 use std::fs::File;
-use std::io;
+use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 
 use crate::descriptors::path_of;
@@ -12,7 +13,9 @@ pub const SEARCHED_BYTES_MAX: u64 = 64 << 10;
 /// Of a tar archive, the first so many members are searched too, if they are this small.
 const SEARCHED_MEMBERS_MAX: usize = 20_000;
 const MEMBER_BYTES_MAX: u64 = 8 << 10;
-const TAR_BLOCK_BYTES: u64 = 512;
+
+/// The tar library keeps a member's long name in memory, however long a cloud has made it.
+const MEMBER_READ_BYTES_MAX: u64 = 1 << 20;
 
 /// How PEM spells the algorithm and the start of the secret in a PKCS #8 key for Ed25519 (RFC 8410).
 const KEY_START: &[u8] = b"BQYDK2VwBCIEI";
@@ -37,20 +40,21 @@ fn search(file: &File, test: impl Fn(&File, &[u8]) -> io::Result<bool>) -> io::R
         return Ok(false);
     }
     let length = metadata.len().min(SEARCHED_BYTES_MAX);
-    if let Ok(start) = read(file, 0, length) {
+    if let Ok(start) = read_start(file, length) {
         return test(file, &start);
     }
     match File::open(path_of(file)) {
-        Ok(file) => test(&file, &read(&file, 0, length)?),
+        Ok(file) => test(&file, &read_start(&file, length)?),
         // Nor can a node read it, until its mode has changed and it is searched again.
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(false),
         Err(error) => Err(error),
     }
 }
 
-fn read(file: &File, offset: u64, length: u64) -> io::Result<Vec<u8>> {
-    let mut bytes = vec![0; length as usize];
-    file.read_at(&mut bytes, offset).map(|read| bytes.truncate(read)).map(|()| bytes)
+fn read_start(file: &File, length: u64) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(length as usize);
+    rustix::io::pread(file, rustix::buffer::spare_capacity(&mut bytes), 0)?;
+    Ok(bytes)
 }
 
 fn has_key(bytes: &[u8]) -> bool {
@@ -58,21 +62,84 @@ fn has_key(bytes: &[u8]) -> bool {
 }
 
 fn archives_key(file: &File) -> io::Result<bool> {
-    let mut offset = 0;
-    for _ in 0..SEARCHED_MEMBERS_MAX {
-        let Some(size) = member_size(&read(file, offset, TAR_BLOCK_BYTES)?) else { break };
-        offset += TAR_BLOCK_BYTES;
-        if size <= MEMBER_BYTES_MAX && has_key(&read(file, offset, size)?) {
-            return Ok(true);
+    let allowance = Cell::new(MEMBER_READ_BYTES_MAX);
+    let mut archive = tar::Archive::new(Cursor { file, offset: 0, allowance: &allowance });
+    let search = |member: io::Result<tar::Entry<_>>| {
+        allowance.set(MEMBER_READ_BYTES_MAX);
+        let (mut member, mut bytes) = (member?, Vec::new());
+        if member.size() <= MEMBER_BYTES_MAX {
+            member.read_to_end(&mut bytes)?;
         }
-        offset += size.next_multiple_of(TAR_BLOCK_BYTES);
+        io::Result::Ok(has_key(&bytes))
+    };
+    let mut members = archive.entries_with_seek()?.take(SEARCHED_MEMBERS_MAX).map(search);
+    match members.find(|found| !matches!(found, Ok(false))) {
+        // Only the system's errors leave a doubt. The others say that the rest is no archive.
+        Some(Err(error)) if error.raw_os_error().is_none() => Ok(false),
+        found => found.unwrap_or(Ok(false)),
     }
-    Ok(false)
 }
 
-/// From a header of POSIX's ustar format.
-fn member_size(header: &[u8]) -> Option<u64> {
-    let digits =
-        header.get(257..262).filter(|magic| magic == b"ustar").and(header.get(124..136))?;
-    u64::from_str_radix(str::from_utf8(digits).ok()?.trim_matches([' ', '\0']), 8).ok()
+/// Reads a file without moving its descriptor's offset, which others share.
+struct Cursor<'a> {
+    file: &'a File,
+    offset: u64,
+    /// The file seems to end after so many more bytes.
+    allowance: &'a Cell<u64>,
+}
+
+impl Read for Cursor<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let room = buffer.len().min(self.allowance.get() as usize);
+        let length = self.file.read_at(&mut buffer[..room], self.offset)?;
+        self.allowance.update(|left| left - length as u64);
+        self.offset += length as u64;
+        Ok(length)
+    }
+}
+
+impl Seek for Cursor<'_> {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        let SeekFrom::Current(step) = to else { return Err(io::ErrorKind::Unsupported.into()) };
+        let offset = self.offset.checked_add_signed(step).filter(|&it| it < i64::MAX as u64 / 2);
+        self.offset = offset.ok_or(io::ErrorKind::InvalidInput)?;
+        Ok(self.offset)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A sparse archive of a member of this size, and then one with this text.
+    fn archive(first_bytes: u64, text: &[u8]) -> File {
+        let header = |size| {
+            let mut header = tar::Header::new_gnu();
+            header.set_size(size);
+            header.set_cksum();
+            *header.as_bytes()
+        };
+        let file = tempfile::tempfile().unwrap();
+        file.write_all_at(&header(first_bytes), 0).unwrap();
+        let second = [&header(text.len() as u64), text, &[0; 2048]].concat();
+        file.write_all_at(&second, 512 + first_bytes).unwrap();
+        file
+    }
+
+    #[test]
+    fn a_key_is_found_behind_a_member_of_any_size() {
+        // From 8 GiB a size is not written in octal.
+        for size in [1 << 20, 8 << 30] {
+            assert!(holds_key(&archive(size, KEY_START)).unwrap());
+            assert!(!holds_key(&archive(size, b"a model's input")).unwrap());
+        }
+    }
+
+    #[test]
+    fn a_file_that_is_no_archive_or_only_part_of_one_is_no_key() {
+        let (data, cut) = (tempfile::tempfile().unwrap(), archive(1 << 20, KEY_START));
+        data.write_all_at(&[b'7'; 100_000], 0).unwrap();
+        cut.set_len((1 << 20) + 700).unwrap();
+        assert!(!holds_key(&data).unwrap() && !holds_key(&cut).unwrap());
+    }
 }

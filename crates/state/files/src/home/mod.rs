@@ -48,7 +48,7 @@ use deadlocks::Waiters;
 use directories::Directories;
 use leases::Leases;
 use links::Targets;
-pub use links::real_path;
+pub use links::{links_on_the_way, real_path};
 use outside::Outside;
 use pool::Pool;
 use room::Rooms;

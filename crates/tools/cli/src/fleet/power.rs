@@ -1,7 +1,6 @@
 //! Runs the operator's commands that start and stop nodes, and sees what comes of them.
 
 use std::io::{self, Read, Write};
-use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::sync::Mutex;
 use std::time::Duration;
@@ -18,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::file::Program;
 use super::names::Machine;
+use super::reach::Reach;
 use super::{Fleet, Fleets};
 use crate::resize::NodeList;
 
@@ -71,6 +71,7 @@ impl Starts {
         &self,
         client: &Client,
         fleet: &Fleet,
+        reach: &Reach,
         nodes: &NodeList,
         wait: Duration,
     ) -> anyhow::Result<NodeList> {
@@ -79,7 +80,7 @@ impl Starts {
         let mut until = began + wait;
         eprintln!("causeway: starting {}", nodes.describe());
         self.in_doubt.lock().unwrap().append(nodes.clone());
-        let ended = run(fleet, program, nodes, until).await;
+        let ended = run(fleet, program, reach, nodes, until).await;
         if !matches!(ended, Ok(None)) {
             self.in_doubt.lock().unwrap().remove(nodes);
         }
@@ -171,7 +172,8 @@ async fn stop_free(
     if wanted.is_empty() {
         return Ok(Stopped::default());
     }
-    program.require_out_of_reach(client).await?;
+    let reach = Reach::of_jobs(client).await?;
+    reach.admit(program)?;
     let token = Token(rand::random());
     let granted = begin(client, token, Switch::Stop, &wanted).await?;
     let mut switched = Switched { untouched: granted.ids().collect(), ..Switched::default() };
@@ -185,7 +187,7 @@ async fn stop_free(
         }
         switched.untouched.retain(|&node| !names.contains(node));
         if !names.is_empty() {
-            unstopped.append(switch_off(client, fleet, program, &names, &before).await?);
+            unstopped.append(switch_off(client, fleet, program, &reach, &names, &before).await?);
         }
         let stopped = names.only(|node| !unstopped.contains(node));
         switched.stopped = stopped.ids().collect();
@@ -208,13 +210,14 @@ async fn switch_off(
     client: &Client,
     fleet: &Fleet,
     program: &Program,
+    reach: &Reach,
     nodes: &NodeList,
     before: &[DomainView],
 ) -> anyhow::Result<NodeList> {
     let listed = nodes.only(|node| fleet.names.contains_key(&node));
     eprintln!("causeway: stopping {}", listed.describe());
     let until = Instant::now() + fleet.wait;
-    program.require_success(run(fleet, program, &listed, until).await?)?;
+    program.require_success(run(fleet, program, reach, &listed, until).await?)?;
     let is = |domains: &[DomainView], test: fn(&DomainView) -> bool| {
         domains.iter().any(|domain| domain.id == fleet.domain && test(domain))
     };
@@ -275,13 +278,14 @@ impl Drop for Group {
 async fn run(
     fleet: &Fleet,
     program: &Program,
+    reach: &Reach,
     nodes: &NodeList,
     until: Instant,
 ) -> anyhow::Result<Option<ExitStatus>> {
     let path = program.path.display();
     let mut command = tokio::process::Command::new(&program.path);
     command.args(&program.arguments).args(nodes.names());
-    command.env("CAUSEWAY_DOMAIN", &fleet.domain_name).current_dir("/");
+    command.envs(reach.search_paths()).env("CAUSEWAY_DOMAIN", &fleet.domain_name).current_dir("/");
     let (output, input) = io::pipe()?;
     command.stdin(Stdio::null()).stdout(input.try_clone()?).stderr(input);
     let child = command.process_group(0).spawn().with_context(|| format!("cannot run {path}"))?;
@@ -313,33 +317,4 @@ impl Program {
         ensure!(status.success(), "{path} failed, with {status}");
         Ok(())
     }
-
-    /// Refuses a command with a file in a running job's directory. `run` hides the files themselves
-    /// from clouds, but not what a script finds beside it.
-    pub async fn require_out_of_reach(&self, client: &Client) -> anyhow::Result<()> {
-        for view in client.overview().await?.jobs {
-            let spec = view.job.spec();
-            let directories = spec.programs.iter().map(|program| PathBuf::from(&program.directory));
-            for directory in directories.chain(spec.settings.history.clone()) {
-                if let Some(file) = self.files().find(|file| leads_through(file, &directory)) {
-                    anyhow::bail!(
-                        "will not run {}: {} is in {}, where the clouds can write for job {:?}; move it elsewhere",
-                        self.path.display(),
-                        file.display(),
-                        directory.display(),
-                        spec.name
-                    );
-                }
-            }
-        }
-        Ok(())
-    }
-}
-
-/// Whether a path, or a directory on the way to it, is in `directory` once its links are followed.
-fn leads_through(path: &Path, directory: &Path) -> bool {
-    let directory = directory.canonicalize().unwrap_or_else(|_| directory.into());
-    path.ancestors()
-        .filter_map(|step| step.canonicalize().ok())
-        .any(|step| step.starts_with(&directory))
 }

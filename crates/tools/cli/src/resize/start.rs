@@ -11,6 +11,7 @@ use futures::future::try_join_all;
 
 use super::plan::Plan;
 use super::{Grow, NodeList, Report, Scene, pool};
+use crate::fleet::reach::Reach;
 use crate::fleet::{Fleet, Fleets};
 
 const POLL_PERIOD: Duration = Duration::from_millis(500);
@@ -65,13 +66,16 @@ pub async fn gather(
     }
 
     let starting = fleets.iter().filter(|fleet| !fleet.among(&needed).is_empty());
-    for program in starting.flat_map(|fleet| fleet.start.iter().chain(&fleet.stop)) {
-        program.require_out_of_reach(client).await?;
-    }
+    let reach = if needed.is_empty() { Reach::default() } else { Reach::of_jobs(client).await? };
+    let mut programs = starting.flat_map(|fleet| fleet.start.iter().chain(&fleet.stop));
+    programs.try_for_each(|program| reach.admit(program))?;
     report.started_nodes = report.starts.claim(client, &needed).await?;
     let starting = fleets.iter().map(|fleet| (fleet, fleet.among(&report.started_nodes)));
     let start = async |(fleet, nodes): (&Fleet, NodeList)| {
-        report.starts.start(client, fleet, &nodes, limited(grow.wait.unwrap_or(fleet.wait))).await
+        report
+            .starts
+            .start(client, fleet, &reach, &nodes, limited(grow.wait.unwrap_or(fleet.wait)))
+            .await
     };
     let missing = try_join_all(starting.filter(|(_, nodes)| !nodes.is_empty()).map(start)).await?;
     missing.into_iter().for_each(|nodes| report.missing_nodes.append(nodes));

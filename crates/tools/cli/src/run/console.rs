@@ -1,6 +1,7 @@
 //! The services that a console offers its job's nodes: context, pids, standard streams and files.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
 use std::io;
 use std::sync::{Arc, Mutex, Once, Weak};
 use std::time::Duration;
@@ -14,15 +15,17 @@ use causeway_membership::Job;
 use causeway_membership_driver::Client;
 use causeway_mesh::{Mesh, Stream};
 use causeway_undo::Journal;
-use causeway_wire::NodeId;
+use causeway_wire::{DomainId, NodeId};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::spawn_blocking;
 
 use super::book::Book;
 use super::input::Feeder;
 use super::pids::Pids;
+use super::scope::Served;
 use super::tenure::Tenure;
 use super::transcript::Entry;
+use crate::fleet::reach;
 
 /// How far the console's view of the job may lag a node's.
 const LOG_DELAY_MAX: Duration = Duration::from_secs(60);
@@ -36,6 +39,8 @@ pub struct Console {
     log_failures: Once,
     context: Context,
     files: Server,
+    /// The directories to mark before a cloud can write in them.
+    unmarked: Mutex<Vec<OsString>>,
     marker: Mutex<Weak<Marker>>,
     pub book: Arc<Book>,
     feeder: Arc<Feeder>,
@@ -56,11 +61,17 @@ struct Nodes {
 }
 
 impl Console {
-    pub fn start(client: &Client, context: Context, files: Server, tenure: &Tenure) -> Arc<Self> {
+    pub fn start(
+        client: &Client,
+        context: Context,
+        files: Server,
+        served: Served,
+        tenure: &Tenure,
+    ) -> Arc<Self> {
         let mesh = client.mesh();
-        let (served, book) = (files.clone(), tenure.book.clone());
+        let (server, book) = (files.clone(), tenure.book.clone());
         tokio::spawn(async move {
-            let loss = served.loss().await;
+            let loss = server.loss().await;
             // A console that has been replaced fails its writes on purpose.
             let _ = spawn_blocking(move || (book.confirm_tenure(), book.fail(loss))).await;
         });
@@ -70,6 +81,7 @@ impl Console {
             terminals: Mutex::default(),
             context,
             files: files.clone(),
+            unmarked: Mutex::new(served.with_commands),
             marker: Mutex::default(),
             book: tenure.book.clone(),
             feeder: tenure.feeder.clone(),
@@ -77,6 +89,7 @@ impl Console {
             parted: Arc::default(),
             nodes: watch::Sender::default(),
         });
+        reach::announce(mesh, files.roots().map(Into::into).collect());
         tokio::spawn(files.serve_blocks(mesh.clone()));
         console.offer(mesh, CONTEXT_SERVICE, |nodes| &nodes.hosts, Self::serve_context);
         console.offer(mesh, TARGETS_SERVICE, |nodes| &nodes.hosts, Self::serve_targets);
@@ -94,11 +107,26 @@ impl Console {
             tokio::spawn(self.book.clone().log_failures(self.client.clone(), job.id()));
         });
         self.pids.follow(job);
+        if job.hosts().iter().any(|node| node.domain() != DomainId::HOME) {
+            self.mark_directories();
+        }
         self.nodes.send_modify(|nodes| {
             nodes.hosts = job.hosts().clone();
             nodes.ever.extend(job.hosts());
         });
         self.files.follow_hosts(job.hosts(), job.spec().settings.elastic);
+    }
+
+    fn mark_directories(&self) {
+        for directory in self.unmarked.lock().unwrap().drain(..) {
+            if let Err(error) = reach::mark(directory.as_ref()) {
+                self.book.say(format!(
+                    "clouds may change what a start or stop command uses in {}, and no note of that can be left there ({error}); \
+                     move the command elsewhere",
+                    directory.display()
+                ));
+            }
+        }
     }
 
     /// A job closes without the node of a joiner that has failed, whose output may say why.

@@ -48,7 +48,7 @@ const RECRUITING_TIME_MAX: Duration = Duration::from_secs(5);
 /// node is drained.
 const CLAIM_PERIOD: Duration = Duration::from_millis(500);
 
-/// What `causeway console` reads from its standard input.
+/// What `causeway console` is started for.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Duty {
     /// The command line of `run`.
@@ -64,12 +64,28 @@ pub struct Duty {
 }
 
 impl Duty {
+    /// Reads it, and takes on its environment and directory. No other thread may exist yet.
+    #[allow(unsafe_code)]
+    pub fn assume() -> anyhow::Result<Self> {
+        let Invocation { environment, directory, input } = codec::read(&mut io::stdin())?;
+        std::env::set_current_dir(&directory)
+            .with_context(|| format!("cannot enter {}", directory.display()))?;
+        // A name may begin with `=`, but cannot be set so.
+        for (name, value) in
+            environment.iter().filter(|it| !it.0.as_encoded_bytes().contains(&b'='))
+        {
+            // SAFETY: no thread exists yet when a command starts.
+            unsafe { std::env::set_var(name, value) };
+        }
+        Ok(codec::decode(&input)?)
+    }
+
     /// Has a node start a console or standby in this process's directory and environment.
     pub async fn assign(&self, client: &Client, node: &(NodeId, String)) -> io::Result<Outcome> {
         let invocation = Invocation {
             environment: std::env::vars_os().collect(),
             directory: std::env::current_dir()?.into(),
-            input: codec::frame(&Self { node: Some(node.clone()), ..self.clone() }),
+            input: codec::encode(&Self { node: Some(node.clone()), ..self.clone() }),
         };
         let (mut reader, mut writer) =
             client.mesh().connect(node.0.0, consoles::SERVICE, Lane::Control).messages();

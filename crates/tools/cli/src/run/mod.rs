@@ -9,6 +9,7 @@ mod detach;
 mod hosts;
 mod hydra;
 mod input;
+mod libraries;
 mod meter;
 mod options;
 mod output;
@@ -36,7 +37,7 @@ use causeway_keeper::{Limits, Places, RANKS_SIGNALS};
 use causeway_membership::Job;
 use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
-use causeway_wire::{DomainId, JobSpec, NodeId, Program, RankSettings, Seat, SendMode, codec};
+use causeway_wire::{DomainId, JobSpec, NodeId, Program, RankSettings, Seat, SendMode};
 use clap::Parser;
 pub use hydra::as_mpiexec;
 pub use options::Sends;
@@ -76,7 +77,7 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
         }
         Command::Console => {
             rustix::process::setsid()?;
-            let duty: Duty = codec::read(&mut std::io::stdin())?;
+            let duty = Duty::assume()?;
             let Arguments { globals, command } = Arguments::try_parse_from(&duty.arguments)?;
             let crate::Command::Run(Command::Run(options)) = command else {
                 anyhow::bail!("a console takes the command line of `run`");
@@ -161,7 +162,7 @@ async fn run(
         (Some(_), Some(path)) => (Run::resume(path).ok(), None),
     };
     let find = || Served::find(cluster, options, &programs);
-    let scope = tenure.daemon.as_ref().map_or_else(find, |daemon| daemon.served(find))?.scope();
+    let served = tenure.daemon.as_ref().map_or_else(find, |daemon| daemon.served(find))?;
     let environment: Vec<_> = std::env::vars_os()
         .chain(options.genv.iter().cloned())
         .chain(options.core_variables())
@@ -171,7 +172,7 @@ async fn run(
     let scratch = options.scratch.iter().map(|path| path.as_path()).chain(temporary);
     let scratch: Vec<_> = scratch.flat_map(std::path::absolute).collect();
     let real_scratch = scratch.iter().flat_map(|path| path.canonicalize()).collect();
-    let scope = causeway_files::Scope { scratch: real_scratch, ..scope };
+    let scope = causeway_files::Scope { scratch: real_scratch, ..served.scope() };
     let book = tenure.book.clone();
     let files = Server::new(scope, move |trouble| match trouble {
         Trouble::FailedWrite(text) | Trouble::Refused(text) => book.fail_files(text),
@@ -199,7 +200,7 @@ async fn run(
         mount_table: MountTable::of_this_host()?,
         programs: programs.iter().zip(parts).map(offer).collect::<anyhow::Result<_>>()?,
     };
-    let console = Console::start(client, context, files.clone(), tenure);
+    let console = Console::start(client, context, files.clone(), served, tenure);
 
     let sends = SendMode::from(options.sends);
     let spec = JobSpec {

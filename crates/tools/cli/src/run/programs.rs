@@ -3,7 +3,6 @@
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
 
 use anyhow::Context;
 use causeway_agent::console::ProgramContext;
@@ -11,12 +10,8 @@ use causeway_files::{Server, real_path};
 use causeway_wire::Program;
 use rustix::fs::Access;
 
+use super::libraries::{self, LOADER, SHELL, SYSTEM_PRELOADS};
 use super::options::Part;
-
-const LOADER: &str = "/lib64/ld-linux-x86-64.so.2";
-
-/// Stands in for a script, of which the loader can say nothing, to find what is preloaded.
-const SHELL: &str = "/bin/sh";
 
 const SEARCH_PATHS: [&str; 2] = ["PATH", "LD_LIBRARY_PATH"];
 
@@ -25,7 +20,7 @@ const ALWAYS_USED: [&str; 8] = [
     LOADER,
     SHELL,
     "/etc/ld.so.cache",
-    "/etc/ld.so.preload",
+    SYSTEM_PRELOADS,
     "/etc/localtime",
     "/usr/lib/locale/C.utf8",
     "/usr/lib/locale/C.utf8/LC_MESSAGES",
@@ -121,27 +116,15 @@ fn libraries(
     variable: impl Fn(&OsStr) -> Option<OsString>,
 ) -> anyhow::Result<Vec<PathBuf>> {
     let scratch = tempfile::tempdir_in("/tmp").context("cannot make a directory in /tmp")?;
-    let substitution = causeway_embedded_library::install(scratch.path())?.environment(variable);
-    let list = |file: &OsStr| {
-        let mut loader = Command::new(LOADER);
-        loader.arg("--list").arg(file).envs(substitution.clone());
-        let output = loader.current_dir(&program.directory).stdin(Stdio::null()).output();
-        output
-            .context("cannot ask the loader for the program's libraries")
-            .map(|output| output.stdout)
+    let substitution = causeway_embedded_library::install(scratch.path())?.environment(&variable);
+    let variable = |name: &str| {
+        let substitute = substitution.iter().find(|(known, _)| known == name);
+        substitute.map(|(_, value)| value.clone()).or_else(|| variable(name.as_ref()))
     };
-    let listing = match list(&program.path)? {
-        listing if listing.is_empty() => list(SHELL.as_ref())?,
-        listing => listing,
-    };
-    let paths = String::from_utf8_lossy(&listing);
-    // A line is "NAME => PATH (ADDRESS)", or lacks the name if that was a path.
-    let paths = paths.lines().filter_map(|line| {
-        let path = line.split_once(" => ").map_or(line.trim_start(), |(_, path)| path);
-        Some(Path::new(path.rsplit_once(" (0x")?.0))
-    });
-    let paths = paths.filter(|path| !path.starts_with(scratch.path()));
-    Ok(paths.map(|path| Path::new(&program.directory).join(path)).collect())
+    let mut paths = libraries::find(program.path.as_ref(), program.directory.as_ref(), variable)
+        .context("cannot ask the loader for the system's libraries")?;
+    paths.retain(|path| !path.starts_with(scratch.path()));
+    Ok(paths)
 }
 
 fn is_c_library(path: &Path) -> bool {

@@ -10,13 +10,15 @@ use serde::{Deserialize, Serialize};
 
 use super::options::Options;
 use super::programs::directory;
-use crate::fleet::Fleets;
+use crate::fleet::{Fleets, reach};
 
 /// Its paths are canonical. The secrets are also there as the user named them, since the links on that way are guarded too.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Served {
     directories: Vec<OsString>,
     secrets: Vec<OsString>,
+    /// Those of the directories that hold a file of a start or stop command.
+    pub with_commands: Vec<OsString>,
 }
 
 impl Served {
@@ -28,13 +30,20 @@ impl Served {
         let files = options.files.iter().map(PathBuf::as_path);
         let working = programs.iter().map(|program| Path::new(&program.directory));
         let named = files.chain(working).chain(options.history.as_deref());
-        let directories =
+        let directories: Vec<OsString> =
             named.map(|path| Ok(directory(path)?.into())).collect::<anyhow::Result<_>>()?;
         let mut secrets = vec![cluster.file.clone(), cluster.file.with_file_name("credentials")];
-        secrets.extend(Fleets::load(cluster)?.files().map(Into::into));
+        let fleets = Fleets::load(cluster)?;
+        secrets.extend(fleets.files().map(Into::into));
+        let mut with_commands = directories.clone();
+        with_commands.retain(|directory| {
+            fleets
+                .files()
+                .any(|file| reach::leads_through(file, directory.as_ref()).unwrap_or(true))
+        });
         let real = secrets.iter().flat_map(|path| path.canonicalize());
         let secrets = real.chain(secrets.clone()).map(Into::into).collect();
-        Ok(Self { directories, secrets })
+        Ok(Self { directories, secrets, with_commands })
     }
 
     /// A directory that has gone since is left out: the job may well be done with it.

@@ -1,13 +1,10 @@
 //! Answers more than a node has asked, since each later question would cost it a round trip.
 
 use std::collections::HashSet;
-use std::ffi::OsStr;
-use std::fs::{File, Metadata};
-use std::os::unix::ffi::OsStrExt;
+use std::fs::Metadata;
 use std::path::{Path, PathBuf};
 
-use object::read::elf::{Dyn, FileHeader};
-use object::{Endianness, ReadCache, elf};
+use causeway_program_store::{NEEDED_MAX, Needs, search_path};
 
 use super::Trail;
 use crate::home::Home;
@@ -17,9 +14,6 @@ use crate::sight::Sight;
 /// Python's largest directory has about 600 files, of which this takes 20 ms to hash and 150 KB to describe.
 const SMALL_FILES_MAX: usize = 700;
 const SMALL_FILE_BYTES_MAX: u64 = 512 << 10;
-
-/// More libraries than any program starts with.
-const NEEDED_MAX: usize = 1024;
 
 /// Where the loader looks last, on Debian's and on Red Hat's systems.
 const LIBRARY_DIRECTORIES: [&str; 2] = ["/lib/x86_64-linux-gnu", "/lib64"];
@@ -63,7 +57,9 @@ impl Home {
             if !matches!(trail.get(real.as_os_str()), Some(Sight::Code(..))) {
                 continue;
             }
-            let Needs { names, directories } = Needs::of(&real).unwrap_or_default();
+            let Needs { names, rpath, runpath, .. } = Needs::of(&real).unwrap_or_default();
+            let mut directories = search_path(&rpath.or(runpath).unwrap_or_default(), &real);
+            directories.retain(|place| place.is_absolute());
             for name in names.into_iter().filter(|name| seen.insert(name.clone())) {
                 let mut places = directories.iter().chain(&searched).map(|place| place.join(&name));
                 ahead.extend(places.find(|place| place.is_file()));
@@ -71,39 +67,5 @@ impl Home {
             found.push(real);
         }
         found
-    }
-}
-
-/// What an ELF file's dynamic section asks of the loader.
-#[derive(Default)]
-struct Needs {
-    names: Vec<PathBuf>,
-    directories: Vec<PathBuf>,
-}
-
-impl Needs {
-    fn of(path: &Path) -> Option<Self> {
-        let data = &ReadCache::new(File::open(path).ok()?);
-        let header = elf::FileHeader64::<Endianness>::parse(data).ok()?;
-        let (endian, origin) = (header.endian().ok()?, path.parent()?);
-        let sections = header.sections(endian, data).ok()?;
-        let (entries, strings) = sections.dynamic(endian, data).ok()??;
-        let (strings, mut needs) =
-            (sections.strings(endian, data, strings).ok()?, Needs::default());
-        for entry in entries {
-            let text = || strings.get(entry.val32(endian)?).ok();
-            match entry.tag32(endian) {
-                Some(elf::DT_NEEDED) => needs.names.push(OsStr::from_bytes(text()?).into()),
-                Some(elf::DT_RPATH | elf::DT_RUNPATH) => {
-                    let list = String::from_utf8_lossy(text()?)
-                        .replace("$ORIGIN", &origin.to_string_lossy());
-                    needs
-                        .directories
-                        .extend(std::env::split_paths(&list).filter(|place| place.is_absolute()));
-                }
-                _ => {}
-            }
-        }
-        Some(needs)
     }
 }
