@@ -16,6 +16,7 @@ use causeway_wire::local::ToAgent;
 use nix::sys::signal::{SigSet, SigmaskHow, Signal};
 use parking_lot::MutexGuard;
 
+use crate::closed_streams::ClosedStreams;
 use crate::conversation::{Conversation, Request};
 use crate::paths::fenced;
 use crate::runtime::Bells;
@@ -138,6 +139,7 @@ impl<L: Layer> Background<L> {
     }
 
     fn listen(&mut self, locked: &mut MutexGuard<'_, Locked<L>>) {
+        let _streams = ClosedStreams::hold();
         while let Some(conversation) = &mut self.conversation
             && let Some(request) = conversation
                 .requests

@@ -8,6 +8,7 @@ pub mod abort;
 mod activity;
 mod background;
 mod clock;
+mod closed_streams;
 mod connection;
 mod conversation;
 mod direct;

@@ -10,6 +10,7 @@ use causeway_wire::local::{Origin, TICKET_VARIABLE, Ticket, Welcome};
 use causeway_wire::{DomainId, MemberId, NodeId, ProgramId, RankMap, RankSettings, Seat, WorldId};
 use parking_lot::{Mutex, MutexGuard};
 
+use crate::closed_streams::ClosedStreams;
 use crate::conversation::Conversation;
 use crate::paths::fenced::Fenced;
 use crate::turn::Turn;
@@ -101,6 +102,7 @@ impl<L: Layer> Runtime<L> {
         };
         let ticket = std::env::var_os(TICKET_VARIABLE).map(parse).transpose()?;
         let fail = |what: &str, error| StartError(format!("{what} on {}: {error}", host_name()));
+        let _streams = ClosedStreams::hold();
         let (mut conversation, mut endpoint) = match ticket {
             None => (None, alone()),
             Some(ticket) => {

@@ -226,6 +226,7 @@ pub struct Socket {
 
 impl Socket {
     pub fn bind(address: IpAddr) -> io::Result<Self> {
+        let _streams = crate::closed_streams::ClosedStreams::hold();
         let udp = UdpSocket::bind((address, 0))?;
         let state = UdpSocketState::new((&udp).into())?;
         sockopt::set_socket_recv_buffer_size(&udp, SOCKET_BYTES)?;
