@@ -49,6 +49,16 @@ Agents tell their console, which outlives nodes and cuts. Consoles pool their li
 job's environment. The child checks its own pid before `exec`, since keepers that start together take each other's. Two jobs that start at once cannot know each other's pids, so a job takes only
 those that equal its number modulo four; for what is left, a target refuses a rank whose pid it already has.
 
+Two faults of that showed later. Blocks were sized by the job's fullest node and counted over all its nodes, so one joiner of a lopsided job walked through two million pids. They are now sized by the ranks that the
+attempt starts, node by node, and a round is at most 131,072 pids. And a job array starts more than four jobs at once:
+
+| Option | Verdict |
+|---|---|
+| More classes | Each costs every rank a pid, and keepers on one node must then hit one pid in many while they take each other's |
+| Ranges from the leader, by each node's counter | Jobs that share a node run its counter through each other's ranges, so a miss needs a second round, from inside the keeper |
+| Claim the pid after the fork | Exact, but a wide-area round for each rank, and several where nodes are alike |
+| **The leader lends the four classes** (chosen) | A job holds one from its first node's question until all its ranks have pids. A fifth waits that long, which is tens of milliseconds |
+
 `MPI_Get_processor_name` stays true, because a group that is made from it after a move must be right. A name of its own for each rank, to match
 `MPI_Comm_split_type`, would break every program that uses it as a host name. Refusing to part any communicator that happens to fill a node would stop
 most models, since they print the name and a component often fills a node. So the tie begins when a communicator really shares memory.

@@ -1,6 +1,6 @@
 # A join is refused with no fault, because a new rank's keeper first starts up to two million throwaway processes
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/join-is-refused-while-a-keeper-forks-through-a-million-pids`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -11,3 +11,11 @@
 - The tester's cause: crates/daemons/keeper/src/pids.rs:70 and 82 (proved by the node's pid counter). Every node's block is 32 times the ranks of the *fullest* node, and a keeper that may not write `ns_last_pid` reaches its block one `clone` at a time. Root's keepers lose that right in the job's user namespace (child.rs:41), and go round again when neighbours use the block up.
 - The tester's idea for a fix: bound the walk, and fall back on any free pid; or size blocks by each node's own ranks. Starts and spawns take the same walk.
 - Found by: the stress tester (a model)
+
+## The fix
+
+The cause was as the tester proved it. A node's block now has 32 pids for each rank that the attempt starts there, and a round has those of all that it starts, up to 131,072. The script's joiner used 18 pids, and the join took 1.2 s.
+
+- The script could not reach its verdict, since an agent of another user than `run`'s must mount the job's directory. It gives that agent a FUSE device, and fails on the unfixed build as before.
+- The keeper's unit test took two tries, because it ran on the machine's own counter, from which every other process takes pids. It now walks a counter of its own, once. The script covers the kernel's.
+- Other test: `the_way_to_a_block_grows_only_with_the_ranks_that_start`.

@@ -7,8 +7,8 @@ use anyhow::{anyhow, bail};
 use causeway_membership::messages::{ConsoleRequest, ProtectionRequest, Reply, Request};
 use causeway_membership::timing::{LEADER_WAIT, TICK};
 use causeway_membership::{
-    Account, DomainView, History, Job, Measure, Outcome, Overview, Requester, Resize, Switch,
-    Switched, Token, Unanswered,
+    Account, DomainView, History, Job, Measure, Outcome, Overview, PidClaim, PidGrant, Requester,
+    Resize, Switch, Switched, Token, Unanswered,
 };
 use causeway_mesh::{Cluster, Mesh};
 use causeway_wire::{DomainId, Epoch, JobId, JobSpec, NodeId, Seat, SendMode};
@@ -227,9 +227,9 @@ impl Client {
     }
 
     /// Gives the pids of a job's ranks, and returns those of all other jobs.
-    pub async fn exchange_pids(&self, job: JobId, pids: Vec<u32>) -> anyhow::Result<Vec<u32>> {
-        match self.ask(Request::Console(job, ConsoleRequest::Pids(pids))).await? {
-            Reply::Pids(others) => Ok(others),
+    pub async fn exchange_pids(&self, job: JobId, claim: PidClaim) -> anyhow::Result<PidGrant> {
+        match self.ask(Request::Console(job, ConsoleRequest::Pids(claim))).await? {
+            Reply::Pids(grant) => Ok(grant),
             other => Err(unexpected(other)),
         }
     }

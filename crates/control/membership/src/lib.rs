@@ -49,6 +49,7 @@ pub use aggregator::{Aggregator, AggregatorOutput};
 pub use attempt::{Attempt, Outcome, Phase, Resize, Spawn, Token, Verdict};
 pub use chain::Mark;
 pub use console::ConsoleSite;
+pub use coordinator::pids::{PID_CLASSES, PidClaim, PidGrant};
 pub use coordinator::{Coordinator, Order, Settings};
 pub use ending::{Cause, Death, Ending, Exit};
 pub use event::{Event, Misfit};

@@ -211,7 +211,7 @@ pub enum ConsoleRequest {
     },
     Standbys(Vec<NodeId>),
     /// The pids of the job's ranks. The reply has those of all other jobs.
-    Pids(Vec<u32>),
+    Pids(crate::PidClaim),
     /// The job runs on, but must not succeed, for this reason.
     Fail(String),
     /// The job must end, for this reason.
@@ -226,7 +226,7 @@ pub enum Reply {
     History(History),
     Account(Option<Account>),
     Outcome(Outcome),
-    Pids(Vec<u32>),
+    Pids(crate::PidGrant),
     Nodes(Vec<NodeId>),
     Logged,
     Error(String),

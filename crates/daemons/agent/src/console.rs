@@ -14,7 +14,7 @@ pub const CONTEXT_SERVICE: &str = "context";
 /// The agent sends `()` and gets some targets of the links in the job's directories, one for each place.
 pub const TARGETS_SERVICE: &str = "targets";
 
-/// The agent sends `()` and gets the set of pids that the cluster's ranks have.
+/// The agent sends `()` and gets a [`PidGrant`](causeway_membership::PidGrant) for the ranks that it starts.
 pub const PIDS_SERVICE: &str = "pids";
 
 /// The agent sends `()` and gets the inode numbers of the files whose names rollbacks have given to copies.

@@ -3,12 +3,14 @@
 //! A rank keeps its host name and pid when it moves, and like nodes hand out like pids. Two ranks on one
 //! node would then both take `/tmp/work.PID` for their own, and two from one node `HOST.PID`. So a keeper
 //! runs its node's counter on, past the pids of the ranks that live. Ranks that start at the same time
-//! cannot know each other's, so each node of a job has blocks of pids of its own, and each job a class.
+//! cannot know each other's, so each of their nodes has blocks of pids of its own, and each job that is starting
+//! ranks a class.
 #![allow(unsafe_code)]
 
 use std::collections::BTreeSet;
 use std::ffi::{c_int, c_void};
 use std::fs;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -17,20 +19,41 @@ const LAST_PID: &str = "/proc/sys/kernel/ns_last_pid";
 /// A rank, its keeper and their threads take a few pids, and the node's other processes take some.
 const PIDS_A_RANK: u32 = 32;
 
-/// So many jobs that start together get different pids. Each class costs a rank one more pid.
-const JOB_CLASSES: u32 = 4;
+/// A keeper without privileges goes through this many pids in about four seconds.
+const ROUND_MAX: u32 = 1 << 17;
 
 /// What decides which pids a new rank may have.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PidRule {
-    pub job: u32,
-    /// This node's position among the job's.
-    pub position: u32,
-    pub nodes: u32,
-    /// On the node that has the most.
+    /// The places of this node's ranks among all that start with them.
+    pub places: Range<u32>,
     pub ranks: u32,
+    pub class: u32,
+    /// Each costs a rank one more pid.
+    pub classes: u32,
     /// The pids of the cluster's other ranks.
     pub taken: BTreeSet<u32>,
+}
+
+/// A node's counter of pids.
+trait Counter {
+    /// Uses up the next pid.
+    fn take(&mut self) -> Option<u32>;
+
+    /// Has no effect without privileges.
+    fn skip_to(&mut self, last: u32);
+}
+
+struct Kernel;
+
+impl Counter for Kernel {
+    fn take(&mut self) -> Option<u32> {
+        use_one_pid()
+    }
+
+    fn skip_to(&mut self, last: u32) {
+        let _ = fs::write(LAST_PID, last.to_string());
+    }
 }
 
 /// The pids that are one node's to give to one job: every `stride`th of one block in each round.
@@ -62,25 +85,26 @@ impl PidRule {
     pub(crate) fn advance(&self) -> Share {
         let pid_max = read_number("/proc/sys/kernel/pid_max").unwrap_or(0);
         let share = self.share(pid_max);
-        [share, Share::ALL].into_iter().find(|&share| self.reach(share, pid_max)).unwrap_or(share)
+        let is_reached = |&share: &Share| self.reach(share, pid_max, &mut Kernel);
+        [share, Share::ALL].into_iter().find(is_reached).unwrap_or(share)
     }
 
     fn share(&self, pid_max: u32) -> Share {
-        let (nodes, wanted) = (self.nodes.max(1), PIDS_A_RANK * self.ranks.max(1));
         // Two rounds must fit, since the lowest pids belong to the system.
-        let block = wanted.min(pid_max / 2 / nodes);
+        let width = PIDS_A_RANK.min(ROUND_MAX.min(pid_max / 2) / self.ranks.max(1));
+        let block = width * self.places.len() as u32;
         if block == 0 {
             return Share::ALL;
         }
-        let stride = if block == wanted { JOB_CLASSES } else { 1 };
-        let (round, start) = (block * nodes, block * self.position);
-        Share { round, start, block, stride, class: self.job % stride }
+        let stride = if width == PIDS_A_RANK { self.classes } else { 1 };
+        let (round, start) = (width * self.ranks, width * self.places.start);
+        Share { round, start, block, stride, class: self.class % stride }
     }
 
-    fn reach(&self, share: Share, pid_max: u32) -> bool {
+    fn reach(&self, share: Share, pid_max: u32, counter: &mut impl Counter) -> bool {
         // Two rounds allow for the counter's wrap, and each taken pid may spoil one stride.
         for _ in 0..2 * share.round + share.stride * self.taken.len() as u32 {
-            let Some(last) = use_one_pid() else { return false };
+            let Some(last) = counter.take() else { return false };
             let next = last + 1;
             if share.contains(next) && !self.taken.contains(&next) {
                 return true;
@@ -88,7 +112,7 @@ impl PidRule {
             if share.offset(next) >= share.block {
                 // Only a privileged keeper may skip. Any other takes about 30 microseconds a pid.
                 let block_start = next + share.round - share.offset(next);
-                let _ = fs::write(LAST_PID, (block_start - 2).min(pid_max).to_string());
+                counter.skip_to((block_start - 2).min(pid_max));
             }
         }
         false
@@ -119,30 +143,59 @@ fn use_one_pid() -> Option<u32> {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_keeper_without_privileges_reaches_its_nodes_block() {
-        let reach_each_block = || {
-            // Where the test has root, this thread gives it up.
-            let _ = rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(65534));
-            for position in [1, 3, 2, 0] {
-                let rule = PidRule { position, nodes: 4, ranks: 32, ..PidRule::default() };
-                // Any other process on the machine may take the pid that was meant, so keepers try again.
-                let is_in_block = |_| {
-                    rule.advance();
-                    use_one_pid().unwrap() / 1024 % 4 == position
-                };
-                assert!((0..2).any(is_in_block));
-            }
+    /// The machine's own counter cannot be tested, since every other process takes pids from it.
+    struct Unprivileged {
+        last: u32,
+        used: u32,
+    }
+
+    impl Counter for Unprivileged {
+        fn take(&mut self) -> Option<u32> {
+            (self.last, self.used) = (self.last + 1, self.used + 1);
+            Some(self.last)
+        }
+
+        fn skip_to(&mut self, _: u32) {}
+    }
+
+    /// The rule of each node, for nodes that start so many ranks each.
+    fn rules(nodes: &[u32], class: u32) -> Vec<PidRule> {
+        let (ranks, mut end) = (nodes.iter().sum(), 0);
+        let rule = |count: &u32| {
+            end += count;
+            PidRule { places: end - count..end, ranks, class, classes: 4, ..PidRule::default() }
         };
-        std::thread::spawn(reach_each_block).join().unwrap();
+        nodes.iter().map(rule).collect()
     }
 
     #[test]
-    fn nodes_and_neighbouring_jobs_have_no_pid_in_common() {
-        for (nodes, ranks, jobs) in [(1, 1, 4), (3, 16, 4), (512, 4, 1), (2000, 5, 1)] {
-            let rule =
-                |job, position| PidRule { job, position, nodes, ranks, ..Default::default() };
-            let rules = (7..7 + jobs).flat_map(|job| (0..nodes).map(move |at| rule(job, at)));
+    fn a_keeper_without_privileges_reaches_its_nodes_block() {
+        let (rules, mut counter) = (rules(&[32; 4], 0), Unprivileged { last: 300, used: 0 });
+        for node in [1, 3, 2, 0] {
+            let rule = &rules[node as usize];
+            assert!(rule.reach(rule.share(32768), 32768, &mut counter));
+            assert_eq!(counter.take().unwrap() / 1024 % 4, node);
+        }
+    }
+
+    #[test]
+    fn the_way_to_a_block_grows_only_with_the_ranks_that_start() {
+        const PID_MAX: u32 = 1 << 22;
+        let uneven = [vec![384], vec![1; 160]].concat();
+        for (nodes, most) in [(uneven, 544 * PIDS_A_RANK), (vec![60; 1000], ROUND_MAX)] {
+            let rule = rules(&nodes, 1).pop().unwrap();
+            let mut counter = Unprivileged { last: 300, used: 0 };
+            assert!(rule.reach(rule.share(PID_MAX), PID_MAX, &mut counter));
+            assert!(counter.used <= most, "{}", counter.used);
+        }
+    }
+
+    #[test]
+    fn nodes_and_classes_have_no_pid_in_common() {
+        let even = [(1, 1, 4), (3, 16, 4), (512, 4, 1), (2000, 5, 1)];
+        let even = even.map(|(nodes, ranks, classes)| (vec![ranks; nodes], classes));
+        for (nodes, classes) in even.into_iter().chain([(vec![384, 1, 7], 4)]) {
+            let rules = (0..classes).flat_map(|class| rules(&nodes, class));
             let shares: Vec<_> = rules.map(|rule| rule.share(32768)).collect();
             for pid in (300..32768).step_by(7) {
                 assert_eq!(shares.iter().filter(|share| share.contains(pid)).count(), 1);

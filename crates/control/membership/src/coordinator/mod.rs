@@ -11,7 +11,7 @@ mod home_budget;
 #[cfg(test)]
 mod model;
 mod nodes;
-mod pids;
+pub(crate) mod pids;
 mod protecting;
 mod requests;
 mod rollbacks;
@@ -97,8 +97,7 @@ pub struct Coordinator {
     unmounted: BTreeSet<JobId>,
     /// Jobs whose next event may have become due.
     stale: BTreeSet<JobId>,
-    /// The pids of each live job's ranks, as its console last gave them.
-    pids: BTreeMap<JobId, Vec<u32>>,
+    pids: pids::PidClaims,
     orders: Vec<Order>,
 }
 
@@ -129,7 +128,7 @@ impl Coordinator {
             switchers_heard: BTreeMap::new(),
             unmounted: BTreeSet::new(),
             stale: BTreeSet::new(),
-            pids: BTreeMap::new(),
+            pids: pids::PidClaims::default(),
             orders: Vec::new(),
         }
     }

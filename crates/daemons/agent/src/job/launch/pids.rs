@@ -1,35 +1,35 @@
 //! Works out which pids this node may give to a job's ranks, and tells the console which they have.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::rc::Rc;
 
 use causeway_keeper::PidRule;
-use causeway_membership::{CopyId, Job};
+use causeway_membership::{CopyId, Job, PID_CLASSES, PidGrant};
 use causeway_wire::{AttemptId, HostId, Lane, NodeId};
 
 use crate::console::{PIDS_SERVICE, ToConsole};
 use crate::job::LocalJob;
 
 /// What the console said for the latest attempt that starts ranks here.
-pub type TakenPids = tokio::sync::Mutex<Option<(AttemptId, BTreeSet<u32>)>>;
+pub type TakenPids = tokio::sync::Mutex<Option<(AttemptId, PidGrant)>>;
 
 impl LocalJob {
     pub async fn pid_rule(&self, job: &Job, copy: CopyId, node: NodeId) -> io::Result<PidRule> {
-        let mut ranks = BTreeMap::<NodeId, u32>::new();
-        for seat in job.map().seats().iter().chain(job.joiners()) {
-            *ranks.entry(seat.node).or_default() += 1;
-        }
+        let is_joiner = job.joiners().iter().any(|seat| seat.member == copy.member);
+        let starting = if is_joiner { job.joiners() } else { job.map().seats() };
+        let before = starting.iter().filter(|seat| seat.node < node).count() as u32;
+        let here = starting.iter().filter(|seat| seat.node == node).count() as u32;
+        let PidGrant { taken, class } = self.taken_pids(copy.made_by).await?;
         Ok(PidRule {
-            job: self.id.0,
-            position: ranks.range(..node).count() as u32,
-            nodes: ranks.len() as u32,
-            ranks: ranks.into_values().max().unwrap_or(1),
-            taken: self.taken_pids(copy.made_by).await?,
+            places: before..before + here,
+            ranks: starting.len() as u32,
+            class: class.unwrap_or(self.id.0),
+            classes: PID_CLASSES,
+            taken,
         })
     }
 
-    async fn taken_pids(&self, attempt: AttemptId) -> io::Result<BTreeSet<u32>> {
+    async fn taken_pids(&self, attempt: AttemptId) -> io::Result<PidGrant> {
         let mut cached = self.taken_pids.lock().await;
         if let Some((_, taken)) = cached.as_ref().filter(|(cached_for, _)| *cached_for == attempt) {
             return Ok(taken.clone());
@@ -38,7 +38,7 @@ impl LocalJob {
         Ok(cached.insert((attempt, taken)).1.clone())
     }
 
-    async fn fetch_pids(&self, console: HostId) -> io::Result<BTreeSet<u32>> {
+    async fn fetch_pids(&self, console: HostId) -> io::Result<PidGrant> {
         let (mut reader, mut writer) =
             self.node.mesh.connect(console, PIDS_SERVICE, Lane::Control).messages();
         writer.send(&()).await?;
