@@ -204,6 +204,7 @@ async fn what_cannot_move_is_named_and_runs_on() {
         ("socket", "is a socket"),
         ("child", "it has a child process"),
         ("pipe", "is a pipe to another process"),
+        ("feed", "is a pipe to another process"),
         ("async", "is set to send signals"),
         ("epoll", "anon_inode:[eventpoll]"),
         ("lock", "which is not an HDF5 file"),

@@ -3,10 +3,12 @@
 #include <dirent.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/file.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
 
 static pthread_barrier_t started;
 
@@ -19,12 +21,24 @@ static void *fill_stack(void *unused) {
     for (pthread_barrier_wait(&started);;) pause();
 }
 
+/* Keeps a pipe's reading end. Its writer is no child, and lives until that end closes. */
+static void start_writer(void) {
+    int ends[2];
+    CHECK(pipe(ends) == 0);
+    if (fork() == 0) {
+        if (fork() == 0) close(ends[0]), poll(&(struct pollfd){ends[1]}, 1, -1);
+        _exit(0);
+    }
+    CHECK(wait(NULL) > 0 && close(ends[1]) == 0);
+}
+
 int main(int count, char **arguments) {
     const char *obstacle = arguments[1];
     int ends[2];
     if (!strcmp(obstacle, "socket")) CHECK(socket(AF_UNIX, SOCK_STREAM, 0) >= 0);
     if (!strcmp(obstacle, "child") && fork() == 0) _exit(0);
     if (!strcmp(obstacle, "pipe")) CHECK(pipe(ends) == 0 && close(ends[0]) == 0);
+    if (!strcmp(obstacle, "feed")) start_writer();
     if (!strcmp(obstacle, "async")) CHECK(pipe(ends) == 0 && fcntl(ends[0], F_SETFL, O_ASYNC) == 0);
     if (!strcmp(obstacle, "epoll")) CHECK(epoll_create1(0) >= 0);
     if (!strcmp(obstacle, "lock")) CHECK(flock(open("locked", O_RDWR | O_CREAT, 0666), LOCK_EX) == 0);
