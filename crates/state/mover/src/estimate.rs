@@ -5,6 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use causeway_checkpoint::carrier::{self, PAGE};
 
@@ -19,17 +20,21 @@ const WINDOW_PAGES: usize = 16;
 /// Steps of this share of a range spread evenly over it, and fall in with no array's period.
 const GOLDEN_SHARE: f64 = 0.618_033_988_749_895;
 
+/// On a node that is crowded with busy ranks, sampling them all would take minutes of a command's deadline.
+const SAMPLING_TIME_MAX: Duration = Duration::from_secs(4);
+
 impl Mover {
     /// The bytes that a move would send for the `bytes` that a survey found in the process that a keeper
     /// started as `pid`. Whatever cannot be sampled counts in full.
     pub async fn coded_bytes(&self, pid: u32, bytes: u64) -> u64 {
-        let saved = self.blocking(move |_| saved_bytes(rank_pid(pid))).await;
+        let until = Instant::now() + SAMPLING_TIME_MAX;
+        let saved = self.blocking(move |_| saved_bytes(rank_pid(pid), until)).await;
         bytes.saturating_sub(saved.unwrap_or(0))
     }
 }
 
-/// What dropping zero pages and compressing the others would save.
-fn saved_bytes(pid: u32) -> io::Result<u64> {
+/// What dropping zero pages and compressing the others would save, by the windows that are read `until` then.
+fn saved_bytes(pid: u32, until: Instant) -> io::Result<u64> {
     let regions = written_regions(&fs::read(format!("/proc/{pid}/smaps"))?);
     let total: u64 = regions.iter().map(|(_, bytes)| bytes).sum();
     let pagemap = File::open(format!("/proc/{pid}/pagemap"))?;
@@ -40,7 +45,7 @@ fn saved_bytes(pid: u32) -> io::Result<u64> {
         // Each region gets the windows that fall to its share of the bytes.
         let windows = passed * WINDOWS / total..(passed + bytes) * WINDOWS / total;
         passed += bytes;
-        for window in windows {
+        for window in windows.take_while(|_| Instant::now() < until) {
             let pages = (range.len() / PAGE).saturating_sub(WINDOW_PAGES) as f64;
             let start =
                 range.start + (pages * (window as f64 * GOLDEN_SHARE).fract()) as usize * PAGE;

@@ -20,10 +20,12 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all, try_join_all};
 use serde::de::DeserializeOwned;
 
+use super::plan::DEADLINE_BASE;
 use super::progress::LINKS_WAIT;
 use super::{Options, Refusal, refuse};
 
-/// An agent waits 3 s for its ranks, and a cut shows within 5 s.
+/// An agent waits 3 s for its ranks, and a cut shows within 5 s. A node that takes longer is waited for only
+/// while the registrars hear it.
 const INQUIRY_WAIT: Duration = Duration::from_secs(10);
 
 /// A command that has just started may not yet have heard of every path.
@@ -72,6 +74,7 @@ pub async fn ask_agent<T: DeserializeOwned>(
 }
 
 pub struct Scene<'a> {
+    client: &'a Client,
     mesh: &'a Mesh,
     pub options: &'a Options,
     pub job: Arc<Job>,
@@ -104,7 +107,7 @@ impl<'a> Scene<'a> {
             .filter_map(|node| Some((node.id, codec::decode(&node.cpu_features).ok()?)))
             .collect();
         let pool = super::pool(&domains, Some(&job));
-        let scene = Self { mesh, options, job, domains, pool, links, processors };
+        let scene = Self { client, mesh, options, job, domains, pool, links, processors };
         let is_cut_off =
             |domain: &&DomainView| wanted.contains(&domain.id) && !domain.is_reachable();
         match scene.domains.iter().find(is_cut_off) {
@@ -261,6 +264,22 @@ impl<'a> Scene<'a> {
         Ok(seats.map(|seat| codec::decode(answers.get(&seat.member)?).ok()).collect())
     }
 
+    /// An agent that shares a core with a hundred busy ranks is slow, but not dead.
+    async fn lose_patience(&self, node: NodeId) {
+        let is_heard = async || {
+            let domains = self.client.domains(&[node.domain()]).await.unwrap_or_default();
+            domains.iter().flat_map(|domain| &domain.nodes).any(|it| it.id == node)
+        };
+        let until_unheard = async {
+            tokio::time::sleep(INQUIRY_WAIT).await;
+            while is_heard().await {
+                tokio::time::sleep(AGENT_WAIT).await;
+            }
+        };
+        let patience = self.options.deadline.unwrap_or(DEADLINE_BASE).max(INQUIRY_WAIT);
+        let _ = tokio::time::timeout(patience, until_unheard).await;
+    }
+
     async fn ask_node(&self, node: NodeId, question: Question) -> anyhow::Result<Answers> {
         let exchange = inquire(self.mesh, self.job.id(), node, question);
         let cut = async {
@@ -274,7 +293,7 @@ impl<'a> Scene<'a> {
         let silent = || Refusal(self.silence(node));
         tokio::select! {
             answers = exchange => answers.ok().with_context(silent),
-            () = tokio::time::sleep(INQUIRY_WAIT) => Err(silent().into()),
+            () = self.lose_patience(node) => Err(silent().into()),
             true = cut => {
                 refuse(self.cut_off(node.domain()))
             }
