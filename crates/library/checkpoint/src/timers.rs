@@ -84,10 +84,11 @@ impl Timers {
                 timer.setting = setting;
             } else if info.signal == libc::SIGALRM {
                 let setting = read(libc::SYS_getitimer, libc::ITIMER_REAL);
-                // While its signal is pending, a periodic one reads as having no time left.
+                // While its signal is pending, a periodic one reads as having no time left. Any reads as having a
+                // microsecond until the kernel has finished sending that.
                 self.intervals[libc::ITIMER_REAL as usize] =
                     match setting.or_cannot("read a timer")? {
-                        [seconds, fraction, 0, 0] => [seconds, fraction, seconds, fraction],
+                        [seconds, fraction, 0, 0 | 1] => [seconds, fraction, seconds, fraction],
                         other => other,
                     };
             }
