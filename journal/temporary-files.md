@@ -100,4 +100,32 @@ that the job does not hold, in a domain that can be reached, is taken to be swit
 
 A meeting needs no question. Each record holds a number for the directory in which its writer began, so nodes that share a scratch disk count as one.
 
+### A name that is looked for at every step
+
+Asking at each use made a rank at home, which sent no message, wait through a cut. If the maker and the looker are cut apart, one of them must wait, or a file that a message has announced may look absent.
+
+| Way | Why not |
+|---|---|
+| Answer "absent" in a cut | The last message before the cut may have announced the file |
+| Tell the origin of every name that is made | Each `mkstemp` in a cloud would cost a round trip, and wait through a cut |
+| Hold messages until the origin has heard | The same wait, for messages inside the cloud too |
+| **A lease on the one name** | Chosen. Only a rank that makes a name which another looks for waits |
+
+The grantor's mark is a file beside the records, so it outlives its agent and a keeper finds it with one `stat`. The first look at a name in an epoch still asks.
+
+### One name on every node
+
+Stopping at a meeting made a job that writes `$TMPDIR/progress` on every node unable to lose one.
+
+| Way | Why not |
+|---|---|
+| Let one file replace the other, and stop at a read | An open descriptor reads unseen, an image carries the stranger's bytes, and a program that reads its file back still ends |
+| Take a node that the job was not offered | It may be another job's, and there may be none |
+| Swap each origin's file in before each call | A keeper is not told when a call has run, so it cannot hold the name that long |
+| An instance for every newcomer | It would hide from all of them what the node's job script staged |
+| **An instance where names clash** | Chosen. It changes only rollbacks that were likely to fail |
+
+Each image's note lists, by hash, the names that its rank has written, also those that have gone. A node reads all its notes before it restores any rank, so a rank waits for its node's slowest image. Instances go by the site that a
+rank began with, so ranks with a shared scratch disk keep sharing it. To the census and the journal an instance is one more site. Moves make none, since a move can be refused.
+
 Not covered: ranks that began on different nodes with one shared scratch disk are not kin. If one of them leaves, the others do not learn what it writes.

@@ -1,6 +1,6 @@
 # A cut stops a rank at home that sends nothing, if it looks for a temporary file
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-cut-stops-a-home-rank-that-looks-for-a-temporary-file`
 - Rank: 3 (model-labelled)
 - Kind: hang, until the cut heals
@@ -12,3 +12,13 @@
 - The tester's idea for a fix: have a node tell the others when a rank makes a temporary name, so that absence needs no question. Otherwise record it as an exception to C11.
 - Regression: yes
 - Found by: tester-fixes3 (a model)
+
+## The fix
+
+The cause was as the tester read it. A node now leases its answer about one name to the rank's first node, and a keeper has that revoked before its rank writes the name (crates/state/temporary/src/lease.rs).
+The tester's idea would have made every new temporary file in a cloud wait through a cut; see [the journal](../temporary-files.md#a-name-that-is-looked-for-at-every-step).
+
+- Cost: one `stat` for each record that a keeper writes once a rank has moved. A rank that makes a leased name waits a round trip.
+- The script now lets the rank take ten steps between the move and the cut. A first look cannot be answered in a cut, since the file may have been made before it. The script still fails on the unfixed build.
+- Other tests: `a_name_that_a_rank_keeps_looking_for_is_not_missed_once_a_former_neighbour_makes_it`, and the unit test of `Leases`.
+- Left: the first look at a name in an epoch, a listing, and every look of a rank that has left its first node still wait through a cut.

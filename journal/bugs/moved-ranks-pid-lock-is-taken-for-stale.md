@@ -1,6 +1,6 @@
 # Moved ranks keep their host name and pids but cannot see each other, so a live rank's pid lock is taken for stale
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/moved-ranks-pid-lock-is-taken-for-stale`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
@@ -12,4 +12,12 @@
 - The tester's idea for a fix: stand in for `kill`, and answer for or forward to the pid of any rank with that host name; or stop the job with the cause; at the least, list it under Limits. `getppid` gives 0 after a move as well.
 - Found by: the moves tester (a model)
 
-Not attempted, for lack of time. `kill` would have to ask, at each `ESRCH`, whether a rank that began on this host has that pid. The console knows the ranks' pids but not their first hosts, and without those a reaped child that had a distant rank's pid would look alive for ever. The next step is to report the host name with the pid, and to ask the agent as `FenceWanted` does.
+## The fix
+
+The cause was as the tester read it. The ranks that share a host name are those that began on one node, and each rank already carries that list, so it now holds their pids too. When `kill` finds no
+process, the library asks the keeper. For one of those pids the keeper asks the node that runs that rank. Signal 0 then succeeds if it lives, and any other signal stops the job with the cause.
+A command that gets such a pid takes it over for its own rank, or `while kill -0 $!` would never end.
+
+- Cost: a memfd and one watched call for each `kill` that fails with `ESRCH`, and a round trip if the pid is a former neighbour's. Showing `kill` to the keeper by seccomp would cover static programs, but make every `kill` wait behind file calls.
+- Other test: `former_neighbours_find_each_others_pids_alive_and_a_signal_stops_the_job`.
+- Left: `/proc/PID`, static programs, and owners that are commands or ranks of another job.

@@ -1,6 +1,6 @@
 # A job that uses one temporary name on every node does not survive a node's loss
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/one-temporary-name-on-every-node-makes-the-rollback-fail`
 - Rank: 2 (model-labelled)
 - Kind: the job ends
@@ -13,10 +13,11 @@
 - Regression: yes
 - Found by: the third tester of the fixes (a model)
 
-## Why it is open
+## The fix
 
-No mend was tried in code. Letting one rank's file replace the other's brings back
-[a silent wrong answer](ranks-brought-together-overwrite-each-others-scratch-file.md), which is worse than a stop that
-names the file. Stopping only at a read is not enough: a descriptor that is already open reads unseen, and a later
-image would carry the stranger's bytes away as the rank's own. The sound mends are a view of the temporary directory
-for each origin, or a rollback that keeps ranks with clashing names apart and may take a node that the job was not offered.
+The cause was as the tester read it. The script offers the job no other node, so no placement could help. Ranks whose written names clash with those of another origin on their new node
+get an instance of that directory, which their keepers mount in its place (crates/state/temporary/src/instance.rs). [The journal](../temporary-files.md#one-name-on-every-node) has the ways that were not taken.
+
+- Cost: a restore waits for the node's other images. A staged file that such a rank uses is copied once. Its temporary files go when the job ends, so an epilogue does not find them.
+- Other tests: `ranks_that_a_rollback_brings_together_keep_their_own_files_of_one_name` reads the files back, through a further snapshot and a move, and the unit test of `Instances::assign`.
+- Left: a name that two origins first have in common after the snapshot still stops the job, by name.

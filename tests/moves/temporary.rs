@@ -11,12 +11,12 @@ int main(int n, char **words) { return fputs(".", fopen(words[1], "a")) < 0; }' 
 
 impl World {
     /// Has the last rank run these commands at its next look.
-    fn order(&self, commands: &str) {
+    pub fn order(&self, commands: &str) {
         self.lab.write("orders", commands);
         self.job.write_input("\n");
     }
 
-    fn obey(&self, commands: &str) {
+    pub fn obey(&self, commands: &str) {
         self.lab.write("orders", commands);
         self.look();
     }

@@ -56,7 +56,7 @@ pub struct Rollback {
     /// How often this snapshot has been tried in a row.
     pub(crate) tries: u32,
     /// The members that this rollback, or one that it replaced, has given another node.
-    pub(crate) displaced: Arc<BTreeSet<MemberId>>,
+    pub displaced: Arc<BTreeSet<MemberId>>,
     /// The nodes that could not restore a rank meanwhile.
     pub(crate) failed: Vec<NodeId>,
     tokens: Vec<Token>,

@@ -1,15 +1,19 @@
 //! Starting the kept process, and ending it with all that it started.
 
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 use std::sync::{Arc, Mutex};
 
-use rustix::process::{Pid, Signal, WaitOptions, WaitStatus};
-use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
+use causeway_temporary::{Covered, Plan};
+use rustix::mount::{MountPropagationFlags, mount_change};
+use rustix::process::{Pid, Signal, WaitOptions, WaitStatus, getegid, geteuid};
+use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
 use crate::pids::Share;
 use crate::protocol::{Ending, Launch};
@@ -41,12 +45,17 @@ impl Child {
             enter_namespaces(pid)
                 .map_err(|error| format!("cannot reach the job's files: {error}"))?;
         }
+        let covered =
+            launch.watch.as_ref().map(|plan| mount_instances(&plan.temporary)).transpose();
+        let covered = covered
+            .map_err(|error| format!("cannot give it temporary directories of its own: {error}"))?;
         let directory = Path::new(&launch.directory);
         std::env::set_current_dir(directory).map_err(|error| {
             format!("cannot enter the directory {}: {error}", directory.display())
         })?;
-        let child = Self::spawn(launch, share, stdio, passed, witness)
-            .map_err(|error| format!("cannot run {}: {error}", launch.program.display()));
+        let child =
+            Self::spawn(launch, share, stdio, passed, (witness, covered.unwrap_or_default()))
+                .map_err(|error| format!("cannot run {}: {error}", launch.program.display()));
         // The keeper must not keep the job's directory busy.
         let _ = std::env::set_current_dir("/");
         child
@@ -58,12 +67,12 @@ impl Child {
         share: Share,
         [input, output, error]: [OwnedFd; 3],
         passed: Vec<(OwnedFd, i32)>,
-        witness: &Witness,
+        (witness, covered): (&Witness, Covered),
     ) -> io::Result<Self> {
         let limits = launch.limits.clone();
         rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
         let (deaths, no_signals) = watch_deaths()?;
-        launch.watch.clone().map(|plan| witness.start(*plan)).transpose()?;
+        launch.watch.clone().map(|plan| witness.start(*plan, covered)).transpose()?;
         let watcher = launch.watch.as_ref().filter(|plan| plan.at_once).map(|plan| plan.name);
         // As with `mpiexec`, a bare name may mean a file in the job's directory.
         let here = Path::new(".").join(&launch.program);
@@ -172,6 +181,24 @@ fn enter_namespaces(pid: u32) -> io::Result<()> {
     let (user, mount) = (open("user")?, open("mnt")?);
     move_into_link_name_space(user.as_fd(), Some(LinkNameSpaceType::User))?;
     Ok(move_into_link_name_space(mount.as_fd(), Some(LinkNameSpaceType::Mount))?)
+}
+
+#[allow(unsafe_code)]
+fn mount_instances(plan: &Plan) -> io::Result<Covered> {
+    if plan.instances.is_empty() {
+        return Ok(Covered::default());
+    }
+    // SAFETY: the descriptor table is not unshared, and no other thread exists.
+    let unshare = |spaces| unsafe { unshare_unsafe(spaces) };
+    if unshare(UnshareFlags::NEWNS).is_err() {
+        let maps = causeway_files::id_maps(geteuid().as_raw(), getegid().as_raw());
+        unshare(UnshareFlags::NEWUSER | UnshareFlags::NEWNS)?;
+        for (path, text) in maps {
+            std::fs::write(OsStr::from_bytes(path.to_bytes()), text)?;
+        }
+    }
+    mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
+    plan.instances.mount(&plan.directories)
 }
 
 /// Kills every descendant. The keeper is a subreaper, so each orphan becomes its child in turn.

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, mpsc};
 
 use causeway_checkpoint::temporary::RELEASED;
 use causeway_files::{GuardPlan, LeaseGuard};
-use causeway_temporary::{Guard, Objection};
+use causeway_temporary::{Covered, Guard, Objection};
 use causeway_undo::{Caller, Places, Recorder, Refusal};
 use causeway_watch::mounted::Mounts;
 use causeway_watch::{Call, Intent, Naming, RemoteEntry, Watched, Watcher};
@@ -76,7 +76,7 @@ impl Witness {
     }
 
     /// Starts a thread, which must come after the keeper has entered namespaces and blocked signals.
-    pub fn start(&self, plan: WatchPlan) -> io::Result<()> {
+    pub fn start(&self, plan: WatchPlan, covered: Covered) -> io::Result<()> {
         let mut hidden = plan.places.stores();
         hidden.0.extend(plan.temporary.directories.stores());
         let (watcher, watched) = (
@@ -84,7 +84,7 @@ impl Witness {
             plan.watched,
         );
         let guard = plan.leases.clone().map(LeaseGuard::new);
-        let temporary = Guard::new(plan.temporary.clone());
+        let temporary = Guard::new(plan.temporary.clone()).above(covered);
         let observer = Observer { shared: self.shared.clone(), plan, guard, temporary };
         let serve = move || watcher.serve(watched, observer);
         std::thread::Builder::new().spawn(serve).map(drop)
@@ -194,7 +194,10 @@ impl causeway_watch::Observer for Observer {
                  job has had a snapshot or a move; run that before or after the job",
                 program.display()
             )),
-            Call::Execute(command) => self.tell(Channel::Command, command),
+            Call::Execute(command) => {
+                self.temporary.note_command(thread);
+                self.tell(Channel::Command, command)
+            }
             Call::Contact(peer) if peer.is_below(&self.plan.state_directory) => {}
             Call::Contact(peer) => self.tell(
                 Channel::Irreversible,

@@ -11,6 +11,7 @@ mod listing;
 mod looks;
 mod mapping;
 mod next;
+mod processes;
 mod raw;
 mod restarts;
 mod signal_stacks;

@@ -47,6 +47,10 @@ impl Mover {
         self.blocking(|shared| shared.archive.recover()).await
     }
 
+    pub fn image_note(&self, image: Passage) -> io::Result<Vec<u8>> {
+        Ok(self.0.archive.open(image)?.0.note)
+    }
+
     pub fn discard_image(&self, image: Passage) {
         let file = self.0.archive.remove(image);
         tokio::task::spawn_blocking(|| drop(file));

@@ -1,19 +1,18 @@
 //! What a keeper asks of its agent, which can reach other nodes and stands outside the rank's namespaces.
 
-use std::ffi::CStr;
+use std::ffi::{CStr, OsString};
 use std::io::{self, Write};
-use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use causeway_checkpoint::temporary::ACCESS_LISTS;
-use causeway_wire::{JobId, codec};
+use causeway_wire::{JobId, NodeId, codec};
 use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::census::path_of;
-use crate::{Journal, Origin, Topic};
+use crate::{Instances, Journal, Origin, Topic};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -35,7 +34,11 @@ pub enum Request {
     /// The answer is a [`Testimony`](crate::Testimony).
     Inquire(Box<Inquiry>),
     /// The rank's message, as [`ACCESS_LIST`](causeway_checkpoint::temporary::ACCESS_LIST) describes that and the answer.
-    AccessList(Vec<u8>),
+    AccessList(Vec<u8>, Instances),
+    /// The answer is `()`, once that node has given up its lease on the name.
+    Revoke(NodeId, OsString),
+    /// The answer says whether this member has a process on any node.
+    Lives(u32),
 }
 
 /// Asks what a rank's origin, and the nodes of its kin, have under a name.
@@ -45,13 +48,15 @@ pub struct Inquiry {
     pub topic: Topic,
     /// The member that has written the file which has the name here. While it is here too, no other node matters.
     pub writer: Option<u32>,
+    /// Whether only the name itself matters, and not the way to it or what it holds.
+    pub may_lease: bool,
 }
 
 impl AgentPlan {
     /// Waits for an agent that is restarting.
     pub(crate) fn ask<T: DeserializeOwned>(&self, request: &Request) -> T {
         let once = || -> io::Result<T> {
-            let mut agent = UnixStream::connect(&self.socket)?;
+            let mut agent = causeway_wire::socket::connect(&self.socket, &self.socket)?;
             agent.write_all(&codec::frame(&(self.job, request)))?;
             codec::read(&mut agent)
         };

@@ -1,5 +1,6 @@
 //! The keeper's part: looking at each path that a rank or one of its commands is about to use.
 
+mod kin;
 mod sharing;
 
 use std::collections::{HashMap, HashSet};
@@ -9,7 +10,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use causeway_checkpoint::temporary::{
-    ACCESS_LIST, ARRIVING, Deed, Entry, JournalRecord, RELEASED, Stamp, UNKNOWN,
+    ACCESS_LIST, ARRIVING, Deed, Entry, JournalRecord, RELEASED, Stamp, UNKNOWN, UNSEEN_PID,
 };
 use causeway_watch::{Found, Intent, Naming, RemoteEntry, is_unwritable};
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,8 @@ use crate::counted::{Counted, Kind, PathHash, version};
 use crate::journal::identity;
 use crate::left_behind::{LeftBehind, Need};
 use crate::resolver::Resolver;
-use crate::{AgentPlan, Directories, Journal, Origin};
+use crate::testimony::Found as Sighted;
+use crate::{AgentPlan, Covered, Directories, Instances, Journal, Origin};
 
 /// A command's last call has no next one. Past this many, the calls of ended threads are looked for.
 const UNFINISHED_MAX: usize = 64;
@@ -28,6 +30,7 @@ const UNFINISHED_MAX: usize = 64;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
     pub directories: Directories,
+    pub instances: Instances,
     pub agent: AgentPlan,
     pub member: u32,
     pub timeline: u32,
@@ -57,6 +60,7 @@ struct Unfinished {
 pub struct Guard {
     plan: Plan,
     journal: Journal,
+    covered: Covered,
     resolver: Resolver,
     /// See [`JournalRecord::since`].
     since: u32,
@@ -87,6 +91,8 @@ pub struct Guard {
     objection: Option<Objection>,
     /// Whether that call would open a file which another rank has just made.
     may_make_file: bool,
+    /// The pids of kin that a command has had since.
+    reused_pids: HashSet<u32>,
 }
 
 impl Guard {
@@ -94,6 +100,7 @@ impl Guard {
         Self {
             journal: Journal::new(plan.directories.clone()),
             resolver: Resolver::new(plan.is_remote),
+            covered: Covered::default(),
             since: plan.made_by,
             is_arriving: plan.is_restored,
             left_behind: LeftBehind::default(),
@@ -108,9 +115,15 @@ impl Guard {
             unfinished: HashMap::new(),
             objection: None,
             may_make_file: false,
+            reused_pids: HashSet::new(),
             origin: None,
             plan,
         }
+    }
+
+    /// For a keeper that has mounted the plan's instances.
+    pub fn above(self, covered: Covered) -> Self {
+        Self { covered, ..self }
     }
 
     pub fn before(&mut self, call: &Naming) -> Result<(), Objection> {
@@ -120,12 +133,15 @@ impl Guard {
         }
         if let Some((message, _)) = announcement(&call.path, ACCESS_LIST) {
             // The rank takes the want of an answer for a failure.
-            let ask = |it| self.plan.agent.ask::<Vec<u8>>(&Request::AccessList(it));
+            let Plan { agent, instances, .. } = &self.plan;
+            let ask = |it| agent.ask::<Vec<u8>>(&Request::AccessList(it, instances.clone()));
             let _ = std::fs::read(message).and_then(|it| std::fs::write(message, ask(it)));
             return Ok(());
         } else if let Some((answer, _)) = announcement(&call.path, ARRIVING) {
             let _ = std::fs::write(answer, "watched");
             return Ok(());
+        } else if let Some((message, pid)) = announcement(&call.path, UNSEEN_PID) {
+            return self.answer_for_pid(message, pid);
         } else if let Some((records, token)) = announcement(&call.path, RELEASED) {
             let cause = |error| format!("its list of temporary files cannot be read: {error}");
             return self.release(records, token).map_err(|error| Objection::Stop(cause(error)));
@@ -283,14 +299,30 @@ impl Guard {
     fn check_census(&mut self, name: &Path, need: Need) -> Result<(), Objection> {
         let root = self.plan.directories.root_of(name).filter(|_| !self.left_behind.is_empty());
         let (Some(root), mut made) = (root, Vec::new()) else { return Ok(()) };
-        if !self.left_behind.allows(root, name, need, |directory| made.push(directory.to_owned())) {
-            return Err(stayed(name, need));
+        let mut allows = |need| {
+            self.left_behind.allows(root, name, need, |directory| made.push(directory.to_owned()))
+        };
+        if !allows(need) {
+            if !(allows(Need::Way) && self.copy_covered(root, name) && allows(need)) {
+                return Err(stayed(name, need));
+            }
+            made.push(name.into());
         }
-        for directory in made {
-            let _ =
-                directory.metadata().map(|it| self.note(&directory, Deed::Placed, identity(&it)));
+        for path in made {
+            let _ = path.metadata().map(|it| self.note(&path, Deed::Placed, identity(&it)));
         }
         Ok(())
+    }
+
+    /// The node's own file may stand in for one that stayed, also where an instance covers it.
+    fn copy_covered(&self, root: &Path, name: &Path) -> bool {
+        let is_alike = |own: &PathBuf| {
+            let found = Sighted::at(own).filter(|_| own.is_file());
+            found.is_some_and(|found| self.left_behind.has_counted(PathHash::of(name), found))
+        };
+        let Some(own) = self.covered.reach(root, name).filter(is_alike) else { return false };
+        // Another of the rank's kin may have been quicker.
+        self.journal.copy_in(&own, name).is_ok() || name.exists()
     }
 
     fn is_temporary(&self, name: &Path) -> bool {
@@ -423,6 +455,10 @@ impl Guard {
                 let cause = format!("its change to {name:?} could not be recorded: {error}");
                 self.objection.get_or_insert(Objection::Irreversible(cause));
             }
+        }
+        if let Some(&Origin { node, .. }) = self.origin.as_ref() {
+            let revoke = || self.plan.agent.ask(&Request::Revoke(node, name.into()));
+            self.journal.end_lease(name, node, revoke);
         }
     }
 

@@ -16,10 +16,10 @@ use causeway_checkpoint::temporary::{
     Deed, Entry, JournalRecord, Site, UNKNOWN, Unsealed, each_record,
 };
 
-use crate::Directories;
 use crate::census::{Ledger, path_of, records};
 use crate::counted::PathHash;
 use crate::origin::{site_number, site_of};
+use crate::{Directories, Instances};
 
 /// A node may die between a call and its keeper's look at what it made. The name was free when the record was
 /// written, and a keeper lets a call run within this time of that.
@@ -38,16 +38,18 @@ pub struct Journal {
     pub(crate) directories: Directories,
     /// Where a directory is found that was made for the job, and that only its ranks see.
     ranks_root: Option<PathBuf>,
+    /// What those ranks have in the place of the node's own directories.
+    instances: Instances,
 }
 
 impl Journal {
     pub fn new(directories: Directories) -> Self {
-        Self { directories, ranks_root: None }
+        Self { directories, ranks_root: None, instances: Instances::default() }
     }
 
-    /// For an agent, with a process that sees what the job's ranks do.
-    pub fn beside(self, pid: Option<u32>) -> Self {
-        Self { ranks_root: pid.map(|pid| format!("/proc/{pid}/root").into()), ..self }
+    /// For an agent, with a process that sees what the ranks with these instances do.
+    pub fn beside(self, pid: Option<u32>, instances: Instances) -> Self {
+        Self { ranks_root: pid.map(|pid| format!("/proc/{pid}/root").into()), instances, ..self }
     }
 
     pub(crate) fn root_of(&self, path: &Path) -> Option<&Path> {
@@ -57,9 +59,12 @@ impl Journal {
     /// The path by which this process finds what a rank does.
     pub(crate) fn reach(&self, path: &Path) -> PathBuf {
         let holders = self.directories.roots().filter(|root| path.starts_with(root));
-        match &self.ranks_root {
-            Some(base) if holders.max().is_some_and(|root| !root.is_dir()) => {
-                base.join(path.strip_prefix("/").unwrap_or(path))
+        let Some(root) = holders.max() else { return path.into() };
+        match (&self.ranks_root, self.instances.place(root, &self.directories.store)) {
+            (Some(base), _) if !root.is_dir() => base.join(path.strip_prefix("/").unwrap_or(path)),
+            (_, Some(mut place)) => {
+                place.extend(path.components().skip(root.components().count()));
+                place
             }
             _ => path.into(),
         }
@@ -72,7 +77,7 @@ impl Journal {
     }
 
     /// Where the record of a path is: in its own directory, or in another if the user cannot write there.
-    fn place(&self, path: &Path) -> Option<PathBuf> {
+    pub(crate) fn place(&self, path: &Path) -> Option<PathBuf> {
         let name = self.directories.records().join(format!("{:016x}", PathHash::of(path).0));
         let roots = self.directories.root_of(path).into_iter().chain(self.directories.roots());
         let may_write =
@@ -249,6 +254,7 @@ impl Journal {
         stores.retain(|store| store.symlink_metadata().is_ok_and(|status| is_users(&status)));
         let locks: Vec<_> = stores.iter().flat_map(File::open).collect();
         locks.iter().for_each(|lock| _ = lock.lock());
+        stores.iter().for_each(|store| Instances::discard(store, |it| is_undone(it, u32::MAX)));
         let mut undone = Vec::new();
         self.each(|record| {
             if record.deed != Deed::Changed && is_undone(record.timeline, record.since) {
@@ -277,7 +283,7 @@ impl Journal {
 }
 
 /// Makes the directories around a record's place, and gives the outer one.
-fn make_store(place: &Path) -> io::Result<&Path> {
+pub(crate) fn make_store(place: &Path) -> io::Result<&Path> {
     let records = place.parent().expect("a record is in a directory");
     let store = records.parent().expect("that is in the store");
     if !records.exists() {

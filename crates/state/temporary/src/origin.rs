@@ -1,7 +1,7 @@
 //! Where a rank began. Had it never moved, it would use that node's temporary directories, with the ranks that
 //! began there too: its kin.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
@@ -40,6 +40,8 @@ pub struct Origin {
     pub ticket: Ticket,
     /// The members that began there.
     pub kin: BTreeSet<u32>,
+    /// The member that has each pid.
+    pub pids: BTreeMap<u32, u32>,
     pub sites: Vec<(OsString, Site)>,
 }
 

@@ -50,7 +50,7 @@ pub struct Sighting {
 
 /// What one node has on the way to a name, under it, and perhaps in it. Like a census, it holds only hashes of
 /// the names that are not the job's own.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     site: Option<Site>,
     sightings: Vec<Sighting>,

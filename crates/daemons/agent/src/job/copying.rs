@@ -13,6 +13,7 @@ use causeway_keeper::ToKeeper;
 use causeway_membership::CopyId;
 use causeway_mover::{Baggage, ROLLBACK_VARIABLE, Restorer, Source, Survey, rollback_value};
 use causeway_program_store::Shown;
+use causeway_temporary::{Footprint, Instances};
 use causeway_wire::local::{Question, ToRank};
 use causeway_wire::{AttemptId, DomainId, MemberId, NodeId, codec};
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,7 @@ pub struct Note {
     signals: usize,
     own_pid: Option<u32>,
     surroundings: Surroundings,
+    pub footprint: Footprint,
 }
 
 impl Note {
@@ -142,7 +144,10 @@ impl Source for Original<'_> {
             let setting = self.job.setting.get().ok_or("its node is not ready")?;
             let (flushed, tag) = stopped.ok_or("it has ended")?;
             self.job.sync_files().await?;
+            let footprint = self.job.footprint(setting, self.copy).await;
             Ok::<_, String>(Note {
+                footprint: footprint
+                    .map_err(|error| format!("cannot list its temporary files: {error}"))?,
                 input_offset: flushed.await.map_err(|_| "it has ended")?,
                 signals: tag.signals,
                 surroundings: self.job.surroundings(setting, &tag),
@@ -180,6 +185,7 @@ impl LocalJob {
         copy: CopyId,
         taken_in: AttemptId,
         restorer: Restorer,
+        instances: Instances,
     ) -> io::Result<()> {
         let setting = self.setting().await.map_err(io::Error::other)?;
         let is_rollback = taken_in != copy.made_by;
@@ -189,7 +195,13 @@ impl LocalJob {
             return Err(io::Error::other("it has arrived already, or is no longer wanted"));
         }
         let secret = rand::random();
-        let tag = Tag { secret, stopped_for: Some(taken_in), restored: true, ..Tag::default() };
+        let tag = Tag {
+            secret,
+            stopped_for: Some(taken_in),
+            restored: true,
+            instances,
+            ..Tag::default()
+        };
         let mut launch = self.bare_launch(setting, copy, &tag);
         self.processes.borrow_mut().insert(copy, Process::new(tag));
         (launch.program, launch.arguments) = (restorer.program.into(), restorer.arguments);
@@ -198,8 +210,17 @@ impl LocalJob {
         Ok(())
     }
 
-    pub fn take_note(self: &Rc<Self>, copy: CopyId, note: &[u8]) -> Result<(), String> {
-        let Note { input_offset, signals, own_pid, surroundings } = Note::decode(note)?;
+    pub fn take_note(
+        self: &Rc<Self>,
+        copy: CopyId,
+        taken_in: AttemptId,
+        note: &[u8],
+    ) -> Result<(), String> {
+        let Note { input_offset, signals, own_pid, surroundings, footprint } = Note::decode(note)?;
+        if taken_in == copy.made_by && !self.instances_for(&footprint.roots).is_empty() {
+            let cause = "a rollback has given the ranks that it began with temporary directories of their own there";
+            return Err(format!("{cause}; choose another node"));
+        }
         let setting = self.setting.get().ok_or("its new copy has ended")?;
         self.provide(setting, &surroundings).map_err(|error| format!("{error:#}"))?;
         let taken = self.with_process(copy, |process| {

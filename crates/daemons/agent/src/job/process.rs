@@ -36,6 +36,7 @@ pub struct Tag {
     pub restored: bool,
     /// If it arrived, the `--library` of its first node.
     pub library: Option<OsString>,
+    pub instances: causeway_temporary::Instances,
     /// How many of the job's signals are behind it.
     pub signals: usize,
     /// How much of the log the agent had seen when it started the process.

@@ -225,11 +225,15 @@ impl LocalJob {
 
     pub fn restore(self: &Rc<Self>, copy: CopyId, image: ImageId) {
         self.recovery.restores.borrow_mut().insert(copy.member, Progress::Working);
-        let target = Restoring { job: self.clone(), copy };
+        let job = self.clone();
         self.spawn(async move {
-            let job = &target.job;
             let restored = async {
                 job.node.complete_image(job.id, image).await?;
+                let note = job.node.mover.image_note(passage(job.id, image));
+                let Note { footprint, .. } = Note::decode(&note.map_err(|it| it.to_string())?)?;
+                let instances = job.assign_instances(copy.member, footprint).await;
+                let instances = instances.map_err(|error| format!("{error:#}"))?;
+                let target = Restoring { job: job.clone(), copy, instances };
                 let report = |cause| job.tell_console(ToConsole::RollbackWaits(cause));
                 let restored =
                     job.node.mover.restore_image(&target, passage(job.id, image), report);
@@ -246,6 +250,7 @@ impl LocalJob {
 struct Restoring {
     job: Rc<LocalJob>,
     copy: CopyId,
+    instances: causeway_temporary::Instances,
 }
 
 impl Target for Restoring {
@@ -256,15 +261,15 @@ impl Target for Restoring {
     }
 
     async fn start(&self, image: Passage, restorer: Restorer) -> io::Result<()> {
-        self.job.start_restorer(self.copy, image.attempt, restorer).await
+        self.job.start_restorer(self.copy, image.attempt, restorer, self.instances.clone()).await
     }
 
     async fn replaced_files(&self) -> io::Result<Vec<u64>> {
         self.job.replaced_files().await.map(Vec::from)
     }
 
-    async fn take_note(&self, _: Passage, note: Vec<u8>) -> Result<(), String> {
-        self.job.take_note(self.copy, &note)
+    async fn take_note(&self, image: Passage, note: Vec<u8>) -> Result<(), String> {
+        self.job.take_note(self.copy, image.attempt, &note)
     }
 
     fn serves(&self, _: JobId, path: &Path) -> bool {

@@ -2,6 +2,8 @@
 
 mod gates;
 mod inquiry;
+mod instances;
+mod leases;
 
 use std::cell::RefCell;
 use std::ffi::OsString;
@@ -13,7 +15,9 @@ use std::time::Duration;
 
 use causeway_membership::{CopyId, Job};
 use causeway_mover::children;
-use causeway_temporary::{AgentPlan, Census, Directories, Journal, Ledger, Origin, Ticket};
+use causeway_temporary::{
+    AgentPlan, Census, Directories, Instances, Journal, Ledger, Origin, Ticket,
+};
 use causeway_wire::{AttemptId, MemberId};
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared, join_all};
@@ -35,12 +39,14 @@ type Counting = Shared<LocalBoxFuture<'static, Result<Arc<Census>, String>>>;
 
 #[derive(Default)]
 pub struct Temporary {
-    /// One serves all the ranks that an attempt copies.
-    census: RefCell<Option<(AttemptId, Counting)>>,
+    /// One serves all the ranks that an attempt copies, and that have the same instances.
+    censuses: RefCell<Vec<(AttemptId, Instances, Counting)>>,
+    footprints: instances::Footprints,
     /// Set once nothing is left here of the job's earlier timelines.
     undone: OnceCell<()>,
     companies: gates::Companies,
     silent: inquiry::Silent,
+    leases: RefCell<leases::Leases>,
 }
 
 impl LocalJob {
@@ -96,9 +102,16 @@ impl LocalJob {
         pids
     }
 
-    pub fn temporary_journal(&self, setting: &Setting) -> Journal {
-        let pid = self.rank_pids().first().map(|&(_, pid)| pid);
-        Journal::new(self.temporary_directories(setting)).beside(pid)
+    /// The running copies that have just these instances.
+    fn ranks_with(&self, instances: &Instances) -> Vec<(CopyId, u32)> {
+        let mut pids = self.rank_pids();
+        pids.retain(|&(copy, _)| self.instances(copy) == *instances);
+        pids
+    }
+
+    pub fn temporary_journal(&self, setting: &Setting, instances: &Instances) -> Journal {
+        let pid = self.ranks_with(instances).first().map(|&(_, pid)| pid);
+        Journal::new(self.temporary_directories(setting)).beside(pid, instances.clone())
     }
 
     pub fn agent_plan(&self) -> AgentPlan {
@@ -109,14 +122,19 @@ impl LocalJob {
 
     /// This node, for the ranks that began on it.
     fn origin(&self, setting: &Setting) -> io::Result<Origin> {
-        let mut kin = Origin::load(&self.agent_plan().origin).map(|it| it.kin).unwrap_or_default();
-        kin.extend(self.natives().iter().map(|(copy, _)| copy.member.0));
+        let earlier = Origin::load(&self.agent_plan().origin);
+        let (mut kin, mut pids) = earlier.map(|it| (it.kin, it.pids)).unwrap_or_default();
+        for (copy, _) in self.natives() {
+            kin.insert(copy.member.0);
+            pids.extend(self.own_pid(copy).map(|pid| (pid, copy.member.0)));
+        }
         let key = self.node.state.ticket_key()?;
         Ok(Origin {
             node: self.node.follower.node(),
             ticket: Ticket::issue(self.temporary_directories(setting), &key),
             kin,
-            sites: self.temporary_journal(setting).sites(),
+            pids,
+            sites: self.temporary_journal(setting, &Instances::default()).sites(),
         })
     }
 
@@ -138,7 +156,8 @@ impl LocalJob {
 
     /// Records what the ranks that began here have written before they were watched.
     fn adopt_temporary_files(&self, setting: &Setting) -> JoinHandle<io::Result<()>> {
-        let (journal, natives) = (self.temporary_journal(setting), self.natives());
+        let (journal, natives) =
+            (self.temporary_journal(setting, &Instances::default()), self.natives());
         spawn_blocking(move || {
             let mut ledgers = ledgers(&natives).into_iter();
             ledgers.try_for_each(|(member, ledger)| journal.adopt(member, ledger))
@@ -155,10 +174,8 @@ impl LocalJob {
         let Some((setting, pid)) = self.setting.get().zip(self.rank_pid(copy)) else {
             return Ok(());
         };
-        self.temporary.census.borrow_mut().take_if(|(counted_for, _)| *counted_for != attempt);
-        let begin = || (attempt, self.take_census(setting));
-        let counting = self.temporary.census.borrow_mut().get_or_insert_with(begin).1.clone();
-        let census = counting.await.map_err(io::Error::other)?;
+        let census = self.census(setting, attempt, self.instances(copy));
+        let census = census.await.map_err(io::Error::other)?;
         let is_native = self.processes.borrow().get(&copy).is_some_and(|it| !it.tag().restored);
         let origin = is_native.then(|| self.origin(setting)).transpose()?;
         let comes_along = move |member| companions.contains(&MemberId(member));
@@ -172,13 +189,25 @@ impl LocalJob {
 
     /// Whether the latest census has found that a rank writes temporary files here.
     pub fn has_temporary_writer(&self) -> bool {
-        let counting = self.temporary.census.borrow();
-        let census = counting.as_ref().and_then(|(_, counting)| counting.peek()?.as_ref().ok());
-        census.is_some_and(|census| census.has_been_written)
+        let censuses = self.temporary.censuses.borrow();
+        let mut taken = censuses.iter().filter_map(|(.., counting)| counting.peek()?.as_ref().ok());
+        taken.any(|census| census.has_been_written)
     }
 
-    fn take_census(&self, setting: &Setting) -> Counting {
-        let (journal, pids) = (self.temporary_journal(setting), self.rank_pids());
+    fn census(&self, setting: &Setting, attempt: AttemptId, instances: Instances) -> Counting {
+        let mut censuses = self.temporary.censuses.borrow_mut();
+        censuses.retain(|(counted_for, ..)| *counted_for == attempt);
+        if let Some((.., counting)) = censuses.iter().find(|(_, it, _)| *it == instances) {
+            return counting.clone();
+        }
+        let counting = self.take_census(setting, &instances);
+        censuses.push((attempt, instances, counting.clone()));
+        counting
+    }
+
+    fn take_census(&self, setting: &Setting, instances: &Instances) -> Counting {
+        let (journal, pids) =
+            (self.temporary_journal(setting, instances), self.ranks_with(instances));
         let home = setting.context.environment.iter().rfind(|(name, _)| name == "HOME");
         let home = home.and_then(|(_, path)| PathBuf::from(path).canonicalize().ok());
         let is_secret =
@@ -197,7 +226,7 @@ impl LocalJob {
         let Some((setting, pid)) = self.setting.get().zip(self.rank_pid(copy)) else {
             return Ok(());
         };
-        let journal = self.temporary_journal(setting);
+        let journal = self.temporary_journal(setting, &self.instances(copy));
         let keep =
             move || Ledger::of(pid).map_or(Ok(()), |it| journal.keep_ledger(copy.member.0, it));
         spawn_blocking(keep).await?

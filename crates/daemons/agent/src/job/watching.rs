@@ -50,6 +50,7 @@ impl LocalJob {
             leases: writes_directly.then(|| self.guard_plan()),
             temporary: causeway_temporary::Plan {
                 directories: self.temporary_directories(setting),
+                instances: tag.instances.clone(),
                 agent: self.agent_plan(),
                 member: copy.member.0,
                 timeline: job.timeline().0,

@@ -73,14 +73,14 @@ impl Target for Arriving {
     async fn start(&self, passage: Passage, restorer: Restorer) -> io::Result<()> {
         let job = self.expected(passage).await.map_err(io::Error::other)?;
         let copy = CopyId { member: passage.member, made_by: passage.attempt };
-        job.start_restorer(copy, passage.attempt, restorer).await
+        job.start_restorer(copy, passage.attempt, restorer, Default::default()).await
     }
 
     async fn take_note(&self, passage: Passage, note: Vec<u8>) -> Result<(), String> {
         let copy = CopyId { member: passage.member, made_by: passage.attempt };
         let job = self.expected(passage).await?;
-        job.take_note(copy, &note)?;
-        // Only jobs that started at the same moment can have a pid in common.
+        job.take_note(copy, passage.attempt, &note)?;
+        // Jobs can have a pid in common if they started together and pids were scarce.
         let pid = job.own_pid(copy);
         for other in self.agent.all_jobs() {
             let is_another_rank = |held: CopyId| (other.id, held.member) != (job.id, copy.member);

@@ -1,10 +1,11 @@
 //! Answers keepers and other agents about this node's temporary directories.
 
+use std::ffi::OsString;
 use std::rc::Rc;
 
 use anyhow::{Context, ensure};
 use causeway_mesh::{MessageReader, Stream};
-use causeway_temporary::{Journal, Report, Request, Ticket, Topic};
+use causeway_temporary::{Journal, Report, Request, Root, Ticket, Topic};
 use causeway_wire::{JobId, NodeId, Role, codec};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
@@ -12,16 +13,29 @@ use tokio::net::UnixStream;
 use tokio::task::spawn_blocking;
 
 use crate::agent::Agent;
+use crate::job::LocalJob;
 
-/// A [`Question`], and a [`Report`] for an answer.
+/// A job's number and a [`Question`], and then the bytes of its answer.
 pub const SERVICE: &str = "temporary";
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Question {
-    pub job: JobId,
+pub enum Question {
+    /// The answer is a [`Report`], and whether that is leased.
+    Name(Box<NameQuestion>),
+    /// The answer is `()`.
+    Revoke(OsString),
+    /// The answer says whether this member has a process on the node.
+    Lives(u32),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct NameQuestion {
     /// Without one, both nodes must be the job's.
     pub ticket: Option<Ticket>,
+    /// Those that the rank began with.
+    pub roots: Vec<Root>,
     pub topic: Topic,
+    pub wants_lease: bool,
 }
 
 /// A keeper asks again if it gets no answer.
@@ -32,8 +46,11 @@ pub async fn keeper(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> 
     let job = agent.find(id).context("a keeper asks about a job that is not here")?;
     let answer = match request {
         Request::Inquire(inquiry) => codec::frame(&job.inquire(*inquiry).await),
-        Request::AccessList(message) => {
-            let journal = job.temporary_journal(job.setting().await?).beside(pid);
+        Request::Revoke(holder, path) => codec::frame(&job.revoke_name(holder, path).await),
+        Request::Lives(member) => codec::frame(&job.lives_anywhere(member).await),
+        Request::AccessList(message, instances) => {
+            let directories = job.temporary_directories(job.setting().await?);
+            let journal = Journal::new(directories).beside(pid, instances);
             codec::frame(&spawn_blocking(move || journal.serve_access_list(&message)).await?)
         }
     };
@@ -44,14 +61,36 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
     let peer = stream.peer();
     ensure!(peer.role() == Role::Agent, "{peer:?} may not ask about temporary files");
     let (mut reader, mut writer) = stream.messages();
-    let Question { job, ticket, topic } = reader.expect().await?;
-    let key = agent.node.state.ticket_key()?;
-    let journal = match agent.find(job) {
-        Some(job) if job.replica().await.hosts().contains(&NodeId(peer)) => {
-            Some(job.temporary_journal(job.setting().await?))
+    let (id, question): (JobId, _) = reader.expect().await?;
+    let job = agent.find(id);
+    let answer = match question {
+        Question::Name(question) => {
+            codec::encode(&report(&agent, job, NodeId(peer), *question).await?)
+        }
+        Question::Revoke(path) => {
+            codec::encode(&job.iter().for_each(|job| job.give_up_name(&path)))
+        }
+        Question::Lives(member) => codec::encode(&job.is_some_and(|job| job.lives_here(member))),
+    };
+    Ok(writer.send(&answer).await?)
+}
+
+async fn report(
+    agent: &Agent,
+    job: Option<Rc<LocalJob>>,
+    asker: NodeId,
+    NameQuestion { ticket, roots, topic, wants_lease }: NameQuestion,
+) -> anyhow::Result<(Report, bool)> {
+    let (key, may_lease) = (agent.node.state.ticket_key()?, wants_lease && ticket.is_none());
+    let journal = match job {
+        Some(job) if job.replica().await.hosts().contains(&asker) => {
+            Some(job.temporary_journal(job.setting().await?, &job.instances_for(&roots)))
         }
         _ => ticket.and_then(|ticket| ticket.redeem(&key)).map(Journal::new),
     };
-    let report = move || journal.map_or(Report::default(), |it| it.report(&topic));
-    Ok(writer.send(&spawn_blocking(report).await?).await?)
+    let report = move |journal: Journal| {
+        let is_leased = may_lease && journal.grant_lease(topic.path.as_ref(), asker);
+        (journal.report(&topic), is_leased)
+    };
+    Ok(spawn_blocking(|| journal.map(report).unwrap_or_default()).await?)
 }

@@ -21,6 +21,16 @@ pub const ACCESS_LIST: &str = "causeway-access-list";
 /// The rank is being rebuilt. A keeper that watches it answers with any text.
 pub const ARRIVING: &str = "causeway-arriving";
 
+/// `kill` has found no process with the token for its pid. The message is one byte: the signal. The keeper makes it
+/// longer if that is the pid of a rank which lives.
+pub const UNSEEN_PID: &str = "causeway-unseen-pid";
+
+/// Whether `kill` should succeed, though it has found no such process. This is safe in a signal handler, and keeps `errno`.
+pub fn lives_elsewhere(pid: u32, signal: i32) -> bool {
+    let is_answered = |answer| fs::fstat(answer).is_ok_and(|status| status.st_size > 1);
+    super::roots::are_known() && tell(UNSEEN_PID, pid, &[&[signal as u8]]).is_ok_and(is_answered)
+}
+
 /// Only a keeper can stop a restored rank before it misses a file.
 pub fn require_watch() -> Result<(), Failure> {
     let answer = tell(ARRIVING, 0, &[]).and_then(|answer| Ok(fs::fstat(answer)?.st_size));

@@ -116,7 +116,8 @@ impl Guard {
             && self.compared.insert(PathHash::of(name));
         let digest = stands_in.then(|| digest(name).ok()).flatten();
         let topic = Topic { path: name.into(), lists, digest };
-        let inquiry = Inquiry { origin: origin.clone(), topic, writer };
+        let may_lease = !lists && digest.is_none() && name.parent().is_some_and(Path::is_dir);
+        let inquiry = Inquiry { origin: origin.clone(), topic, writer, may_lease };
         let testimony: Testimony = self.plan.agent.ask(&Request::Inquire(Box::new(inquiry)));
         let testimony = testimony.apart_from(site_of(root));
         if testimony.is_unlike_on(origin.node) {

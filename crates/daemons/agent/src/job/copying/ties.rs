@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use causeway_membership::CopyId;
 use causeway_mover::{Survey, Usage, children};
+use causeway_temporary::Instances;
 use causeway_wire::local::Question;
 use causeway_wire::{MemberId, codec};
 use futures::future::join_all;
@@ -102,8 +103,10 @@ impl LocalJob {
         if own.is_empty() {
             return None;
         }
-        let neighbours =
-            self.survey_neighbours(|member| member != copy.member && is_parted(member));
+        let instances = self.instances(copy);
+        let neighbours = self.survey_neighbours(|member, theirs| {
+            member != copy.member && is_parted(member) && *theirs == instances
+        });
         neighbours.await.into_iter().find_map(|(member, theirs)| {
             let shared = theirs.temporary.iter().find(|file| {
                 own.get(&file.path).is_some_and(|&usage| usage.max(file.usage) == Usage::Writes)
@@ -115,11 +118,13 @@ impl LocalJob {
 
     async fn survey_neighbours(
         &self,
-        wanted: impl Fn(MemberId) -> bool,
+        wanted: impl Fn(MemberId, &Instances) -> bool,
     ) -> Vec<(MemberId, Survey)> {
         let mut asked = Vec::new();
         for (copy, process) in self.processes.borrow_mut().iter_mut() {
-            if wanted(copy.member) && process.link.as_ref().is_some_and(|link| !link.frozen) {
+            if wanted(copy.member, &process.tag().instances)
+                && process.link.as_ref().is_some_and(|link| !link.frozen)
+            {
                 asked.push((copy.member, process.ask(Question::Survey)));
             }
         }
@@ -135,13 +140,19 @@ impl LocalJob {
     /// Adds to the surveys of a node's ranks what only their agent can see, for a planner.
     pub fn add_ties(&self, answers: &mut [(MemberId, Vec<u8>)]) {
         let decode = |(member, answer): &(_, Vec<u8>)| Some((*member, codec::decode(answer).ok()?));
-        let mut surveys: Vec<_> = answers.iter().filter_map(decode).collect();
-        tie(&mut surveys);
-        let mut surveys = BTreeMap::from_iter(surveys);
+        let copy_of =
+            |member| self.processes.borrow().keys().copied().rfind(|it| it.member == member);
+        let instances = |member| copy_of(member).map(|copy| self.instances(copy));
+        let mut untied: Vec<_> = answers.iter().filter_map(decode).collect();
+        let mut surveys = BTreeMap::new();
+        while let Some(first) = untied.first().map(|(member, _)| instances(*member)) {
+            let mut group: Vec<_> = untied.extract_if(.., |it| instances(it.0) == first).collect();
+            tie(&mut group);
+            surveys.extend(group);
+        }
         for (member, answer) in answers {
             let Some(mut survey) = surveys.remove(member) else { continue };
-            let copy = self.processes.borrow().keys().copied().rfind(|copy| copy.member == *member);
-            let command = copy.and_then(|copy| self.background_command(copy));
+            let command = copy_of(*member).and_then(|copy| self.background_command(copy));
             let lasting = command.filter(|command| command.age >= COMMAND_PATIENCE);
             survey.obstacles.extend(lasting.map(|command| command.obstacle()));
             *answer = codec::encode(&survey);

@@ -1,19 +1,21 @@
-//! Asks other nodes what they have under a temporary name, for a keeper.
+//! Asks other nodes, for a keeper, what they have under a temporary name and whether a rank lives.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::{OsStr, OsString};
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use causeway_membership::{Job, Phase};
-use causeway_temporary::{Inquiry, Report, Testimony};
-use causeway_wire::{Change, DomainId, Lane, MemberId, NodeId};
+use causeway_temporary::{Inquiry, Testimony};
+use causeway_wire::{Change, DomainId, Lane, MemberId, NodeId, codec};
 use futures::future::join_all;
+use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::job::LocalJob;
-use crate::services::temporary::{Question, SERVICE};
+use crate::services::temporary::{NameQuestion, Question, SERVICE};
 
 /// A node that the job has left may have been switched off. It is taken to be after this silence, which is longer
 /// than a cut takes to show.
@@ -25,25 +27,80 @@ pub type Silent = RefCell<BTreeSet<NodeId>>;
 
 impl LocalJob {
     pub async fn inquire(self: &Rc<Self>, inquiry: Inquiry) -> Testimony {
-        let Inquiry { origin, topic, writer } = inquiry;
-        let (own, seats) = (self.node.follower.node(), seats(&*self.replica().await, &origin.kin));
+        let Inquiry { origin, topic, writer, may_lease } = inquiry;
+        let job = self.replica().await;
+        let (own, seats) = (self.node.follower.node(), seats(&job, &origin.kin));
         let mut nodes: BTreeSet<_> =
             seats.values().flatten().copied().chain([origin.node]).collect();
         if writer.and_then(|writer| seats.get(&writer)).is_some_and(|seat| seat[0] == own) {
             nodes.clear();
         }
         nodes.retain(|node| *node != own && !self.temporary.silent.borrow().contains(node));
+        let leases = &self.temporary.leases;
         let ask = async |node| {
+            // A job script may change the origin unseen, so a rank that has left it must ask in any case.
+            let may_lease = may_lease && own == origin.node;
+            if let Some(report) =
+                leases.borrow_mut().get(job.epoch(), node, &topic.path).filter(|_| may_lease)
+            {
+                return Some((node, report));
+            }
+            let round = leases.borrow().round().filter(|_| may_lease);
             let ticket = (node == origin.node).then(|| origin.ticket.clone());
-            let question = Question { job: self.id, ticket, topic: topic.clone() };
-            Some((node, self.ask_while_there(node, question).await?))
+            let (roots, wants_lease) = (origin.sites.clone(), round.is_some());
+            let question = NameQuestion { ticket, roots, topic: topic.clone(), wants_lease };
+            let (report, is_leased) =
+                self.ask_while_there(node, Question::Name(question.into())).await?;
+            if let Some(round) = round.filter(|_| is_leased) {
+                leases.borrow_mut().keep(round, node, &topic.path, &report);
+            }
+            Some((node, report))
         };
         let reports = join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect();
         Testimony { seats, reports }
     }
 
+    /// Ends a lease that this node has granted.
+    pub async fn revoke_name(self: &Rc<Self>, holder: NodeId, path: OsString) {
+        // A node that shares this directory may have granted it, but its reports do not count here.
+        if holder != self.node.follower.node() && self.replica().await.hosts().contains(&holder) {
+            self.ask_while_there::<()>(holder, Question::Revoke(path)).await;
+        }
+    }
+
+    pub fn give_up_name(&self, path: &OsStr) {
+        self.temporary.leases.borrow_mut().revoke(path);
+    }
+
+    pub async fn lives_anywhere(self: &Rc<Self>, member: u32) -> bool {
+        let ask = async |&node: &NodeId| match node == self.node.follower.node() {
+            true => Some(self.lives_here(member)),
+            false => self.ask_while_there(node, Question::Lives(member)).await,
+        };
+        let places = async || {
+            let job = self.replica().await;
+            (job.epoch(), seats(&job, &[member].into()).remove(&member).unwrap_or_default())
+        };
+        loop {
+            let asked = places().await;
+            let lives = join_all(asked.1.iter().map(ask)).await.contains(&Some(true));
+            // It may have moved on meanwhile.
+            if lives || asked == places().await {
+                return lives;
+            }
+        }
+    }
+
+    pub fn lives_here(&self, member: u32) -> bool {
+        self.rank_pids().iter().any(|(copy, _)| copy.member.0 == member)
+    }
+
     /// Waits through a cut, and for as long as the job counts on the node.
-    async fn ask_while_there(self: &Rc<Self>, node: NodeId, question: Question) -> Option<Report> {
+    async fn ask_while_there<T: DeserializeOwned + 'static>(
+        self: &Rc<Self>,
+        node: NodeId,
+        question: Question,
+    ) -> Option<T> {
         let (mut answer, mut since) = (pin!(self.ask_node(node, &question)), Instant::now());
         while since.elapsed() < SILENCE_MAX {
             if let Ok(report) = timeout(RETRY_DELAY, &mut answer).await {
@@ -59,19 +116,20 @@ impl LocalJob {
         if self.temporary.silent.borrow_mut().insert(node) {
             let (job, question) = (self.clone(), question.clone());
             self.spawn(async move {
-                job.ask_node(node, &question).await;
+                job.ask_node::<T>(node, &question).await;
                 job.temporary.silent.borrow_mut().remove(&node);
             });
         }
         None
     }
 
-    async fn ask_node(&self, node: NodeId, question: &Question) -> Report {
+    async fn ask_node<T: DeserializeOwned>(&self, node: NodeId, question: &Question) -> T {
         let once = async || {
             let stream = self.node.mesh.connect(node.0, SERVICE, Lane::Small);
             let (mut reader, mut writer) = stream.messages();
-            writer.send(question).await?;
-            reader.expect().await
+            writer.send(&(self.id, question)).await?;
+            let answer: Vec<u8> = reader.expect().await?;
+            codec::decode(&answer)
         };
         loop {
             match once().await {
