@@ -147,6 +147,23 @@ def drop_a_forgotten_message(record: Record) -> None:
     record.entries.remove(next(message.deliveries[0] for message in sent if message.forgotten and message.deliveries))
 
 
+def drop_a_partitioned_message(record: Record) -> None:
+    facts = Facts(record)
+    sent = (sent for sent in messages.ledger(facts).values() if {sent.post.client, sent.receiver} <= facts.intact)
+    record.entries.remove(next(it.deliveries[0] for it in sent if it.lane == messages.PARTITIONED and it.deliveries))
+
+
+def drop_a_message_from_the_dead(record: Record) -> None:
+    record.entries.remove(next(it.deliveries[0] for it in messages.messages_from_the_dead(Facts(record)) if it.deliveries))
+
+
+def hush(words: str) -> Forgery:
+    def forge(record: Record) -> None:
+        record.stderr = [line for line in record.stderr if words not in line]
+
+    return forge
+
+
 def report_nothing_unknown(record: Record) -> None:
     record.entries = [entry for entry in record.entries if entry.kind != "unknown"]
 
@@ -169,6 +186,12 @@ def hide_a_dead_sender(record: Record) -> None:
 def prolong_the_cuts(record: Record) -> None:
     for cut in Facts(record).cuts:
         cut["certain_until"] += 60
+
+
+def buffer_through_the_cuts(record: Record) -> None:
+    """No other send's end is left to break the rule."""
+    prolong_the_cuts(record)
+    record.entries = [entry for entry in record.entries if entry.kind != "sent"]
 
 
 def complete_a_send_to_the_mover(record: Record) -> None:
@@ -243,6 +266,7 @@ OF_A_DRAWN_JOB: Forgeries = [
     (messages.a_message_has_at_most_one_fate, repeat("received")),
     (messages.a_message_has_at_most_one_fate, return_a_delivered_message(is_synchronous=False)),
     (messages.no_message_is_lost, drop("received")),
+    (messages.no_message_is_lost, drop_a_partitioned_message),
     (messages.messages_keep_their_order, swap_two_messages),
     (messages.a_status_names_the_sender, change("received", 4, "99")),
     (messages.a_send_fails_only_for_cause, change("sent", 1, "101")),
@@ -316,6 +340,10 @@ OF_AN_AIMED_JOB: Forgeries = [
     (messages.a_send_fails_only_for_cause, change("freed", 1, "112")),
     (messages.a_message_for_the_dead_is_reported, report_nothing_unknown),
     (messages.a_message_for_the_dead_is_reported, call_a_survivors_message_unknown),
+    (messages.a_message_for_the_dead_is_reported, hush("which has left")),
+    (messages.a_confirmed_message_outlives_its_sender, drop_a_message_from_the_dead),
+    (messages.a_confirmed_message_outlives_its_sender, hush("which had died")),
+    (messages.no_send_succeeds_across_a_cut, buffer_through_the_cuts),
     (messages.a_status_names_the_sender, hide_a_dead_sender),
     (messages.no_send_succeeds_across_a_cut, complete_a_send_to_the_mover),
     (collectives.no_call_gives_across_a_cut, prolong_the_cuts),

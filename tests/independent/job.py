@@ -46,6 +46,11 @@ class Plan:
     loses_nodes: bool = False
     plays_scenes: bool = False
 
+    @property
+    def has_input(self) -> bool:
+        """Rank 0 can leave only a job that has none."""
+        return not (self.is_elastic and "hand-over" in self.features)
+
     @staticmethod
     def draw(draws: random.Random, nodes_each: int) -> "Plan":
         is_elastic, has_send_timeout = draws.random() < 0.65, draws.random() < 0.2
@@ -122,7 +127,7 @@ class Job:
         self.logs.mkdir(parents=True)
         self.work.mkdir()
         shutil.copy(client, self.work)
-        (folder / "stdin").write_text(INPUT)
+        (folder / "stdin").write_text(INPUT if plan.has_input else "")
         if plan.loses_nodes:
             # East will be abandoned, and a spawn that any snapshot holds would wait for that cut to heal.
             (self.logs / "spawn-not-in-east").touch()
@@ -276,7 +281,7 @@ class Job:
         if self.plan.is_elastic and not self.has_ended():
             self.resize("join", "east:2", expected=DONE)
             self.wait_for_steps()
-            reads_input = any(seat["member"] == "m0" for seat in self.seats())
+            reads_input = self.plan.has_input and any(seat["member"] == "m0" for seat in self.seats())
             if reads_input:
                 self.resize("leave", "0-1", expected=REFUSED)
             self.resize("leave", "1-2" if reads_input else "0-1", expected=DONE)

@@ -12,6 +12,8 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 SEND_TIMEOUT_SECONDS = 0.7
+# For so long after a lethal fault, no client that ends on its node counts as intact.
+AFTERMATH_SECONDS = 5
 
 
 @cache
@@ -170,5 +172,5 @@ class Facts:
             if fault["lethal"]
             and node in fault["hosts"]
             and fault["began"] < until
-            and time < fault.get("ended", time) + 5
+            and time < fault.get("ended", time) + AFTERMATH_SECONDS
         ]

@@ -7,14 +7,15 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from typing import Any
 
 from job import Job
 from judge.messages import ledger
-from lab import REFUSED, eventually
-from record import Facts
+from lab import DONE, REFUSED, eventually
+from record import AFTERMATH_SECONDS, Facts
 
 # As the client numbers them.
-ONE_WAY_SCENES, SILENCE_SCENE = range(1, 6), 6
+ONE_WAY_SCENES, SILENCE_SCENE, BUFFERED_SCENE, BACKLOG_SCENE = range(1, 6), 6, 7, 8
 # On a loaded machine a copy may take longer than a cut allows, and the move is then refused.
 MOVE_TRIES = 4
 
@@ -63,7 +64,7 @@ def send_after_a_silence(job: Job, draws: random.Random) -> None:
 
 def give_into_cuts(job: Job, draws: random.Random) -> None:
     """The calls begin before the cut is known, since afterwards none begins at all."""
-    for scene in ONE_WAY_SCENES:
+    for scene in (*ONE_WAY_SCENES, BUFFERED_SCENE):
         begin = gather_for(job, scene)
         with job.faults.cutting(draws.choice(["home", "east"]), draws.choice([[], ["--one-way"]])):
             begin()
@@ -117,8 +118,30 @@ def kill_a_sender(job: Job, draws: random.Random) -> None:
         time.sleep(1)
 
 
-# The first needs a job that has had no fault, and the last two cost it ranks.
-SCENES = [send_after_a_silence, give_into_cuts, cut_a_half_finished_move, kill_a_leaver, kill_a_sender]
+def lose_both_ends(job: Job, draws: random.Random) -> None:
+    """With messages unreceived all round, a sender dies before its receiver leaves, and a receiver after its sender."""
+
+    def last_in(domain: str) -> dict[str, Any]:
+        return [seat for seat in job.seats() if seat["domain"] == domain][-1]
+
+    def kill_in_east() -> None:
+        alive = len(job.seats())
+        job.faults.interrupt("kill a rank", [last_in("east")["node"]], 0, lethal=True)
+        eventually("the death is known", lambda: job.has_ended() or 0 < len(job.seats()) < alive)
+
+    # Both waits keep the judge from excusing the leaver and the survivors.
+    time.sleep(AFTERMATH_SECONDS)
+    with told(job, "deaf"):
+        gather_for(job, BACKLOG_SCENE)()
+        job.wait_for_steps()
+        kill_in_east()
+        job.resize("leave", str(last_in("home")["rank"]), expected=DONE)
+        kill_in_east()
+    time.sleep(AFTERMATH_SECONDS)
+
+
+# The first needs a job that has had no fault, and the last three cost it ranks.
+SCENES = [send_after_a_silence, give_into_cuts, cut_a_half_finished_move, kill_a_leaver, kill_a_sender, lose_both_ends]
 
 
 def play(job: Job, draws: random.Random) -> None:

@@ -43,10 +43,22 @@ void fill(void *bytes, size_t length, uint64_t seed);
 uint32_t digest(const void *bytes, size_t length);
 
 /* messages.c */
+/* The first bytes of each payload. */
+struct head {
+    int tag;
+    unsigned bytes : 31, is_last : 1;
+};
+
+int draw_size(void);
+/* Makes a payload, and records its posting. */
+struct head *compose(int lane, int rank, int bytes, int synchronous, int is_last);
+void record_receipt(int lane, long order, int step, const MPI_Status *status, const struct head *payload);
 void start_messages(int bytes_max, int collects_returns);
 void exchange_until(MPI_Request *request, int *code);
 void exchange_once(void);
 void send_after_a_silence(void);
+void send_buffered_to_all(void);
+void send_a_backlog(void);
 void murmur_once(void);
 int play_ping_pong(int passes_notes);
 void exchange_halos(void);
@@ -54,6 +66,10 @@ void start_second_thread(void);
 void join_second_thread(void);
 void finish_messages(void);
 void record_open_receives(void);
+
+/* partitions.c */
+void post_partitioned(int reach);
+int test_partitioned(int step);
 
 /* collectives.c */
 int call_collectives(void);

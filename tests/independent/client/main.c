@@ -12,8 +12,8 @@
 #include "causeway.h"
 #include "client.h"
 
-/* The scenes before this one are the kinds of collective call that only give. */
-#define SILENCE_SCENE 6
+/* The scenes before these are the kinds of collective call that only give. */
+enum { SILENCE_SCENE = 6, BUFFERED_SCENE, BACKLOG_SCENE };
 #define EARLY_SENDS_ROOM (4 << 20)
 
 struct world world;
@@ -34,7 +34,7 @@ int is_told(const char *name) {
 
 static int named_scene(void) {
     char name[16];
-    for (int scene = 1; scene <= SILENCE_SCENE && is_told("scene"); scene++) {
+    for (int scene = 1; scene <= BACKLOG_SCENE && is_told("scene"); scene++) {
         sprintf(name, "scene/%d", scene);
         if (is_told(name)) return scene;
     }
@@ -120,6 +120,8 @@ static void play_scene(void) {
     record("waiting");
     while (named_scene() == world.scene) usleep(5000);
     if (world.scene == SILENCE_SCENE) send_after_a_silence();
+    else if (world.scene == BUFFERED_SCENE) send_buffered_to_all();
+    else if (world.scene == BACKLOG_SCENE) send_a_backlog();
     else give_one_way(world.scene - 1);
 }
 
@@ -156,6 +158,7 @@ static void step(void) {
     if (!call_collectives()) return;
     if (has("ping-pong") && world.step % 4 == 0 && !play_ping_pong(has("notes"))) return;
     if (has("halo") && world.step % 4 == 2) exchange_halos();
+    if (has("halo")) post_partitioned(1);
     if (has("parts") && world.step % 2) call_collectives_in_parts();
     if (has("window") && world.step % 3 == 0) take_a_ticket();
     if (has("spawn") && world.step % 8 == 0) spawn_children(words[0], words[1]);

@@ -1,7 +1,8 @@
 /* Point-to-point traffic. Sends and receives stay open from step to step, and so through every resize.
  *
- * A message's tag names it: its sender, and a serial number. Lane 0 is the world, and lane -1 the second
- * thread's. Any other lane is the duplicate of the world that was made in that step. */
+ * A message's tag names it: its sender, and a serial number. Lane 0 is the world, lane -1 the second
+ * thread's, and lane -2 is partitioned. Any other lane is the duplicate of the world that was made in that step. */
+#include <limits.h>
 #include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
@@ -14,12 +15,6 @@
 #define SENDS 96
 #define RECEIVES 4
 #define BYTES_MIN 8
-
-/* The first bytes of each payload. */
-struct head {
-    int tag;
-    unsigned bytes : 31, is_last : 1;
-};
 
 static struct send {
     MPI_Request request;
@@ -60,13 +55,13 @@ void start_messages(int largest, int collects) {
 }
 
 /* Mostly small, and often within a few bytes of a power of two, where a library changes its method. */
-static int draw_size(void) {
+int draw_size(void) {
     int kind = draw(100);
     int bytes = kind < 85 ? draw(300) : kind < 98 ? (64u << draw(12)) + draw(65) - 32 : draw(bytes_max);
     return bytes < BYTES_MIN ? BYTES_MIN : bytes > bytes_max ? bytes_max : bytes;
 }
 
-static struct head *compose(int lane, int rank, int bytes, int synchronous, int is_last) {
+struct head *compose(int lane, int rank, int bytes, int synchronous, int is_last) {
     static _Atomic int serials;
     struct head *payload = malloc(bytes);
     int serial = ++serials, tag = me << SERIAL_BITS | serial;
@@ -126,7 +121,7 @@ static int test_sends(void) {
     return open;
 }
 
-static void record_receipt(int lane, long order, int step, const MPI_Status *status, const struct head *payload) {
+void record_receipt(int lane, long order, int step, const MPI_Status *status, const struct head *payload) {
     int bytes;
     MPI_Get_count(status, MPI_BYTE, &bytes);
     record("received %d %d %ld %d %d %d %u", status->MPI_TAG, lane, order, step, status->MPI_SOURCE, bytes,
@@ -208,6 +203,7 @@ void exchange_until(MPI_Request *request, int *code) {
         int burst = pass == 0 ? draw(40) : pass < 60 || pass % 20 == 0;
         while (burst-- && post_send(draw(world.size), 0)) continue;
         test_sends();
+        test_partitioned(is_deaf ? 0 : world.step);
         if (!is_deaf) {
             test_receives();
             while (take_arrival()) continue;
@@ -259,6 +255,22 @@ void send_after_a_silence(void) {
     for (int used_up = 0; used_up < RECEIVES; used_up++) send_to_all(0, 0.05);
     send_to_all(1, 2);
     send_to_all(0, 0.5);
+}
+
+/* Each is blocking, so the first that meets a cut must wait there. */
+void send_buffered_to_all(void) {
+    for (int rank = 0; rank < world.size; rank++) {
+        struct head *payload = compose(0, rank, BYTES_MIN, 0, 0);
+        int code = MPI_Bsend(payload, BYTES_MIN, MPI_BYTE, rank, payload->tag, MPI_COMM_WORLD);
+        record("buffered %d %d", payload->tag, class_of(code));
+        free(payload);
+    }
+}
+
+/* More for each rank than its open receives can take, and a partitioned message. */
+void send_a_backlog(void) {
+    post_partitioned(world.size);
+    for (int round = 0; round < 4 * RECEIVES; round++) send_to_all(0, 0.05);
 }
 
 /* A little for every rank, and no waiting: what a node sends by way of a relay even inside its domain. Now and then
@@ -383,7 +395,8 @@ void join_second_thread(void) {
 
 /* Each client sends all a last message, and receives until it has everybody's. */
 void finish_messages(void) {
-    for (int rank = 0; test_sends() || rank < world.size || lasts_received < world.size; usleep(1000)) {
+    for (int rank = 0; test_partitioned(INT_MAX) | test_sends() || rank < world.size || lasts_received < world.size;
+         usleep(1000)) {
         while (rank < world.size && post_send(rank, 1)) rank++;
         test_receives();
         while (take_arrival()) continue;

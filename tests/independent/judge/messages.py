@@ -14,6 +14,7 @@ RETURN = re.compile(r"message of (\d+) bytes with tag (\d+)")
 UNSEEN_TIME_OUT = re.compile(r"member (m\d+): .*the send to member (m\d+) timed out")
 UNKNOWN = re.compile(r"with tag (\d+)")
 LEAVER = re.compile(r"(m\d+) (?:left the job|both left)")
+PARTITIONED = -2
 # What a client can have matched without having written it down: four open receives, and one that it waits in.
 UNRECORDED_RECEIPTS = 5
 # How long after a fault's repair its hosts may still be silent.
@@ -32,6 +33,8 @@ class Message:
     # The record of a send that was buffered or freed.
     forgotten: Entry | None = None
     is_reported_unknown: bool = False
+    # The same on standard error, for a sender that has gone.
+    is_named_unknown: bool = False
     error: int = 0
     deliveries: list[Entry] = field(default_factory=list)
     returns: list[str] = field(default_factory=list)
@@ -53,6 +56,9 @@ def ledger(facts: Facts) -> dict[int, Message]:
     for entry in facts.of["unknown"]:
         for tag in UNKNOWN.findall(" ".join(entry.words)):
             messages[int(tag)].is_reported_unknown = True
+    for line in facts.record.stderr:
+        if "unknown" in line and (found := RETURN.search(line)) and (message := messages.get(int(found[2]))):
+            message.is_named_unknown = True
     # What a leaver's open receive holds, its program has not seen, so that must come back.
     for entry in facts.of["received"]:
         if message := messages.get(entry.values[0]):
@@ -118,22 +124,36 @@ def no_message_is_lost(facts: Facts) -> Iterator[str]:
             yield f"{message.post}; {message.completion or message.forgotten}"
 
 
+def has_a_witness(facts: Facts, message: Message) -> bool:
+    """Whether a survivor was sure to hold a leaver's list of sends, until their receiver died."""
+    left = facts.departures[facts.members[message.post.client]]
+    others = set(facts.members) - facts.intact - {message.receiver}
+    return (
+        facts.departure(facts.members[message.receiver]) == "failure"
+        and all(facts.departures.get(facts.members[other], inf) < left for other in others)
+        and all(len(seats) > 1 for seats in facts.seats[left:])
+    )
+
+
 def messages_for_the_dead(facts: Facts) -> Iterator[Message]:
-    """Those whose send succeeded, from a client that saw the job out, and of which the receiver's log says nothing."""
-    for message in ledger(facts).values():
-        success = message.completion or message.forgotten
-        is_awaited = message.post.client in facts.finalised & facts.intact and success and not success.values[1]
-        if is_awaited and facts.members[message.receiver] in facts.departures and message.receiver not in facts.intact:
+    """Those whose send succeeded, from a client that finalised or left, and of which the receiver's log says nothing."""
+    # A receipt goes at the match, and a partitioned receive is not looked at for some steps after that.
+    awaited = {entry.values[0] for entry in facts.of["awaiting"]}
+    for tag, message in ledger(facts).items():
+        sender, success = message.post.client, message.completion or message.forgotten
+        is_owed = sender in facts.intact and success and not success.values[1] and tag not in awaited
+        if is_owed and facts.members[message.receiver] in facts.departures and message.receiver not in facts.intact:
             # A synchronous send's success is its receipt.
-            if not (message.deliveries or message.returns or message.is_synchronous):
+            is_settled = message.deliveries or message.returns or message.is_synchronous
+            if not is_settled and (sender in facts.finalised or has_a_witness(facts, message)):
                 yield message
 
 
 def a_message_for_the_dead_is_reported(facts: Facts) -> Iterator[str]:
-    """As unknown, and no other is."""
+    """As unknown, and no other is. If its sender has left, that is a line on standard error."""
     unreported = defaultdict(list)
     for message in messages_for_the_dead(facts):
-        if not message.is_reported_unknown:
+        if not (message.is_reported_unknown or message.is_named_unknown and message.post.client in facts.leavers):
             unreported[message.receiver].append(message)
     for receiver, messages in unreported.items():
         if len(messages) > UNRECORDED_RECEIPTS:
@@ -141,6 +161,27 @@ def a_message_for_the_dead_is_reported(facts: Facts) -> Iterator[str]:
     for message in ledger(facts).values():
         if message.is_reported_unknown and (message.returns or message.error or message.receiver in facts.intact):
             yield f"{message.post}; {message.completion}; {message.returns}; and also unknown"
+        elif message.is_named_unknown and {message.post.client, message.receiver} <= facts.intact:
+            yield f"{message.post} is called unknown, and nobody died"
+
+
+def messages_from_the_dead(facts: Facts) -> Iterator[Message]:
+    """Those that a receiver's library had confirmed, and that it could not have given back before their sender died."""
+    for message in ledger(facts).values() if facts.plan["sends"] == "confirmed" else []:
+        pair = (message.post.client, message.receiver)
+        died, left = (facts.departures.get(facts.members[client], inf) for client in pair)
+        has_succeeded = message.completion and not message.error and message.lane in (0, PARTITIONED)
+        if has_succeeded and pair[0] not in facts.intact and pair[1] in facts.intact and died < left:
+            here, there = (facts.domains(client, message.post.time, message.completion.time) for client in pair)
+            if not here & there:
+                yield message
+
+
+def a_confirmed_message_outlives_its_sender(facts: Facts) -> Iterator[str]:
+    """It is received, or named on standard error when its receiver leaves."""
+    for message in messages_from_the_dead(facts):
+        if not (message.deliveries or message.returns):
+            yield f"{message.post}; {message.completion}"
 
 
 def messages_keep_their_order(facts: Facts) -> Iterator[str]:
@@ -149,7 +190,9 @@ def messages_keep_their_order(facts: Facts) -> Iterator[str]:
     for entry in facts.of["held"]:
         open_orders[entry.client].append(entry.values[1])
     for message in ledger(facts).values():
-        pairs[message.post.client, message.receiver, message.lane].append(message)
+        # Each partitioned message has a receive of its own.
+        if message.lane != PARTITIONED:
+            pairs[message.post.client, message.receiver, message.lane].append(message)
     for (sender, receiver, _), messages in pairs.items():
         last_order, skipped = -1, None
         for message in messages:
@@ -233,10 +276,10 @@ def a_receive_fails_only_for_cause(facts: Facts) -> Iterator[str]:
 
 
 def a_synchronous_send_waits_for_its_receive(facts: Facts) -> Iterator[str]:
-    matched_by_a_leaver = {entry.values[0] for entry in facts.of["held"]}
+    matched_by_a_leaver = {(entry.values[0], entry.values[2]) for entry in facts.of["held"]}
     for tag, message in ledger(facts).items():
         is_complete = message.is_synchronous and message.completion and not message.error
-        if is_complete and message.returns and tag not in matched_by_a_leaver:
+        if is_complete and message.returns and (tag, message.digest) not in matched_by_a_leaver:
             yield f"{message.completion}, but {message.returns}"
 
 
@@ -265,6 +308,7 @@ RULES = [
     a_message_has_at_most_one_fate,
     no_message_is_lost,
     a_message_for_the_dead_is_reported,
+    a_confirmed_message_outlives_its_sender,
     messages_keep_their_order,
     a_status_names_the_sender,
     a_send_fails_only_for_cause,

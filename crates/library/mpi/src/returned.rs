@@ -9,7 +9,7 @@ use causeway_endpoint::{Envelope, Failure, Returned};
 use causeway_wire::MemberId;
 
 use crate::carrier::{self, Carrier};
-use crate::communicator::Channel;
+use crate::communicator::{self, Channel, Fate};
 use crate::handle::locked;
 use crate::handler::Scope;
 use crate::{Class, Error, Result, ending, runtime};
@@ -89,12 +89,18 @@ pub(crate) fn keep(Returned { to, label, payload, .. }: Returned) {
 
 /// Names a message that this leaver cannot give back.
 pub(crate) fn report_senderless(Returned { from, to, label, payload }: Returned) {
-    if !Channel::is_internal(label.context) {
-        let what = describe(payload.len(), label.tag);
-        runtime::report(&format!(
-            "members {from} and {to} both left, and {what} from the first to the second was never received"
-        ));
+    if Channel::is_internal(label.context) {
+        return;
     }
+    let what = describe(payload.len(), label.tag);
+    runtime::report(&match communicator::fate(from) {
+        Some(Fate::Died) => {
+            format!("member {to} left the job without receiving {what} from {from}, which had died")
+        }
+        _ => format!(
+            "members {from} and {to} both left, and {what} from the first to the second was never received"
+        ),
+    });
 }
 
 /// Says what `from` would have been told of its completed send, had it not left before `to` died.
