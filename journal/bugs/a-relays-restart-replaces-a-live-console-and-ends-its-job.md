@@ -1,6 +1,6 @@
 # Restarting home's relays replaces a detached job's live console, which ends the job or rolls it back
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/a-relays-restart-replaces-a-live-console-and-ends-its-job`
 - Rank: 1 (model-labelled)
 - Found by: a tester (a model)
@@ -12,3 +12,9 @@ does. No console, node or rank is touched. The jobs fail with "the console that 
 Elastic jobs end in the same way, and an attached `run` beside them goes on. A pause of the relay does it too, and so did restarting both of two relays.
 Outages of 5 s and more did no harm. The open `lost-console` needs a console that is really lost.
 It showed in 4 of 4 runs, in 6 or 7 of the 8 jobs, and the control is right. The last release has it too.
+
+## The fix
+
+The cause was as read. A standby's claim counts the console's silence only for as long as one relay of home has answered the leader's pings without a break, and only up to its last answer (`Domains::steady_time`, which the list of nodes uses too). A relay that returns thus gives the console its full 3 s to speak.
+
+A console that is really lost is replaced up to one tick, 0.25 s, later. Raising the 3 s above the domain's 4 s was not taken: it would only move the window, since a console needs time to dial a relay that has returned.

@@ -14,7 +14,7 @@ use crate::call::{Call, Edit, Found, is_unwritable};
 use crate::filter::{
     ARCHITECTURE, COMMANDS, FOREIGN_CALLS, SYS_REMOVEXATTRAT, SYS_SETXATTRAT, Watched,
 };
-use crate::naming::{Intent, Naming};
+use crate::naming::{Intent, Naming, open_flags};
 use crate::status::is_fstat;
 use crate::thread::{HERE, Progress, Thread, Unread, name, name_to_create};
 
@@ -63,9 +63,9 @@ impl Decoder {
         let looked_at = naming.as_ref().filter(|it| it.intent == Intent::Look && !is_command);
         let look = looked_at.filter(|_| self.watched == Watched::Lookups).map(|it| it.path.clone());
         let looks_at_files = self.watched == Watched::Lookups;
-        let is_open = [libc::SYS_open, libc::SYS_openat, libc::SYS_openat2, libc::SYS_creat]
-            .contains(&number);
-        if let Some(naming) = naming.as_ref().filter(|_| is_open && looks_at_files) {
+        let may_open_pipe = open_flags(thread, number, data.args)
+            .is_some_and(|flags| !flags.intersects(OFlags::PATH | OFlags::DIRECTORY));
+        if let Some(naming) = naming.as_ref().filter(|_| may_open_pipe && looks_at_files) {
             // If this fails, so does the call or the search for its other effects.
             let _ = self.pipes.before_open(naming);
         }

@@ -43,12 +43,11 @@ impl Naming {
         let path = |directory, address| thread.path(directory, address).ok();
         let has = |bits: u64, flag| AtFlags::from_bits_retain(bits as u32).contains(flag);
         let follows = |bits| !has(bits, AtFlags::SYMLINK_NOFOLLOW);
+        let open = || open_flags(thread, number, arguments).map(of_open);
         let (plain, at) = ((HERE, first), (first, second));
         let ((directory, address), (intent, follows)) = match number {
-            libc::SYS_open => (plain, of_open(second)),
-            libc::SYS_openat => (at, of_open(third)),
-            libc::SYS_openat2 => (at, of_open(thread.words(third, 1).ok()?[0])),
-            libc::SYS_creat => (plain, (Intent::Overwrite, true)),
+            libc::SYS_open | libc::SYS_creat => (plain, open()?),
+            libc::SYS_openat | libc::SYS_openat2 => (at, open()?),
             libc::SYS_getdents64 => ((first, 0), (Intent::List, true)),
             libc::SYS_stat | libc::SYS_access | libc::SYS_chdir | libc::SYS_execve => {
                 (plain, (Intent::Look, true))
@@ -98,8 +97,23 @@ impl Naming {
     }
 }
 
-fn of_open(flags: u64) -> (Intent, bool) {
-    let flags = OFlags::from_bits_retain(flags as u32);
+/// The flags of a call that opens a file by its name.
+pub(crate) fn open_flags(
+    thread: Thread,
+    number: libc::c_long,
+    arguments: [u64; 6],
+) -> Option<OFlags> {
+    let bits = match number {
+        libc::SYS_open => arguments[1],
+        libc::SYS_openat => arguments[2],
+        libc::SYS_openat2 => thread.words(arguments[2], 1).ok()?[0],
+        libc::SYS_creat => return Some(OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC),
+        _ => return None,
+    };
+    Some(OFlags::from_bits_retain(bits as u32))
+}
+
+fn of_open(flags: OFlags) -> (Intent, bool) {
     let intent = if flags.contains(OFlags::CREATE | OFlags::EXCL) {
         return (Intent::Make, false);
     } else if flags.contains(OFlags::CREATE | OFlags::TRUNC) {

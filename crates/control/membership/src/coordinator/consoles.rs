@@ -58,7 +58,10 @@ impl Coordinator {
         if command == job.console() {
             return job.console_site().is_none();
         }
-        let is_silent = self.vigil.watched(timers.console_heard) > CONSOLE_SUSPECT
+        // It speaks through home's relays, so only the time for which one of them worked counts.
+        let audible =
+            self.domains.steady_time(DomainId::HOME, timers.console_heard, self.vigil.now());
+        let is_silent = self.vigil.watched(timers.console_heard).min(audible) > CONSOLE_SUSPECT
             || planted(Bug::ReplaceLiveConsole);
         let is_relief = job.console_node().is_some_and(|node| self.is_closed(node))
             && self.unmounted.contains(&job.id())

@@ -200,8 +200,15 @@ impl Domains {
 
     /// A relay that has just started, or was itself cut off, has yet to hear from some agents.
     pub fn lists_all_nodes(&self, domain: DomainId, now: Duration) -> bool {
-        self.live(domain, now)
-            .any(|(_, view)| view.answered.is_some_and(|at| at >= view.steady_since + NODE_SUSPECT))
+        self.steady_time(domain, Duration::ZERO, now) >= NODE_SUSPECT
+    }
+
+    /// The longest that one of a domain's relays has answered without a break, counted from `since` on.
+    pub fn steady_time(&self, domain: DomainId, since: Duration, now: Duration) -> Duration {
+        let steady = |(_, view): (_, &AggregatorView)| {
+            Some(view.answered?.saturating_sub(view.steady_since.max(since)))
+        };
+        self.live(domain, now).filter_map(steady).max().unwrap_or_default()
     }
 
     /// A domain is neither live nor cut off while a new leader has not had time to hear it.
