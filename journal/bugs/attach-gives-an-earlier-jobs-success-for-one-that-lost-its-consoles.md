@@ -1,6 +1,6 @@
 # `attach` gives an earlier job's output and status 0 for a forgotten job that failed with its consoles
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/attach-gives-an-earlier-jobs-success-for-one-that-lost-its-consoles`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -12,3 +12,5 @@ the registrars have forgotten both. `attach nightly` in the job's directory then
 The failed job's output cannot be read by its path either: "no job is named".
 It showed in 2 of 2 runs, and the control (the second job exits with 1) is right. The last release reads no forgotten job's output, and says so:
 the false success came with the fix of `a-detached-jobs-output-cannot-be-read-after-256-later-jobs`.
+
+The cause and the fix were as the tester said: `spool::find` takes the newest of the name, finished or not, and `attach` prints what it has and exits with 1. It costs nothing.

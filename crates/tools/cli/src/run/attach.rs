@@ -28,8 +28,7 @@ pub async fn attach(client: &Client, name: &str, label: bool) -> anyhow::Result<
         Ok(job) => client.watch(job),
         // The registrars forget old jobs, whose output stays.
         Err(error) => {
-            let spool =
-                spool::find_finished(name).filter(|_| !error.is::<NoLeader>()).ok_or(error)?;
+            let spool = spool::find(name).filter(|_| !error.is::<NoLeader>()).ok_or(error)?;
             let status = spawn_blocking(move || print(&spool, label, || true)).await??;
             return status.context("the job's output is cut short, and its status is not known");
         }

@@ -28,16 +28,16 @@ pub fn name(directory: &Path, job: &str) -> io::Result<()> {
     std::fs::write(directory.join(NAME), job)
 }
 
-/// The spool of an ended job: the one at this path, or the working directory's latest of this name.
-pub fn find_finished(job: &str) -> Option<PathBuf> {
-    let is_whole = |directory: &PathBuf| is_begun(directory) && is_finished(directory);
+/// The spool at this path, or the working directory's latest of this name. It is not finished if the job
+/// has lost all its consoles.
+pub fn find(job: &str) -> Option<PathBuf> {
     let spools = std::fs::read_dir(".").ok()?.flatten().filter(|entry| {
         entry.file_name().to_string_lossy().starts_with(causeway_undo::STORE_PREFIX)
             && std::fs::read(entry.path().join(NAME)).is_ok_and(|name| name == job.as_bytes())
     });
     let began = |directory: &PathBuf| directory.join(NAME).metadata().ok()?.modified().ok();
-    let latest = spools.map(|entry| entry.path()).filter(is_whole).max_by_key(began);
-    Some(job.into()).filter(is_whole).or(latest)
+    let latest = spools.map(|entry| entry.path()).max_by_key(began);
+    Some(PathBuf::from(job)).filter(|path| is_begun(path)).or(latest)
 }
 
 pub fn input_path(directory: &Path) -> PathBuf {
