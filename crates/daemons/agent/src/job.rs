@@ -173,6 +173,8 @@ impl LocalJob {
         while tokio::time::timeout(CONSOLE_SILENCE_MAX, self.until(last_words)).await.is_err()
             && !self.abandoned.get()
             && self.terminal.borrow().is_some()
+            // An agent that came back to a job that had gone does not know its console.
+            && self.replica.borrow().is_some()
             && !self.is_console_silent()
         {}
         self.processes
