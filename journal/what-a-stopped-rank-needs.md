@@ -28,6 +28,7 @@ fails. If it comes after, and before that other rank stops, it is not noticed. C
 | Store inputs by hash, as code is | A cloud rank that reads a hundredth of a forcing file would fetch all of it, and send it home again |
 | **Hold small inputs in the image** (chosen) | Covers namelists and tables, which are what users edit. No new protocol |
 
-So a large input that is removed or replaced while a needed snapshot has it open still fails that rollback. The first option is the one to try, with the console copying the kept file for the rank.
+So a large input that is removed or replaced while a needed snapshot has it open still fails that rollback. The console therefore watches over such files, and takes a new snapshot when one goes:
+see [its page](bugs/a-removed-open-input-rules-out-a-rollback-with-no-word.md). The first option would close the seconds between the two, but not for a site's shared data, which the job may not link.
 
 Code is stored by hash wherever it lies. A link would not do for it, since `cp` writes through one.

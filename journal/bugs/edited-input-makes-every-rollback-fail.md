@@ -14,4 +14,4 @@
 
 A snapshot knew an open input only by its name. Its image now holds each open input of up to 1 MiB, to 16 MiB a rank. That includes files that are open for writing but older than the rank, as Fortran's are. If a rollback finds the same file or an equal one under the name, it opens that. Otherwise the rank gets the old content in a file without a name, which is what it would have had.
 
-Not covered: a larger open input that is removed or replaced still fails a rollback to a snapshot in which it was open. [What a stopped rank needs](../what-a-stopped-rank-needs.md) says why, and what to try.
+A larger one has [a page of its own](a-removed-open-input-rules-out-a-rollback-with-no-word.md).

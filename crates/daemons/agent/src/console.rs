@@ -3,9 +3,10 @@
 use std::ffi::OsString;
 
 use causeway_files::{Cargo, MountTable, Share};
-use causeway_keeper::{Chunk, Input, Limits, Places};
+use causeway_keeper::{Chunk, Input, Limits, OpenFile, Places};
 use causeway_membership::CopyId;
 use causeway_mover::Cpu;
+use causeway_wire::{SnapshotId, Timeline};
 use serde::{Deserialize, Serialize};
 
 /// The agent sends `()` and gets the [`Context`]. The shares' markers stay until it closes the stream.
@@ -19,6 +20,9 @@ pub const PIDS_SERVICE: &str = "pids";
 
 /// The agent sends `()` and gets the inode numbers of the files whose names rollbacks have given to copies.
 pub const REPLACED_SERVICE: &str = "replaced";
+
+/// The agent sends [`OpenFiles`], and gets whether the console has noted them, or why not.
+pub const OPEN_FILES_SERVICE: &str = "open-files";
 
 /// Carries [`ToConsole`] and [`FromConsole`] for all of a node's ranks.
 pub const TERMINAL_SERVICE: &str = "terminal";
@@ -52,6 +56,14 @@ pub struct ProgramContext {
     pub libraries: Vec<Cargo>,
     /// The others, by the names under which the loader opens them.
     pub served: Vec<OsString>,
+}
+
+/// What a rollback must find in place for one node's ranks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenFiles {
+    pub timeline: Timeline,
+    pub snapshot: SnapshotId,
+    pub files: Vec<OpenFile>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -6,10 +6,12 @@ mod launch;
 mod leases;
 mod mount;
 mod moving;
+mod open_files;
 mod process;
 mod rank;
 mod recovery;
 mod setting;
+mod shutdown;
 mod signals;
 mod surroundings;
 mod temporary;
@@ -230,6 +232,8 @@ impl LocalJob {
         {
             self.dismiss_keeper(copy, &process);
         }
+        let holds = processes.values_mut().map(|process| process.holds_failure(job));
+        let mut repeat = holds.filter(|&holds| holds).count() > 0;
         let known = processes.iter().filter(|(_, process)| !process.forgotten);
         let known: Vec<_> = known.map(|(&copy, process)| process.facts(copy)).collect();
         let unwritten = processes.values().any(|process| process.has_ended() && !process.finished);
@@ -261,7 +265,6 @@ impl LocalJob {
                 ImageAction::Restore(copy, image) => self.restore(copy, image),
             }
         }
-        let mut repeat = false;
         for action in review.actions {
             repeat |= self.act(job, action);
         }

@@ -19,7 +19,7 @@ mod signals;
 mod witness;
 
 pub use address::running_keepers;
-pub use causeway_undo::Places;
+pub use causeway_undo::{OpenFile, Places};
 pub use causeway_watch::{PERMIT_LIFETIME, Watched};
 pub use handle::{Keeper, Report, living_tag};
 pub use pids::PidRule;
@@ -27,7 +27,7 @@ pub use process::keep;
 pub use protocol::{
     Channel, Chunk, Ending, FromKeeper, INPUT_BYTES_IN_FLIGHT_MAX, Input, Launch, Limits, ToKeeper,
 };
-pub use signals::{RANKS_SIGNALS, block_ranks_signals};
+pub use signals::{RANKS_SIGNALS, block_ranks_signals, is_in_signal_set};
 pub use witness::WatchPlan;
 
 /// The descriptor under which a kept process finds the one that [`Keeper::start`] was given.

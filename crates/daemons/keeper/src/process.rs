@@ -16,7 +16,7 @@ use crate::child::{self, Child};
 use crate::pipes::{InputPipe, Outputs};
 use crate::pmi::{self, Pmi};
 use crate::protocol::{Channel, Ending, FromKeeper, Launch, ToKeeper};
-use crate::signals::Signals;
+use crate::signals::{Signals, is_in_handler};
 use crate::witness::Witness;
 
 /// With no agent for this long, the job has given the node up, and nobody else would end the rank.
@@ -57,7 +57,8 @@ struct Keeper {
     agent: Option<UnixStream>,
     received: Vec<u8>,
     orphan_since: Option<Instant>,
-    orphan_time_max: Duration,
+    has_had_sigterm: bool,
+    has_ended_in_handler: bool,
     tag: Vec<u8>,
     child: Option<Child>,
     ending: Option<Ending>,
@@ -71,6 +72,7 @@ struct Keeper {
 /// What the present agent has heard.
 #[derive(Default)]
 struct Told {
+    terminated: bool,
     ending: bool,
     finished: bool,
     input_wanted: Option<u64>,
@@ -110,7 +112,8 @@ impl Keeper {
             agent: None,
             received: Vec::new(),
             orphan_since: None,
-            orphan_time_max: ORPHAN_TIME_MAX,
+            has_had_sigterm: false,
+            has_ended_in_handler: false,
             tag: launch.tag,
             child,
             ending,
@@ -126,7 +129,9 @@ impl Keeper {
         loop {
             self.pump()?;
             if let Some(since) = self.orphan_since {
-                if since.elapsed() > self.orphan_time_max {
+                let limit =
+                    if self.has_had_sigterm { TERMINATED_ORPHAN_TIME_MAX } else { ORPHAN_TIME_MAX };
+                if since.elapsed() > limit {
                     return Ok(());
                 }
                 let _ = self.address.renew();
@@ -140,7 +145,10 @@ impl Keeper {
                 self.ending = Some(Ending::NotStarted(pmi::CAUSE.into()));
             }
             if ended {
+                let pid = self.child.as_ref().map(|child| child.pid.as_raw_pid() as u32);
+                let is_handling = pid.is_some_and(|pid| is_in_handler(pid, libc::SIGTERM));
                 self.end_child(Child::collect)?;
+                self.has_ended_in_handler = is_handling && self.child.is_none();
             }
             if speaking {
                 self.receive();
@@ -160,9 +168,7 @@ impl Keeper {
 
     fn hear_signals(&mut self) {
         while let Some(signal) = self.signals.receive() {
-            if signal == libc::SIGTERM {
-                self.orphan_time_max = TERMINATED_ORPHAN_TIME_MAX;
-            }
+            self.has_had_sigterm |= signal == libc::SIGTERM;
             self.tell(&FromKeeper::Signalled);
         }
     }
@@ -298,6 +304,10 @@ impl Keeper {
             .is_some()
         {
             child::kill_descendants();
+        }
+        let is_terminated = self.has_had_sigterm || self.has_ended_in_handler;
+        if is_terminated && !std::mem::replace(&mut self.told.terminated, true) {
+            news.push(FromKeeper::Terminated);
         }
         if let Some(ending) = self.ending.as_ref().filter(|_| !self.told.ending) {
             self.told.ending = true;

@@ -148,6 +148,8 @@ pub enum FromKeeper {
     },
     /// The keeper itself has had one of the signals that are meant for ranks.
     Signalled,
+    /// It has had a `SIGTERM`, or the process has ended in its handler for one.
+    Terminated,
     /// The launched process has ended. Output may follow.
     Ended(Ending),
     /// No descendant is left, and the console has all output.

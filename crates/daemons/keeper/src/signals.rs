@@ -25,6 +25,19 @@ pub fn block_ranks_signals() -> libc::sigset_t {
     }
 }
 
+/// Whether a signal is in one of the sets of a process's status, such as `SigBlk`. An ended one has them until it is collected.
+pub fn is_in_signal_set(pid: u32, set: &str, signal: i32) -> bool {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let set = status.lines().find_map(|line| line.strip_prefix(set)?.strip_prefix(':'));
+    let set = set.and_then(|set| u64::from_str_radix(set.trim(), 16).ok());
+    set.and_then(|set| set.checked_shr(signal as u32 - 1)).is_some_and(|set| set & 1 == 1)
+}
+
+/// The kernel blocks a signal while its handler runs.
+pub fn is_in_handler(pid: u32, signal: i32) -> bool {
+    ["SigCgt", "SigBlk"].iter().all(|set| is_in_signal_set(pid, set, signal))
+}
+
 /// The signals that the keeper has had, and so its process too.
 pub struct Signals {
     descriptor: OwnedFd,

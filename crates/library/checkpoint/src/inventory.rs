@@ -25,6 +25,9 @@ pub struct Files {
     pub open: Vec<OpenFile>,
     /// The open files on which it has an exclusive lock.
     pub locked: Vec<OsString>,
+    /// For a snapshot, the open files that a rollback must find under their names. Each has its inode's
+    /// lasting number, unless another file would do.
+    pub named: Vec<(OsString, Option<u64>)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +62,7 @@ pub enum Usage {
 // What a record is of. An open file's is its `Usage`.
 const DIRECTORY: u8 = 3;
 const LOCKED: u8 = 4;
+const NAMED: u8 = 5;
 const MAPPED: u8 = 8;
 const CODE: u8 = 1;
 const SHARED: u8 = 2;
@@ -102,6 +106,10 @@ impl Inventory {
         if is_exclusive { self.add(LOCKED, 0, path) } else { Ok(()) }
     }
 
+    pub fn add_named(&mut self, path: &[u8], inode: Option<u64>) -> Result<(), Failure> {
+        self.add(NAMED, inode.unwrap_or(0), path)
+    }
+
     fn add(&mut self, kind: u8, inode: u64, path: &[u8]) -> Result<(), Failure> {
         [&[kind][..], &inode.to_le_bytes(), path, &[0]]
             .iter()
@@ -125,6 +133,7 @@ impl Files {
             match kind {
                 DIRECTORY => files.directory = path,
                 LOCKED => files.locked.push(path),
+                NAMED => files.named.push((path, Some(inode).filter(|&inode| inode != 0))),
                 MAPPED.. => {
                     let file = mapped.entry((name, inode)).or_insert_with(|| MappedFile {
                         path: OsStr::from_bytes(original_path(name)).to_owned(),

@@ -15,6 +15,7 @@ use crate::disk::{explain, path_of, tolerate};
 use crate::interval::Interval;
 use crate::keeping::Annexes;
 use crate::ledger::Trust;
+use crate::open_files::{self, OpenFile};
 use crate::past;
 use crate::places::Places;
 use crate::rollback::Rollback;
@@ -67,6 +68,18 @@ impl Journal {
             let begun = store.make().and_then(|()| store.begin(timeline, snapshot));
             begun.map_err(explain("write in", &store.directory))
         })
+    }
+
+    /// Comes after the snapshot's mark, so that [`Self::obstacles`] can watch over these files.
+    pub fn note_open(
+        &self,
+        timeline: Timeline,
+        snapshot: SnapshotId,
+        files: Vec<OpenFile>,
+    ) -> io::Result<()> {
+        let store = self.stores.first().ok_or(io::ErrorKind::NotFound)?;
+        open_files::note(&store.interval(timeline, snapshot), &self.places.roots, files)
+            .map_err(explain("write in", &store.directory))
     }
 
     /// Stops the recording, until the next mark.
@@ -146,14 +159,25 @@ impl Journal {
     /// What would stop a rollback to this snapshot, as far as that shows without a look at any file's bytes.
     /// The ledgers are read before the files, so while the job runs only one that is found twice is true.
     pub fn obstacles(&self, snapshot: SnapshotId) -> BTreeSet<Obstacle> {
-        let in_store = |store| match Rollback::survey(store, snapshot).and_then(|it| it.clashes()) {
-            Ok(clashes) => {
-                let certain = clashes.into_iter().filter(|clash| clash.is_certain);
-                certain.map(|it| Obstacle { cause: it.to_string(), state: it.state }).collect()
+        let lasting = |cause| Obstacle { cause, state: [0; 3] };
+        let find = || {
+            let surveys = self.stores.iter().map(|store| Rollback::survey(store, snapshot));
+            let (rollbacks, mut found) =
+                (surveys.collect::<io::Result<Vec<_>>>()?, BTreeSet::new());
+            let pasts = Vec::from_iter(rollbacks.iter().map(|rollback| &rollback.past));
+            for rollback in &rollbacks {
+                let certain = rollback.clashes()?.into_iter().filter(|clash| clash.is_certain);
+                found.extend(certain.map(|it| Obstacle { cause: it.to_string(), state: it.state }));
+                for name in open_files::missing(rollback.first_interval(), &pasts)? {
+                    let name = name.display();
+                    found.insert(lasting(format!(
+                        "{name}, which a rank had open then, has been moved, removed or replaced"
+                    )));
+                }
             }
-            Err(error) => vec![Obstacle { cause: error.to_string(), state: [0; 3] }],
+            io::Result::Ok(found)
         };
-        self.stores.iter().flat_map(in_store).collect()
+        find().unwrap_or_else(|error| [lasting(error.to_string())].into())
     }
 
     /// Frees what rollbacks have set aside, as far as the job has written the same bytes again.

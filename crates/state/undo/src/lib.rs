@@ -20,6 +20,7 @@ mod interval;
 mod journal;
 mod keeping;
 mod ledger;
+mod open_files;
 mod page;
 mod past;
 mod places;
@@ -36,6 +37,7 @@ mod writer;
 
 pub use causeway_watch::{STORE_PREFIX, is_local};
 pub use journal::{Journal, Obstacle, Undone};
+pub use open_files::OpenFile;
 pub use places::Places;
 pub use recorder::{Caller, Recorder, Refusal};
 pub use store::is_store;

@@ -55,6 +55,11 @@ impl<'a> Rollback<'a> {
         Ok(Self { store, earlier, undone, past, present, renewals: Vec::new() })
     }
 
+    /// The one that began with the snapshot.
+    pub fn first_interval(&self) -> &Interval {
+        &self.undone[0]
+    }
+
     /// Those that show without a look at any file's bytes.
     pub fn clashes(&self) -> io::Result<Vec<Clash>> {
         clash::find(&self.past, &self.present)
@@ -85,7 +90,7 @@ impl<'a> Rollback<'a> {
             Present::of(self.renewals.iter().flat_map(|it| &it.names), self.store.root())?.0,
         );
         let aside = &Aside { directory: self.store.aside(timeline), root: self.store.root() };
-        let (past, parking) = (&self.past, &self.undone[0].directory);
+        let (past, parking) = (&self.past, &self.first_interval().directory);
         Restorer { past, present: &self.present, successors, aside, parking, confirm: &confirm }
             .run()?;
         self.earlier.last().map_or(Ok(()), |earlier| self.account_to(earlier, successors))

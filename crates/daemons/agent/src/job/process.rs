@@ -7,8 +7,8 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use causeway_keeper::{Ending, FromKeeper, Keeper, Launch, Report, ToKeeper};
-use causeway_membership::{Bookmark, CopyId, Exit};
-use causeway_wire::local::{Question, RankState, SpawnRequest};
+use causeway_membership::{Bookmark, CopyId, Exit, Job};
+use causeway_wire::local::{Question, RankState, SpawnRequest, Stage};
 use causeway_wire::{AttemptId, codec};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -16,6 +16,7 @@ use tokio::sync::oneshot;
 use crate::console::ToConsole;
 use crate::job::LocalJob;
 use crate::job::rank::Link;
+use crate::job::shutdown::Shutdown;
 use crate::state::{Kept, State};
 
 /// How long a starting agent waits for its keepers' tags. They renew lost sockets in a tenth of it.
@@ -62,6 +63,7 @@ pub struct Process {
     pub pid: Option<u32>,
     ending: Option<Exit>,
     killed: bool,
+    shutdown: Shutdown,
     has_input: bool,
     /// The rank has ended inside a wrapper that runs on.
     pub is_outlived: bool,
@@ -117,14 +119,24 @@ impl Process {
         self.ending.is_some()
     }
 
+    /// Decides whether its next [`Self::facts`] leave a failure out.
+    pub fn holds_failure(&mut self, job: &Job) -> bool {
+        let exit = self.is_outlived.then_some(&Exit::Code(0)).or(self.ending.as_ref());
+        self.shutdown.review(job, self.tag.state.map(|state| state.stage), exit);
+        self.shutdown.holds_failure &= !self.killed;
+        self.shutdown.holds_failure
+    }
+
     pub fn facts(&self, copy: CopyId) -> causeway_membership::Process {
-        let Tag { state, stopped_for, .. } = self.tag;
+        let Tag { mut state, stopped_for, .. } = self.tag;
+        let is_held = self.shutdown.holds_failure;
+        state.iter_mut().filter(|_| is_held).for_each(|state| state.stage = Stage::Running);
         causeway_membership::Process {
             copy,
             state,
             stopped_for,
             // Only the wrapper knows the status.
-            exit: self.is_outlived.then_some(Exit::Code(0)).or(self.exit()),
+            exit: self.is_outlived.then_some(Exit::Code(0)).or(self.exit()).filter(|_| !is_held),
             has_input: self.has_input,
             spawns: self.spawns.clone(),
         }
@@ -250,6 +262,7 @@ impl LocalJob {
                     process.tag.own_pid = pid;
                 }
             }
+            Some(FromKeeper::Terminated) => process.shutdown.is_suspected = true,
             Some(FromKeeper::InputBegun) => process.has_input = true,
             Some(FromKeeper::Flushed { input_offset }) => {
                 process.flushes.pop_front().map(|waiter| waiter.send(input_offset));

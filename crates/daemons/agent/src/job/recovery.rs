@@ -1,7 +1,7 @@
 //! This node's ranks in a snapshot and in a rollback: capturing them, and restoring them.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ffi::OsString;
 use std::io;
 use std::path::Path;
@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use causeway_keeper::OpenFile;
 use causeway_membership::timing::FREEZE_TIME_MAX;
 use causeway_membership::{CaptureStep, CopyId, ImageFacts, ImageId, Job, Progress, Snapshot};
 use causeway_mover::{Arrivals, Buffer, Passage, Pause, Restorer, Survey, Target};
@@ -55,10 +56,12 @@ impl Capture {
         }
     }
 
-    fn count_frozen(&mut self, member: MemberId, survey: &Survey) {
+    /// The last rank to freeze gets the open files of all.
+    fn count_frozen(&mut self, member: MemberId, survey: &Survey, named: &mut BTreeSet<OpenFile>) {
         self.frozen.push((member, survey.clone()));
         if self.frozen.len() == self.ranks {
             let mut surveys = std::mem::take(&mut self.frozen);
+            named.extend(surveys.iter().flat_map(|(_, survey)| survey.files.named.clone()));
             tie(&mut surveys);
             self.is_tied |= surveys.iter().any(|(_, survey)| !survey.companions.is_empty());
             self.step = CaptureStep::Frozen;
@@ -199,12 +202,17 @@ impl LocalJob {
         Note::decode(&captured.note)?;
         // Neighbours may pass files to each other that do not exist just now.
         let may_share = ranks > 1 && self.has_temporary_writer();
+        let mut named = BTreeSet::new();
         self.with_capture(snapshot, |capture| {
             capture.is_tied |= may_share;
-            capture.count_frozen(copy.member, &captured.survey)
+            capture.count_frozen(copy.member, &captured.survey, &mut named)
         });
         let is_large = captured.survey.bytes >= YIELDING_BYTES_MIN;
-        let kept = mover.keep_image(passage(self.id, image), captured).await;
+        let (kept, reported) = tokio::join!(
+            mover.keep_image(passage(self.id, image), captured),
+            self.report_open_files(snapshot, Vec::from_iter(named)),
+        );
+        reported?;
         let buffer = kept.map_err(|cause| cause.0)?;
         self.recovery.buffers.borrow_mut().1.extend(buffer.map(|buffer| (copy.member, buffer)));
         let resize = self.replica().await.attempt().map(|attempt| attempt.id);

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use causeway_keeper::ToKeeper;
+use causeway_keeper::{ToKeeper, is_in_signal_set};
 use causeway_membership::Job;
 
 use crate::job::LocalJob;
@@ -36,7 +36,7 @@ impl Process {
         let rank = tag.holder.map_or(pid, |holder| holder as u32);
         let mut batch = 1;
         if let Some((signal, since)) = self.last_of_backlog {
-            match (since.elapsed(), is_pending(rank, signal)) {
+            match (since.elapsed(), is_in_signal_set(rank, "ShdPnd", signal)) {
                 (waited, true) if waited > PENDING_TIME_MAX => batch = count - passed,
                 (waited, false) if waited > GAP => {}
                 _ => return true,
@@ -51,11 +51,4 @@ impl Process {
         self.retag(|tag| tag.signals = passed);
         passed < count
     }
-}
-
-fn is_pending(pid: u32, signal: i32) -> bool {
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-    let set = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
-    let set = set.and_then(|set| u64::from_str_radix(set.trim(), 16).ok());
-    set.and_then(|set| set.checked_shr(signal as u32 - 1)).is_some_and(|set| set & 1 == 1)
 }

@@ -135,6 +135,7 @@ impl Descriptors {
                     "descriptor {number} is {path}, which another process has open"
                 ));
             }
+            let lasting_inode = lasting_inode(number, descriptor.inode.1);
             let mut recipe = this.recipe(descriptor, kind, &path, &all[..at])?;
             if let Recipe::Named { is_unique, opens_late, spare, .. } = &mut recipe {
                 if temporary.carries(path.bytes()) {
@@ -148,12 +149,18 @@ impl Descriptors {
                         Some((_, content)) => spared_bytes += this.stored(*content).len(),
                         None => descriptor.add_to(inventory, &path, this.locks.of(number))?,
                     }
+                    // This foresees what `choose` will need.
+                    if purpose == Purpose::Snapshot && (spare.is_none() || descriptor.writes()) {
+                        let needs_itself = descriptor.file_type == FileType::RegularFile
+                            && (spare.is_none() || descriptor.flags.contains(OFlags::APPEND));
+                        inventory.add_named(path.bytes(), needs_itself.then_some(lasting_inode))?;
+                    }
                 }
             }
             this.saved.push(Saved {
                 number,
                 inode: descriptor.inode,
-                lasting_inode: lasting_inode(number, descriptor.inode.1),
+                lasting_inode,
                 is_directory: descriptor.file_type == FileType::Directory,
                 flags: descriptor.flags,
                 on_exec: io::fcntl_getfd(borrow(number)).or_cannot("read a descriptor's flags")?,

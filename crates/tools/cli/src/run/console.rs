@@ -7,8 +7,8 @@ use std::sync::{Arc, Mutex, Once, Weak};
 use std::time::Duration;
 
 use causeway_agent::console::{
-    CONTEXT_SERVICE, Context, FromConsole, PIDS_SERVICE, REPLACED_SERVICE, TARGETS_SERVICE,
-    TERMINAL_SERVICE, ToConsole,
+    CONTEXT_SERVICE, Context, FromConsole, OPEN_FILES_SERVICE, OpenFiles, PIDS_SERVICE,
+    REPLACED_SERVICE, TARGETS_SERVICE, TERMINAL_SERVICE, ToConsole,
 };
 use causeway_files::{LEASE_SERVICE, Marker, SESSION_SERVICE, Server};
 use causeway_membership::Job;
@@ -95,6 +95,7 @@ impl Console {
         console.offer(mesh, TARGETS_SERVICE, |nodes| &nodes.hosts, Self::serve_targets);
         console.offer(mesh, PIDS_SERVICE, |nodes| &nodes.hosts, Self::serve_pids);
         console.offer(mesh, REPLACED_SERVICE, |nodes| &nodes.hosts, Self::serve_replaced);
+        console.offer(mesh, OPEN_FILES_SERVICE, |nodes| &nodes.hosts, Self::serve_open_files);
         console.offer(mesh, TERMINAL_SERVICE, |nodes| &nodes.ever, Self::serve_terminal);
         console.offer(mesh, SESSION_SERVICE, |nodes| &nodes.hosts, Self::serve_files);
         console.offer(mesh, LEASE_SERVICE, |nodes| &nodes.hosts, Self::serve_leases);
@@ -174,6 +175,16 @@ impl Console {
     async fn serve_targets(self: Arc<Self>, stream: Stream) -> io::Result<()> {
         let (mut reader, mut writer) = stream.messages::<(), _>();
         writer.send(&spawn_blocking(move || self.files.link_targets()).await?).await?;
+        while reader.receive().await?.is_some() {}
+        Ok(())
+    }
+
+    async fn serve_open_files(self: Arc<Self>, stream: Stream) -> io::Result<()> {
+        let (mut reader, mut writer) = stream.messages();
+        let OpenFiles { timeline, snapshot, files } = reader.expect().await?;
+        let journal = Journal::new(&self.context.places);
+        let noted = spawn_blocking(move || journal.note_open(timeline, snapshot, files)).await?;
+        writer.send(&noted.map_err(|error| error.to_string())).await?;
         while reader.receive().await?.is_some() {}
         Ok(())
     }
