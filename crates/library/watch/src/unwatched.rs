@@ -12,8 +12,13 @@ pub const PASS: u32 = 0x6357_a71c;
 /// The filter shows `mprotect` only with this in the same register, since allocators call it all the time.
 pub const SHOW: u32 = 0x6357_5407;
 
-pub const PASSING: [c_long; 4] =
-    [libc::SYS_newfstatat, libc::SYS_fstat, libc::SYS_statx, libc::SYS_readlinkat];
+pub const PASSING: [c_long; 5] = [
+    libc::SYS_newfstatat,
+    libc::SYS_fstat,
+    libc::SYS_statx,
+    libc::SYS_readlinkat,
+    libc::SYS_getdents64,
+];
 
 /// Makes one of the passing calls. This is safe in a signal handler.
 ///

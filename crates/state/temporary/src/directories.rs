@@ -44,18 +44,13 @@ impl Directories {
         self.roots().filter_map(site_of).collect()
     }
 
-    /// The job's hidden directory in each of them.
+    /// The first name of the job's hidden directory in each of them.
     pub fn stores(&self) -> impl Iterator<Item = PathBuf> {
         self.roots().map(|root| root.join(&self.store))
     }
 
-    /// The way from a temporary directory to the journal's records in it.
-    pub(crate) fn records(&self) -> PathBuf {
-        Path::new(&self.store).join("made")
-    }
-
     /// The variables that tell a member's process all this.
     pub fn environment(&self, member: u32) -> [(OsString, OsString); 3] {
-        environment(self.roots(), self.lasting.iter().map(Path::new), (member, &self.records()))
+        environment(self.roots(), self.lasting.iter().map(Path::new), (member, &self.store))
     }
 }

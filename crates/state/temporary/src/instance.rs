@@ -18,9 +18,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::census::{path_of, records};
 use crate::counted::PathHash;
-use crate::journal::make_store;
 use crate::origin::site_number;
-use crate::{Directories, Journal, Ledger, Origin};
+use crate::{Directories, Journal, Ledger, Origin, store};
 
 /// In a store, the timeline and the site follow this in the name of an instance.
 const PREFIX: &str = "instance-";
@@ -105,10 +104,10 @@ impl Instances {
     }
 
     /// Where the instance of a directory lies, for a process that sees the node's own.
-    pub(crate) fn place(&self, root: &Path, store: &str) -> Option<PathBuf> {
+    pub(crate) fn place(&self, root: &Path, store_name: &str) -> Option<PathBuf> {
         let &(_, site) = self.roots.iter().find(|(path, _)| path == root)?;
         let name = format!("{PREFIX}{}-{:016x}", self.timeline, site_number(Some(site)));
-        Some(root.join(store).join(name))
+        Some(store::find(root, store_name).unwrap_or_else(|| root.join(store_name)).join(name))
     }
 
     /// The caller must have a mount namespace of its own.
@@ -116,7 +115,6 @@ impl Instances {
         let mut covered = Covered::default();
         // Outer ones come first.
         for root in self.roots.iter().map(|(root, _)| Path::new(root)) {
-            let instance = self.place(root, &directories.store).expect("it is one of them");
             let is_inside = |path: &&Path| path.starts_with(root) && *path != root;
             for inner in directories.roots().filter(is_inside) {
                 fs::create_dir_all(inner)?;
@@ -125,7 +123,8 @@ impl Instances {
             let inside = inside.filter(is_inside).filter(|path| path.is_dir());
             let inside = inside.map(|path| Ok((path, open_directory(path)?)));
             let inside: BTreeMap<_, _> = inside.collect::<io::Result<_>>()?;
-            make_store(&root.join(directories.records()).join("record"))?;
+            store::make(root, &directories.store)?;
+            let instance = self.place(root, &directories.store).expect("it is one of them");
             fs::create_dir_all(&instance)?;
             fs::set_permissions(&instance, root.metadata()?.permissions())?;
             covered.0.push((root.into(), open_directory(root)?));
@@ -165,8 +164,7 @@ impl Covered {
 impl Journal {
     /// Gives a file a copy with the same mode and time, which has its name only once it is whole.
     pub(crate) fn copy_in(&self, original: &Path, name: &Path) -> io::Result<()> {
-        let place = self.place(name).ok_or(io::ErrorKind::PermissionDenied)?;
-        let mut draft = tempfile::NamedTempFile::new_in(make_store(&place)?)?;
+        let mut draft = tempfile::NamedTempFile::new_in(self.make_store(name)?)?;
         let mut original = File::open(original)?;
         let status = original.metadata()?;
         io::copy(&mut original, draft.as_file_mut())?;

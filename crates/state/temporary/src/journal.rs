@@ -5,21 +5,21 @@
 
 use std::collections::BTreeSet;
 use std::ffi::{CString, OsStr, OsString};
-use std::fs::{self, DirBuilder, File, Metadata};
+use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::os::unix::fs::{DirBuilderExt, FileTypeExt, MetadataExt, symlink};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use causeway_checkpoint::temporary::{
-    Deed, Entry, JournalRecord, Site, UNKNOWN, Unsealed, each_record,
+    Deed, Entry, JournalRecord, RECORDS, Site, UNKNOWN, Unsealed, each_record,
 };
 
 use crate::census::{Ledger, path_of, records};
 use crate::counted::PathHash;
 use crate::origin::{site_number, site_of};
-use crate::{Directories, Instances};
+use crate::{Directories, Instances, store};
 
 /// A node may die between a call and its keeper's look at what it made. The name was free when the record was
 /// written, and a keeper lets a call run within this time of that.
@@ -76,14 +76,28 @@ impl Journal {
         roots.filter_map(|root| Some((root.into(), site_of(&self.reach(root))?))).collect()
     }
 
-    /// Where the record of a path is: in its own directory, or in another if the user cannot write there.
-    pub(crate) fn place(&self, path: &Path) -> Option<PathBuf> {
-        let name = self.directories.records().join(format!("{:016x}", PathHash::of(path).0));
+    /// The directory whose store has a path's record: its own, or another if the user cannot write there.
+    fn holder(&self, path: &Path) -> Option<PathBuf> {
         let roots = self.directories.root_of(path).into_iter().chain(self.directories.roots());
         let may_write =
             |root: &PathBuf| rustix::fs::access(root, rustix::fs::Access::WRITE_OK).is_ok();
         let mut roots = roots.filter(|root| root.parent().is_some()).map(|root| self.reach(root));
-        roots.find(may_write).map(|root| root.join(name))
+        roots.find(may_write)
+    }
+
+    /// Where the record of a path is, once there is a store for it.
+    pub(crate) fn place(&self, path: &Path) -> Option<PathBuf> {
+        Some(record_in(&store::find(&self.holder(path)?, &self.directories.store)?, path))
+    }
+
+    pub(crate) fn make_store(&self, path: &Path) -> io::Result<PathBuf> {
+        let root = self.holder(path).ok_or(io::ErrorKind::PermissionDenied)?;
+        store::make(&root, &self.directories.store)
+    }
+
+    fn stores(&self) -> impl Iterator<Item = PathBuf> {
+        let find = |root| store::find(&self.reach(root), &self.directories.store);
+        self.directories.roots().filter_map(find)
     }
 
     pub(crate) fn read(&self, path: &Path) -> Option<Vec<u8>> {
@@ -107,8 +121,8 @@ impl Journal {
         record: JournalRecord,
         must_stay: impl Fn(JournalRecord) -> bool,
     ) -> io::Result<bool> {
-        let place = self.place(path_of(record.path)).ok_or(io::ErrorKind::PermissionDenied)?;
-        let store = make_store(&place)?;
+        let store = self.make_store(path_of(record.path))?;
+        let place = record_in(&store, path_of(record.path));
         let text = record.text();
         symlink(OsStr::from_bytes(&text), &place).map(|()| true).or_else(|_| {
             let earlier = self.read(path_of(record.path));
@@ -194,9 +208,8 @@ impl Journal {
     }
 
     pub(crate) fn each(&self, mut visit: impl FnMut(JournalRecord)) {
-        for root in self.directories.roots() {
-            let records = self.reach(root).join(self.directories.records());
-            let records = records.into_os_string().into_vec();
+        for store in self.stores() {
+            let records = store.join(RECORDS).into_os_string().into_vec();
             CString::new(records).iter().for_each(|records| each_record(records, &mut visit));
         }
     }
@@ -205,22 +218,17 @@ impl Journal {
     pub fn keep_ledger(&self, member: u32, mut ledger: Ledger) -> io::Result<()> {
         let bytes = ledger.lock_and_read()?;
         let written = |record| Entry::Written.of(record).or(Entry::Tree.of(record));
-        let Some(place) =
-            records(&bytes).filter_map(written).find_map(|it| self.place(path_of(it)))
-        else {
-            return Ok(());
-        };
-        fs::write(make_store(&place)?.join(format!("{LEDGER_PREFIX}{member}")), bytes)
+        let mut paths = records(&bytes).filter_map(written).map(path_of);
+        let Some(path) = paths.find(|path| self.holder(path).is_some()) else { return Ok(()) };
+        fs::write(self.make_store(path)?.join(format!("{LEDGER_PREFIX}{member}")), &bytes)
     }
 
     pub(crate) fn kept_ledgers(&self) -> Vec<(u32, Vec<u8>)> {
-        let is_own = |store: &PathBuf| store.symlink_metadata().is_ok_and(|it| is_users(&it));
-        let stores = self.directories.stores().map(|store| self.reach(&store)).filter(is_own);
         let read = |entry: fs::DirEntry| {
             let member = entry.file_name().to_str()?.strip_prefix(LEDGER_PREFIX)?.parse().ok()?;
             Some((member, fs::read(entry.path()).ok()?))
         };
-        stores.flat_map(fs::read_dir).flatten().flatten().filter_map(read).collect()
+        self.stores().flat_map(fs::read_dir).flatten().flatten().filter_map(read).collect()
     }
 
     /// Whether this is the very file that the record is about.
@@ -250,8 +258,8 @@ impl Journal {
     /// Images bring back whatever of that was there at the snapshot.
     pub fn undo(&self, is_undone: impl Fn(u32, u32) -> bool) -> io::Result<()> {
         // Nodes that share a directory take turns.
-        let mut stores: Vec<_> = self.directories.stores().collect();
-        stores.retain(|store| store.symlink_metadata().is_ok_and(|status| is_users(&status)));
+        let find = |root| store::find(root, &self.directories.store);
+        let stores: Vec<_> = self.directories.roots().filter_map(find).collect();
         let locks: Vec<_> = stores.iter().flat_map(File::open).collect();
         locks.iter().for_each(|lock| _ = lock.lock());
         stores.iter().for_each(|store| Instances::discard(store, |it| is_undone(it, u32::MAX)));
@@ -278,21 +286,13 @@ impl Journal {
 
     /// For when the job is over.
     pub fn discard(&self) {
-        self.directories.stores().for_each(|store| _ = fs::remove_dir_all(store));
+        let series = |root| store::series(root, &self.directories.store).unwrap_or_default();
+        self.directories.roots().flat_map(series).for_each(|store| _ = fs::remove_dir_all(store));
     }
 }
 
-/// Makes the directories around a record's place, and gives the outer one.
-pub(crate) fn make_store(place: &Path) -> io::Result<&Path> {
-    let records = place.parent().expect("a record is in a directory");
-    let store = records.parent().expect("that is in the store");
-    if !records.exists() {
-        DirBuilder::new().recursive(true).mode(0o700).create(records)?;
-    }
-    if !is_users(&store.symlink_metadata()?) {
-        return Err(io::Error::other(format!("{} is another user's", store.display())));
-    }
-    Ok(store)
+fn record_in(store: &Path, path: &Path) -> PathBuf {
+    store.join(RECORDS).join(format!("{:016x}", PathHash::of(path).0))
 }
 
 pub fn is_users(status: &Metadata) -> bool {

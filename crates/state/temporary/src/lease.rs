@@ -12,7 +12,6 @@ use causeway_wire::{NodeId, codec};
 
 use crate::Journal;
 use crate::counted::PathHash;
-use crate::journal::make_store;
 
 impl Journal {
     fn lease_mark(&self, path: &Path, holder: NodeId) -> Option<PathBuf> {
@@ -27,9 +26,10 @@ impl Journal {
             self.read(path).is_none_or(|text| JournalRecord::parse(&text).is_some_and(is_input))
                 && !self.reach(path).is_dir()
         };
-        let mark = |mark: PathBuf| make_store(&mark).is_ok() && fs::File::create(mark).is_ok();
+        let mark = |mark: PathBuf| fs::File::create(mark).is_ok();
         self.root_of(path).is_some()
             && is_unwritten()
+            && self.make_store(path).is_ok()
             && self.lease_mark(path, holder).is_some_and(mark)
             && is_unwritten()
     }

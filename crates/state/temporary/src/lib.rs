@@ -17,6 +17,7 @@ mod lease;
 mod left_behind;
 mod origin;
 mod resolver;
+mod store;
 mod testimony;
 
 pub use agent::{AgentPlan, Inquiry, Request};

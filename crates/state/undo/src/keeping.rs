@@ -48,6 +48,10 @@ fn keep_in_annex(interval: &Interval, file: &Path, name: &Path, id: FileId) -> i
     for directory in Vec::from_iter(ancestors_on(device, name)).into_iter().rev() {
         let mut annex = directory.join(store.directory.file_name().unwrap_or_default());
         annex.as_mut_os_string().push("-annex");
+        // Any name will do, since the store points to it.
+        if make_private_directory(&annex).is_err() && annex.symlink_metadata().is_ok() {
+            annex.as_mut_os_string().push(format!("-{:016x}", rand::random::<u64>()));
+        }
         let number = hash(annex.as_os_str().as_bytes()) as u64;
         let pointer = store.directory.join(format!("{ANNEX_PREFIX}{:x}-{number:x}", id.volume));
         outcome = make_private_directory(&annex).and_then(|()| {

@@ -9,12 +9,14 @@ use std::os::unix::ffi::OsStrExt;
 use std::sync::OnceLock;
 
 use rustix::fs::{self, Mode, OFlags, RawDir};
+use rustix::io::Errno;
 
 use super::roots;
+use super::store::{RECORDS, find_store, join};
 use crate::shared::sys::PAGE;
-use crate::shared::text::{PathText, number};
+use crate::shared::text::number;
 
-/// The rank's member number, and the path of the job's records from a temporary directory.
+/// The rank's member number, and the name of the job's store.
 pub const VARIABLE: &str = "CAUSEWAY_TEMPORARY_JOURNAL";
 
 static OWN: OnceLock<(u32, Vec<u8>)> = OnceLock::new();
@@ -98,12 +100,12 @@ pub fn load() {
 }
 
 /// Visits the job's records on this node, and says of each whether it is this rank's.
-pub fn each_here(mut visit: impl FnMut(JournalRecord, bool)) {
-    let Some((member, place)) = OWN.get() else { return };
+pub fn each_here(mut visit: impl FnMut(JournalRecord, bool)) -> Result<(), Errno> {
+    let Some((member, name)) = OWN.get() else { return Ok(()) };
     for root in roots::all() {
-        let mut directory = PathText::from_bytes(root);
-        directory.push(b"/");
-        directory.push(place);
+        let Some(store) = find_store(root, name)? else { continue };
+        let directory = join(store.bytes(), RECORDS.as_bytes());
         each_record(directory.as_c_str(), |record| visit(record, record.member == *member));
     }
+    Ok(())
 }

@@ -14,6 +14,7 @@ mod placing;
 mod roots;
 mod saved;
 mod sparse;
+mod store;
 mod version;
 
 use std::ffi::CStr;
@@ -31,6 +32,7 @@ pub use self::placing::Unsealed;
 pub use self::roots::{Site, environment};
 pub use self::saved::INPUT_BYTES_MAX;
 pub(crate) use self::saved::TemporaryFiles;
+pub use self::store::{RECORDS, each_store, find_store};
 use crate::procfs::{self, DELETED};
 use crate::shared::text::PathText;
 pub use version::Stamp;

@@ -18,11 +18,11 @@ const VARIABLE: &str = "CAUSEWAY_TEMPORARY";
 static LINES: OnceLock<Vec<u8>> = OnceLock::new();
 
 /// The variables that make a process's files follow it, if they are under one of `temporary` and
-/// not under one of `lasting` that lies deeper or is the same. `records` is the journal's path from a temporary directory.
+/// not under one of `lasting` that lies deeper or is the same. `store` is the name of the job's hidden directory.
 pub fn environment<'a>(
     temporary: impl Iterator<Item = &'a Path>,
     lasting: impl Iterator<Item = &'a Path>,
-    (member, records): (u32, &Path),
+    (member, store): (u32, &str),
 ) -> [(OsString, OsString); 3] {
     let mut lines = Vec::new();
     for (sign, path) in temporary.map(|path| (b'+', path)).chain(lasting.map(|path| (b'-', path))) {
@@ -35,7 +35,7 @@ pub fn environment<'a>(
     [
         (VARIABLE.into(), OsString::from_vec(lines)),
         (ledger::VARIABLE.into(), OsString::new()),
-        (journal::VARIABLE.into(), format!("{member} {}", records.display()).into()),
+        (journal::VARIABLE.into(), format!("{member} {store}").into()),
     ]
 }
 
@@ -114,8 +114,7 @@ mod tests {
     fn the_deepest_directory_decides() {
         let temporary = ["/tmp", "/same", "/odd\nname/"].map(Path::new);
         let lasting = ["/tmp/job", "/same"].map(Path::new);
-        let [(_, lines), ..] =
-            environment(temporary.into_iter(), lasting.into_iter(), (0, Path::new("")));
+        let [(_, lines), ..] = environment(temporary.into_iter(), lasting.into_iter(), (0, ""));
         let is_temporary = |path: &str| root_of(lines.as_bytes(), path.as_bytes()).is_some();
         assert!(["/tmp/a", "/tmp/jobs/a", "/odd\nname/a"].into_iter().all(is_temporary));
         assert!(!["/tmp2/a", "/tmp/job", "/tmp/job/a", "/same/a"].into_iter().any(is_temporary));

@@ -91,7 +91,8 @@ impl TemporaryFiles {
             if is_own && record.deed != Deed::Placed {
                 outcome = outcome.and_then(|()| self.add_deed(record.deed, record.path));
             }
-        });
+        })
+        .or_cannot("list its temporary directories")?;
         outcome
     }
 

@@ -162,7 +162,8 @@ impl TemporaryFiles {
                 let trace = Trace { path, identity, deed, is_own, has_run };
                 outcome = outcome.and_then(|()| traces.push(trace));
             }
-        });
+        })
+        .or_cannot("list its temporary directories")?;
         traces.sort_unstable_by_key(|trace| trace.path.start);
         outcome.map(|()| traces)
     }

@@ -1,0 +1,89 @@
+//! Finds a job's store in a temporary directory. Nothing here uses the heap.
+//!
+//! Another user may have taken its name, so it can also be `NAME-1`, `NAME-2` and so on. That user
+//! can free a name again, so the series has gaps, and only a listing finds the store.
+
+use std::ffi::CStr;
+use std::mem::offset_of;
+use std::os::fd::{AsRawFd, OwnedFd};
+
+use causeway_watch::{lstat_unwatched, unwatched};
+use rustix::fs::{self, FileType, Mode, OFlags, Stat};
+use rustix::io::Errno;
+
+use crate::shared::sys::PAGE;
+use crate::shared::text::{PathText, number};
+
+/// The directory of records in a store. At most one of a series ever has it, and that one is the store.
+pub const RECORDS: &str = "made";
+
+/// Gives the store's path, if the job has made one.
+pub fn find_store(root: &[u8], name: &[u8]) -> Result<Option<PathText>, Errno> {
+    let is_chosen = |store: &PathText| status(&join(store.bytes(), RECORDS.as_bytes())).is_some();
+    let first = join(root, name);
+    if is_own_directory(&first) && is_chosen(&first) {
+        return Ok(Some(first));
+    }
+    let mut found = None;
+    each_store(root, name, |store| found = found.or(Some(*store).filter(is_chosen)))?;
+    Ok(found)
+}
+
+/// Visits the path of each of this user's directories in the series.
+pub fn each_store(root: &[u8], name: &[u8], mut visit: impl FnMut(&PathText)) -> Result<(), Errno> {
+    let mut visit =
+        |entry: &[u8]| Some(&join(root, entry)).filter(|it| is_own_directory(it)).map(&mut visit);
+    visit(name);
+    let root = join(root, b".");
+    if status(&root).is_none_or(|root| root.st_mode & (libc::S_IWGRP | libc::S_IWOTH) == 0) {
+        return Ok(());
+    }
+    match fs::open(root.as_c_str(), OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()) {
+        Ok(directory) => each_name(&directory, |entry| {
+            let ending = entry.strip_prefix(name).and_then(|rest| rest.strip_prefix(b"-"));
+            ending.and_then(|digits| number(digits, 10)).and_then(|_| visit(entry));
+        }),
+        // Where the user cannot list, the first name is the only one.
+        Err(Errno::ACCESS | Errno::NOENT) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
+/// A keeper leaves stores out of its rank's ordinary listings.
+fn each_name(directory: &OwnedFd, mut visit: impl FnMut(&[u8])) -> Result<(), Errno> {
+    let mut buffer = [0u8; PAGE];
+    loop {
+        let arguments = [directory.as_raw_fd() as usize, buffer.as_mut_ptr() as usize, PAGE, 0, 0];
+        // SAFETY: the kernel writes only inside the buffer.
+        let length = unsafe { unwatched(libc::SYS_getdents64, arguments) }?;
+        if length == 0 {
+            return Ok(());
+        }
+        let mut entries = &buffer[..length];
+        while !entries.is_empty() {
+            let size_at = offset_of!(libc::dirent64, d_reclen);
+            let size = u16::from_ne_bytes([entries[size_at], entries[size_at + 1]]);
+            let name = CStr::from_bytes_until_nul(&entries[offset_of!(libc::dirent64, d_name)..]);
+            visit(name.unwrap_or_default().to_bytes());
+            entries = &entries[size.into()..];
+        }
+    }
+}
+
+pub(super) fn join(directory: &[u8], name: &[u8]) -> PathText {
+    let mut path = PathText::from_bytes(directory);
+    path.push(b"/");
+    path.push(name);
+    path
+}
+
+fn status(path: &PathText) -> Option<Stat> {
+    lstat_unwatched(path.as_c_str()).ok()
+}
+
+fn is_own_directory(path: &PathText) -> bool {
+    status(path).is_some_and(|status| {
+        FileType::from_raw_mode(status.st_mode) == FileType::Directory
+            && status.st_uid == rustix::process::geteuid().as_raw()
+    })
+}
