@@ -37,6 +37,8 @@ pub struct Context {
     pub baseline: Option<Cpu>,
     /// The number of the user who ran `run`, as whom the console makes every file call.
     pub user: u32,
+    /// The job began with a rank at home.
+    pub began_at_home: bool,
     pub shares: Vec<Share>,
     /// For all of the job's directories. Each node takes out those that it mounts.
     pub places: Places,

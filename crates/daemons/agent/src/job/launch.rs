@@ -7,12 +7,12 @@ use std::ffi::{OsStr, OsString};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use causeway_keeper::Launch;
 use causeway_membership::{CopyId, Exit, Job};
 use causeway_wire::environment::{LAUNCHER_VARIABLES, PMI_DESCRIPTOR_TEXT, PMI_VARIABLE};
 use causeway_wire::local::{TICKET_VARIABLE, Ticket};
-use causeway_wire::{MemberId, Seat};
+use causeway_wire::{DomainId, MemberId, Seat};
 
 pub use self::pids::TakenPids;
 use crate::job::LocalJob;
@@ -21,6 +21,13 @@ use crate::job::setting::Setting;
 
 /// The member that gets the `run` command's standard input.
 const READER: MemberId = MemberId(0);
+
+/// Whether a cloud's rank has asked for this one at home, where the job has no other.
+fn is_spawned_into_home(job: &Job, copy: CopyId, seat: Seat) -> bool {
+    let is_home = |seat: &Seat| seat.node.domain() == DomainId::HOME;
+    let is_spawned = job.attempt().is_some_and(|it| it.id == copy.made_by && it.spawn.is_some());
+    is_spawned && is_home(&seat) && !job.map().seats().iter().any(is_home)
+}
 
 impl LocalJob {
     pub fn start(self: &Rc<Self>, job: &Arc<Job>, copy: CopyId, seat: Seat) {
@@ -68,6 +75,10 @@ impl LocalJob {
         let program = job.program(seat.program).context("the job has no such program")?;
         let (setting, pids) = tokio::join!(self.setting(), self.pid_rule(job, copy, seat.node));
         let (setting, pids) = (setting?, pids.context("the job's `run` command does not answer")?);
+        ensure!(
+            setting.context.began_at_home || !is_spawned_into_home(job, copy, seat),
+            "a job that was given only clouds may not spawn at home; start it with a rank at home, or join or move one there"
+        );
         self.check_mount()?;
         self.undo_temporary_files(setting).await?;
         let shipment = self.land_program(setting, seat.program.index()).await?;

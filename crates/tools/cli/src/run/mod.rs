@@ -161,7 +161,7 @@ async fn run(
         // A record with no end is better than a job with no console.
         (Some(_), Some(path)) => (Run::resume(path).ok(), None),
     };
-    let find = || Served::find(cluster, options, &programs);
+    let find = || Served::find(cluster, options, &programs, &seats);
     let served = tenure.daemon.as_ref().map_or_else(find, |daemon| daemon.served(find))?;
     let environment: Vec<_> = std::env::vars_os()
         .chain(options.genv.iter().cloned())
@@ -195,6 +195,7 @@ async fn run(
         limits,
         baseline: options.cpu_baseline,
         user: rustix::process::geteuid().as_raw(),
+        began_at_home: served.began_at_home,
         shares: Vec::new(),
         places,
         mount_table: MountTable::of_this_host()?,

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use causeway_files::Scope;
 use causeway_mesh::Cluster;
-use causeway_wire::Program;
+use causeway_wire::{DomainId, Program, Seat};
 use serde::{Deserialize, Serialize};
 
 use super::options::Options;
@@ -19,6 +19,8 @@ pub struct Served {
     secrets: Vec<OsString>,
     /// Those of the directories that hold a file of a start or stop command.
     pub with_commands: Vec<OsString>,
+    /// Otherwise its clouds may not spawn there.
+    pub began_at_home: bool,
 }
 
 impl Served {
@@ -26,6 +28,7 @@ impl Served {
         cluster: &Cluster,
         options: &Options,
         programs: &[Program],
+        seats: &[Seat],
     ) -> anyhow::Result<Self> {
         let files = options.files.iter().map(PathBuf::as_path);
         let working = programs.iter().map(|program| Path::new(&program.directory));
@@ -43,7 +46,8 @@ impl Served {
         });
         let real = secrets.iter().flat_map(|path| path.canonicalize());
         let secrets = real.chain(secrets.clone()).map(Into::into).collect();
-        Ok(Self { directories, secrets, with_commands })
+        let began_at_home = seats.iter().any(|seat| seat.node.domain() == DomainId::HOME);
+        Ok(Self { directories, secrets, with_commands, began_at_home })
     }
 
     /// A directory that has gone since is left out: the job may well be done with it.
