@@ -37,7 +37,7 @@ It must open nothing in a later job either, so the mark has to be on home's disk
 | An extended attribute | Linux allows no user attribute on a link |
 | A list in the user's home directory | Lost when the directory is copied, or run by a colleague |
 | Change the link's text | `readlink` then differs from an undisturbed run |
-| **Its time of modification** | No program cares, nodes cannot set it, and `tar` and `rsync` keep it. `cp -r` drops it, which is the user leaving a link |
+| **Its time of modification** | The first choice, [since refined](links-and-keys.md). The guess was that no program cares. Nodes cannot set it, and `tar` and `rsync` keep it. `cp -r` drops it, which is the user leaving a link |
 
 Renaming a directory re-aims the relative links in it, so those are marked too, after their present targets have been pinned.
 

@@ -8,11 +8,23 @@ The options below were reasoned, and only the chosen ones were built.
 
 | Option | Verdict |
 |---|---|
-| Mark its text with `/./` | Survives any copy, but ranks at home read another text, and a rename would have to make links anew |
+| Mark every link's text with `/./` | Survives any copy, but ranks at home read another text, and a rename would have to make links anew |
 | Refuse every link that leads out | Stops `python -m venv`, links to public data, and `mv run archive/run` with a relative link inside |
-| **Refuse where a directory or private file exists and is not served; mark the rest** | Using that link from a cloud would fail the job anyway |
+| Refuse where a directory or private file exists and is not served | Built first. It stopped jobs at `ln -s .. up`, and at a virtual environment of a private interpreter, though nothing followed the link |
+| **Mark the text of those, and of links that dangle outside** | Their text differs at home, where the choice was a failed job |
 
-What remains: a link that dangles when it is made, whose target appears later, in a directory that is then copied without times.
+What remains: a rename cannot change a text, so one that aims a link at something private is still refused, and one that leaves it dangling has only its times.
+
+## A mark that changes no order
+
+The first mark was a time of modification in 2001, on the guess that no program cares. `ls -t restart.*` does.
+
+| Option | Verdict |
+|---|---|
+| No mark on a plain relative name | It can lead through one of the user's links: `out -> inputs` would make a read-only target writable under `--files out` |
+| The time of access alone | A file server may change it at a `readlink`, and a client's cache hides that from a check |
+| The nanoseconds alone | Lustre has none |
+| **Both, and 2001 if neither is there after a `readlink`** | `tar` keeps neither, so its copies are like those of `cp -r` |
 
 Where a link leads is worked out as if all names in the job's directories were directories, since a cloud can swap them afterwards. If one is a link after all, a `..` behind it opens nothing.
 

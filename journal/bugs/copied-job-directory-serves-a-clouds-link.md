@@ -14,4 +14,4 @@
 
 ## The fix
 
-The cause was as read. A cloud may not aim a link at a directory or a private file that exists and is not served. One that dangles is still only marked. [The decisions](../links-and-keys.md).
+The cause was as read. A cloud's link to anything that is neither served nor public is marked in its text. [The decisions](../links-and-keys.md).

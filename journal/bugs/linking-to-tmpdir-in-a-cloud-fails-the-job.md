@@ -19,4 +19,4 @@
 - Fix: a rank may link to those two, to the job's `$TMPDIR` and to a `--scratch` directory. No link that leads there, directly or through another, opens anything at home, so a copy that loses the mark gains nothing.
 - Not taken: allowing the link and no more. A copy of it would serve home's whole `/tmp`.
 - Limit: a copy that drops times, run with another `$TMPDIR`, takes the link for the user's, and serves the old directory read-only if it still exists.
-- Still refused: `ln -s .. up`, and a link to a private interpreter that is not served. They cannot be told from a link that is meant to open those. `--files` allows them.
+- `ln -s .. up` and a link to a private interpreter were refused too, until [their text was marked](../links-and-keys.md). Test: `outside::a_cloud_can_link_to_anything_and_no_copy_of_the_link_opens_it`.

@@ -72,6 +72,15 @@ fn a_wait_for_a_directorys_lock_ends_with_a_signal_or_with_the_holders_close() {
 }
 
 #[test]
+fn exchanged_directories_take_their_files_and_their_users_along() {
+    is_as_at_home(
+        r#"mkdir -p a/in b; echo one > a/in/f; echo two > b/f; cd a/in
+           /usr/bin/python3 -c 'import ctypes; print(ctypes.CDLL(None).renameat2(-100, b"../../a", -100, b"../../b", 2))'
+           echo more >> f; cd -P ../..; grep -r . a b"#,
+    );
+}
+
+#[test]
 fn opening_another_hosts_pipe_fails_the_job_with_the_cause() {
     let lab = Lab::up(LAB);
     lab.exec("home-login", "mkfifo control").succeeded();

@@ -211,6 +211,22 @@ print(netcdf.nc_create(b'out.nc', 0x1000, ctypes.byref(file)), pwd.getpwuid(5432
 }
 
 #[test]
+fn a_cloud_can_link_to_anything_and_no_copy_of_the_link_opens_it() {
+    let lab = lab_after(LAB, "echo private > outside/secret; chmod 600 outside/secret");
+    let make = "ln -s .. up; ln -s ../outside/secret made; ln -s $PWD/../outside/later early; readlink up; stat -c %s up";
+    assert_eq!(in_east(&lab, "", make).succeeded().stdout, "..\n2\n");
+    lab.exec(
+        "home-login",
+        "sh -ec 'cp outside/secret outside/later; cp -r job copy; rm job/*; mv copy/* job'",
+    )
+    .succeeded();
+    for link in ["up/outside/secret", "made", "early"] {
+        assert_eq!(lab.read(&format!("job/{link}")), "private\n");
+        assert_eq!(in_east(&lab, "", &format!("cat {link}; true")).exited(1).stdout, "", "{link}");
+    }
+}
+
+#[test]
 fn a_link_that_a_cloud_makes_or_moves_opens_nothing_in_any_job() {
     let lab = lab_after(
         LAB,
@@ -219,15 +235,15 @@ fn a_link_that_a_cloud_makes_or_moves_opens_nothing_in_any_job() {
          ln -s hop/secret job/through",
     );
     let plant = "ln -s ../outside/secret made; ln -s ../outside hop; mv a/moved .; ln a/twin twin; mv a/b b";
-    // While the secret exists each step is refused, since a copy of the directory would lose the marks.
+    // While the secret exists each move is refused, since a copy of the directory would lose the marks in the times.
     lab.exec("home-login", "chmod 600 outside/secret").succeeded();
-    for step in plant.split("; ") {
+    for step in plant.split("; ").skip(2) {
         in_east(&lab, "", &format!("{step}; true")).exited(1).said("tried to aim a link");
     }
     lab.exec("home-login", "mv outside away").succeeded();
     in_east(&lab, "", &format!("{plant}; ln -s outside/secret inner")).succeeded();
     lab.exec("home-login", "mv away outside").succeeded();
-    in_east(&lab, "--files job/hop", "true").failed().said("touch -h");
+    in_east(&lab, "--files job/hop", "true").failed().said("ln -sfn");
     for link in ["made", "through", "moved", "twin", "b/c/link"] {
         assert_eq!(lab.read(&format!("job/{link}")), "private\n");
         let finished = in_east(&lab, "", &format!("cat {link}; true")).exited(1);

@@ -7,6 +7,7 @@ use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use nix::sched::CloneFlags;
@@ -15,6 +16,7 @@ use rustix::fs::{
 };
 use rustix::io::Errno;
 
+use super::links;
 use crate::descriptors::{path_of, reopen};
 use crate::protocol::{Answer, Entry, Group, NewMode, Stat, Time, inode_number};
 
@@ -35,6 +37,9 @@ pub fn stat(file: &File) -> io::Result<Stat> {
     let mut stat = Stat::from(&file.metadata()?);
     stat.links = super::undoing::own_links(file).unwrap_or(stat.links);
     stat.generation = generation(file);
+    if stat.mode & libc::S_IFMT == libc::S_IFLNK {
+        links::hide_marks(file, &mut stat)?;
+    }
     Ok(stat)
 }
 
@@ -149,7 +154,14 @@ pub fn alter(
         // That sets the times, which only the file's owner could do by themselves.
         return found.set_len(size).or_else(|_| reopen(found, OFlags::WRONLY)?.set_len(size));
     }
-    if times.iter().any(Option::is_some) && !kind.is_symlink() {
+    if kind.is_symlink() {
+        return match times[1] {
+            Some(Time::At(time)) => links::set_link_time(found, time),
+            Some(Time::Now) => links::set_link_time(found, SystemTime::now().into()),
+            None => Ok(()),
+        };
+    }
+    if times.iter().any(Option::is_some) {
         let [last_access, last_modification] = times.map(|time| match time {
             None => Timespec { tv_sec: 0, tv_nsec: rustix::fs::UTIME_OMIT },
             Some(Time::Now) => Timespec { tv_sec: 0, tv_nsec: rustix::fs::UTIME_NOW },

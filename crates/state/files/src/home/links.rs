@@ -1,6 +1,7 @@
 //! The links that the user left in the job's directories, and the targets that they open to nodes.
 
 mod foreign;
+mod marks;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::ffi::{OsStr, OsString};
@@ -11,8 +12,9 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, RwLock};
 use std::time::{Duration, Instant};
 
-use foreign::is_foreign;
-pub use foreign::{links_on_the_way, make_marked, real_path};
+pub use foreign::{links_on_the_way, real_path};
+use marks::is_foreign;
+pub use marks::{hide_marks, make_marked, set_link_time, unmarked};
 
 use super::outside::Refusal;
 use super::tree::is_public;
@@ -186,12 +188,13 @@ impl Home {
             if metadata.is_symlink() {
                 // A node can rename any link into this place, and so choose where `..` leads.
                 let is_steered = self.tree.holds(&place) && walk.ahead.contains(&"..".into());
-                if is_steered || is_foreign(&place, &metadata) {
+                let contents = link_contents(&found).ok()?;
+                if is_steered || is_foreign(&place, &metadata, &contents) {
                     return None;
                 }
                 let is_trusted = [0, rustix::process::geteuid().as_raw()].contains(&metadata.uid());
                 strangers.extend((!is_trusted).then_some(metadata.uid()));
-                walk.turn(&link_contents(&found).ok()?)?;
+                walk.turn(&contents)?;
             }
         }
         let target = walk.at.symlink_metadata().ok()?;

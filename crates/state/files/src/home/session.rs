@@ -89,6 +89,7 @@ impl Session {
             }
             Request::ReadLink(target) => {
                 let contents = link_contents(&*files.find(home, &target)?)?;
+                let contents = links::unmarked(&contents).unwrap_or(contents);
                 return Ok(Answer::Bytes(contents.into_encoded_bytes().into()));
             }
             Request::List { target, position } => {
@@ -190,7 +191,7 @@ impl Session {
             }
             Request::Symlink { path, contents } => {
                 let (parent, name) = files.parent(home, &path)?;
-                links::make_marked(&contents, &parent, name)?;
+                links::make_marked(&home.text_for_link(path.as_ref(), &contents), &parent, name)?;
                 return files.stat(home, &path).map(Answer::Stat);
             }
             Request::Link { from, to } => {
@@ -206,7 +207,8 @@ impl Session {
             }
             Request::Rename { from, to, flags } => {
                 let (old, new) = (files.parent(home, &from)?, files.parent(home, &to)?);
-                let flags = RenameFlags::from_bits_retain(flags) & RenameFlags::NOREPLACE;
+                let flags = RenameFlags::from_bits_retain(flags)
+                    & (RenameFlags::NOREPLACE | RenameFlags::EXCHANGE);
                 rustix::fs::renameat_with(old.0, old.1, new.0, new.1, flags)?;
             }
             Request::Remove { path, directory } => {

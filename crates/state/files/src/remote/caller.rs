@@ -156,7 +156,7 @@ fn children(process: u32) -> io::Result<Vec<u32>> {
     Ok(children)
 }
 
-fn status(process: u32, field: &str) -> io::Result<String> {
+pub fn status(process: u32, field: &str) -> io::Result<String> {
     let status = fs::read(format!("/proc/{process}/status"))?;
     let status = String::from_utf8_lossy(&status);
     let value = status.lines().find_map(|line| line.strip_prefix(field));

@@ -14,7 +14,7 @@ use super::replies::{attributes, waypoint};
 use super::volume::Volume;
 use crate::protocol::{Outcome, Request, Target};
 
-const FOREVER: Duration = Duration::from_secs(1 << 32);
+pub const FOREVER: Duration = Duration::from_secs(1 << 32);
 
 impl Volume {
     /// Makes a call that gives a name to a new file, and whose answer describes it.

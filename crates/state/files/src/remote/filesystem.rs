@@ -55,7 +55,6 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn lookup(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        self.0.last_requests.note(caller);
         self.0.find_entry(caller.pid(), Some(parent), self.0.child(parent, name), reply);
     }
 
@@ -232,7 +231,7 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEmpty,
     ) {
         self.0.session.forwarded.lock().unwrap().have_renamed.insert(caller.pid());
-        if flags.bits() & !libc::RENAME_NOREPLACE != 0 {
+        if flags.bits() & !(libc::RENAME_NOREPLACE | libc::RENAME_EXCHANGE) != 0 {
             return reply.error(Errno::EINVAL);
         }
         self.0.session.fence.share(self.0.horizon(caller.pid()));
@@ -386,8 +385,7 @@ impl fuser::Filesystem for Filesystem {
         self.0.sync(Handle(handle.0), data_only, self.reply(caller, reply, done));
     }
 
-    fn opendir(&self, caller: &Caller, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        self.0.last_requests.note(caller);
+    fn opendir(&self, _: &Caller, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         let handle = FileHandle(self.0.session.new_handle().0);
         let request = |target| Request::Access { target, mask: libc::R_OK as u32 };
         self.0.call_about(ino, request, move |outcome| match outcome {
@@ -398,13 +396,12 @@ impl fuser::Filesystem for Filesystem {
 
     fn readdir(
         &self,
-        caller: &Caller,
+        _: &Caller,
         ino: INodeNo,
         handle: FileHandle,
         position: u64,
         reply: ReplyDirectory,
     ) {
-        self.0.last_requests.note(caller);
         self.0.list(ino, Handle(handle.0), position, reply);
     }
 
@@ -432,8 +429,7 @@ impl fuser::Filesystem for Filesystem {
         self.0.call_about(ino, request, |outcome| done(reply, outcome));
     }
 
-    fn statfs(&self, caller: &Caller, ino: INodeNo, reply: ReplyStatfs) {
-        self.0.last_requests.note(caller);
+    fn statfs(&self, _: &Caller, ino: INodeNo, reply: ReplyStatfs) {
         self.0.call_about(ino, Request::Space, |outcome| space(reply, outcome));
     }
 
@@ -497,7 +493,6 @@ impl fuser::Filesystem for Filesystem {
         room: u32,
         reply: ReplyIoctl,
     ) {
-        self.0.last_requests.note(caller);
         match command {
             TRUE_POSITION => {
                 self.0.tell_true_position((caller.pid(), ino, Handle(handle.0)), input, reply)

@@ -3,12 +3,11 @@
 //! A path is only a hint. Home follows a directory by its identity. It reaches a file by a handle, or else
 //! checks that the name is still that file's. If not, the kernel is told `ESTALE`, and walks the path once more.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::INodeNo;
-use rustix::fs::{Mode, OFlags};
 
 use super::knowledge::Asked;
 use super::volume::{State, Volume};
@@ -113,11 +112,9 @@ impl Volume {
 
     /// Runs `then` once the kernel knows a directory's new path, which `getcwd` asks nobody for.
     pub fn visit(&self, path: PathBuf, then: impl FnOnce() + Send + 'static) {
-        // Only this process's first thread is in the ranks' mount namespace.
-        let inside = Path::new("/proc/self/root").join(path.strip_prefix("/").unwrap_or(&path));
-        let open = || drop(rustix::fs::open(inside, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()));
+        let visit = self.errands.0.clone().visit(path);
         self.runtime.spawn(async move {
-            let _ = tokio::time::timeout(VISIT_TIME_MAX, tokio::task::spawn_blocking(open)).await;
+            let _ = tokio::time::timeout(VISIT_TIME_MAX, visit).await;
             then();
         });
     }

@@ -100,7 +100,7 @@ impl Volume {
                     finish(None, outcome)
                 });
             }
-            Some((flags @ (0 | libc::RENAME_NOREPLACE), name)) => {
+            Some((flags @ (0 | libc::RENAME_NOREPLACE | libc::RENAME_EXCHANGE), name)) => {
                 let old = here(name);
                 let (from, old_anchor) = old.place();
                 let rename = Request::Rename { from, to, flags };

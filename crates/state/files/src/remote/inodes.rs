@@ -44,6 +44,8 @@ pub struct Inode {
     pub is_directory: bool,
     /// For a file whose number here is provisional, once home has made it.
     pub number_at_home: Option<u64>,
+    /// This node has removed its last name. Home may have nothing left, while an `O_PATH` descriptor still leads here.
+    pub is_orphan: bool,
     pub handles: Vec<Handle>,
     /// Whether a record lock was asked for, which closing any descriptor may then have to drop.
     pub has_record_locks: bool,
@@ -130,13 +132,20 @@ impl Inodes {
         if !inode.is_described_by(stat) && inode.lookups > 0 {
             inode.begin_anew();
         }
-        inode.path = path;
+        (inode.path, inode.is_orphan) = (path, false);
         (inode.device, inode.is_directory) = (stat.device, stat.is_directory());
         if stat.generation != 0 || inode.identity.number == 0 {
             inode.identity = stat.identity();
         }
         inode.lookups += 1;
         inode
+    }
+
+    /// Counts one more lookup of a file that the kernel still knows, and gives its generation.
+    pub fn keep(&mut self, number: INodeNo) -> Option<u64> {
+        let inode = self.find(number)?;
+        inode.lookups += 1;
+        Some(inode.generation)
     }
 
     pub fn forget(&mut self, number: INodeNo, lookups: u64) {
@@ -194,12 +203,28 @@ impl Inodes {
         }
     }
 
-    /// For a directory, and all that is in it.
-    pub fn renamed(&mut self, from: &Path, to: &Path) {
-        for inode in self.by_number.values_mut() {
-            if let Ok(rest) = inode.path.strip_prefix(from) {
-                inode.path = to.iter().chain(rest).collect();
+    /// For the files that one call has given new paths in these directories, and all that is in them.
+    pub fn renamed(&mut self, moves: &[(Option<INodeNo>, &Path, (INodeNo, &Path))]) {
+        let is_directory = |file: Option<_>| {
+            file.and_then(|it| self.by_number.get(&it)).is_some_and(|it| it.is_directory)
+        };
+        if moves.iter().any(|&(file, ..)| is_directory(file)) {
+            for inode in self.by_number.values_mut() {
+                let moved = moves.iter().find_map(|(_, from, (_, to))| {
+                    Some(to.iter().chain(inode.path.strip_prefix(from).ok()?).collect())
+                });
+                moved.into_iter().for_each(|path| inode.path = path);
             }
         }
+        for &(file, _, (parent, to)) in moves {
+            if let Some(inode) = file.and_then(|file| self.find(file)) {
+                (inode.path, inode.parent) = (to.into(), Some(parent));
+            }
+        }
+    }
+
+    /// For a file whose only name this node has taken away.
+    pub fn orphaned(&mut self, file: Option<INodeNo>) {
+        file.and_then(|file| self.find(file)).into_iter().for_each(|inode| inode.is_orphan = true);
     }
 }

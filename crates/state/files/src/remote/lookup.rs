@@ -293,16 +293,23 @@ impl Volume {
         let mut state = self.state();
         let inode = state.inodes.get(number);
         inode.leasing.note_use();
-        if let Some(known) = inode.current(horizon) {
-            return then(Ok(Answer::Stat(known.stat)));
+        if let Some(stat) = inode.current(horizon).map(|known| known.stat) {
+            drop(state);
+            return then(Ok(Answer::Stat(stat)));
         }
         let (volume, asked) = (self.clone(), self.asking());
         drop(state);
         self.verify(number, asked);
-        self.call_about(number, Request::Stat, move |outcome| {
+        self.call_about(number, Request::Stat, move |mut outcome| {
+            let mut state = volume.state();
             if let Ok(Answer::Stat(stat)) = outcome {
-                volume.learn(&mut volume.state(), number, (stat, None), asked);
+                volume.learn(&mut state, number, (stat, None), asked);
+            } else if let Some(Inode { is_orphan: true, knowledge: Some(last), .. }) =
+                state.inodes.find(number)
+            {
+                outcome = Ok(Answer::Stat(Stat { links: 0, ..last.stat }));
             }
+            drop(state);
             then(outcome);
         });
     }

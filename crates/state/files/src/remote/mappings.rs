@@ -158,8 +158,8 @@ impl Volume {
 
     /// Has the kernel write back a file's changed pages, and drop the rest. It calls on the volume for that.
     fn drop_pages(&self, number: INodeNo) {
-        // The file may have been closed and forgotten meanwhile.
-        self.kernel.get().map(|kernel| kernel.inval_inode(number, 0, 0));
+        let (errands, volume) = &self.errands;
+        errands.drop_pages(*volume, number);
     }
 }
 

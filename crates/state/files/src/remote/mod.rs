@@ -2,13 +2,16 @@
 
 mod agent;
 mod attributes;
+mod by_number;
 pub(crate) mod caller;
 mod entries;
+mod errands;
 mod extents;
 mod families;
 mod filesystem;
 mod following;
 mod forwarded;
+mod front;
 mod holds;
 mod inodes;
 mod knowledge;
@@ -53,10 +56,12 @@ use crate::listener::Listener;
 use crate::protocol::{MountRequest, Request};
 use agent::Agent;
 use filesystem::Filesystem;
+use front::Front;
 use namespace::Namespace;
 pub use namespace::{id_maps, lies_in_view};
 use reader::Reader;
 use session::Session;
+use stranded::LastRequests;
 use view::{OwnRoot, View, ViewFilesystem};
 use volume::Volume;
 
@@ -91,7 +96,8 @@ pub fn mount(plan: MountPlan) -> io::Result<()> {
     let session = Session::new(Arc::new(Fence::open(&plan.fence)?), plan.timeline);
     let spill_directory = plan.fence.parent().ok_or(io::ErrorKind::InvalidFilename)?;
     let reader = Reader::new(agent.clone());
-    let new_volume = |root: &Path| {
+    let (errands, runner) = errands::channel();
+    let new_volume = |place, root: &Path| {
         let (local, runtime) = (plan.local.clone(), runtime.handle().clone());
         Volume::new(
             root.into(),
@@ -100,36 +106,37 @@ pub fn mount(plan: MountPlan) -> io::Result<()> {
             session.clone(),
             reader.clone(),
             runtime,
+            (errands.clone(), place),
         )
     };
-    let watch = |volume: &Arc<Volume>, device| {
-        let (requests, agent) = (volume.last_requests.clone(), agent.clone());
-        runtime.spawn(requests.release(move || agent.process(), device));
+    let watch = |device| {
+        let (requests, agent) = (Arc::<LastRequests>::default(), agent.clone());
+        runtime.spawn(requests.clone().release(move || agent.process(), device));
+        requests
     };
     let mut volumes = Vec::new();
     for root in &plan.roots {
-        let volume = new_volume(root);
-        let device = namespace.add_root(root)?;
-        watch(&volume, namespace.copy_device(&device)?);
-        volumes.push((volume.clone(), serve(Filesystem(volume), device)?));
+        let (volume, device) = (new_volume(volumes.len(), root), namespace.add_root(root)?);
+        let (filesystem, requests) =
+            (Filesystem(volume.clone()), watch(namespace.copy_device(&device)?));
+        serve(Front { filesystem, requests, volume: volume.clone() }, device)?;
+        volumes.push(volume);
     }
     if let Some(directory) = &plan.view {
-        let (own, targets) =
-            (OwnRoot::new(std::fs::File::open("/")?.into()), new_volume("/".as_ref()));
+        let (own, targets) = (
+            OwnRoot::new(std::fs::File::open("/")?.into()),
+            new_volume(volumes.len(), "/".as_ref()),
+        );
         let (device, mount_points) = namespace.add_view()?;
-        watch(&targets, namespace.copy_device(&device)?);
+        let requests = watch(namespace.copy_device(&device)?);
         let view = View::new(session.clone(), agent.clone(), own, mount_points);
         let filesystem = ViewFilesystem::new(view.clone(), Filesystem(targets.clone()));
-        volumes.push((targets, serve(filesystem, device)?));
+        serve(Front { filesystem, requests, volume: targets.clone() }, device)?;
+        volumes.push(targets);
         let _inside = runtime.enter();
         runtime.spawn(view.advise(Listener::bind(&directory.join(VIEW_SOCKET))?));
     }
-    let introduce = |(volume, kernel): (Arc<Volume>, _)| {
-        volume.kernel.get_or_init(|| kernel);
-        runtime.spawn(volume.clone().watch_rooms());
-        volume
-    };
-    let volumes: Vec<_> = volumes.into_iter().map(introduce).collect();
+    volumes.iter().for_each(|volume| drop(runtime.spawn(volume.clone().watch_rooms())));
     let fence = session.fence.clone();
     std::thread::spawn(move || {
         fence.serve_refreshes(|| volumes.iter().for_each(|volume| volume.refresh_mappings()))
@@ -152,21 +159,29 @@ pub fn mount(plan: MountPlan) -> io::Result<()> {
             }
         })
     });
+    std::thread::spawn(move || {
+        errands.end(
+            server
+                .join()
+                .unwrap_or_else(|_| Err(io::Error::other("the mount's server has crashed"))),
+        )
+    });
     namespace.part_from_servers()?;
     let _ = begin.send(());
+    let by_number: Vec<_> =
+        namespace.file_systems().map(errands::open_by_number).collect::<io::Result<_>>()?;
     namespace.arrange()?;
     // Until the kernel has asked about a root, it takes root for its owner. For any other user that id is
     // unmapped, and the kernel then refuses every new name there.
     plan.roots.iter().for_each(|root| drop(root.metadata()));
     let _ = arranged.send(());
-    server.join().map_err(|_| io::Error::other("the mount's server has crashed"))?
+    runner.run(&by_number)
 }
 
-fn serve(filesystem: impl fuser::Filesystem, device: OwnedFd) -> io::Result<fuser::Notifier> {
-    let fuse = fuser::Session::from_fd(filesystem, device, SessionACL::Owner, Config::default())?;
-    let notifier = fuse.notifier();
+fn serve(front: Front<impl fuser::Filesystem>, device: OwnedFd) -> io::Result<()> {
+    let fuse = fuser::Session::from_fd(front, device, SessionACL::Owner, Config::default())?;
     std::thread::spawn(|| fuse.run());
-    Ok(notifier)
+    Ok(())
 }
 
 /// Tells the agent, whenever it asks, that all writes so far are home.

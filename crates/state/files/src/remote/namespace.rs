@@ -127,6 +127,11 @@ impl Namespace {
         Ok(())
     }
 
+    /// The roots of the file systems, in the order in which they were added.
+    pub fn file_systems(&self) -> impl Iterator<Item = &OwnedFd> {
+        self.served.iter().map(|(_, tree)| tree).chain(&self.view)
+    }
+
     /// Attaches everything. That looks names up in the new file systems, so they must be running.
     pub fn arrange(self) -> io::Result<()> {
         let roots: Vec<_> = self.served.iter().map(|(root, _)| root.clone()).collect();

@@ -80,6 +80,12 @@ impl Volume {
         }
     }
 
+    /// The file that has this name and no other.
+    fn named_only(&self, state: &mut State, (parent, name): Name) -> Option<INodeNo> {
+        let number = state.inodes.get(parent).names.last_known(name)?;
+        (state.inodes.find(number)?.knowledge.as_ref()?.stat.links == 1).then_some(number)
+    }
+
     /// Records a change that this node has made, in a call that was `asked` then.
     fn set_name(
         &self,
@@ -172,10 +178,12 @@ impl Volume {
         let request = Request::Remove { path: self.child(name.0, name.1).into(), directory: false };
         let mut state = self.state();
         self.let_go_of_name(&mut state, name);
+        let orphan = self.named_only(&mut state, name);
         if self.device_for(&mut state, name).is_some() && self.own_file(&mut state, name).is_some()
         {
             self.session.defer(self.inside(&mut state, &[name.0], request.deferred()), drop);
             self.set_name(&mut state, name, None, self.asking());
+            state.inodes.orphaned(orphan);
             drop(state);
             return then(Ok(Answer::Done));
         }
@@ -191,6 +199,7 @@ impl Volume {
         self.call_as_news(request, is_news, move |asked, outcome| {
             if outcome.is_ok() {
                 volume.set_name(&mut volume.state(), (parent, &name), None, asked);
+                volume.state().inodes.orphaned(orphan);
             }
             then(outcome);
         });
@@ -221,6 +230,8 @@ impl Volume {
         let request = Request::Rename { from: from.clone().into(), to: to.clone().into(), flags };
         let mut state = self.state();
         [old, new].into_iter().for_each(|name| self.let_go_of_name(&mut state, name));
+        let is_exchange = flags & libc::RENAME_EXCHANGE != 0;
+        let orphan = self.named_only(&mut state, new).filter(|_| !is_exchange);
         let devices = [old, new].map(|name| self.device_for(&mut state, name));
         if let Some(number) = self.own_file(&mut state, old)
             && flags == 0
@@ -229,27 +240,26 @@ impl Volume {
             self.session.defer(self.inside(&mut state, &[old.0, new.0], request.deferred()), drop);
             self.set_name(&mut state, new, Some(number), self.asking());
             self.set_name(&mut state, old, None, self.asking());
-            let inode = state.inodes.get(number);
-            (inode.path, inode.parent) = (to, Some(new.0));
+            state.inodes.renamed(&[(Some(number), &from, (new.0, &to))]);
+            state.inodes.orphaned(orphan);
             drop(state);
             return then(Ok(Answer::Done));
         }
-        let moved = state.inodes.get(old.0).names.last_known(old.1);
+        let [moved, displaced] =
+            [old, new].map(|(parent, name)| state.inodes.get(parent).names.last_known(name));
         let request = self.inside(&mut state, &[old.0, new.0], request);
         drop(state);
-        let (left, (parent, name)) = (from.clone(), (new.0, new.1.to_owned()));
+        let (left, old_parent, (parent, name)) = (from.clone(), old.0, (new.0, new.1.to_owned()));
         let (answered, answer) = oneshot::channel();
         self.change_names(request, move |volume, _, outcome| {
             if outcome.is_ok() {
                 let mut state = volume.state();
                 // The name is likely to be that file's, whose kept contents home will then check.
                 state.inodes.get(parent).names.expect(&name, moved);
-                if let Some(inode) = moved.and_then(|moved| state.inodes.find(moved)) {
-                    (inode.path, inode.parent) = (to.clone(), Some(parent));
-                    if inode.is_directory {
-                        state.inodes.renamed(&from, &to);
-                    }
-                }
+                let moves =
+                    [(moved, &*from, (parent, &*to)), (displaced, &*to, (old_parent, &*from))];
+                state.inodes.renamed(&moves[..if is_exchange { 2 } else { 1 }]);
+                state.inodes.orphaned(orphan);
             }
             let _ = answered.send(outcome);
         });

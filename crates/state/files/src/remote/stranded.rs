@@ -12,6 +12,8 @@ use std::time::Duration;
 
 use fuser::Request as Caller;
 
+use super::caller::status;
+
 /// A process that cannot finish dying gives no event.
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -46,14 +48,11 @@ impl LastRequests {
 
 /// Whether its first thread has ended, or cannot act on a `SIGKILL`.
 fn is_dying(process: i32) -> bool {
-    let status = std::fs::read_to_string(format!("/proc/{process}/status")).unwrap_or_default();
-    status.lines().any(|line| match line.split_once(":\t") {
-        Some(("State", state)) => state.starts_with('Z'),
-        Some(("SigPnd" | "ShdPnd", signals)) => {
-            u64::from_str_radix(signals, 16).is_ok_and(|set| set & 1 << (libc::SIGKILL - 1) != 0)
-        }
-        _ => false,
-    })
+    let field = |name| status(process as u32, name).unwrap_or_default();
+    let has_kill = |name| {
+        u64::from_str_radix(&field(name), 16).is_ok_and(|set| set & 1 << (libc::SIGKILL - 1) != 0)
+    };
+    field("State:").starts_with('Z') || has_kill("SigPnd:") || has_kill("ShdPnd:")
 }
 
 /// The kernel's `fuse_out_header`: length, error and request.
@@ -67,25 +66,38 @@ mod tests {
     use std::os::fd::AsFd;
     use std::sync::mpsc;
 
+    use causeway_fence::Fence;
+    use causeway_wire::{JobId, Timeline};
     use fuser::{INodeNo, ReplyEntry};
 
     use super::*;
+    use crate::remote::{Agent, Front, Reader, Session, Volume, errands};
 
     /// Hands each lookup's reply to the test, which does not send it.
-    struct Silent(Arc<LastRequests>, mpsc::Sender<ReplyEntry>);
+    struct Silent(mpsc::Sender<ReplyEntry>);
 
     impl fuser::Filesystem for Silent {
-        fn lookup(&self, caller: &Caller, _: INodeNo, _: &OsStr, reply: ReplyEntry) {
-            self.0.note(caller);
-            self.1.send(reply).unwrap();
+        fn lookup(&self, _: &Caller, _: INodeNo, _: &OsStr, reply: ReplyEntry) {
+            self.0.send(reply).unwrap();
         }
+    }
+
+    fn idle_volume() -> Arc<Volume> {
+        let state = tempfile::tempdir().unwrap();
+        let fence = Fence::create(&state.path().join("fence")).unwrap();
+        let agent = Agent::new(JobId(1), &state.path().join("socket")).unwrap();
+        let (session, reader) =
+            (Session::new(fence.into(), Timeline::default()), Reader::new(agent.into()));
+        let (runtime, errands) = (tokio::runtime::Handle::current(), (errands::channel().0, 0));
+        Volume::new("/".into(), Vec::new(), state.path().into(), session, reader, runtime, errands)
     }
 
     #[tokio::test]
     async fn an_agent_that_is_killed_in_a_call_ends_and_a_live_one_waits() {
         let (root, requests) = (tempfile::tempdir().unwrap(), Arc::<LastRequests>::default());
         let (asked, replies) = mpsc::channel();
-        let filesystem = Silent(requests.clone(), asked);
+        let filesystem =
+            Front { filesystem: Silent(asked), requests: requests.clone(), volume: idle_volume() };
         let session = fuser::Session::new(filesystem, root.path(), &Default::default()).unwrap();
         let device = session.as_fd().try_clone_to_owned().unwrap().into();
         let _mount = session.spawn().unwrap();

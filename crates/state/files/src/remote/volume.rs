@@ -3,12 +3,13 @@
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Waker};
 
 use causeway_fence::Mark;
-use fuser::{INodeNo, Notifier};
+use fuser::INodeNo;
 
+use super::errands::Errands;
 use super::forwarded::Append;
 use super::holds::Holds;
 use super::inodes::Inodes;
@@ -18,7 +19,6 @@ use super::lookup::LOOKUPS_SAVED_FIRST;
 use super::numbers::Numbers;
 use super::reader::{ReadAhead, Reader};
 use super::session::Session;
-use super::stranded::LastRequests;
 use crate::protocol::{Handle, Request};
 
 /// The kernel's `__FMODE_EXEC`, among the flags of an open.
@@ -28,12 +28,11 @@ pub struct Volume {
     pub session: Arc<Session>,
     pub runtime: tokio::runtime::Handle,
     pub reader: Reader,
-    /// Present once the kernel is being served.
-    pub kernel: OnceLock<Notifier>,
+    /// With the volume's place among the mount's file systems.
+    pub errands: (Errands, usize),
     local: Vec<PathBuf>,
     /// On the node's own disk.
     pub spill_directory: PathBuf,
-    pub last_requests: Arc<LastRequests>,
     state: Mutex<State>,
 }
 
@@ -107,6 +106,7 @@ impl Volume {
         session: Arc<Session>,
         reader: Reader,
         runtime: tokio::runtime::Handle,
+        errands: (Errands, usize),
     ) -> Arc<Self> {
         let state = State {
             inodes: Inodes::new(root),
@@ -128,10 +128,9 @@ impl Volume {
             session,
             runtime,
             reader,
-            kernel: OnceLock::new(),
+            errands,
             local,
             spill_directory,
-            last_requests: Arc::default(),
             state: Mutex::new(state),
         })
     }

@@ -1,36 +1,34 @@
 //! The links that nodes make or move, which must open nothing, in this job or a later one.
-//!
-//! A link can hold no extended attribute, so it is marked by its time of modification, which nodes cannot
-//! set. A copy may lose that mark, so no such link may be aimed at anything private that exists.
 
 use std::ffi::{OsStr, OsString};
-use std::fs::{File, Metadata};
+use std::fs::Metadata;
 use std::io;
-use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use rustix::fs::{AtFlags, Mode, OFlags, Timespec, Timestamps};
 use rustix::io::Errno;
 
+use super::marks::{is_foreign, mark_at, marked_text, unmarked};
 use super::{Walk, is_public_file};
 use crate::descriptors::{link_contents, open_plain, path_of};
 use crate::home::Home;
 use crate::home::outside::Refusal;
 use crate::sight::{KERNEL, describes_machine, is_system, is_under};
 
-/// A second in September 2001. Whole seconds survive Lustre, `tar` and `rsync`.
-const MARK_SECONDS: i64 = 1_000_000_007;
-
-/// A new link has this name until it is marked.
-const UNMARKED_PREFIX: &str = ".causeway-link-";
-
 impl Home {
-    /// Refuses a node's link if it leads to something private that is not served.
-    pub fn admit_link(&self, link: &Path, contents: &OsStr) -> io::Result<()> {
-        let Some(target) = self.aim(link, contents) else { return Ok(()) };
+    /// The text that a node's new link must have at home.
+    pub fn text_for_link(&self, link: &Path, contents: &OsStr) -> OsString {
+        if self.private_target(link, contents).is_none() {
+            return contents.into();
+        }
+        marked_text(contents)
+    }
+
+    /// Where a link would lead, if that is not served and may be private.
+    fn private_target(&self, link: &Path, contents: &OsStr) -> Option<PathBuf> {
+        let target = self.aim(link, contents)?;
         let is_served = || {
             (self.tree.holds(&target) || self.targets.hold(&target)) && !self.tree.hides(&target)
         };
@@ -39,13 +37,12 @@ impl Home {
             || self.is_temporary(&target)
             || self.tree.is_scratch(&target)
             || self.outside.code.is_shipped(&target)
-            || is_public_file(&target)
-            || target.symlink_metadata().is_err();
+            || is_public_file(&target);
         if is_harmless || is_served() {
-            return Ok(());
+            return None;
         }
         self.search_for_links(Instant::now());
-        if is_served() { Ok(()) } else { Err(self.refuse(&target, Refusal::Linked)) }
+        (!is_served()).then_some(target)
     }
 
     /// Whether a node that follows a link is taken to its own scratch directory. Any node may have made
@@ -84,7 +81,13 @@ impl Home {
             let target = self.aim(&moved, &contents);
             let comes_along = link != from && target.as_ref().is_some_and(|it| it.starts_with(to));
             if !comes_along && target != self.aim(&link, &contents) {
-                self.admit_link(&moved, &contents)?;
+                // A rename cannot change the text.
+                if unmarked(&contents).is_none()
+                    && let Some(target) = self.private_target(&moved, &contents)
+                    && target.symlink_metadata().is_ok()
+                {
+                    return Err(self.refuse(&target, Refusal::Linked));
+                }
                 turned.push(link);
             }
         }
@@ -92,7 +95,7 @@ impl Home {
             self.follow(&link);
             let (parent, name) = self.tree.parent(link.as_os_str())?;
             // Only its owner can mark a link, and another user's leads only to what they can read.
-            if mark(&parent, name).is_err() && is_ours(&link.symlink_metadata()?) {
+            if mark_at(&parent, name).is_err() && is_ours(&link.symlink_metadata()?) {
                 return Err(self.refuse(&link, Refusal::Unserved));
             }
         }
@@ -147,10 +150,13 @@ pub fn real_path(path: &Path) -> io::Result<PathBuf> {
         rest.is_some_and(|rest| !rest.iter().any(|part| part.as_bytes().starts_with(b".")))
     };
     for (link, metadata) in links_on_the_way(path)? {
-        if is_foreign(&link, &metadata) && !is_beside(&link) && !is_public_file(&real) {
+        let contents = link.read_link()?.into_os_string();
+        if is_foreign(&link, &metadata, &contents) && !is_beside(&link) && !is_public_file(&real) {
             let (link, real) = (link.display(), real.display());
+            let remedy =
+                unmarked(&contents).map_or("touch -h".into(), |_| format!("ln -sfn {real}"));
             return Err(io::Error::other(format!(
-                "a rank outside home aimed the link {link} at {real}; if that is right, run `touch -h {link}`"
+                "a rank outside home aimed the link {link} at {real}; if that is right, run `{remedy} {link}`"
             )));
         }
     }
@@ -168,30 +174,4 @@ pub fn links_on_the_way(path: &Path) -> io::Result<Vec<(PathBuf, Metadata)>> {
         }
     }
     Ok(links)
-}
-
-/// Makes a node's link. It is never seen unmarked under its own name.
-pub fn make_marked(contents: &OsStr, parent: &OwnedFd, name: &OsStr) -> io::Result<()> {
-    let first_name = OsString::from(format!("{UNMARKED_PREFIX}{:032x}", rand::random::<u128>()));
-    rustix::fs::symlinkat(contents, parent, &first_name)?;
-    // NFS cannot rename without replacing.
-    let made = mark(parent, &first_name).and_then(|()| {
-        Ok(rustix::fs::linkat(parent, &first_name, parent, name, AtFlags::empty())?)
-    });
-    rustix::fs::unlinkat(parent, &first_name, AtFlags::empty())?;
-    made
-}
-
-fn mark(parent: &OwnedFd, name: &OsStr) -> io::Result<()> {
-    let time = Timespec { tv_sec: MARK_SECONDS, tv_nsec: 0 };
-    let times = Timestamps { last_access: time, last_modification: time };
-    rustix::fs::utimensat(parent, name, &times, AtFlags::SYMLINK_NOFOLLOW)?;
-    let link = rustix::fs::openat(parent, name, OFlags::PATH | OFlags::NOFOLLOW, Mode::empty())?;
-    // Some file systems keep no times for links.
-    (File::from(link).metadata()?.mtime() == MARK_SECONDS).then_some(()).ok_or(Errno::PERM.into())
-}
-
-pub fn is_foreign(link: &Path, metadata: &Metadata) -> bool {
-    let name = link.file_name().unwrap_or_default();
-    metadata.mtime() == MARK_SECONDS || name.as_bytes().starts_with(UNMARKED_PREFIX.as_bytes())
 }

@@ -88,16 +88,13 @@ impl Session {
                     })?
                 }
             }
-            Request::Symlink { path, contents } => {
-                guard(home, path, false)?;
-                home.admit_link(path.as_ref(), contents)?;
-            }
             Request::ReadLink(Target::Path(path)) if home.tree.holds(path.as_ref()) => {
                 home.examine_served_link(path.as_ref())?
             }
             Request::List { target: Target::Path(path), .. }
             | Request::MakeDirectory { path, .. }
             | Request::MakeNode { path, .. }
+            | Request::Symlink { path, .. }
             | Request::CreateUnnamed { directory: path, .. } => guard(home, path, false)?,
             Request::Create { path, .. } | Request::Remove { path, .. } => guard(home, path, true)?,
             Request::Link { from: Target::Path(from), to } | Request::Rename { from, to, .. } => {
@@ -105,6 +102,11 @@ impl Session {
                 guard(home, to, true)?;
                 home.tree.parent(from)?;
                 home.admit_move(from.as_ref(), to.as_ref())?;
+                if matches!(request, Request::Rename { flags, .. } if flags & libc::RENAME_EXCHANGE != 0)
+                {
+                    home.tree.parent(to)?;
+                    home.admit_move(to.as_ref(), from.as_ref())?;
+                }
             }
             _ => {}
         }

@@ -17,7 +17,6 @@ impl Filesystem {
         reply: R,
         send: Replier<R, T>,
     ) -> impl FnOnce(Result<T, i32>) + use<R, T> {
-        self.0.last_requests.note(caller);
         let (volume, thread) = (self.0.clone(), caller.pid());
         self.0.timed(thread, move |answer: Result<T, i32>| {
             if matches!(answer, Err(libc::ESTALE)) {

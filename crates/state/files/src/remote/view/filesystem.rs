@@ -95,7 +95,6 @@ impl fuser::Filesystem for ViewFilesystem {
     }
 
     fn lookup(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        self.targets.0.last_requests.note(caller);
         let (path, thread) = (self.path(parent).join(name), caller.pid());
         self.spawn(async move |this| match this.view.find(thread, &path).await {
             Err(number) => reply.error(Errno::from_i32(number)),
@@ -130,7 +129,6 @@ impl fuser::Filesystem for ViewFilesystem {
     }
 
     fn access(&self, caller: &Caller, ino: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
-        self.targets.0.last_requests.note(caller);
         let Some((path, node)) = self.node(ino) else {
             return self.targets.access(caller, ino, mask, reply);
         };
@@ -154,7 +152,6 @@ impl fuser::Filesystem for ViewFilesystem {
 
     /// Fortran opens its inputs for writing too, so where home allows that only the write itself fails.
     fn open(&self, caller: &Caller, ino: INodeNo, flags: OpenFlags, kills: bool, reply: ReplyOpen) {
-        self.targets.0.last_requests.note(caller);
         if flags.0 & libc::O_TRUNC != 0 {
             return self.refuse(self.path(ino), Change::Content, |error| reply.error(error));
         }
@@ -189,7 +186,6 @@ impl fuser::Filesystem for ViewFilesystem {
         owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        self.targets.0.last_requests.note(caller);
         let Some(file) = self.tables.lock().unwrap().files.get(&handle).cloned() else {
             return self.targets.read(caller, ino, handle, offset, length, flags, owner, reply);
         };
@@ -244,13 +240,12 @@ impl fuser::Filesystem for ViewFilesystem {
 
     fn readdir(
         &self,
-        caller: &Caller,
+        _: &Caller,
         ino: INodeNo,
         handle: FileHandle,
         position: u64,
         reply: ReplyDirectory,
     ) {
-        self.targets.0.last_requests.note(caller);
         if position > 0 {
             return self.page(handle, position, reply);
         }
