@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 
 use causeway_checkpoint::temporary::RELEASED;
-use causeway_files::{GuardPlan, LeaseGuard};
+use causeway_files::{GuardPlan, LeaseGuard, UNCOVERED};
 use causeway_temporary::{Covered, Guard, Objection};
 use causeway_undo::{Caller, Places, Recorder, Refusal};
 use causeway_watch::mounted::Mounts;
@@ -198,7 +198,7 @@ impl causeway_watch::Observer for Observer {
                 self.temporary.note_command(thread);
                 self.tell(Channel::Command, command)
             }
-            Call::Contact(peer) if peer.is_below(&self.plan.state_directory) => {}
+            Call::Contact(peer) if peer.is_below(&self.plan.state_directory) && !peer.is_below(&self.plan.state_directory.join(UNCOVERED)) => {}
             Call::Contact(peer) => self.tell(
                 Channel::Irreversible,
                 &format!("it or its command called {peer}, and a replay would do so again"),

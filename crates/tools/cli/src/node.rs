@@ -28,6 +28,8 @@ pub enum Command {
         fence: PathBuf,
         roots: Vec<PathBuf>,
         #[arg(long)]
+        covered: Vec<PathBuf>,
+        #[arg(long)]
         local: Vec<PathBuf>,
         #[arg(long)]
         writable: Vec<PathBuf>,
@@ -61,7 +63,17 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
     match command {
         Command::Agent(agent) => agent.run(globals)?,
         Command::Keeper { pass_descriptor } => causeway_keeper::keep(pass_descriptor)?,
-        Command::Mount { job, timeline, agent_socket, fence, roots, local, writable, view } => {
+        Command::Mount {
+            job,
+            timeline,
+            agent_socket,
+            fence,
+            roots,
+            covered,
+            local,
+            writable,
+            view,
+        } => {
             // A rank that a batch system has told to stop still writes its checkpoint.
             causeway_keeper::block_ranks_signals();
             let job = JobId(job);
@@ -71,6 +83,7 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
                 agent_socket,
                 fence,
                 roots,
+                covered,
                 local,
                 writable,
                 view,

@@ -49,9 +49,10 @@ fn held_fence(mount_pid: u32) -> PathBuf {
 impl LocalJob {
     /// Mounts the directories, unless that is done, and returns the process whose namespaces hold them.
     /// Of the node's own directories, ranks there can write only in temporary ones and the `writable`.
+    /// The `covered` roots are those that the node has as well.
     pub async fn mount(
         self: &Rc<Self>,
-        roots: &[PathBuf],
+        (roots, covered): (&[PathBuf], &[&Path]),
         writable: &[&Path],
         has_view: bool,
     ) -> anyhow::Result<u32> {
@@ -64,7 +65,7 @@ impl LocalJob {
             self.stop_mount();
         }
         if !self.is_disowned() {
-            self.start_mount(roots, writable, has_view)?;
+            self.start_mount((roots, covered), writable, has_view)?;
         }
         self.await_mount().await
     }
@@ -81,7 +82,7 @@ impl LocalJob {
 
     fn start_mount(
         self: &Rc<Self>,
-        roots: &[PathBuf],
+        (roots, covered): (&[PathBuf], &[&Path]),
         writable: &[&Path],
         has_view: bool,
     ) -> anyhow::Result<()> {
@@ -96,6 +97,7 @@ impl LocalJob {
         let timeline = self.replica.borrow().as_ref().map(|job| job.timeline()).unwrap_or_default();
         arguments.extend(["--timeline".into(), timeline.0.to_string().into()]);
         arguments.extend(writable.iter().flat_map(|path| ["--writable".into(), path.into()]));
+        arguments.extend(covered.iter().flat_map(|path| ["--covered".into(), path.into()]));
         if has_view {
             let _ = std::fs::remove_dir_all(self.view_directory());
             std::fs::create_dir(self.view_directory())?;

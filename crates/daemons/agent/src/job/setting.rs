@@ -78,6 +78,8 @@ impl LocalJob {
         let is_direct = |share: &&Share| own_user == context.user && share.is_here(in_home_domain);
         let (shared, absent): (Vec<_>, Vec<_>) = context.shares.iter().partition(is_direct);
         let served: Vec<PathBuf> = absent.iter().map(|share| share.path().to_owned()).collect();
+        let covered = absent.iter().filter(|share| share.is_here(in_home_domain));
+        let covered: Vec<_> = covered.map(|share| share.path()).collect();
         drop((reader, writer));
         // Home's nodes stay, and have file systems in common that the job need not name.
         let has_homes_disks =
@@ -94,7 +96,7 @@ impl LocalJob {
         }
         let mut mounted_by = None;
         if view.is_some() || !served.is_empty() {
-            let mounted = self.mount(&served, &writable, view.is_some()).await;
+            let mounted = self.mount((&served, &covered), &writable, view.is_some()).await;
             mounted_by = Some(mounted.with_context(|| {
                 match served.first() {
                     Some(first) if in_home_domain && own_user != context.user => format!(

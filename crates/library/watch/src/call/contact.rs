@@ -115,7 +115,14 @@ pub(crate) struct Pipes {
 
 impl Pipes {
     pub fn before_open(&mut self, naming: &Naming) -> Result<(), Unread> {
-        let file = Found::at(naming.path.clone())?;
+        let mut file = Found::at(naming.path.clone())?;
+        // A mount may lead whoever opens a pipe to another than it describes.
+        if file.kind() == FileType::Fifo
+            && let Ok(opened) =
+                crate::call::name_of(&file.path, OFlags::empty()).and_then(Found::at)
+        {
+            file = opened;
+        }
         let id = Self::id(&file);
         match naming.intent {
             Intent::Change | Intent::MakeOrChange | Intent::Overwrite => {

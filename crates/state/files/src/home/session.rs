@@ -1,6 +1,7 @@
 //! One mount's open files, and the calls that it makes.
 
 mod caching;
+mod dot_files;
 mod files;
 mod screen;
 mod sighting;
@@ -31,7 +32,7 @@ pub struct Session {
     /// Replies that the mount may have missed.
     replies: VecDeque<Reply>,
     files: Files,
-    /// The open files that lie behind links, outside the job's directories.
+    /// The open files that lie behind links, outside the job's directories, or are dot files. They can only be read.
     link_targets: HashSet<Handle>,
     locks: Locks,
     /// Changes that ran while a lease was still in their way.
@@ -72,6 +73,9 @@ impl Session {
     fn run(&mut self, home: &Home, admission: &Admission, request: Request) -> io::Result<Answer> {
         if let Some(&loss) = home.loss.get() {
             return Err(io::Error::from_raw_os_error(loss));
+        }
+        if let Some(answer) = self.read_dot_file(home, &request)? {
+            return Ok(answer);
         }
         if let Some(answer) = self.screen(home, &request)? {
             return Ok(answer);

@@ -12,7 +12,7 @@ use super::knowledge::Asked;
 use super::lookup::{Found, stat_in};
 use super::replies::{attributes, waypoint};
 use super::volume::Volume;
-use crate::protocol::{Outcome, Request, Target};
+use crate::protocol::{Outcome, Request};
 
 pub const FOREVER: Duration = Duration::from_secs(1 << 32);
 
@@ -94,9 +94,10 @@ impl Volume {
         let own_path = path.clone();
         let answer = move |found: Found| match found {
             Ok((stat, _)) if stat.is_special() => drop(volume.runtime.clone().spawn(async move {
-                let target = Target::Path(path.clone().into());
-                let admitted = volume.admit_to_special(thread, target, stat).await;
-                volume.enter(thread, parent, path, admitted.and(found), reply)
+                match volume.admit_to_special(thread, &path, stat).await {
+                    Ok(Some(real)) => volume.redirect(path, real, reply),
+                    admitted => volume.enter(thread, parent, path, admitted.and(found), reply),
+                }
             })),
             _ => volume.enter(thread, parent, path, found, reply),
         };

@@ -68,6 +68,8 @@ pub struct Inode {
     pub standing: Option<StandingOpen>,
     /// The names of its extended attributes, with the time of the last change that they belong to.
     pub attribute_names: Option<(std::time::Duration, Bytes)>,
+    /// For a link of the mount's own making; see [`super::special`].
+    pub redirection: Option<PathBuf>,
     /// For a symbolic link, with the time of the last change that they belong to.
     pub link_contents: Option<(std::time::Duration, Bytes)>,
 }

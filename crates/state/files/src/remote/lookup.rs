@@ -362,6 +362,9 @@ impl Volume {
     ) {
         let mut state = self.state();
         let inode = state.inodes.get(number);
+        if let Some(real) = inode.redirection.clone() {
+            return then(Ok(Answer::Bytes(real.into_os_string().into_encoded_bytes().into())));
+        }
         let changed = inode.current(horizon).map(|known| known.stat.changed);
         if let Some((_, contents)) =
             inode.link_contents.clone().filter(|link| Some(link.0) == changed)

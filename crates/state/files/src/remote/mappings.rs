@@ -73,7 +73,7 @@ impl Volume {
             let twin = &mut state.inodes.get(number).twin;
             let twin = match twin {
                 Some(twin) => twin,
-                None => twin.insert(Twin::new(&self.spill_directory).map_err(|_| libc::ENOMEM)?),
+                None => twin.insert(Twin::new(&self.places.spill).map_err(|_| libc::ENOMEM)?),
             };
             twin.record(offset, bytes, length as usize).map_err(|_| libc::ENOMEM)?;
         }

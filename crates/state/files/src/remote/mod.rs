@@ -63,7 +63,7 @@ use reader::Reader;
 use session::Session;
 use stranded::LastRequests;
 use view::{OwnRoot, View, ViewFilesystem};
-use volume::Volume;
+use volume::{Places, Volume};
 
 /// What a mount process is to do.
 pub struct MountPlan {
@@ -75,6 +75,8 @@ pub struct MountPlan {
     pub fence: PathBuf,
     /// The directories to take from home.
     pub roots: Vec<PathBuf>,
+    /// Those of them that the node has as well, and mounts only since its agent is another user.
+    pub covered: Vec<PathBuf>,
     /// Directories of this node that ranks must still see if they lie under a root.
     pub local: Vec<PathBuf>,
     /// Where else ranks may write on this node.
@@ -83,6 +85,18 @@ pub struct MountPlan {
     /// socket named [`VIEW_SOCKET`], and with the `writable` directories that the node lacks.
     pub view: Option<PathBuf>,
 }
+
+impl MountPlan {
+    /// Where ranks find the node's own directory that a root covers.
+    fn uncovered(&self, root: &Path) -> PathBuf {
+        self.fence
+            .with_file_name(UNCOVERED)
+            .join(self.covered.iter().take_while(|it| *it != root).count().to_string())
+    }
+}
+
+/// In the directory of the fence. What lies in it is the user's, and not the agent's.
+pub const UNCOVERED: &str = "uncovered";
 
 /// Takes a list of paths on each connection, and answers with what the view shows at each.
 pub const VIEW_SOCKET: &str = "socket";
@@ -98,11 +112,14 @@ pub fn mount(plan: MountPlan) -> io::Result<()> {
     let reader = Reader::new(agent.clone());
     let (errands, runner) = errands::channel();
     let new_volume = |place, root: &Path| {
-        let (local, runtime) = (plan.local.clone(), runtime.handle().clone());
+        let beneath = plan.covered.iter().any(|it| it == root).then(|| plan.uncovered(root));
+        let (places, runtime) = (
+            Places { local: plan.local.clone(), beneath, spill: spill_directory.into() },
+            runtime.handle().clone(),
+        );
         Volume::new(
             root.into(),
-            local,
-            spill_directory.into(),
+            places,
             session.clone(),
             reader.clone(),
             runtime,

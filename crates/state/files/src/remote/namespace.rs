@@ -80,6 +80,12 @@ impl Namespace {
             fs::create_dir(&backing)?;
             own.push((place.clone(), copy_tree(&backing)?));
         }
+        for root in &plan.covered {
+            let (place, tree) = (plan.uncovered(root), copy_tree(root)?);
+            fs::create_dir_all(&place)?;
+            own_disk::make_read_only(tree.as_raw_fd(), c"")?;
+            own.push((place, tree));
+        }
         Ok(Self { own, served: Vec::new(), view: None, devices: Vec::new() })
     }
 

@@ -1,6 +1,8 @@
 //! Keeps ranks from leaving output on the disk of a node that will be released.
 
+use std::ffi::CStr;
 use std::io;
+use std::os::fd::RawFd;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::CWD;
@@ -24,27 +26,28 @@ pub fn seal(writable: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
         return Ok(Vec::new());
     }
     let trees: Vec<_> = places.iter().map(|place| copy_tree(place)).collect::<io::Result<_>>()?;
-    make_all_read_only()?;
+    make_read_only(libc::AT_FDCWD, c"/")?;
     places.iter().zip(&trees).try_for_each(|(place, tree)| attach(tree, CWD, place))?;
     Ok(places)
 }
 
+/// With all that is mounted below.
 #[allow(unsafe_code)]
-fn make_all_read_only() -> io::Result<()> {
+pub fn make_read_only(directory: RawFd, path: &CStr) -> io::Result<()> {
     let change = libc::mount_attr {
         attr_set: libc::MOUNT_ATTR_RDONLY,
         attr_clr: 0,
         propagation: 0,
         userns_fd: 0,
     };
-    let (root, size) = (c"/".as_ptr(), size_of_val(&change));
+    let (root, size) = (path.as_ptr(), size_of_val(&change));
     // SAFETY: the kernel reads the path and `size` bytes of `change`, and keeps neither.
     let result = unsafe {
         libc::syscall(
             libc::SYS_mount_setattr,
-            libc::AT_FDCWD,
+            directory,
             root,
-            libc::AT_RECURSIVE,
+            libc::AT_RECURSIVE | libc::AT_EMPTY_PATH,
             &raw const change,
             size,
         )

@@ -1,14 +1,18 @@
 //! Files without a name, pipes and sockets.
 //!
 //! A pipe's or socket's name is home's, but what it carries stays in one node's kernel, as on NFS. The
-//! other end of one that this node did not make may be on another host, so opening that fails the job.
+//! other end of one that this node did not make may be on another host, so opening that fails the job. But if
+//! the node has the directory itself, whoever opens it is shown a link to the real one.
 
 use std::ffi::OsString;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
-use fuser::{Generation, INodeNo};
+use fuser::{Generation, INodeNo, ReplyEntry};
 
 use super::caller;
+use super::replies::{attributes, waypoint};
 use super::volume::Volume;
 use crate::protocol::{Answer, Handle, NewMode, Request, Stat, Target};
 
@@ -47,21 +51,36 @@ impl Volume {
         });
     }
 
-    /// The kernel opens a pipe or socket with no call to the mount, so the lookup before it must decide.
+    /// The kernel opens a pipe or socket with no call to the mount, so the lookup before it must decide. It may
+    /// give the path of another to open.
     pub async fn admit_to_special(
         &self,
         thread: u32,
-        target: Target,
+        path: &Path,
         stat: Stat,
-    ) -> Result<(), i32> {
+    ) -> Result<Option<PathBuf>, i32> {
         let is_own = self.state().own_specials.contains(&INodeNo(stat.number()));
         if is_own || !caller::is_opening(thread).await {
-            return Ok(());
+            return Ok(None);
         }
+        let is_device = ![libc::S_IFIFO, libc::S_IFSOCK].contains(&(stat.mode & libc::S_IFMT));
+        if let Some(beneath) = self.places.beneath.as_ref().filter(|_| !is_device)
+            && let Ok(rest) = path.strip_prefix(&self.state().inodes.get(INodeNo::ROOT).path)
+        {
+            return Ok(Some(beneath.join(rest)));
+        }
+        let target = Target::Path(path.into());
         let handle = self.session.new_handle();
         self.session.ask(Request::Open { target, handle, flags: 0 }).await?;
         // An ordinary file has taken the name meanwhile.
         self.session.call(Request::Close(handle), drop);
         Err(libc::ESTALE)
+    }
+
+    /// Answers a lookup with a link that home does not have.
+    pub fn redirect(&self, path: PathBuf, real: PathBuf, reply: ReplyEntry) {
+        let link = Stat { mode: libc::S_IFLNK | 0o777, ..waypoint(&real) };
+        self.state().inodes.found(path, &link).redirection = Some(real);
+        reply.entry(&Duration::ZERO, &attributes(&link), Generation(0));
     }
 }

@@ -89,7 +89,7 @@ mod tests {
         let (session, reader) =
             (Session::new(fence.into(), Timeline::default()), Reader::new(agent.into()));
         let (runtime, errands) = (tokio::runtime::Handle::current(), (errands::channel().0, 0));
-        Volume::new("/".into(), Vec::new(), state.path().into(), session, reader, runtime, errands)
+        Volume::new("/".into(), Default::default(), session, reader, runtime, errands)
     }
 
     #[tokio::test]

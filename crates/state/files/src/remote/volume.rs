@@ -30,10 +30,19 @@ pub struct Volume {
     pub reader: Reader,
     /// With the volume's place among the mount's file systems.
     pub errands: (Errands, usize),
-    local: Vec<PathBuf>,
-    /// On the node's own disk.
-    pub spill_directory: PathBuf,
+    pub places: Places,
     state: Mutex<State>,
+}
+
+/// The node's own directories that a volume knows of.
+#[derive(Default)]
+pub struct Places {
+    /// They are mounted on top of it.
+    pub local: Vec<PathBuf>,
+    /// Where its root can be read without the mount, if the node has that.
+    pub beneath: Option<PathBuf>,
+    /// For what is too large for memory.
+    pub spill: PathBuf,
 }
 
 pub struct State {
@@ -101,8 +110,7 @@ impl State {
 impl Volume {
     pub fn new(
         root: PathBuf,
-        local: Vec<PathBuf>,
-        spill_directory: PathBuf,
+        places: Places,
         session: Arc<Session>,
         reader: Reader,
         runtime: tokio::runtime::Handle,
@@ -124,15 +132,7 @@ impl Volume {
             last_batch: None,
             lookups_saved: LOOKUPS_SAVED_FIRST,
         };
-        Arc::new(Self {
-            session,
-            runtime,
-            reader,
-            errands,
-            local,
-            spill_directory,
-            state: Mutex::new(state),
-        })
+        Arc::new(Self { session, runtime, reader, errands, places, state: Mutex::new(state) })
     }
 
     pub fn state(&self) -> MutexGuard<'_, State> {
@@ -149,7 +149,7 @@ impl Volume {
 
     /// Whether a directory of this node is mounted at or under this path.
     pub fn leads_to_local(&self, path: &Path) -> bool {
-        self.local.iter().any(|local| local.starts_with(path))
+        self.places.local.iter().any(|local| local.starts_with(path))
     }
 
     /// Call this before a call whose answer will be kept.

@@ -31,7 +31,7 @@ impl Session {
         let target = Target::Path(path.into());
         let found = self.run(home, admission, Request::Stat(target.clone())).and_then(|answer| {
             let Answer::Stat(stat) = answer else { return Err(Errno::IO.into()) };
-            if stat.is_regular() {
+            if stat.is_regular() && !home.tree.is_private(path.as_ref()) {
                 self.hold(home, &target, hold, must_hold)
             } else {
                 Ok((stat, false))
