@@ -16,5 +16,6 @@
 
 - Cause: as read.
 - Fix: the keeper sees `flock`, and has home open and lock the directory. [How a signal ends the wait](../calls-the-kernel-settles.md#a-lock-on-a-directory). An exclusive lock on a directory outside the job's is refused, as one on a file there is.
+- A wrong guess was that nothing ordinary takes that lock. A restorer locks the directory of each temporary file, which in `/tmp` may be the view's, so its lock passes the keeper.
 - Other test: `kinds::a_wait_for_a_directorys_lock_ends_with_a_signal_or_with_the_holders_close`.
 - Left: `fcntl` can lock a directory only for reading, which excludes nobody at home either.

@@ -143,7 +143,8 @@ fn program(watched: Watched, has_mounts: bool) -> Vec<sock_filter> {
     let mut program =
         vec![load(ARCHITECTURE_AT), step(BPF_JMP | BPF_JEQ, ARCHITECTURE, 1, 0), show];
     program.extend([load(NUMBER_AT), unless(BPF_JGE, FOREIGN_CALLS, 1), show]);
-    for call in PASSING {
+    // A lock on a mount's directory that passes holds for this node alone.
+    for call in PASSING.into_iter().chain([libc::SYS_flock]) {
         program.extend([unless(BPF_JEQ, call as u32, 4), load(ARGUMENTS_AT + 8 * 5)]);
         program.extend([unless(BPF_JEQ, PASS, 1), allow, load(NUMBER_AT)]);
     }

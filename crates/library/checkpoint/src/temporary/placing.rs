@@ -4,9 +4,7 @@ use std::ffi::CStr;
 use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 
-use rustix::fs::{
-    self, AtFlags, FileType, FlockOperation, Mode, OFlags, Stat, Timespec, Timestamps,
-};
+use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, Stat, Timespec, Timestamps};
 
 use super::saved::kind;
 use super::version::Stamp;
@@ -248,7 +246,15 @@ fn make_and_lock(directory: &[u8]) -> Option<OwnedFd> {
     let directory =
         fs::open(PathText::from_bytes(directory).as_c_str(), how, Mode::empty()).ok()?;
     for _ in 0..LOCK_TRIES_MAX {
-        let locked = fs::flock(&directory, FlockOperation::NonBlockingLockExclusive);
+        let (number, operation) =
+            (std::os::fd::AsRawFd::as_raw_fd(&directory), libc::LOCK_EX | libc::LOCK_NB);
+        // SAFETY: the call takes no pointer. The lock is for this node, so the keeper must not take it home.
+        let locked = unsafe {
+            causeway_watch::unwatched(
+                libc::SYS_flock,
+                [number as usize, operation as usize, 0, 0, 0],
+            )
+        };
         if locked != Err(rustix::io::Errno::WOULDBLOCK) {
             break;
         }

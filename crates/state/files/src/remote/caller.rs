@@ -38,8 +38,8 @@ pub async fn has_let_go(thread: u32, inode: u64) -> bool {
     matches!(looked.await, Ok(Ok(Ok(false))))
 }
 
-/// Whether this thread is in a system call that opens a file or reaches a socket. In doubt, it is not.
-pub async fn is_opening(thread: u32) -> bool {
+/// Whether this thread is in a system call that opens a file or reaches a socket. Nothing, in doubt.
+pub async fn is_opening(thread: u32) -> Option<bool> {
     use libc::{
         SYS_connect, SYS_creat, SYS_open, SYS_openat, SYS_openat2, SYS_sendmsg, SYS_sendto,
     };
@@ -52,9 +52,9 @@ pub async fn is_opening(thread: u32) -> bool {
         std::thread::yield_now();
     };
     let looked = tokio::time::timeout(PATIENCE, tokio::task::spawn_blocking(look)).await;
-    let Ok(Ok(Some(call))) = looked else { return false };
-    [SYS_open, SYS_openat, SYS_openat2, SYS_creat, SYS_connect, SYS_sendto, SYS_sendmsg]
-        .contains(&call)
+    let openings =
+        [SYS_open, SYS_openat, SYS_openat2, SYS_creat, SYS_connect, SYS_sendto, SYS_sendmsg];
+    Some(openings.contains(&looked.ok()?.ok()??))
 }
 
 /// The files that a rank and all its processes could use with no further call that names them.

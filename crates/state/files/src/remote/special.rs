@@ -60,7 +60,7 @@ impl Volume {
         stat: Stat,
     ) -> Result<Option<PathBuf>, i32> {
         let is_own = self.state().own_specials.contains(&INodeNo(stat.number()));
-        if is_own || !caller::is_opening(thread).await {
+        if is_own || !caller::is_opening(thread).await.unwrap_or(self.places.beneath.is_some()) {
             return Ok(None);
         }
         let is_device = ![libc::S_IFIFO, libc::S_IFSOCK].contains(&(stat.mode & libc::S_IFMT));
