@@ -45,7 +45,7 @@ fn random_faults_and_resizes_leave_clean_histories() {
         match soak.random.random_range(0..10) {
             0 | 1 => soak.traffic(false),
             2..5 => soak.traffic(true),
-            5 => (0..5).for_each(|_| soak.short_job()),
+            5 => soak.short_jobs(),
             6 => soak.model(),
             7 => soak.grid(),
             _ => soak.medley(),
@@ -145,8 +145,15 @@ impl<'a> Soak<'a> {
         self.forget_history(&name);
     }
 
+    /// Some of these must start, or the faults at their ends have not been tried.
+    fn short_jobs(&mut self) {
+        let started = (0..5).filter(|_| self.short_job()).count();
+        assert!(started > 0, "none of five jobs started");
+    }
+
     /// Faults fall on the start and the end. A job that never took a step may fail, with a reason.
-    fn short_job(&mut self) {
+    /// Says whether it took one.
+    fn short_job(&mut self) -> bool {
         let name = self.next_job("short");
         let witness = Witness::launch(self.lab, &name, &format!("--elastic {SPREAD}"), 1);
         let (lab, time) = (self.lab, Duration::from_millis(self.random.random_range(0..5000)));
@@ -161,10 +168,12 @@ impl<'a> Soak<'a> {
         });
         let ending = witness.job.wait();
         if ending.stdout.is_empty() {
-            return eprintln!("it did not start: {}", ending.failed().said("causeway: "));
+            eprintln!("it did not start: {}", ending.failed().said("causeway: "));
+            return false;
         }
         self.messages += witness.finish().received;
         self.forget_history(&name);
+        true
     }
 
     /// Runs a program that checks itself, prints `step ` and ends on `NAME.stop`, through faults that it must outlive.
