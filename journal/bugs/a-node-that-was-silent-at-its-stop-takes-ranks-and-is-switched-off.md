@@ -1,0 +1,12 @@
+# A node that was silent when its stop began takes ranks when it is heard again, and the stop then ends the job
+
+- Status: open
+- Test: `tests/bugs/operations/a-node-that-was-silent-at-its-stop-takes-ranks-and-is-switched-off`
+- Rank: 3 (model-labelled)
+- Found by: a tester (a model)
+- Promise: No job takes a node that is being stopped. A stopped node whose agent is heard again without having restarted stays drained.
+- The tester's cause: `begin_switching` (crates/control/membership/src/coordinator/switching.rs) records an agent's life only if it answers at that moment, and `Power::end` (power.rs) keeps nothing for a node that has none.
+- The tester's idea for a fix: Record the last life that was heard of a silent node, or keep any life that began before the stop closed.
+East's node is paused for over 4 s. `stop east` calls the cloud, which accepts the request, and prints "stopped". The node resumes with the same agent,
+`grow` puts a rank on it, the cloud carries out the stop, and the job fails. If the pause begins after `stop` does, the node stays drained and `grow` is refused.
+It showed in 2 of 2 runs, and the control is right. The last release has it too.
