@@ -7,6 +7,7 @@
 #![allow(unsafe_code)]
 
 use std::mem::ManuallyDrop;
+use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
@@ -22,16 +23,19 @@ use crate::connection;
 /// How long the flushing of streams may take, and then how long exit handlers may.
 const GRACE_SECONDS: u32 = 5;
 
+/// An agent reads a second time only after it has given the first reading to the rank's keeper.
+const READINGS: u32 = 2;
 /// The agent may be restarting. A node is given up long before these have passed.
-const TRIES_MAX: u32 = 1200;
-const TRY_GAP: Duration = Duration::from_millis(50);
+const TRIES_MAX: u32 = 12_000;
+const TRY_GAP: Duration = Duration::from_millis(5);
 
 /// The last connection on which an agent has welcomed this rank. It reads all that comes on that.
 static WELCOMED: Mutex<Weak<UnixStream>> = Mutex::new(Weak::new());
 static HAS_AGENT: AtomicBool = AtomicBool::new(false);
 static STATUS: AtomicI32 = AtomicI32::new(0);
 static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
-static IS_UNTOLD: AtomicBool = AtomicBool::new(false);
+static IS_IN_JOB: AtomicBool = AtomicBool::new(false);
+static TRIES: AtomicU32 = AtomicU32::new(0);
 static IS_FLUSHED: AtomicBool = AtomicBool::new(false);
 static SECONDS_LEFT: AtomicU32 = AtomicU32::new(GRACE_SECONDS);
 
@@ -49,7 +53,7 @@ pub(crate) fn note_welcome(stream: &Arc<UnixStream>) {
 pub fn begin(status: i32, is_in_job: bool) {
     STATUS.store(status, SeqCst);
     HAS_BEGUN.store(true, SeqCst);
-    IS_UNTOLD.store(is_in_job && HAS_AGENT.load(SeqCst), SeqCst);
+    IS_IN_JOB.store(is_in_job && HAS_AGENT.load(SeqCst), SeqCst);
     let action = SigAction::new(SigHandler::Handler(tick), SaFlags::SA_RESTART, SigSet::empty());
     // SAFETY: the handler waits for no lock, and does not use the heap.
     unsafe {
@@ -70,7 +74,7 @@ extern "C" fn tick(_: i32) {
             // SAFETY: the text is that long.
             unsafe { libc::write(libc::STDERR_FILENO, LOSS.as_ptr().cast(), LOSS.len()) };
         }
-        tell_agent();
+        make_sure();
         // SAFETY: a signal handler may call this.
         unsafe { libc::_exit(exit_status()) }
     }
@@ -79,9 +83,13 @@ extern "C" fn tick(_: i32) {
 }
 
 fn is_full(fd: i32) -> bool {
-    let mut entry = libc::pollfd { fd, events: libc::POLLOUT, revents: 0 };
+    !is_ready(fd, libc::POLLOUT)
+}
+
+fn is_ready(fd: i32, events: i16) -> bool {
+    let mut entry = libc::pollfd { fd, events, revents: 0 };
     // SAFETY: there is one entry.
-    unsafe { libc::poll(&mut entry, 1, 0) == 0 }
+    unsafe { libc::poll(&mut entry, 1, 0) != 0 }
 }
 
 /// Flushes the C library's streams, tells the agent and exits. In that order, since the agent kills the job.
@@ -89,7 +97,9 @@ pub fn finish() -> ! {
     // SAFETY: a null stream means all of them.
     unsafe { libc::fflush(std::ptr::null_mut()) };
     IS_FLUSHED.store(true, SeqCst);
-    tell_agent();
+    if IS_IN_JOB.load(SeqCst) {
+        while tell_agent().is_none() && try_again() {}
+    }
     SECONDS_LEFT.store(GRACE_SECONDS, SeqCst);
     exit(exit_status())
 }
@@ -126,16 +136,51 @@ fn exit_status() -> i32 {
     (STATUS.load(SeqCst) as u8).max(1).into()
 }
 
-fn tell_agent() {
-    let state = RankState { stage: Stage::Aborted(STATUS.load(SeqCst)), ..RankState::default() };
-    let mut room = [0; 64];
-    let Some(frame) = codec::frame_in(&ToAgent::State(state), &mut room) else { return };
-    for _ in (0..TRIES_MAX).take_while(|_| IS_UNTOLD.load(SeqCst)) {
-        // Dropping the stream might free it.
-        let stream = WELCOMED.try_lock().and_then(|stream| stream.upgrade()).map(ManuallyDrop::new);
-        match stream.is_some_and(|stream| connection::write_frame(&stream, frame)) {
-            true => IS_UNTOLD.store(false, SeqCst),
-            false => std::thread::sleep(TRY_GAP),
+/// Has an aborting process end only once its abort can outlive the agent. This must be called while the
+/// library loads, so that the wait comes after all exit handlers, which race with the job's end.
+pub fn prepare() {
+    unsafe extern "C" {
+        fn on_exit(handler: extern "C" fn(i32, usize), argument: usize) -> i32;
+    }
+    extern "C" fn last(_: i32, _: usize) {
+        make_sure();
+    }
+    // SAFETY: the library is never unloaded.
+    unsafe { on_exit(last, 0) };
+}
+
+/// An agent that hangs, and is then restarted, never reads what it was told.
+fn make_sure() {
+    while IS_IN_JOB.load(SeqCst) {
+        let is_known = (0..READINGS).all(|_| tell_agent().is_some_and(|stream| is_read(&stream)));
+        if is_known || !try_again() {
+            IS_IN_JOB.store(false, SeqCst);
         }
     }
+}
+
+fn try_again() -> bool {
+    std::thread::sleep(TRY_GAP);
+    TRIES.fetch_add(1, SeqCst) < TRIES_MAX
+}
+
+/// Gives the stream that took it. Dropping that might free it.
+fn tell_agent() -> Option<ManuallyDrop<Arc<UnixStream>>> {
+    let state = RankState { stage: Stage::Aborted(STATUS.load(SeqCst)), ..RankState::default() };
+    let mut room = [0; 64];
+    let frame = codec::frame_in(&ToAgent::State(state), &mut room)?;
+    let stream = ManuallyDrop::new(WELCOMED.try_lock()?.upgrade()?);
+    connection::write_frame(&stream, frame).then_some(stream)
+}
+
+/// Waits until the agent has read all that was written, or has gone.
+fn is_read(stream: &UnixStream) -> bool {
+    let has_unread = || {
+        let mut bytes = 0;
+        // SAFETY: this request writes one `int`.
+        unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) == 0 && bytes > 0 }
+    };
+    while has_unread() && try_again() {}
+    // An agent's end empties the queue too. A hang-up is reported without being asked for.
+    !is_ready(stream.as_raw_fd(), 0)
 }

@@ -140,3 +140,11 @@ calls! {
         supported.set(0)
     }
 }
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static AT_LOAD: extern "C" fn() = at_load;
+
+extern "C" fn at_load() {
+    causeway_endpoint::abort::prepare();
+}
