@@ -178,3 +178,13 @@ Reading a changed test shows that it is weaker, but not whether that hides anyth
 | A fivefold surge of mixed traffic, with the same bound | 8 disruptions, and 156 of 3 million datagrams sent again | That workload is no longer in the test |
 | A relay at a twentieth of its speed delays no datagram by over 0.5 s | 1.6 s | That case is no longer in the test, and [the manual](../docs/network.md) states the limit |
 | Idle senders give the pool back to one that needs it | Passed | The new form, with three senders, hides nothing |
+
+## Messages with a dead end, and partitioned ones
+
+The check first excused every message whose sender died, and every one whose receiver died after its sender had left. Two things can be asked of them. A send that completed across domains
+was confirmed, so it must be received or named. And a leaver's completed sends to a rank that dies must be named. One aimed run holds some 8,000 of the first kind and 100 of the second, and no run broke either rule.
+
+Partitioned receives cannot be cancelled, so both ends must agree on each message. They are therefore sent only where no death or time-out can come between the two: at every step of a calm job,
+and once in a scene. A receive starts up to three steps late, which leaves some unmatched and some unseen at each leave.
+
+The scene's first form showed nothing. The judge excuses a client that ends within 5 s of a kill on its node, and that took in the leaver and both survivors. Its forgeries gave this away.

@@ -16,4 +16,4 @@
 
 A leaver gives the envelopes that have no receipt to a witness, the survivor after each receiver (`elastic/witness.rs`). The witness prints them if that receiver dies, and passes them on if it leaves itself.
 The console would have needed a new path from the rank, and a standby would have lost the lists. Printing them at the leave would put lines on every healthy job's standard error.
-Cost: one message for each peer that a leaver sent to in its last second. Those that were received after the list was made are printed too, as unknown. If the witness has died first, the list is lost.
+Cost: one message for each peer that a leaver sent to in its last second. Those that were received after the list was made are printed too, as unknown. One witness [proved too few](a-lost-node-takes-a-leavers-messages-and-their-witness.md).

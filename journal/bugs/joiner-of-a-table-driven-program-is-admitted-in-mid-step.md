@@ -17,3 +17,6 @@
 Both barriers of this program have one stack, and are followed by the same MPI calls from the same stacks with the same arguments. Only the values summed differ.
 So the library sees exactly what it sees of a correct loop with one barrier a step, and the tester's comparison of later calls cannot tell them apart.
 The only fix is to refuse every join unless the program says where its step begins, which would end joins for unmodified programs. `causeway_pending` is that word, for programs that can give it.
+
+A second look found no way either. Change one word of `phases.c`, so that both phases compute and sum, and every barrier begins a step. The library then sees the same calls, stacks, counts and
+types, and the join is right. Any rule that refuses the one program refuses the other, unless it reads the program's data or its machine code.

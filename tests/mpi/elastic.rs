@@ -103,6 +103,23 @@ fn the_next_barrier_drops_dead_ranks_from_the_world() {
 }
 
 #[test]
+fn a_leavers_sends_are_named_once_though_all_who_saw_it_leave_die_before_their_receiver() {
+    let lab = Lab::up("--domain home:3");
+    let job = lab.run(&format!("--name j --elastic -n 5 {}", program("unreceived.c")));
+    job.wait_for("ranks 5");
+    lab.resize("leave j 1").done();
+    lab.resize("join j home:7").done();
+    for (rank, size) in [(3, 11), (2, 10), (0, 9), (0, 8)] {
+        lab.write(&format!("kill-{rank}-of-{size}"), "");
+        job.wait_for(&format!("ranks {}", size - 1));
+    }
+    job.wait_for("with tag 299");
+    lab.write("stop", "");
+    let ended = job.wait();
+    assert_eq!(ended.stderr.matches("for member m1, which has left").count(), 300, "{ended}");
+}
+
+#[test]
 fn survivors_stay_in_step_wherever_in_a_barrier_a_death_falls() {
     let lab = three_domains();
     let line = format!(

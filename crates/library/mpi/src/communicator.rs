@@ -353,6 +353,11 @@ pub(crate) fn lose(members: &[MemberId], fate: Fate) -> Vec<Arc<Communicator>> {
     marked.filter(|communicator| communicator.has_lost_a_member()).collect()
 }
 
+/// As a member, or as a leaver.
+pub(crate) fn has_died(member: MemberId) -> bool {
+    locked(&LIVE).dead.contains(&member)
+}
+
 pub(crate) fn fate(member: MemberId) -> Option<Fate> {
     locked(&LIVE).fates.get(&member).copied()
 }

@@ -35,7 +35,7 @@ pub(crate) fn leave(library: &mut Library) {
     MUST_EXIT.set(true);
     library.wait_on_membership(|_, engine| engine.endpoint.is_due_to_seal().then_some(()));
     let mut engine = library.engine();
-    elastic::witness::pass_on(&mut engine);
+    elastic::witness::testify(&mut engine);
     // Sending may have taken in frames.
     engine.advance();
     engine.put_back_unseen();

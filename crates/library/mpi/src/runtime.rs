@@ -10,11 +10,11 @@ use causeway_endpoint::{Guard, Layer, Locked, Pattern, Runtime};
 use causeway_history::rank as history;
 use causeway_wire::MemberId;
 
-use crate::Result;
 use crate::communicator::Context;
 use crate::elastic::Membership;
 use crate::engine::{Endpoint, Engine, Payload, RequestId, Requests};
 use crate::handle::locked;
+use crate::{Result, elastic};
 
 /// All that the library's one lock protects, besides the endpoint.
 pub struct State {
@@ -160,6 +160,9 @@ pub fn start() -> Result<()> {
         });
         let (membership, mut engine) = library.parts();
         membership.names.serve_if_first(&mut engine);
+        if engine.endpoint.settings().elastic {
+            elastic::witness::serve(&mut engine);
+        }
     }
     lock().map(drop)
 }

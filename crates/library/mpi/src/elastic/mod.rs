@@ -169,7 +169,6 @@ impl Membership {
                 for broken in communicator::lose(&leavers, Fate::Left) {
                     collective::discard_messages(engine, &broken);
                 }
-                witness::note_leavers(engine, &leavers);
                 // Receives from the leavers may have ended already, and have lain dormant until now.
                 engine.requests.finished += 1;
                 self.resized = Some(map);
@@ -178,7 +177,6 @@ impl Membership {
                 for broken in communicator::lose(&dead, Fate::Died) {
                     collective::discard_messages(engine, &broken);
                 }
-                witness::note_deaths(engine, &dead);
                 dead.into_iter().for_each(|member| engine.fail_wildcard_receives(member));
                 // A rank that waits for a decision counts the survivors once it knows its world.
                 if self.stage == Stage::Running {

@@ -1,111 +1,251 @@
 //! Accounts for a leaver's completed sends, if their receiver dies after the leaver has gone.
 //!
-//! A leaver lists the sends that have no receipt, and gives each receiver's list to a *witness*: the
-//! survivor after that receiver. The list waits there as an unreceived message. The witness prints it if
-//! the receiver dies, drops it if the receiver leaves, and passes it on if it leaves itself.
+//! A leaver lists the sends that have no receipt, and gives each receiver's list to its *witnesses*: a few
+//! survivors that are unlikely to die with that receiver. Each epoch names them anew, and whoever has a list
+//! passes it to the new ones. When the receiver dies they pass it to the first rank, which prints it once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
 
-use causeway_endpoint::{Label, Mode, Pattern, Wait};
-use causeway_wire::{MemberId, RankMap, codec};
+use causeway_endpoint::{Label, Mode};
+use causeway_wire::{DomainId, Epoch, MemberId, RankMap, Seat, codec};
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
 
+use super::FIRST_WORLD;
 use crate::communicator::{Channel, Context};
 use crate::engine::Engine;
+use crate::listener::{Heard, Listener};
 use crate::task::{Io, Task};
-use crate::{Buffer, Result, Status, letter, returned};
+use crate::{Buffer, Result, Status, communicator, letter, returned};
 
-/// A sender, and the length and tag of each of its messages.
-type List = (MemberId, Vec<(usize, i32)>);
+const WITNESSES: usize = 3;
+/// A longer list travels in parts.
+const PART_MESSAGES_MAX: usize = 256;
+const PART_BYTES_MAX: usize = 16 * PART_MESSAGES_MAX + 64;
 
-const READ: u32 = 0;
-const SENT: u32 = 1;
+/// The step of a send to a witness. Those to the first rank are numbered from the next on.
+const PASSED_ON: u32 = 0;
 
-/// The tag is the receiver whose list it is.
-fn label(receiver: MemberId) -> Label {
-    letter::label(Context::of(&"witness"), receiver.0 as i32)
+fn label() -> Label {
+    letter::label(Context::of(&"witness"), 0)
 }
 
-/// There is none for a receiver that leaves too, which reports for itself, or that is the last rank.
-fn witness_of(map: &RankMap, receiver: MemberId) -> Option<MemberId> {
-    map.seat(receiver)?;
-    let others = || map.world(super::FIRST_WORLD).map(|it| it.member).filter(|&it| it != receiver);
-    others().find(|&member| member > receiver).or_else(|| others().next())
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct PartId {
+    receiver: MemberId,
+    sender: MemberId,
+    number: u32,
 }
 
-fn send(io: &mut Io, receiver: MemberId, list: Buffer) {
-    if let Some(witness) = io.endpoint.map().and_then(|map| witness_of(map, receiver)) {
-        io.send(SENT, witness, label(receiver), list, Mode::Collective);
+#[derive(Serialize, Deserialize)]
+struct Part {
+    id: PartId,
+    /// The length and tag of each.
+    messages: Vec<(usize, i32)>,
+    /// Who has it, as of `epoch`.
+    witnesses: Vec<MemberId>,
+    /// It stays at the first that lacks the receiver.
+    epoch: Epoch,
+    has_receiver_gone: bool,
+    has_receiver_died: bool,
+}
+
+impl Part {
+    fn send(&self, io: &mut Io, step: u32, to: MemberId, mode: Mode) {
+        io.send(step, to, label(), Buffer::from_vec(codec::encode(self)), mode);
+    }
+
+    /// Gives it to those of `witnesses` that lack it.
+    fn pass_on(&mut self, io: &mut Io, epoch: Epoch, witnesses: &[MemberId]) {
+        let earlier = std::mem::replace(&mut self.witnesses, witnesses.to_vec());
+        self.epoch = epoch;
+        for &witness in witnesses.iter().filter(|witness| !earlier.contains(witness)) {
+            self.send(io, PASSED_ON, witness, Mode::Collective);
+        }
     }
 }
 
-enum Duty {
-    Print(MemberId),
-    Drop(MemberId),
-    /// Holds this rank's own lists, until they are sent.
-    PassOn(BTreeMap<MemberId, Vec<(usize, i32)>>),
-}
-
-/// Takes the lists that have come, and does its duty by each.
-struct Reading {
-    duty: Duty,
-    open: usize,
-}
-
-impl Task for Reading {
-    fn advance(&mut self, io: &mut Io) -> Option<Result<Status>> {
-        let tag = match &mut self.duty {
-            Duty::Print(receiver) | Duty::Drop(receiver) => Some(label(*receiver).tag),
-            Duty::PassOn(own) => {
-                for (receiver, messages) in std::mem::take(own) {
-                    let list: List = (io.endpoint.member(), messages);
-                    send(io, receiver, Buffer::from_vec(codec::encode(&list)));
-                }
-                None
-            }
+/// Each is on another node than the receiver and the others, and then in another domain, as far as
+/// there is one. The first is at home, which no job outlives. A change of other members seldom changes them.
+fn witnesses_of(map: &RankMap, receiver: &Seat) -> Vec<MemberId> {
+    let mut taken = vec![receiver];
+    for _ in 0..WITNESSES {
+        let drawbacks = |seat: &&Seat| {
+            let shares_node = taken.iter().any(|it| it.node == seat.node);
+            let is_misplaced = match taken.len() {
+                1 => seat.node.domain() != DomainId::HOME,
+                _ => taken.iter().any(|it| it.node.domain() == seat.node.domain()),
+            };
+            (shares_node, is_misplaced, FxBuildHasher.hash_one((receiver.member, seat.member)))
         };
-        let pattern = Pattern { source: None, context: label(MemberId(0)).context, tag };
-        while let Ok(Some(found)) = io.endpoint.probe(pattern, Wait::Yes) {
-            io.receive(READ, Pattern::exact(found.peer, found.label), Buffer::zeroed(found.length));
-            self.open += 1;
+        let free = |seat: &&Seat| taken.iter().all(|it| it.member != seat.member);
+        let best = map.world(FIRST_WORLD).filter(free).min_by_key(drawbacks);
+        taken.extend(best);
+    }
+    taken[1..].iter().map(|seat| seat.member).collect()
+}
+
+/// The service of each rank of an elastic world.
+#[derive(Default)]
+struct Witness {
+    listener: Listener,
+    reviewed: Epoch,
+    kept: BTreeMap<PartId, Part>,
+    /// By the step of their send to the first rank.
+    reporting: BTreeMap<u32, Part>,
+    last_step: u32,
+    printed: BTreeSet<PartId>,
+}
+
+impl Witness {
+    /// Keeps, passes on, reports or drops a part, as the epoch has it.
+    fn review(
+        &mut self,
+        io: &mut Io,
+        map: &RankMap,
+        mut part: Part,
+        known: &mut BTreeMap<MemberId, Vec<MemberId>>,
+    ) {
+        let receiver = part.id.receiver;
+        part.has_receiver_died |= communicator::has_died(receiver);
+        if part.has_receiver_died {
+            return self.report(io, map, part);
         }
-        while let Some(ended) = io.ended() {
-            self.open -= usize::from(ended.step == READ);
-            let (READ, Ok(message)) = (ended.step, ended.outcome) else { continue };
-            match self.duty {
-                Duty::Print(receiver) => print(receiver, &ended.buffer),
-                Duty::Drop(_) => {}
-                Duty::PassOn(_) => send(io, MemberId(message.label.tag as u32), ended.buffer),
+        match map.seat(receiver) {
+            _ if map.epoch() <= part.epoch => {}
+            Some(seat) => {
+                part.pass_on(
+                    io,
+                    map.epoch(),
+                    known.entry(receiver).or_insert_with(|| witnesses_of(map, seat)),
+                );
+            }
+            None if !part.has_receiver_gone => {
+                (part.has_receiver_gone, part.epoch) = (true, map.epoch())
+            }
+            // It has left, and has accounted for all that it never received.
+            None if io.endpoint.notice().drained >= part.epoch => return,
+            None => {}
+        }
+        self.kept.insert(part.id, part);
+    }
+
+    fn report(&mut self, io: &mut Io, map: &RankMap, part: Part) {
+        match map.world(FIRST_WORLD).next().filter(|first| first.member != io.endpoint.member()) {
+            Some(first) => {
+                self.last_step += 1;
+                part.send(io, self.last_step, first.member, Mode::Synchronous);
+                self.reporting.insert(self.last_step, part);
+            }
+            None => self.print(part),
+        }
+    }
+
+    fn print(&mut self, Part { id, messages, .. }: Part) {
+        if self.printed.insert(id) {
+            for (length, tag) in messages {
+                returned::report_for_leaver(id.sender, id.receiver, length, tag);
             }
         }
-        (self.open == 0).then_some(Ok(Status::EMPTY))
     }
 }
 
-fn print(receiver: MemberId, list: &Buffer) {
-    let Ok((sender, messages)) = letter::decode::<List>(&list.bytes()) else { return };
-    for (length, tag) in messages {
-        returned::report_for_leaver(sender, receiver, length, tag);
+impl Task for Witness {
+    fn advance(&mut self, io: &mut Io) -> Option<Result<Status>> {
+        let (map, known) = (io.endpoint.map()?.clone(), &mut BTreeMap::new());
+        if std::mem::replace(&mut self.reviewed, map.epoch()) != map.epoch() {
+            for part in std::mem::take(&mut self.kept).into_values() {
+                self.review(io, &map, part, known);
+            }
+        }
+        loop {
+            match self.listener.next(io, label(), PART_BYTES_MAX)? {
+                Heard::Message(_, bytes) => match letter::decode::<Part>(&bytes.bytes()) {
+                    Ok(part) if part.has_receiver_died => self.print(part),
+                    Ok(part) => self.review(io, &map, part, known),
+                    Err(error) => return Some(Err(error)),
+                },
+                // If the first rank has gone too, a line may come twice.
+                Heard::Own(sent) => {
+                    let unreported =
+                        self.reporting.remove(&sent.step).filter(|_| sent.outcome.is_err());
+                    unreported.into_iter().for_each(|part| self.print(part));
+                }
+                Heard::End => return Some(Ok(Status::EMPTY)),
+            }
+        }
     }
 }
 
-fn start(engine: &mut Engine, duty: Duty) {
-    let id = engine.start(Reading { duty, open: 0 });
+/// Sends a leaver's own lists.
+struct Testimony;
+
+impl Task for Testimony {
+    fn advance(&mut self, io: &mut Io) -> Option<Result<Status>> {
+        let mut lists = BTreeMap::<_, Vec<_>>::new();
+        for sent in io.endpoint.unsettled().filter(|it| !Channel::is_internal(it.label.context)) {
+            lists.entry(sent.peer).or_default().push((sent.length, sent.label.tag));
+        }
+        let (map, sender) = (io.endpoint.map()?.clone(), io.endpoint.member());
+        for (receiver, messages) in lists {
+            // A receiver that leaves too gives account while this rank still listens.
+            let Some(seat) = map.seat(receiver) else { continue };
+            let witnesses = witnesses_of(&map, seat);
+            for (number, messages) in (0..).zip(messages.chunks(PART_MESSAGES_MAX)) {
+                let mut part = Part {
+                    id: PartId { receiver, sender, number },
+                    messages: messages.to_vec(),
+                    witnesses: Vec::new(),
+                    epoch: map.epoch(),
+                    has_receiver_gone: false,
+                    has_receiver_died: false,
+                };
+                part.pass_on(io, map.epoch(), &witnesses);
+            }
+        }
+        Some(Ok(Status::EMPTY))
+    }
+}
+
+fn start(engine: &mut Engine, task: impl Task + 'static) {
+    let id = engine.start(task);
     engine.requests.abandon(id);
 }
 
-pub(super) fn note_deaths(engine: &mut Engine, dead: &[MemberId]) {
-    dead.iter().for_each(|&member| start(engine, Duty::Print(member)));
+/// Makes this rank a witness for as long as it stays. Each epoch must wake the tasks.
+pub(crate) fn serve(engine: &mut Engine) {
+    start(engine, Witness::default());
 }
 
-pub(super) fn note_leavers(engine: &mut Engine, leavers: &[MemberId]) {
-    leavers.iter().for_each(|&member| start(engine, Duty::Drop(member)));
+/// For a leaver, just before its seal.
+pub(crate) fn testify(engine: &mut Engine) {
+    start(engine, Testimony);
 }
 
-/// For a leaver, just before its seal. All earlier leavers have drained, so their lists are here.
-pub(crate) fn pass_on(engine: &mut Engine) {
-    let mut own = BTreeMap::<_, Vec<_>>::new();
-    for sent in engine.endpoint.unsettled().filter(|it| !Channel::is_internal(it.label.context)) {
-        own.entry(sent.peer).or_default().push((sent.length, sent.label.tag));
+#[cfg(test)]
+mod tests {
+    use causeway_wire::{NodeId, ProgramId};
+
+    use super::*;
+
+    #[test]
+    fn witnesses_lie_apart_from_their_receiver_and_from_each_other() {
+        let seat = |member: u32| Seat {
+            member: MemberId(member),
+            node: NodeId::new(DomainId((member / 16) as u8), &(member / 4).to_string()),
+            world: FIRST_WORLD,
+            program: ProgramId(0),
+        };
+        let map = RankMap::first((0..48).map(seat).collect()).unwrap();
+        for receiver in map.seats() {
+            let nodes: Vec<_> =
+                witnesses_of(&map, receiver).iter().map(|it| seat(it.0).node).collect();
+            let all: BTreeSet<_> = nodes.iter().chain([&receiver.node]).collect();
+            let domains: BTreeSet<_> = all.iter().map(|node| node.domain()).collect();
+            assert_eq!((all.len(), domains.len(), nodes[0].domain()), (4, 3, DomainId::HOME));
+        }
+        let pair = RankMap::first((0..2).map(seat).collect()).unwrap();
+        assert_eq!(witnesses_of(&pair, &seat(0)), [MemberId(1)]);
     }
-    start(engine, Duty::PassOn(own));
 }
