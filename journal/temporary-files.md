@@ -100,6 +100,20 @@ that the job does not hold, in a domain that can be reached, is taken to be swit
 
 A meeting needs no question. Each record holds a number for the directory in which its writer began, so nodes that share a scratch disk count as one.
 
+### One rule for asking
+
+The exceptions above were guesses, and a tester broke each: two ranks overwrote one name and each read its own, both won `mkdir lock`, and an `unlink` missed the other's file. So every use asks, unless the rank has
+itself written the file that is there. That is sound since it asked when it made the name, and its kin are stopped before they make it too. A call that makes or removes a name asks only the kin's nodes, so ranks that moved together pay nothing.
+
+| Way to spare `mkstemp` its round trip | Why not |
+|---|---|
+| Know it by `O_EXCL`, mode 0600 and a name that looks random | One more guess. A lock file may look just so |
+| Ask afterwards, and fail the job on a clash | Both winners have acted by then, and a lock that was held briefly is missed |
+| A lease on each directory | Neighbours that both make scratch files would take it from each other at every call |
+
+Two that ask at once would both hear "absent". So a keeper first leaves a claim on its own node, and the higher member gives way. A directory that only another node has is made here as its owner's, and goes when the owner's has,
+as does any file that a mover left. Otherwise a rank that once lost `mkdir lock` would lose it for ever.
+
 ### A name that is looked for at every step
 
 Asking at each use made a rank at home, which sent no message, wait through a cut. If the maker and the looker are cut apart, one of them must wait, or a file that a message has announced may look absent.
@@ -111,7 +125,7 @@ Asking at each use made a rank at home, which sent no message, wait through a cu
 | Hold messages until the origin has heard | The same wait, for messages inside the cloud too |
 | **A lease on the one name** | Chosen. Only a rank that makes a name which another looks for waits |
 
-The grantor's mark is a file beside the records, so it outlives its agent and a keeper finds it with one `stat`. The first look at a name in an epoch still asks.
+The grantor's mark is a file beside the records, so it outlives its agent and a keeper finds it with one `stat`. The first look at a name in an epoch still asks, and only a name that is asked about twice is leased, or each of `mkstemp`'s would leave a mark.
 
 ### One name on every node
 

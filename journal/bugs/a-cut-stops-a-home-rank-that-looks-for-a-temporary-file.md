@@ -21,4 +21,4 @@ The tester's idea would have made every new temporary file in a cloud wait throu
 - Cost: one `stat` for each record that a keeper writes once a rank has moved. A rank that makes a leased name waits a round trip.
 - The script now lets the rank take ten steps between the move and the cut. A first look cannot be answered in a cut, since the file may have been made before it. The script still fails on the unfixed build.
 - Other tests: `a_name_that_a_rank_keeps_looking_for_is_not_missed_once_a_former_neighbour_makes_it`, and the unit test of `Leases`.
-- Left: the first look at a name in an epoch, a listing, and every look of a rank that has left its first node still wait through a cut.
+- Left: the first two looks at a name, the first in each epoch, a new name, a listing, and every look of a rank that has left its first node still wait through a cut.

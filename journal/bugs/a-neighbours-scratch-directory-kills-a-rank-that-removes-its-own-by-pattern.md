@@ -1,6 +1,6 @@
 # A moved rank that lists $TMPDIR is killed if a former neighbour has a directory there
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-neighbours-scratch-directory-kills-a-rank-that-removes-its-own-by-pattern`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -9,3 +9,8 @@
 - The tester's idea for a fix: mark the directories that ranks have made in the census too, and let the keeper add them to the listing as it does files.
 - Shows: each rank makes $TMPDIR/rankN.work, rank 1 moves, and each runs `rm -r $TMPDIR/rankN.*`. Rank 1 is killed: "it listed .../scratch, part of which stayed on a node that it has left". One `mktemp -d` by a neighbour is enough. This is removing-its-own-scratch-files-by-pattern-kills-a-rank-that-never-moved by another road; with plain files it passes.
 - Repeats: 3 of 3 runs at f683c38; the control is right. The release 4d4e689 has it too.
+
+## The fix
+
+The cause was as the tester read it, and had a second part: a directory that was made before the watch got no record, so its node took it for staged and withheld its name. The census now says of each name
+whether a rank has written it, and `Journal::adopt` records directories too.

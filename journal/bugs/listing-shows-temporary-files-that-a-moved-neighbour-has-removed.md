@@ -1,6 +1,6 @@
 # A listing shows temporary files that a moved neighbour has since removed or renamed
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/listing-shows-temporary-files-that-a-moved-neighbour-has-removed`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -9,3 +9,11 @@
 - The tester's idea for a fix: leave out of the listing each name whose writer is elsewhere and no longer has it, and let a removal of the directory clear such copies.
 - Shows: each rank renames busy.RANK to done.RANK in $TMPDIR after rank 1 has moved. Rank 0 lists busy.1, done.0 and done.1, with status 0, so a rank that counts or waits for markers is wrong or waits for good. By the same cause, after each rank has removed its own file, rank 0's `rmdir` of their directory fails with ENOTEMPTY, and its `rm -f $TMPDIR/*` kills the job.
 - Repeats: 3 of 3 runs at f683c38; the control is right. The release 4d4e689 has it too.
+
+## The fix
+
+The cause was as the tester read it. Before a listing, an `rmdir` or a use of the name, the keeper removes each copy that a mover left and no longer has (crates/state/temporary/src/guard/leftovers.rs).
+Hiding them from the listing alone would have left `rmdir` failing. A copy goes only if it is the very file that the journal names, and the mover's node has told of the whole directory.
+
+- Other test: `a_directory_can_be_removed_once_a_former_neighbour_has_removed_its_files`.
+- Left: a listing of a common directory, such as `/tmp` itself, is not asked about.

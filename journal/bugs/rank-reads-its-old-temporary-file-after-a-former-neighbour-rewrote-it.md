@@ -1,6 +1,6 @@
 # A rank reads its own old version of a temporary file that a former neighbour has since rewritten
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/rank-reads-its-old-temporary-file-after-a-former-neighbour-rewrote-it`
 - Rank: 1 (model-labelled)
 - Found by: a tester (a model)
@@ -9,3 +9,10 @@
 - The tester's idea for a fix: ask the kin's nodes when a rank first makes a name without O_EXCL, and stop it if one of them has written that name. Or tell those nodes of each name that is made.
 - Shows: two ranks begin on one node, and rank 1 moves. Rank 0 writes $TMPDIR/state, then rank 1 rewrites it, then rank 0 reads it, with barriers between. Stock MPICH gives rank 1's text. Rank 0 gets its own, with status 0 and no warning.
 - Repeats: 3 of 3 runs at f683c38; the control is right. The release 4d4e689 has it too.
+
+## The fix
+
+`check_sharing` chose which calls to ask about by what they were likely to mean. The rule is now that every use of a name asks, unless the file there is the rank's own; see
+[the journal](../temporary-files.md#one-rule-for-asking). The second writer is stopped, by name, before it makes its file, so the first one's own file stays true.
+
+- Cost: a round trip for each new temporary name, `mkstemp`'s too, while a former neighbour is on another node. It waits through a cut.

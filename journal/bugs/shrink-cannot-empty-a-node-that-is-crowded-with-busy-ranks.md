@@ -11,3 +11,11 @@
 - The tester's cause: a survey has fixed times that `--deadline` does not lengthen (read): 10 s for the node in crates/tools/cli/src/resize/scene.rs, and `ANSWER_TIME_MAX` of 3 s for each rank in crates/daemons/agent/src/inquiry.rs. The agent also samples each rank's memory, with one share of the core.
 - The tester's idea for a fix: wait for a survey until the command's deadline, for as long as the node's connection lives.
 - Found by: the core tester (a model), from an earlier tester's note
+
+## Why it is still open
+
+The tester's cause is mended: a command waits for a survey until its deadline while the registrars hear the node, and the agent samples memory for at most 4 s. With `RANKS=48` the script is right, in 28 s.
+
+With 128 the move itself misses the deadline of 120 s. `perf` shows the agent getting 0.47 s of the core in 60 s, which is one share in 128, and a flat profile, so there is no one cost to cut. In one run a second `shrink`, straight
+after the first was refused, still said that the node does not answer; why was not found. The agent needs a larger share. It may not raise its own priority under the packaged unit, and stopping the ranks would stop the threads that
+answer it. Next to try: `Nice=` or a delegated cgroup in the unit, with keepers that give that up for their ranks.

@@ -1,6 +1,6 @@
 # A temporary file that a former neighbour has removed is still there for its writer
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/temporary-file-that-a-former-neighbour-removed-is-still-there`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -9,3 +9,8 @@
 - The tester's idea for a fix: inquire at a removal unless the rank itself wrote the file, and stop if one of its kin has that name elsewhere.
 - Shows: rank 1 writes a flag and moves, and rank 0 writes one afterwards. Each unlinks the other's, as a consumer does. Rank 0's call succeeds on the copy that was left behind, and rank 1's fails with ENOENT. Both writers still find their flags, with status 0. Under stock MPICH both are gone.
 - Repeats: 3 of 3 runs at f683c38; the control is right. The release 4d4e689 has it too.
+
+## The fix
+
+`check_sharing` chose which calls to ask about by what they were likely to mean. The rule is now that every use of a name asks, unless the file there is the rank's own; see
+[the journal](../temporary-files.md#one-rule-for-asking). Removing a file that a former neighbour has on another node stops the job, by name.

@@ -18,6 +18,43 @@ fn a_name_that_a_rank_keeps_looking_for_is_not_missed_once_a_former_neighbour_ma
 }
 
 #[test]
+fn former_neighbours_that_make_a_directory_at_once_have_one_winner_each_time() {
+    let world = World::start("home-0:2", 2, "obeys");
+    world.lab.resize("move j 1:east-0").done();
+    let race =
+        "for n in $(seq 20); do mkdir $TMPDIR/lock$n 2> /dev/null && echo winner; done; true";
+    world.lab.write("first-orders", race);
+    world.obey(race);
+    world.job.close_input();
+    world.job.wait().succeeded();
+    assert_eq!(world.job.lines_with("winner").len(), 20);
+}
+
+#[test]
+fn former_neighbours_take_turns_at_a_directory_that_serves_as_a_lock() {
+    let world = World::start("home-0:2", 2, "obeys");
+    world.lab.resize("move j 1:east-0").done();
+    let turns = "for n in 1 2 3 4 5; do until mkdir $TMPDIR/lock 2> /dev/null; do sleep 0.01; done
+        mkdir inside && rmdir inside $TMPDIR/lock || exit; done";
+    world.lab.write("first-orders", turns);
+    world.obey(turns);
+    world.finish();
+}
+
+#[test]
+fn a_directory_can_be_removed_once_a_former_neighbour_has_removed_its_files() {
+    let world = World::start("home-0:2", 2, "obeys");
+    world.lab.write("first-orders", "mkdir -p $TMPDIR/work");
+    world.obey("mkdir -p $TMPDIR/work/inner && touch $TMPDIR/work/own $TMPDIR/work/inner/own");
+    world.lab.write("first-orders", "true");
+    world.lab.resize("move j 1:east-0").done();
+    world.obey("rm -r $TMPDIR/work/own $TMPDIR/work/inner");
+    world.lab.write("first-orders", "rmdir $TMPDIR/work");
+    world.obey("true");
+    world.finish();
+}
+
+#[test]
 fn former_neighbours_find_each_others_pids_alive_and_a_signal_stops_the_job() {
     let world = World::start("home-0:2", 2, "obeys");
     world.lab.write("first-orders", "echo $PPID > first");

@@ -48,6 +48,8 @@ pub struct Inquiry {
     pub topic: Topic,
     /// The member that has written the file which has the name here. While it is here too, no other node matters.
     pub writer: Option<u32>,
+    /// Whether it matters what a job script has put on the origin. Otherwise only the kin's nodes are asked.
+    pub needs_origin: bool,
     /// Whether only the name itself matters, and not the way to it or what it holds.
     pub may_lease: bool,
 }

@@ -246,7 +246,15 @@ impl Name {
         let (name, parent) = (PathHash::of(&path), PathHash::of(path.parent().unwrap_or(&path)));
         Self {
             path,
-            counted: Counted { site, kind, is_users, name, parent, version },
+            counted: Counted {
+                site,
+                kind,
+                is_users,
+                is_written: !writers.is_empty(),
+                name,
+                parent,
+                version,
+            },
             writers,
             offered_bytes: is_offered.then(|| status.size()),
         }

@@ -54,6 +54,8 @@ pub struct Counted {
     pub kind: Kind,
     /// Whether it belongs to the job's user.
     pub is_users: bool,
+    /// Whether a rank has made or written it.
+    pub is_written: bool,
     pub name: PathHash,
     pub parent: PathHash,
     /// Of a directory, its mode.
@@ -63,8 +65,8 @@ pub struct Counted {
 impl Counted {
     /// As a record of a rank's ledger.
     pub fn record(&self) -> Vec<u8> {
-        let Self { site, kind, is_users, name, parent, version } = *self;
-        let numbers = [kind as u64, is_users.into(), name.0, parent.0, version];
+        let Self { site, kind, is_users, is_written, name, parent, version } = *self;
+        let numbers = [kind as u64, is_users.into(), is_written.into(), name.0, parent.0, version];
         let text = numbers.map(|number| format!("{number:x}")).join(" ");
         [&[Entry::Counted as u8], site.bytes(), text.as_bytes()].concat()
     }
@@ -77,6 +79,7 @@ impl Counted {
             site,
             kind: *KINDS.get(next()? as usize)?,
             is_users: next()? != 0,
+            is_written: next()? != 0,
             name: PathHash(next()?),
             parent: PathHash(next()?),
             version: next()?,

@@ -1,6 +1,8 @@
 //! The keeper's part: looking at each path that a rank or one of its commands is about to use.
 
+mod claims;
 mod kin;
+mod leftovers;
 mod sharing;
 
 use std::collections::{HashMap, HashSet};
@@ -83,8 +85,6 @@ pub struct Guard {
     /// The directory that was last listed, and what the present call must be given of it from other nodes.
     listed: PathBuf,
     remote_entries: Vec<RemoteEntry>,
-    /// Those names, for each directory as it was last listed.
-    shown: HashMap<PathHash, HashSet<PathHash>>,
     /// The names that each thread's last call may have made or removed.
     unfinished: HashMap<u32, Vec<Unfinished>>,
     /// What has turned up while the present call was recorded.
@@ -93,6 +93,7 @@ pub struct Guard {
     may_make_file: bool,
     /// The pids of kin that a command has had since.
     reused_pids: HashSet<u32>,
+    claims: Vec<claims::Claim>,
 }
 
 impl Guard {
@@ -111,11 +112,11 @@ impl Guard {
             unplaced: HashSet::new(),
             listed: PathBuf::new(),
             remote_entries: Vec::new(),
-            shown: HashMap::new(),
             unfinished: HashMap::new(),
             objection: None,
             may_make_file: false,
             reused_pids: HashSet::new(),
+            claims: Vec::new(),
             origin: None,
             plan,
         }
@@ -128,6 +129,7 @@ impl Guard {
 
     pub fn before(&mut self, call: &Naming) -> Result<(), Objection> {
         self.finish_calls(|thread| thread == call.thread);
+        self.withdraw_claims(call.thread);
         if self.unfinished.len() > UNFINISHED_MAX {
             self.finish_calls(|thread| !Path::new(&format!("/proc/{thread}")).exists());
         }
@@ -433,9 +435,12 @@ impl Guard {
     }
 
     fn note(&mut self, name: &Path, deed: Deed, identity: (u64, u64)) {
-        let (Plan { member, timeline, .. }, since) = (&self.plan, self.since);
+        self.note_for(self.plan.member, name, deed, identity);
+    }
+
+    fn note_for(&mut self, member: u32, name: &Path, deed: Deed, identity: (u64, u64)) {
+        let (timeline, since, may_race) = (self.plan.timeline, self.since, self.may_make_file);
         let (origin, path) = (self.origin_number(name), name.as_os_str().as_bytes());
-        let (member, timeline, may_race) = (*member, *timeline, self.may_make_file);
         // The node may die before the call runs, and a rollback must then still know the file that has the name.
         let present = name.symlink_metadata().ok().as_ref().map(crate::journal::identity);
         let displaced = present.filter(|&it| ![it, UNKNOWN].contains(&identity)).unwrap_or(UNKNOWN);
@@ -456,6 +461,10 @@ impl Guard {
                 self.objection.get_or_insert(Objection::Irreversible(cause));
             }
         }
+        self.end_lease(name);
+    }
+
+    fn end_lease(&self, name: &Path) {
         if let Some(&Origin { node, .. }) = self.origin.as_ref() {
             let revoke = || self.plan.agent.ask(&Request::Revoke(node, name.into()));
             self.journal.end_lease(name, node, revoke);

@@ -140,7 +140,7 @@ impl Journal {
         })
     }
 
-    /// Records the files that a member which began here has written before it was watched.
+    /// Records the files and directories that a member which began here has written before it was watched.
     pub fn adopt(&self, member: u32, mut ledger: Ledger) -> io::Result<()> {
         let bytes = ledger.lock_and_read()?;
         drop(ledger);
@@ -161,7 +161,8 @@ impl Journal {
                     .into_iter()
                     .flatten();
                 unseen.extend(entries.flatten().map(|entry| (name.join(entry.file_name()), true)));
-            } else if self.author(&name, &status).is_none() {
+            }
+            if name != root && self.author(&name, &status).is_none() {
                 let (origin, identity) =
                     (site_number(site_of(&self.reach(root))), identity(&status));
                 let (deed, path) = (Deed::Changed, name.as_os_str().as_bytes());

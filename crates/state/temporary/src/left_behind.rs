@@ -119,9 +119,7 @@ impl LeftBehind {
         let here: HashSet<_> = entries.map(|entry| PathHash::of(&entry.path())).collect();
         let parent = PathHash::of(directory);
         let mut there = self.names.values().filter(|it| it.parent == parent && it.is_users);
-        there.all(|it| {
-            here.contains(&it.name) || need == Need::StagedNames && it.kind == Kind::NeighboursFile
-        })
+        there.all(|it| here.contains(&it.name) || need == Need::StagedNames && it.is_written)
     }
 }
 

@@ -58,6 +58,10 @@ pub struct Report {
     written: Vec<(OsString, u64, u32)>,
     /// Whether the file there holds something else than the digest says.
     is_unlike: bool,
+    /// The members that are about to make the name there.
+    claimants: Vec<u32>,
+    /// Whether a name that it does not tell of is absent there.
+    is_whole: bool,
 }
 
 /// An agent's answer to an [`Inquiry`](crate::Inquiry).
@@ -66,6 +70,13 @@ pub struct Testimony {
     /// The node of each of the rank's kin that has one. For one that is being moved, its target follows.
     pub seats: BTreeMap<u32, Vec<NodeId>>,
     pub reports: Vec<(NodeId, Report)>,
+}
+
+impl Report {
+    /// If so it is about to be out of date, and its claimant may have missed a lease's mark.
+    pub fn is_claimed(&self) -> bool {
+        !self.claimants.is_empty()
+    }
 }
 
 impl Found {
@@ -102,10 +113,16 @@ impl Journal {
             let (name, found) = (PathHash::of(path), Found::of(&status));
             Some((Sighting { name, found, is_users: is_users(&status), writer }, status))
         };
-        let mut report = Report { site: site_of(&self.reach(root)), ..Report::default() };
+        // A claim ends only after its call has run, so those come first.
+        let (site, claimants) = (site_of(&self.reach(root)), self.claimants(path));
+        let mut report = Report { site, claimants, is_whole: site.is_some(), ..Report::default() };
         for step in way(root, path) {
             let sighting = sight(step).map(|it| it.0);
             report.sightings.extend(sighting);
+            if let Some(Sighting { found, writer, .. }) = sighting.filter(|_| step == path) {
+                let is_directory = matches!(found, Found::Directory { .. });
+                report.claimants.retain(|&it| !is_directory && writer != Some((it, false)));
+            }
             if step == path
                 && let Some(theirs) = topic.digest
             {
@@ -115,8 +132,9 @@ impl Journal {
                 return report;
             }
         }
-        let entries = lists.then(|| list(&self.reach(path))).flatten().into_iter().flatten();
-        let paths = entries.map(|entry| path.join(entry.file_name()));
+        let entries = if lists { list(&self.reach(path)) } else { Some(Vec::new()) };
+        report.is_whole &= entries.is_some();
+        let paths = entries.into_iter().flatten().map(|entry| path.join(entry.file_name()));
         let inside = paths.filter(|path| self.root_of(path) == Some(root));
         for path in inside {
             let Some((sighting, status)) = sight(&path) else { continue };
@@ -178,19 +196,28 @@ impl Testimony {
         written.filter_map(entry).collect()
     }
 
+    pub(crate) fn claimants(&self) -> impl Iterator<Item = u32> {
+        self.reports.iter().flat_map(|(_, report)| report.claimants.iter().copied())
+    }
+
     pub(crate) fn is_unlike_on(&self, node: NodeId) -> bool {
         self.reports.iter().any(|(other, report)| *other == node && report.is_unlike)
     }
 
-    /// What a member that has gone elsewhere has under a name. Nothing, if it has not gone.
+    /// What a member that has gone elsewhere has under a name. Nothing, if it has not gone or its node cannot tell.
     pub(crate) fn with_member(&self, member: u32, name: PathHash) -> Option<Option<Found>> {
         let node = self.seats.get(&member)?.first()?;
         let (_, report) = self.reports.iter().find(|(other, _)| other == node)?;
-        Some(report.sightings.iter().find(|it| it.name == name).map(|it| it.found))
+        let found = report.sightings.iter().find(|it| it.name == name).map(|it| it.found);
+        (found.is_some() || report.is_whole).then_some(found)
     }
 }
 
 impl Sighting {
+    pub(crate) fn owner(&self) -> Option<u32> {
+        self.writer.map(|(member, _)| member)
+    }
+
     /// Whether no rank has written it.
     pub(crate) fn is_staged(&self) -> bool {
         self.writer.is_none()

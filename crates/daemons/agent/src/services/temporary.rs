@@ -90,7 +90,9 @@ async fn report(
     };
     let report = move |journal: Journal| {
         let is_leased = may_lease && journal.grant_lease(topic.path.as_ref(), asker);
-        (journal.report(&topic), is_leased)
+        let report = journal.report(&topic);
+        let is_leased = is_leased && !report.is_claimed();
+        (report, is_leased)
     };
     Ok(spawn_blocking(|| journal.map(report).unwrap_or_default()).await?)
 }

@@ -75,20 +75,23 @@ impl Guard {
             // It stands for the rank's own copy, which only its kin can outdate.
             writer = None;
         }
-        // Whatever else is there, a call that replaces it or wants a free name finds what it would have found.
-        let reads = need == Need::Content || call.intent == Intent::MakeOrChange;
+        // Its kin are stopped before they make a name that the rank has written, so its own files need no question.
         let is_in_doubt = match &status {
-            None if self.has_shown(name) => true,
-            _ if call.intent == Intent::Remove || writer == Some(self.plan.member) => false,
-            Some(status) if status.is_dir() => need == Need::Listing && !self.is_common(name),
-            Some(_) => reads || writer.is_some(),
-            None => {
-                reads
-                    || self.left_behind.kind_of(name) == Some(Kind::NeighboursFile)
-                    || name.parent().is_some_and(|parent| !parent.exists())
+            Some(status) if status.is_dir() => {
+                self.lists(call, name, need) || self.owner_of(name).is_some()
             }
+            Some(_) if writer.is_none() => need != Need::Vacancy || reads(call, need),
+            _ => writer != Some(self.plan.member),
         };
-        if is_in_doubt { self.inquire(&root, name, need, writer, only_looks) } else { Ok(()) }
+        if is_in_doubt { self.inquire(call, (&root, name), need, writer) } else { Ok(()) }
+    }
+
+    /// Whether the call's outcome depends on the names in this directory.
+    fn lists(&self, call: &Naming, name: &Path, need: Need) -> bool {
+        let is_filled = || name.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+        !self.is_common(name)
+            && (need == Need::Listing
+                || call.intent == Intent::Remove && !name.is_symlink() && is_filled())
     }
 
     /// Whether a stranger's file is still what the rank's own image held. If so, nobody may change it from here on,
@@ -98,39 +101,69 @@ impl Guard {
             && self.journal.mark_shared(name, status).is_ok()
     }
 
-    /// `writer` has written the file that has the name here.
-    fn inquire(
+    /// What other nodes have under the name. `writer` has written the file that has it here.
+    fn hear(
         &mut self,
-        root: &Path,
-        name: &Path,
+        call: &Naming,
+        (root, name): (&Path, &Path),
         need: Need,
-        writer: Option<u32>,
-        only_looks: bool,
-    ) -> Result<(), Objection> {
-        let Some(origin) = self.origin.clone() else { return Ok(()) };
-        let lists = need == Need::Listing;
+        (origin, writer): (&Origin, Option<u32>),
+    ) -> Testimony {
+        let is_directory = name.symlink_metadata().is_ok_and(|status| status.is_dir());
+        let lists = is_directory && self.lists(call, name, need);
         // The census has let this node's own file stand in for one that stayed, by its size and time.
         let stands_in = self.left_behind.kind_of(name) == Some(Kind::File)
-            && need != Need::Way
+            && reads(call, need)
             && name.symlink_metadata().is_ok_and(|status| status.is_file())
             && self.compared.insert(PathHash::of(name));
         let digest = stands_in.then(|| digest(name).ok()).flatten();
-        let topic = Topic { path: name.into(), lists, digest };
-        let may_lease = !lists && digest.is_none() && name.parent().is_some_and(Path::is_dir);
-        let inquiry = Inquiry { origin: origin.clone(), topic, writer, may_lease };
-        let testimony: Testimony = self.plan.agent.ask(&Request::Inquire(Box::new(inquiry)));
-        let testimony = testimony.apart_from(site_of(root));
+        let has_way = name.parent().is_some_and(Path::is_dir);
+        let request = Request::Inquire(Box::new(Inquiry {
+            origin: origin.clone(),
+            topic: Topic { path: name.into(), lists, digest },
+            writer: if is_directory { self.owner_of(name).filter(|_| !lists) } else { writer },
+            needs_origin: reads(call, need) || is_directory || !has_way,
+            may_lease: !lists && digest.is_none() && has_way,
+        }));
+        let ask =
+            |this: &Self| this.plan.agent.ask::<Testimony>(&request).apart_from(site_of(root));
+        let makes = matches!(need, Need::Way | Need::Vacancy);
+        let mut testimony =
+            if makes && !is_directory { self.claim((call.thread, name), ask) } else { ask(self) };
+        if lists {
+            self.sweep_in(name, &testimony);
+        }
+        if need != Need::Listing && self.sweep(name, &testimony) && makes && is_directory {
+            testimony = self.claim((call.thread, name), ask);
+        }
+        testimony
+    }
+
+    fn inquire(
+        &mut self,
+        call: &Naming,
+        (root, name): (&Path, &Path),
+        need: Need,
+        writer: Option<u32>,
+    ) -> Result<(), Objection> {
+        let Some(origin) = self.origin.clone() else { return Ok(()) };
+        let (lists, testimony) =
+            (need == Need::Listing, self.hear(call, (root, name), need, (&origin, writer)));
         if testimony.is_unlike_on(origin.node) {
             return Err(stayed(name, need));
         }
-        if let Some(theirs) = writer.and_then(|it| testimony.with_member(it, PathHash::of(name))) {
+        let ours = Found::at(name);
+        let theirs = ours.and(writer).and_then(|it| testimony.with_member(it, PathHash::of(name)));
+        if let Some(theirs) = theirs {
             let is_harmless = match need {
-                _ if only_looks => theirs == Found::at(name),
+                _ if matches!(call.intent, Intent::Look | Intent::List) => theirs == ours,
                 Need::Way => theirs.is_none(),
+                Need::Vacancy => theirs.is_some() && !reads(call, need),
                 _ => false,
             };
             return if is_harmless { Ok(()) } else { Err(parted(name)) };
         }
+        let discards = need == Need::Way || call.intent == Intent::Remove;
         let mut binding: Vec<_> = testimony.binding(&origin, self.plan.member).collect();
         // What the census has counted, it has judged.
         binding.retain(|it| !it.is_staged() || !self.left_behind.has_counted(it.name, it.found));
@@ -140,12 +173,11 @@ impl Guard {
                 let is_alike = match (sighting.found, Found::at(step)) {
                     (Found::Directory { .. }, Some(Found::Directory { .. })) => true,
                     (Found::Directory { mode }, None) if sighting.is_users => {
-                        self.make_directory(step, mode)
+                        self.make_directory(step, mode, sighting.owner())
                     }
-                    (theirs, ours) => {
-                        ours == Some(theirs)
-                            || step == name && need == Need::Way && sighting.is_staged()
-                    }
+                    // Its writer would go on with a file that should be gone.
+                    _ if step == name && discards => sighting.is_staged(),
+                    (theirs, ours) => ours == Some(theirs),
                 };
                 if !is_alike {
                     return Err(if sighting.is_staged() {
@@ -161,15 +193,13 @@ impl Guard {
         let here: HashSet<_> = entries.map(|entry| PathHash::of(&entry.path())).collect();
         let missing = binding.iter().filter(|it| it.is_users && !here.contains(&it.name));
         let missing: HashSet<_> = missing.map(|it| it.name).collect();
-        if missing.is_empty() {
-            self.shown.remove(&PathHash::of(name));
+        if missing.is_empty() || !lists {
             return Ok(());
         }
         let mut written = testimony.written_in(name);
         let entries: Option<_> = missing.iter().map(|hash| written.remove(hash)).collect();
         self.listed = name.into();
         self.remote_entries = entries.ok_or_else(|| Objection::Stop(self.partial_listing()))?;
-        self.shown.insert(PathHash::of(name), missing);
         Ok(())
     }
 
@@ -187,19 +217,20 @@ impl Guard {
         )
     }
 
-    fn has_shown(&self, name: &Path) -> bool {
-        let names = name.parent().and_then(|parent| self.shown.get(&PathHash::of(parent)));
-        names.is_some_and(|names| names.contains(&PathHash::of(name)))
-    }
-
-    fn make_directory(&mut self, path: &Path, mode: u32) -> bool {
+    /// It stays its owner's, and so goes when that has removed its own.
+    fn make_directory(&mut self, path: &Path, mode: u32, owner: Option<u32>) -> bool {
         if DirBuilder::new().mode(mode).create(path).is_ok()
             && let Ok(status) = path.metadata()
         {
-            self.note(path, Deed::Placed, identity(&status));
+            self.note_for(owner.unwrap_or(self.plan.member), path, Deed::Placed, identity(&status));
         }
         path.is_dir()
     }
+}
+
+/// Whether the call uses what the name holds, and does not only replace it, remove it or want it free.
+fn reads(call: &Naming, need: Need) -> bool {
+    need == Need::Content && call.intent != Intent::Remove || call.intent == Intent::MakeOrChange
 }
 
 pub fn met(name: &Path) -> Objection {

@@ -27,25 +27,23 @@ pub type Silent = RefCell<BTreeSet<NodeId>>;
 
 impl LocalJob {
     pub async fn inquire(self: &Rc<Self>, inquiry: Inquiry) -> Testimony {
-        let Inquiry { origin, topic, writer, may_lease } = inquiry;
+        let Inquiry { origin, topic, writer, needs_origin, may_lease } = inquiry;
         let job = self.replica().await;
         let (own, seats) = (self.node.follower.node(), seats(&job, &origin.kin));
         let mut nodes: BTreeSet<_> =
-            seats.values().flatten().copied().chain([origin.node]).collect();
+            seats.values().flatten().copied().chain(needs_origin.then_some(origin.node)).collect();
         if writer.and_then(|writer| seats.get(&writer)).is_some_and(|seat| seat[0] == own) {
             nodes.clear();
         }
         nodes.retain(|node| *node != own && !self.temporary.silent.borrow().contains(node));
         let leases = &self.temporary.leases;
+        // A job script may change the origin unseen, so a rank that has left it must ask in any case.
+        let may_lease = may_lease && own == origin.node;
+        let round = may_lease.then(|| leases.borrow_mut().want(job.epoch(), &topic.path)).flatten();
         let ask = async |node| {
-            // A job script may change the origin unseen, so a rank that has left it must ask in any case.
-            let may_lease = may_lease && own == origin.node;
-            if let Some(report) =
-                leases.borrow_mut().get(job.epoch(), node, &topic.path).filter(|_| may_lease)
-            {
+            if let Some(report) = leases.borrow().get(node, &topic.path).filter(|_| may_lease) {
                 return Some((node, report));
             }
-            let round = leases.borrow().round().filter(|_| may_lease);
             let ticket = (node == origin.node).then(|| origin.ticket.clone());
             let (roots, wants_lease) = (origin.sites.clone(), round.is_some());
             let question = NameQuestion { ticket, roots, topic: topic.clone(), wants_lease };

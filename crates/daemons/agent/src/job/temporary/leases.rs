@@ -1,6 +1,6 @@
 //! The answers about temporary names that other nodes have leased to this one.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 
 use causeway_temporary::Report;
@@ -16,19 +16,25 @@ pub struct Leases {
     /// Counts revocations, since one may overtake the answer that it is about.
     round: u64,
     reports: HashMap<OsString, HashMap<NodeId, Report>>,
+    /// The names that were lately asked about. Most are used once, and get no lease.
+    asked: HashSet<OsString>,
 }
 
 impl Leases {
-    pub fn get(&mut self, epoch: Epoch, node: NodeId, path: &OsStr) -> Option<Report> {
+    /// Comes before each question, and gives what [`keep`](Self::keep) needs if the answer is worth a lease.
+    pub fn want(&mut self, epoch: Epoch, path: &OsStr) -> Option<u64> {
         if self.epoch != epoch {
-            *self = Self { epoch, round: self.round + 1, reports: HashMap::new() };
+            (self.epoch, self.round) = (epoch, self.round + 1);
+            self.reports.clear();
         }
-        self.reports.get(path)?.get(&node).cloned()
+        if self.asked.len() >= NAMES_MAX {
+            self.asked.clear();
+        }
+        (!self.asked.insert(path.into()) && self.reports.len() < NAMES_MAX).then_some(self.round)
     }
 
-    /// What [`keep`](Self::keep) needs for a question that is asked now. Nothing, if there is no room.
-    pub fn round(&self) -> Option<u64> {
-        (self.reports.len() < NAMES_MAX).then_some(self.round)
+    pub fn get(&self, node: NodeId, path: &OsStr) -> Option<Report> {
+        self.reports.get(path)?.get(&node).cloned()
     }
 
     pub fn keep(&mut self, round: u64, node: NodeId, path: &OsStr, report: &Report) {
@@ -54,13 +60,16 @@ mod tests {
     fn a_lease_ends_with_a_revocation_even_if_that_came_first_and_with_its_epoch() {
         let (node, path) = (NodeId::new(DomainId(1), "east-0"), OsStr::new("/tmp/STOP"));
         let (mut leases, report) = (Leases::default(), Report::default());
-        let early = leases.round().unwrap();
+        assert_eq!(leases.want(Epoch(0), path), None);
+        let early = leases.want(Epoch(0), path).unwrap();
         leases.revoke(path);
         leases.keep(early, node, path, &report);
-        assert!(leases.get(Epoch(0), node, path).is_none());
+        assert!(leases.get(node, path).is_none());
 
-        leases.keep(leases.round().unwrap(), node, path, &report);
-        assert!(leases.get(Epoch(0), node, path).is_some());
-        assert!(leases.get(Epoch(1), node, path).is_none());
+        let round = leases.want(Epoch(0), path).unwrap();
+        leases.keep(round, node, path, &report);
+        assert!(leases.get(node, path).is_some());
+        leases.want(Epoch(1), path);
+        assert!(leases.get(node, path).is_none());
     }
 }
