@@ -1,6 +1,6 @@
 # A cloud rank that moves its working directory into a `--files` directory can no longer move or be in a snapshot
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/moving-a-directory-to-another-job-directory-strands-its-cloud-rank`
 - Rank: 3 (model-labelled)
 - Kind: a move is refused
@@ -11,3 +11,10 @@
 - The tester's cause: read. The rename goes to home by an extended attribute (state/files/src/remote/forwarded.rs), so the node's kernel keeps the directory in the old mount, under no name.
 - The tester's idea for a fix: take the paths of a stopped rank's directory and files from home.
 - Found by: the second tester of the fixes (a model)
+
+## The fix
+
+- Cause: as read.
+- Fix: once something has left a mount for another, a rank that is being copied asks home for the paths of its directory and its open files there. The script also checks that it goes on in both.
+- Cost: an attribute is read for each descriptor at a copy. It is a round trip only after such a rename.
+- Left: `getcwd` fails or lags until the rank moves, since the kernel cannot move a name between mounts. A file that is only mapped keeps its old path.

@@ -23,7 +23,7 @@ impl Directory {
             let _absent = rustix::fs::access(unique.as_c_str(), Access::EXISTS);
         }
         let inode = inode_at(&PathText::from_bytes(b"."))?;
-        let path = procfs::directory()?;
+        let path = procfs::directory_place()?;
         let directory = Directory { path, inode: is_in_job(path.bytes()).then_some(inode) };
         directory.check(&path).map(|()| directory)
     }

@@ -75,6 +75,20 @@ pub fn link(path: fmt::Arguments) -> Result<PathText, Errno> {
     Ok(Text::from_bytes(&buffer[..length]))
 }
 
+/// As [`link`], for a name by which a new copy finds the file.
+pub fn place(path: fmt::Arguments) -> Result<PathText, Errno> {
+    let (mut buffer, here) = ([0; PAGE], Text::<64>::format(path));
+    match rustix::fs::getxattr(here.as_c_str(), causeway_watch::mounted::PATH, &mut buffer[..]) {
+        Ok(length) => Ok(Text::from_bytes(&buffer[..length])),
+        Err(_) => link(path),
+    }
+}
+
+/// The working directory's [`place`].
+pub fn directory_place() -> Result<PathText, Failure> {
+    place(format_args!("/proc/self/cwd")).or_cannot("read the working directory")
+}
+
 pub fn directory() -> Result<PathText, Failure> {
     link(format_args!("/proc/self/cwd")).or_cannot("read the working directory")
 }

@@ -97,7 +97,7 @@ pub(crate) fn check_process() -> Result<(), Failure> {
         Err(failure!("it has more than {} threads", usage::THREADS_MAX))
     } else if birth::has_confined_itself() {
         Err(failure!("it has installed a seccomp filter"))
-    } else if procfs::directory()?.bytes().ends_with(procfs::DELETED) {
+    } else if procfs::directory_place()?.bytes().ends_with(procfs::DELETED) {
         Err(failure!("its working directory has been deleted"))
     } else {
         Ok(())
@@ -138,7 +138,8 @@ impl Survey {
             path: OsStr::from_bytes(path).to_owned(),
             usage: if is_written { Usage::Writes } else { Usage::Reads },
         }));
-        let mut inventory = Inventory::begin(procfs::directory()?.bytes(), our_ranges, &temporary)?;
+        let mut inventory =
+            Inventory::begin(procfs::directory_place()?.bytes(), our_ranges, &temporary)?;
         for (descriptor, path, lock) in
             named.iter().filter(|(_, path, _)| !temporary.carries(path.bytes()))
         {

@@ -44,6 +44,9 @@ pub const LINK: &str = "system.causeway.link";
 pub const HAS_RENAMED: &str = "system.causeway.has-renamed";
 /// A file's group at home in four bytes, or none for the rank's own. When it is read, the inode number comes first.
 pub const GROUP: &str = "system.causeway.group";
+/// A file's path at home. It exists only on a mount out of which something was renamed into another, since the
+/// kernel cannot follow that.
+pub const PATH: &str = "system.causeway.path";
 /// Before the name of an access list's attribute.
 pub const ALIAS_PREFIX: &str = "system.causeway.alias.";
 /// `_IOWR('C', 3, uint64_t)`. It turns the position of a descriptor into the true one, and forgets the last append.

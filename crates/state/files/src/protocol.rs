@@ -123,6 +123,8 @@ pub enum Request {
         mask: u32,
     },
     ReadLink(Target),
+    /// Its present path, if that is served.
+    Locate(Target),
     /// A directory's next entries. Positions are home's own, so they stay valid when a rank moves.
     List {
         target: Target,
@@ -346,6 +348,7 @@ impl Request {
             Request::Deferred(request) => request.paths_mut(),
             Request::Stat(target)
             | Request::ReadLink(target)
+            | Request::Locate(target)
             | Request::Space(target)
             | Request::Alter { target, .. }
             | Request::Access { target, .. }

@@ -105,9 +105,9 @@ impl Descriptor {
         Ok(rustix::fs::fstat(borrow(self.number)).or_cannot("measure a file")?.st_size as u64)
     }
 
-    /// What /proc calls it, or nothing if it has been closed.
+    /// Its present name, or nothing if it has been closed.
     pub fn path(&self) -> Option<PathText> {
-        procfs::link(format_args!("/proc/self/fd/{}", self.number)).ok()
+        procfs::place(format_args!("/proc/self/fd/{}", self.number)).ok()
     }
 
     pub fn classify(&self, path: &PathText, all: &[Descriptor]) -> Result<Kind, Failure> {

@@ -228,7 +228,11 @@ impl Descriptors {
                 return Err(error).or_cannot(format_args!("look {} up", Lossy(path)));
             }
             let inode = found.ok().and_then(|file| birth::identify(file.as_fd()));
-            if inode.is_none_or(|(inode, _)| inode != saved.inode) {
+            // A served file may have been renamed into another mount, where it has the same number.
+            let is_same = |(device, inode)| {
+                inode == saved.inode.1 && (device == saved.inode.0 || is_served(saved.number))
+            };
+            if !inode.is_some_and(|(inode, _)| is_same(inode)) {
                 return Err(replaced(path));
             }
         }

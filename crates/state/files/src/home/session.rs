@@ -96,6 +96,14 @@ impl Session {
                 let contents = links::unmarked(&contents).unwrap_or(contents);
                 return Ok(Answer::Bytes(contents.into_encoded_bytes().into()));
             }
+            Request::Locate(target) => {
+                let found = files.find(home, &target)?;
+                let path = name_of(&*found).into_os_string();
+                if files.stat(home, &path)?.identity() != calls::stat(&found)?.identity() {
+                    return Err(Errno::NOENT.into());
+                }
+                return Ok(Answer::Bytes(path.into_encoded_bytes().into()));
+            }
             Request::List { target, position } => {
                 return calls::list(&*files.find(home, &target)?, position);
             }

@@ -4,7 +4,7 @@ use std::ffi::OsStr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use causeway_watch::mounted::{GROUP, HAS_RENAMED};
+use causeway_watch::mounted::{GROUP, HAS_RENAMED, PATH};
 use fuser::{INodeNo, SetAttr, TimeOrNow};
 
 use super::following::Reach;
@@ -88,6 +88,14 @@ impl Volume {
         if text == HAS_RENAMED {
             let has_renamed = self.session.forwarded.lock().unwrap().have_renamed.remove(&thread);
             return then(has_renamed.then(|| Answer::Bytes(Bytes::new())).ok_or(libc::ENODATA));
+        }
+        if text == PATH {
+            let has_strays = self.state().has_strays;
+            return if has_strays {
+                self.call_about(number, Request::Locate, then)
+            } else {
+                then(Err(libc::ENODATA))
+            };
         }
         if text == GROUP {
             return self.describe(self.horizon(thread), number, |outcome| {

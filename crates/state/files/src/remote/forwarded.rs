@@ -103,6 +103,7 @@ impl Volume {
             Some((flags @ (0 | libc::RENAME_NOREPLACE | libc::RENAME_EXCHANGE), name)) => {
                 let old = here(name);
                 let (from, old_anchor) = old.place();
+                self.state().has_strays = true;
                 let rename = Request::Rename { from, to, flags };
                 let request = Request::Anchored(vec![old_anchor, new_anchor], rename.into());
                 self.change_names(request, |_, _, outcome| finish(Some(old), outcome));

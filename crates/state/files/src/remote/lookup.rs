@@ -175,6 +175,9 @@ impl Volume {
             let (file, moved_to) = (sighting.file, sighting.moved_to.clone().map(PathBuf::from));
             let mut state = volume.state();
             state.rooms.extend(sighting.room);
+            let root = &state.inodes.get(INodeNo::ROOT).path;
+            let has_strayed = moved_to.as_ref().is_some_and(|path| !path.starts_with(root));
+            state.has_strays |= has_strayed;
             if let Some(stat) = file.filter(|_| sighting.is_held) {
                 volume.take_hold(&mut state, &stat, hold);
             }

@@ -63,6 +63,8 @@ pub struct State {
     /// Whether a message must refresh any of the mapped files.
     pub has_exposed_mappings: bool,
     pub numbers: Numbers,
+    /// Whether something has been renamed into another volume, while the kernel keeps it in this one.
+    pub has_strays: bool,
     /// The pipes and sockets that this node has made.
     pub own_specials: HashSet<INodeNo>,
     /// How many files were found here since home last checked a batch of them.
@@ -128,6 +130,7 @@ impl Volume {
             rooms: HashMap::new(),
             has_exposed_mappings: false,
             numbers: Numbers::default(),
+            has_strays: false,
             own_specials: HashSet::new(),
             last_batch: None,
             lookups_saved: LOOKUPS_SAVED_FIRST,
