@@ -1,6 +1,6 @@
 # A registrar's old cluster file lets a domain back in that was revoked and then deleted
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/a-registrars-old-file-lets-a-revoked-and-deleted-domain-back-in`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -12,3 +12,7 @@ then restart with their disks, as in an upgrade or a power cut. The registrar's 
 with the credentials that were revoked.
 It showed in 2 of 2 runs, and the control (east is not deleted) is right. The last release does not have it: it came with the fix of
 `restarted-relay-admits-revoked-credentials`.
+
+## The fix
+
+Both halves of the cause were as read. The generations that a relay has stored are now part of its `Cluster`, and hold for every domain that it learns later, from a sibling or from its own file too. And a registrar's word only raises the generation of a domain that the relay knows. It costs nothing.

@@ -16,4 +16,6 @@ It showed in 2 of 2 runs, and the control (east added first) is right. The last 
 
 The cause was as read. The rule that a name passes to the higher generation held only for an id that was new to the host. It holds for a known id too, so the older namesake is forgotten, and comes back with its own notice. `two_names_can_change_places_though_each_comes_alone` tries both orders. It costs nothing.
 
+That was not enough once generations differed by seconds. A whole file raised both old entries first, and the older newcomer then met a namesake that looked newer. News is merged newest first.
+
 Sending all domains in one notice would have mended the swap, but not a host that has only one half of it from a witness.

@@ -1,6 +1,6 @@
 # `revoke` on an older cluster file still shuts nobody out if the domain's last credentials are not beside it
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/revoke-with-no-credentials-beside-an-older-file-shuts-nobody-out`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -10,3 +10,9 @@
 This is `revoke-on-an-older-cluster-file-shuts-nobody-out` by another road. East is revoked once and gets new credentials, of which the operator keeps no copy.
 The cluster file is put back from version control. The next `revoke east` issues generation 2 again and exits with 0, and east still runs jobs.
 It showed in 2 of 2 runs, and the control is right. The last release has it too.
+
+## The fix
+
+The cause was as read. `revoke` takes the Unix time, or one more than the file's or the credentials' generation if that is higher. It and `add-domain` first wait for the next second, which is their cost. Without that the script still failed: both of its revocations fell into one second.
+
+Three tests asserted that the new generation is 2 or 3. They assert that it is higher than the last, and in the file.

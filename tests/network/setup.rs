@@ -76,6 +76,12 @@ fn init_refuses_a_cluster_that_cannot_work_and_writes_nothing() {
     assert_eq!(fs::read_dir(site.0.path()).unwrap().count(), 0);
 }
 
+/// Gives the new generation.
+fn revoke_east(site: &Site) -> u64 {
+    let answer = site.causeway("--json revoke east").succeeded().json();
+    answer["domains"][1]["generation"].as_u64().unwrap()
+}
+
 #[test]
 fn a_file_saved_on_windows_is_read_and_keeps_its_comments() {
     let site = Site::new();
@@ -83,8 +89,10 @@ fn a_file_saved_on_windows_is_read_and_keeps_its_comments() {
     site.write("cluster.toml", &text);
     let domains = &site.causeway("--json revoke east").succeeded().json()["domains"];
     assert_eq!(domains[0]["relay"][0]["public"], "127.0.1.2:443");
-    assert_eq!(domains[1]["generation"], 2);
-    assert_eq!(site.read("cluster.toml").replace("generation = 2", "generation = 1"), text);
+    let generation = domains[1]["generation"].as_u64().unwrap();
+    assert!(generation > 1);
+    let raised = format!("generation = {generation}");
+    assert_eq!(site.read("cluster.toml").replace(&raised, "generation = 1"), text);
     let domains =
         &site.causeway("--json add-domain --relay west=127.0.0.2").succeeded().json()["domains"];
     assert_eq!(domains[2]["id"], 2);
@@ -108,11 +116,10 @@ fn a_deleted_domains_credentials_do_not_fit_the_one_that_gets_its_id() {
 fn revoking_in_an_old_copy_ends_the_newest_credentials_and_keeps_the_files_mode() {
     let site = Site::new();
     let (old, file) = (site.read("cluster.toml"), site.0.path().join("site/cluster.toml"));
-    site.causeway("revoke east").succeeded();
+    let first = revoke_east(&site);
     site.write("cluster.toml", &old);
     fs::set_permissions(&file, fs::Permissions::from_mode(0o640)).unwrap();
-    let domains = &site.causeway("--json revoke east").succeeded().json()["domains"];
-    assert_eq!(domains[1]["generation"], 3);
+    assert!(revoke_east(&site) > first);
     assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o640);
 }
 
@@ -122,8 +129,8 @@ fn revoke_changes_the_file_that_a_link_names() {
     let [link, file] = ["cluster.toml", "kept"].map(|name| site.0.path().join("site").join(name));
     fs::rename(&link, file).unwrap();
     std::os::unix::fs::symlink("kept", link).unwrap();
-    site.causeway("revoke east").succeeded();
-    assert!(site.read("kept").contains("generation = 2"));
+    let generation = revoke_east(&site);
+    assert!(generation > 1 && site.read("kept").contains(&format!("generation = {generation}\n")));
 }
 
 #[test]

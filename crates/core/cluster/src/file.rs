@@ -1,5 +1,6 @@
 //! The cluster file: which domains exist, and where their relays and the registrars listen.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -16,6 +17,8 @@ pub struct Cluster {
     pub file: PathBuf,
     /// Home comes first.
     pub domains: Vec<Domain>,
+    /// The generations that this host has seen before, also of domains that the file has lost.
+    pub generations_seen: BTreeMap<DomainId, u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +64,23 @@ struct Contents {
 }
 
 impl Cluster {
+    pub fn new(file: PathBuf, domains: Vec<Domain>) -> Cluster {
+        Cluster { file, domains, generations_seen: BTreeMap::new() }
+    }
+
+    /// The same cluster with these domains, none of them below a generation that has been seen.
+    pub fn with_domains(&self, mut domains: Vec<Domain>) -> Cluster {
+        for domain in &mut domains {
+            let seen = self.generations_seen.get(&domain.id).copied().unwrap_or_default();
+            domain.generation = domain.generation.max(seen);
+        }
+        Cluster {
+            file: self.file.clone(),
+            domains,
+            generations_seen: self.generations_seen.clone(),
+        }
+    }
+
     pub fn load(file: &Path) -> anyhow::Result<Cluster> {
         let text = std::fs::read_to_string(file)
             .with_context(|| format!("cannot read the cluster file {}", file.display()))?;
@@ -70,7 +90,7 @@ impl Cluster {
                 let line = line_of(&mistake, &text).unwrap_or(1);
                 anyhow::bail!("line {line}: {mistake}");
             }
-            anyhow::Ok(Cluster { file: std::path::absolute(file)?, domains: contents.domain })
+            anyhow::Ok(Cluster::new(std::path::absolute(file)?, contents.domain))
         };
         parse().with_context(|| format!("the cluster file {} is wrong", file.display()))
     }

@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use causeway_wire::{DomainId, Role};
@@ -50,7 +50,7 @@ pub fn init(
         .collect();
     domains.first_mut().context("a cluster needs a domain")?.registrars = registrars;
     rules::check(&domains)?;
-    let cluster = Cluster { file: std::path::absolute(directory.join(CLUSTER_FILE))?, domains };
+    let cluster = Cluster::new(std::path::absolute(directory.join(CLUSTER_FILE))?, domains);
     ensure!(
         !cluster.file.exists() && !Authority::exists(&cluster),
         "{} already holds a cluster; choose another directory, or use `causeway add-domain`",
@@ -93,13 +93,13 @@ impl<'a> Editing<'a> {
 
 /// Appends a domain to a cluster file, and writes its credentials.
 pub fn add_domain(file: &Path, plan: DomainPlan) -> anyhow::Result<Cluster> {
+    let generation = fresh_generation()?;
     let editing = Editing::begin(file)?;
     let mut cluster = Cluster::load(file)?;
     let authority = Authority::load(&cluster)?;
     let last = cluster.domains.iter().map(|domain| domain.id.0).max().unwrap_or(0);
     let id = last.checked_add(1).context("a cluster has at most 256 domains")?;
     // The id may have been a deleted domain's, whose credentials must not become this one's.
-    let generation = SystemTime::UNIX_EPOCH.elapsed()?.as_secs().try_into()?;
     let domain = Domain { generation, ..plan.into_domain(DomainId(id)) };
     cluster.domains.push(domain.clone());
     rules::check(&cluster.domains)?;
@@ -123,6 +123,7 @@ pub fn revoke(file: &Path, name: &str) -> anyhow::Result<Cluster> {
         generation: toml::Spanned<u32>,
     }
 
+    let fresh = fresh_generation()?;
     let editing = Editing::begin(file)?;
     let cluster = Cluster::load(file)?;
     let mut domain = cluster.domain_named(name)?.clone();
@@ -130,11 +131,12 @@ pub fn revoke(file: &Path, name: &str) -> anyhow::Result<Cluster> {
         domain.id != DomainId::HOME,
         "home vouches for every other domain and cannot be revoked; make a new cluster instead"
     );
-    // This file may be an old copy, and the credentials beside it of a later generation.
+    // This file may be an old copy. The clock shows that, and so may the credentials beside it.
     let issued = Credentials::load(&cluster, &domain, Role::Relay).ok();
     let issued = issued.map(|it| Grant::of(&it.certificate)).transpose()?;
-    let last = issued.map_or(domain.generation, |grant| grant.generation);
-    domain.generation = last.checked_add(1).context("no generation is left")?;
+    let last = domain.generation.max(issued.map_or(0, |grant| grant.generation));
+    let next = last.checked_add(1).context("no generation is left")?;
+    domain.generation = next.max(fresh);
     Authority::load(&cluster)?.issue(&cluster, &domain)?;
     // Only the number is replaced, so that the operator's comments and layout stay.
     let mut text = std::fs::read_to_string(file)?;
@@ -143,6 +145,14 @@ pub fn revoke(file: &Path, name: &str) -> anyhow::Result<Cluster> {
     let span = place.context("the cluster file changed meanwhile")?.generation.span();
     text.replace_range(span, &domain.generation.to_string());
     editing.finish(&text)
+}
+
+/// Waits for the next second of Unix time, which no earlier command has put into any copy of the file.
+fn fresh_generation() -> anyhow::Result<u32> {
+    let now = SystemTime::UNIX_EPOCH.elapsed()?;
+    let next = now.as_secs() + 1;
+    std::thread::sleep(Duration::from_secs(next) - now);
+    Ok(next.try_into()?)
 }
 
 /// Names and addresses have been checked, and hold nothing that needs an escape.

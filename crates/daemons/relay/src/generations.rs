@@ -31,10 +31,9 @@ impl Generations {
     }
 
     pub fn raise(&self, cluster: &mut Cluster) {
-        for domain in &mut cluster.domains {
-            let highest = self.highest.get(&domain.id.0).copied().unwrap_or_default();
-            domain.generation = domain.generation.max(highest);
-        }
+        cluster.generations_seen =
+            self.highest.iter().map(|(id, at)| (DomainId(*id), *at)).collect();
+        *cluster = cluster.with_domains(cluster.domains.clone());
     }
 
     pub fn store(&mut self, cluster: &Cluster) -> anyhow::Result<()> {

@@ -39,10 +39,13 @@ pub async fn dial(
     may_greet: impl FnOnce() -> anyhow::Result<()>,
 ) -> anyhow::Result<(Connection, Peer)> {
     let connect = async {
-        let socket = tcp::connect(address).await?;
+        let cluster = host.cluster();
+        let relay = cluster.domain(id.domain()).and_then(|domain| domain.relay(id));
+        let is_public =
+            id.domain() != host.id.domain() || relay.is_some_and(|relay| relay.address != address);
+        let socket = tcp::connect(address, is_public).await?;
         socket.set_nodelay(true)?;
-        let (greeting, cluster) =
-            (Greeting { purpose, session, ..host.greeting.clone() }, host.cluster());
+        let greeting = Greeting { purpose, session, ..host.greeting.clone() };
         within(HANDSHAKE_TIMEOUT, host.tls.connect(socket, &greeting, id, &cluster, may_greet))
             .await
             .context("it took the connection, but did not finish the handshake")?

@@ -97,7 +97,10 @@ impl Inbound {
                 self.host.learn_addresses(addresses);
             }
             Notice::Domain(domain) if from_above || roster::is_witness(self.hop.to, relation) => {
-                self.host.learn_domains(vec![domain], from_above);
+                // A registrar's file is seldom renewed, and may have a domain that was deleted.
+                if relation != Relation::Member || self.host.cluster().domain(domain.id).is_some() {
+                    self.host.learn_domains(vec![domain], from_above);
+                }
             }
             _ => bail!("it sent a notice that is not its to send"),
         }

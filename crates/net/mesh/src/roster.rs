@@ -82,7 +82,7 @@ pub fn is_witness(peer: HostId, relation: Relation) -> bool {
 pub fn tell_domains(host: &Host, hop: &HopIo) {
     let reminds_relay = host.id.role() == Role::Registrar && hop.relation == Relation::Uplink;
     if hop.relation.leads_down(host.id) || hop.relation == Relation::Sibling || reminds_relay {
-        tell(host, hop, host.cluster().domains.iter().cloned().map(Notice::Domain));
+        tell(host, hop, newest_first(host.cluster().domains.clone()).map(Notice::Domain));
     }
 }
 
@@ -158,6 +158,12 @@ fn raise_generation(domains: &mut [Domain], news: &Domain) {
     }
 }
 
+/// The order in which news is merged. A name then has left its old id before it comes to its new one.
+fn newest_first(mut domains: Vec<Domain>) -> impl Iterator<Item = Domain> {
+    domains.sort_by_key(|domain| (domain.generation, domain.id));
+    domains.into_iter().rev()
+}
+
 /// Addresses change only on the word of a file or of a relay nearer to home. A domain is forgotten only
 /// when its name passes to one that was added later, which has the higher generation.
 fn merge(domains: &mut Vec<Domain>, news: Domain, authoritative: bool) {
@@ -182,7 +188,7 @@ fn learn(known: &[Domain], news: Vec<Domain>, authoritative: bool) -> Vec<Domain
     let mut raised = known.to_vec();
     news.iter().for_each(|news| raise_generation(&mut raised, news));
     let mut merged = raised.clone();
-    news.into_iter().for_each(|news| merge(&mut merged, news, authoritative));
+    newest_first(news).for_each(|news| merge(&mut merged, news, authoritative));
     match causeway_cluster::check(&merged) {
         Ok(()) => merged,
         Err(error) => {
@@ -230,11 +236,11 @@ impl Host {
 
     pub fn learn_domains(&self, news: Vec<Domain>, authoritative: bool) {
         let changed = self.cluster.send_if_modified(|cluster| {
-            let domains = learn(&cluster.domains, news, authoritative);
-            if domains == cluster.domains {
+            let learnt = cluster.with_domains(learn(&cluster.domains, news, authoritative));
+            if learnt == **cluster {
                 return false;
             }
-            *cluster = Arc::new(Cluster { file: cluster.file.clone(), domains });
+            *cluster = Arc::new(learnt);
             true
         });
         if changed {
@@ -278,6 +284,8 @@ mod tests {
             known
         };
         assert_eq!([learnt([1, 2]), learnt([2, 1])], [new.clone(), new.clone()]);
+        let at_once = learn(&old, new.to_vec(), true);
+        assert!(new.iter().all(|domain| at_once.contains(domain)) && at_once.len() == 3);
     }
 
     #[test]

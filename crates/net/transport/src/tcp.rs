@@ -13,6 +13,8 @@ use crate::handshake::Connection;
 
 /// Short, so that a fresh SYN follows soon after a cut heals.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// It fits an MTU of 1280, the least that IPv6 allows, and binds both directions.
+const PUBLIC_SEGMENT_BYTES: u32 = 1220;
 const LOCAL_BUFFER_BYTES: usize = 1 << 20;
 /// Between a relay and a member, where small messages wait behind what the buffer holds of bulk data.
 /// It is enough for 4 Gbit/s at a round trip of 0.5 ms, and a stream uses all of a domain's relays.
@@ -66,13 +68,20 @@ pub fn any_port(like: SocketAddr) -> SocketAddr {
 }
 
 /// Each address of a name gets the whole time-out, and the look-up uses none of it.
-pub async fn connect(address: &str) -> anyhow::Result<TcpStream> {
+/// A path that `is_public` may lead through a tunnel, behind firewalls that pass no ICMP.
+pub async fn connect(address: &str, is_public: bool) -> anyhow::Result<TcpStream> {
     let mut found: Vec<_> = lookup_host(address).await?.collect();
     // A host listens at its name's IPv4 address, if that has one.
     found.sort_by_key(SocketAddr::is_ipv6);
     let mut cause = None;
     for address in found {
-        let connect = async { socket_for(address)?.connect(address).await };
+        let connect = async {
+            let socket = socket_for(address)?;
+            if is_public {
+                SockRef::from(&socket).set_tcp_mss(PUBLIC_SEGMENT_BYTES)?;
+            }
+            socket.connect(address).await
+        };
         match timeout(CONNECT_TIMEOUT, connect).await {
             Ok(Ok(socket)) => return Ok(socket),
             Ok(Err(error)) => cause.get_or_insert(error.into()),

@@ -205,7 +205,7 @@ mod tests {
         let (relays, registrars) = Default::default();
         let east =
             Domain { name: "east".into(), id: DomainId(1), generation: 1, relays, registrars };
-        Fleets::parse(text, &Cluster { file: "/etc/site/cluster.toml".into(), domains: vec![east] })
+        Fleets::parse(text, &Cluster::new("/etc/site/cluster.toml".into(), vec![east]))
     }
 
     #[test]
