@@ -1,0 +1,12 @@
+# `drain` of the console's node ends a detached job whose directory was renamed
+
+- Status: open
+- Test: `tests/bugs/operations/drain-ends-a-detached-job-whose-directory-was-renamed`
+- Rank: 3 (model-labelled)
+- Found by: a tester (a model)
+- Promise: A standby replaces a console with no output lost, and a drain costs a job nothing.
+- The tester's cause: The spool is known by its path. `is_finished` (crates/tools/cli/src/run/spool.rs) takes any failure to open `input` for a finished job, so the standby that the log has just named exits with no word (`stand_by` in run/daemon.rs), and the old console has already given way (read).
+- The tester's idea for a fix: Hold the spool's directory open and use it by descriptor. A standby that cannot reach it should not claim, and `drain` should then be pending.
+The job's directory is renamed while it runs, which does not disturb it. `drain` of the console's node exits with 0. After 30 s the job ends with 1 and
+"its `run` command stopped answering". `attach` cannot read its output.
+It showed in 2 of 2 runs, and the control is right. The last release has it too.
