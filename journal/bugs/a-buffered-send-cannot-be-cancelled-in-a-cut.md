@@ -1,6 +1,6 @@
 # A buffered send cannot be cancelled in a cut, and its wait blocks until the cut heals
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-buffered-send-cannot-be-cancelled-in-a-cut`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
@@ -9,3 +9,8 @@
 - The tester's idea for a fix: let the task keep its send's id, and have `cancel` take back both the send and the ping. Partitioned sends are tasks too.
 A buffered send never times out, so cancelling is a program's only way to give one up in a cut. In the control `MPI_Isend` is cancelled at once.
 The hang is new. In the last release the send succeeded across the cut instead.
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: the request and its message name each other. `MPI_Cancel` takes the message back if it has not left, and then the ping behind it. The receiver is never asked, since the request could report success before its answer came.

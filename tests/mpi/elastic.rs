@@ -120,6 +120,21 @@ fn a_leavers_sends_are_named_once_though_all_who_saw_it_leave_die_before_their_r
 }
 
 #[test]
+fn partitioned_messages_keep_their_order_through_a_join_and_a_leave() {
+    let lab = Lab::up("--domain home:2");
+    let job = lab.run(&format!("--name j --elastic -n 2 {}", program("pipeline.c")));
+    job.wait_for("ranks 2");
+    lab.resize("join j home:2").done();
+    job.wait_for("ranks 4");
+    lab.resize("leave j 2").done();
+    job.wait_for("ranks 3");
+    lab.write("stop", "");
+    let ended = job.wait().succeeded().said("made again 1 times");
+    assert_eq!(ended.stderr.matches("finalised without receiving").count(), 1, "{ended}");
+    ended.said("with tag 9, partitioned, from m0");
+}
+
+#[test]
 fn survivors_stay_in_step_wherever_in_a_barrier_a_death_falls() {
     let lab = three_domains();
     let line = format!(

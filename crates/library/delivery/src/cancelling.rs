@@ -12,8 +12,14 @@ use crate::pair::Pair;
 use crate::sending::Source;
 
 impl<B: Buffer> Pair<B> {
-    /// The sender's side, for each open send that `is_chosen` picks.
-    pub fn cancel(&mut self, is_chosen: impl Fn(Token) -> bool, common: &mut Common<B>) {
+    /// The sender's side, for each open send that `is_chosen` picks. Unless it `may_ask` the receiver,
+    /// only those that have not left are cancelled.
+    pub fn cancel(
+        &mut self,
+        is_chosen: impl Fn(Token) -> bool,
+        may_ask: bool,
+        common: &mut Common<B>,
+    ) {
         let sent =
             self.waiting.partition_point(|waiting| self.records.channel.was_sent(waiting.number));
         for waiting in self.waiting.split_off(sent) {
@@ -31,7 +37,9 @@ impl<B: Buffer> Pair<B> {
             !sent.is_cancelling && matches!(&sent.source, Source::Open(it) if is_chosen(it.token))
         });
         for message in chosen.map(|(&message, _)| message).collect::<Vec<_>>() {
-            self.cancel_announced(message, common);
+            if may_ask || self.has_not_left(message) {
+                self.cancel_announced(message, common);
+            }
         }
     }
 

@@ -307,13 +307,20 @@ impl<B: Buffer> Delivery<B> {
     /// Tries to take a send back. It completes either way, and needs no receive for that.
     pub fn cancel_send(&mut self, to: MemberId, token: Token) {
         if let Some(pair) = self.pairs.get_mut(&to) {
-            pair.cancel(|other| other == token, &mut self.common);
+            pair.cancel(|other| other == token, true, &mut self.common);
+        }
+    }
+
+    /// As `cancel_send`, but at once or not at all.
+    pub fn cancel_unsent(&mut self, to: MemberId, token: Token) {
+        if let Some(pair) = self.pairs.get_mut(&to) {
+            pair.cancel(|other| other == token, false, &mut self.common);
         }
     }
 
     /// As `cancel_send`, for each send that `is_chosen` picks.
     pub fn cancel_sends(&mut self, is_chosen: impl Fn(Token) -> bool) {
-        self.pairs.values_mut().for_each(|pair| pair.cancel(&is_chosen, &mut self.common));
+        self.pairs.values_mut().for_each(|pair| pair.cancel(&is_chosen, true, &mut self.common));
     }
 
     /// Nobody will look at this send's outcome, so a time-out must not give its message up.

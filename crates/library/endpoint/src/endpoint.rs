@@ -237,6 +237,11 @@ impl<B: Buffer> Endpoint<B> {
         self.transmit();
     }
 
+    /// Cancels a send that has not left. It sends nothing, so a later one has not left either.
+    pub fn cancel_unsent(&mut self, to: MemberId, token: Token) {
+        self.delivery.cancel_unsent(to, token);
+    }
+
     /// Ends each receive and send that `is_chosen` picks, unless it has matched.
     pub fn withdraw(&mut self, is_chosen: impl Fn(Token) -> bool) {
         self.delivery.fail_receives(Failure::Cancelled, |token, _| is_chosen(token));
@@ -282,6 +287,11 @@ impl<B: Buffer> Endpoint<B> {
     #[inline]
     pub fn next_match(&mut self) -> Option<(Token, MemberId)> {
         self.delivery.next_match()
+    }
+
+    /// The messages that wait for a receive.
+    pub fn unexpected(&mut self) -> impl Iterator<Item = Envelope> {
+        self.delivery.unexpected()
     }
 
     /// The messages that `next_undelivered` may give once it has given what it has.

@@ -5,10 +5,10 @@
 
 use std::sync::{Arc, Mutex};
 
-use causeway_endpoint::{Label, Mode, Whereabouts};
+use causeway_endpoint::{Failure, Label, Mode, Whereabouts};
 use causeway_wire::{MemberId, SendMode};
 
-use crate::engine::{Engine, Outcome, RequestId};
+use crate::engine::{Engine, Outcome, RequestId, Work};
 use crate::handle::locked;
 use crate::task::{Io, Task};
 use crate::{Buffer, Communicator, Result, Status, runtime};
@@ -77,12 +77,31 @@ pub(crate) fn send(
     engine.requests.detach(id);
     let is_near = to == communicator.member()
         || engine.endpoint.placement().whereabouts(to) == Some(Whereabouts::Near);
-    Ok(if is_near || engine.endpoint.settings().sends == SendMode::Buffered {
-        engine.requests.finished(Outcome::EMPTY)
-    } else {
-        engine.start(Confirmation { to, is_asked: false })
-    })
+    if is_near || engine.endpoint.settings().sends == SendMode::Buffered {
+        return Ok(engine.requests.finished(Outcome::EMPTY));
+    }
+    let confirmation = engine.start(Confirmation { to, is_asked: false });
+    engine.requests.table[id.0].twin = Some(confirmation);
+    engine.requests.table[confirmation.0].twin = Some(id);
+    Ok(confirmation)
 }
+
+/// If `id` is a buffered send whose message has not left, takes that back.
+pub(crate) fn cancel(engine: &mut Engine, id: RequestId) {
+    let Some(message) = engine.requests.table[id.0].twin else { return };
+    let twin = engine.requests.table.get(message.0).filter(|it| it.twin == Some(id));
+    let Some(&Work::Send { to, .. }) = twin.map(|it| &it.work) else { return };
+    engine.requests.table[message.0].detached = false;
+    engine.endpoint.cancel_unsent(to, message.token(0));
+    engine.take_completions();
+    if matches!(&engine.requests.table[message.0].work, Work::Done(it) if it.status.cancelled()) {
+        engine.endpoint.cancel_send(to, id.token(PING));
+    }
+    engine.requests.detach(message);
+    engine.advance();
+}
+
+const PING: u32 = 0;
 
 /// Ends once `to` has all the envelopes that were sent to it before.
 struct Confirmation {
@@ -93,10 +112,11 @@ struct Confirmation {
 impl Task for Confirmation {
     fn advance(&mut self, io: &mut Io) -> Option<Result<Status>> {
         if !std::mem::replace(&mut self.is_asked, true) {
-            io.ping(0, self.to);
+            io.ping(PING, self.to);
         }
         // If the receiver has gone, the message itself reports its fate.
-        io.ended().map(|_| Ok(Status::EMPTY))
+        let is_cancelled = io.ended()?.outcome == Err(Failure::Cancelled);
+        Some(Ok(if is_cancelled { Outcome::cancelled().status } else { Status::EMPTY }))
     }
 
     fn describe(&self) -> Option<String> {

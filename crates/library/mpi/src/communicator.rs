@@ -36,6 +36,10 @@ pub enum Channel {
 }
 
 impl Channel {
+    pub(crate) fn is_of(self, context: u64) -> bool {
+        context & Context::CHANNEL_MASK == self as u64
+    }
+
     /// Whether a label's context is on a channel that the program has no sends of its own on.
     pub(crate) fn is_internal(context: u64) -> bool {
         ![Self::Point as u64, Self::Partitioned as u64].contains(&(context & Context::CHANNEL_MASK))
@@ -119,6 +123,8 @@ pub struct Communicator {
     /// False only for a joiner's world, before its first barrier.
     pub(crate) admitted: bool,
     lost: OnceLock<MemberId>,
+    /// For a world, the earliest one from which only joins have led to it.
+    origin: OnceLock<Arc<Communicator>>,
     /// How many contexts have been derived from this one, for each purpose.
     derived: Mutex<BTreeMap<Context, u64>>,
 }
@@ -144,6 +150,7 @@ impl Communicator {
             properties,
             admitted: true,
             lost: OnceLock::new(),
+            origin: OnceLock::new(),
             derived: Mutex::default(),
         }
     }
@@ -269,6 +276,27 @@ impl Communicator {
             "MPI_COMM_WORLD has changed since this request was made; make it again"
         );
         Ok(())
+    }
+
+    /// As [`Self::check_current`], for a request between two ranks. A join renumbers nobody.
+    pub(crate) fn check_numbering(&self) -> Result<()> {
+        if self.handle() == WORLD && get(WORLD)?.origin().context == self.origin().context {
+            return Ok(());
+        }
+        self.check_current()
+    }
+
+    /// Itself, unless it is a world that has grown out of another.
+    pub(crate) fn origin(&self) -> &Self {
+        self.origin.get().map_or(self, |origin| origin)
+    }
+
+    /// For a world that takes the place of `earlier`.
+    pub(crate) fn follow(&self, earlier: &Arc<Self>) {
+        if self.size() > earlier.size() && self.local.members().starts_with(earlier.local.members())
+        {
+            self.origin.get_or_init(|| earlier.origin.get().unwrap_or(earlier).clone());
+        }
     }
 
     pub fn check_intra(&self) -> Result<()> {

@@ -12,7 +12,7 @@ use causeway_endpoint::abort;
 use causeway_history::rank as history;
 
 use crate::runtime::{self, Library, report};
-use crate::{Class, Result, elastic};
+use crate::{Class, Result, elastic, partitioned};
 
 static IS_LEAVER: AtomicBool = AtomicBool::new(false);
 /// The program's exit handlers have all run.
@@ -71,12 +71,16 @@ pub(crate) fn begin_exiting() {
 pub(crate) fn finish() -> Result<()> {
     let mut library = runtime::lock()?;
     if !is_leaver() {
+        elastic::witness::testify_if_spawned(&mut library);
         let engine = library.engine();
         engine.requests.table.iter_mut().for_each(|(_, request)| request.note_seen());
         engine.endpoint.finalize();
         await_dismissal(&mut library);
     }
-    let engine = library.engine();
+    let mut engine = library.engine();
+    if engine.endpoint.settings().elastic {
+        partitioned::report_unreceived(&mut engine);
+    }
     for error in engine.requests.uncollected_failures() {
         report(&format!("member {}: {error}", engine.endpoint.member()));
     }

@@ -220,14 +220,19 @@ impl Engine<'_> {
                 }
                 self.wake(id);
             }
-            while let completion @ Some(_) = self.endpoint.next_completion() {
-                self.dispatch(completion);
-            }
+            self.take_completions();
             while let Some(undelivered) = self.endpoint.next_undelivered() {
                 self.account_for(undelivered);
             }
             let Some(id) = self.requests.runnable.pop() else { return };
             self.run_task(id);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn take_completions(&mut self) {
+        while let completion @ Some(_) = self.endpoint.next_completion() {
+            self.dispatch(completion);
         }
     }
 

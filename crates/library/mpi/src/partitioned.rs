@@ -71,6 +71,9 @@ impl Task for Round {
 }
 
 /// Makes a persistent request. Two of them match in the order in which they were made.
+///
+/// That order runs on through a join. When the world shrinks it starts again, in the same contexts, so that
+/// a request which is made anew takes the messages that the old one had still to take.
 pub fn create(peer: Peer, buffer: Buffer, count: usize, sending: bool) -> Result<i32> {
     ensure!(peer.rank != ANY_SOURCE, Rank, "partitioned communication takes no wildcard");
     ensure!(peer.tag != ANY_TAG, Tag, "partitioned communication takes no wildcard");
@@ -78,8 +81,9 @@ pub fn create(peer: Peer, buffer: Buffer, count: usize, sending: bool) -> Result
     communicator.check_admitted()?;
     // Requests for `MPI_PROC_NULL` count apart from every member's.
     let member = communicator.peers().member(peer.rank).ok();
-    let order = communicator.count(Context::of(&("partitioned", sending, member, peer.tag)));
-    let context = Context::of(&(communicator.context, order)).channel(Channel::Partitioned);
+    let order =
+        communicator.origin().count(Context::of(&("partitioned", sending, member, peer.tag)));
+    let context = Context::of(&(communicator.point_context, order)).channel(Channel::Partitioned);
     let ready = Mutex::new(Ready { each: vec![false; count], missing: count });
     let partitions = Arc::new(Partitions { sending, ready });
     let (label, member) = (Label { context, tag: peer.tag }, member.unwrap_or_default());
@@ -100,7 +104,7 @@ pub fn create(peer: Peer, buffer: Buffer, count: usize, sending: bool) -> Result
         if round.peer.rank == PROC_NULL {
             return Ok(engine.requests.finished(Ok(Status::FROM_NOBODY)));
         }
-        round.peer.communicator.check_current()?;
+        round.peer.communicator.check_numbering()?;
         let id = engine.start(round.clone());
         engine.requests.table[id.0].traffic = sending.then_some(Traffic::To(member));
         Ok(id)
@@ -112,6 +116,16 @@ pub fn create(peer: Peer, buffer: Buffer, count: usize, sending: bool) -> Result
         persistent.partitions = Some(partitions);
     }
     Ok(handle)
+}
+
+/// Names the messages that no request has taken, as a world that shrinks can bring about.
+pub(crate) fn report_unreceived(engine: &mut Engine) {
+    let member = engine.endpoint.member();
+    for message in
+        engine.endpoint.unexpected().filter(|it| Channel::Partitioned.is_of(it.label.context))
+    {
+        returned::report_unreceived(message, member);
+    }
 }
 
 /// A request's partitions, and its round if it is active.

@@ -400,6 +400,7 @@ pub fn cancel(handle: i32) -> Result<()> {
                 library.poll();
             }
         }
+        Work::Task(_) => crate::buffered::cancel(&mut engine, id),
         Work::Generalized(generalized) => {
             let (callbacks, complete) = (generalized.callbacks.clone(), generalized.complete);
             drop(library);

@@ -109,6 +109,16 @@ pub(crate) fn report_for_leaver(from: MemberId, to: MemberId, bytes: usize, tag:
     runtime::report(&format!("for member {from}, which has left: {}", error.message()));
 }
 
+pub(crate) fn report_unreceived(
+    Envelope { peer: from, label, length, .. }: Envelope,
+    to: MemberId,
+) {
+    let what = describe(length, label.tag);
+    runtime::report(&format!(
+        "member {to} finalised without receiving {what}, partitioned, from {from}"
+    ));
+}
+
 pub(crate) fn report_orphan(Envelope { peer: from, label, length, .. }: Envelope, to: MemberId) {
     if !Channel::is_internal(label.context) {
         let what = describe(length, label.tag);

@@ -10,6 +10,11 @@ impl<B: Buffer> Delivery<B> {
         self.common.matcher.posted().map(|posted| posted.pattern)
     }
 
+    /// The messages that wait for a receive.
+    pub fn unexpected(&mut self) -> impl Iterator<Item = Envelope> {
+        self.common.matcher.unexpected.items_mut().map(|message| message.envelope)
+    }
+
     /// The sends that have not completed, each with whether its peer's domain is cut off.
     pub fn open_sends(&self) -> impl Iterator<Item = (Envelope, bool)> {
         self.pairs.values().flat_map(|pair| {

@@ -221,6 +221,7 @@ impl Membership {
 
     fn set_world(&mut self, world: Arc<Communicator>) {
         self.survivors.retain(|survivors| survivors.size() < world.size());
+        world.follow(&self.world);
         communicator::install(world.clone());
         self.world = world;
     }

@@ -6,16 +6,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
+use std::time::Duration;
 
-use causeway_endpoint::{Label, Mode};
+use causeway_endpoint::{Envelope, Label, Mode, now};
 use causeway_wire::{DomainId, Epoch, MemberId, RankMap, Seat, codec};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use super::FIRST_WORLD;
 use crate::communicator::{Channel, Context};
-use crate::engine::Engine;
+use crate::engine::{Endpoint, Engine};
 use crate::listener::{Heard, Listener};
+use crate::runtime::Library;
 use crate::task::{Io, Task};
 use crate::{Buffer, Result, Status, communicator, letter, returned};
 
@@ -23,6 +25,10 @@ const WITNESSES: usize = 3;
 /// A longer list travels in parts.
 const PART_MESSAGES_MAX: usize = 256;
 const PART_BYTES_MAX: usize = 16 * PART_MESSAGES_MAX + 64;
+
+/// A receipt comes within about a second of its receive.
+const RECEIPT_WAIT: Duration = Duration::from_secs(2);
+const LOOK_GAP: Duration = Duration::from_millis(10);
 
 /// The step of a send to a witness. Those to the first rank are numbered from the next on.
 const PASSED_ON: u32 = 0;
@@ -178,13 +184,17 @@ impl Task for Witness {
     }
 }
 
+fn unreceipted(endpoint: &Endpoint) -> impl Iterator<Item = &Envelope> {
+    endpoint.unsettled().filter(|it| !Channel::is_internal(it.label.context))
+}
+
 /// Sends a leaver's own lists.
 struct Testimony;
 
 impl Task for Testimony {
     fn advance(&mut self, io: &mut Io) -> Option<Result<Status>> {
         let mut lists = BTreeMap::<_, Vec<_>>::new();
-        for sent in io.endpoint.unsettled().filter(|it| !Channel::is_internal(it.label.context)) {
+        for sent in unreceipted(io.endpoint) {
             lists.entry(sent.peer).or_default().push((sent.length, sent.label.tag));
         }
         let (map, sender) = (io.endpoint.map()?.clone(), io.endpoint.member());
@@ -221,6 +231,20 @@ pub(crate) fn serve(engine: &mut Engine) {
 /// For a leaver, just before its seal.
 pub(crate) fn testify(engine: &mut Engine) {
     start(engine, Testimony);
+}
+
+/// For a rank that finalises. A spawned world then leaves, and a job may have any number of them. So it
+/// first waits for the receipts that are due, and witnesses keep nothing of a worker that was heard.
+pub(crate) fn testify_if_spawned(library: &mut Library) {
+    if library.parts().0.world_id == FIRST_WORLD || !library.endpoint().settings().elastic {
+        return;
+    }
+    let until = now() + RECEIPT_WAIT;
+    while unreceipted(library.endpoint()).next().is_some() && now() < until {
+        library.unlocked(|| std::thread::sleep(LOOK_GAP));
+        library.poll();
+    }
+    testify(&mut library.engine());
 }
 
 #[cfg(test)]

@@ -72,6 +72,8 @@ pub(crate) struct Request {
     pub partner: Option<RequestId>,
     /// The bytes that it holds of the allowance for buffered sends.
     pub buffered_bytes: usize,
+    /// A buffered message and the program's request for it name each other. Either may end first.
+    pub twin: Option<RequestId>,
     pub traffic: Option<Traffic>,
     /// The message of a send that was returned, in case the program frees the request and does not look.
     pub returned: Option<Box<Returned>>,
@@ -145,6 +147,7 @@ impl Requests {
             abandoned: false,
             partner: None,
             buffered_bytes: 0,
+            twin: None,
             traffic,
             returned: None,
             unseen: None,
