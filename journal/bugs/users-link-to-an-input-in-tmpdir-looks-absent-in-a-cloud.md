@@ -1,6 +1,6 @@
 # The user's link to an input in home's $TMPDIR looks absent to a rank that starts in a cloud
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/users-link-to-an-input-in-tmpdir-looks-absent-in-a-cloud`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -9,3 +9,10 @@
 - The tester's idea for a fix: fail the job by name when a rank follows an unmarked link to a file that exists in home's scratch directory and not in its own. At the least, name such links as the job starts.
 - Shows: the user links `restart` to $TMPDIR/inputs/restart, on home's scratch disk. A rank that starts in a cloud tests for it, finds nothing, and makes a cold start, with status 0 and no word from `run`. If that directory is not $TMPDIR, it reads the file. A rank that moves there instead is given the file or stopped.
 - Repeats: 4 of 4 runs at f683c38; the control is right. The release 4d4e689 has it too.
+
+## The fix
+
+- Cause: as read.
+- Fix: home tells the mount that the link leads to something in its scratch directory. If the node lacks that, following the link fails the job with the path, and `--files` serves it.
+- Not taken: failing at home, as for `/tmp`. That would stop `ls -l`, a link to `$TMPDIR` itself, and a moved rank whose file came along.
+- Left: below a directory that the node has too, such as `$TMPDIR` itself, a rank finds the node's own files, as it does by the direct path.

@@ -485,6 +485,8 @@ pub enum Answer {
         room: u64,
     },
     Bytes(Bytes),
+    /// A link's text, and its target, which home has in a scratch directory. The node has its own of those.
+    LinkToScratch(Bytes, OsString),
     Sighted(Sighting),
     Found(Finding),
     Entries {

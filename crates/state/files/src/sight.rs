@@ -32,6 +32,8 @@ pub enum Query {
     Want { path: OsString, own: Vec<(u64, Fingerprint)> },
     /// A rank has found nothing at a path where only the node has something.
     Miss(OsString),
+    /// A rank has followed a link to this path in a scratch directory, which only home has. It always fails.
+    Lack(OsString),
     /// A rank lists a directory, in which the node has these names. Positions are home's own.
     List { path: OsString, own: Vec<OsString>, position: u64 },
     /// A rank tries to change this path. It always fails.

@@ -124,17 +124,19 @@ impl Home {
     }
 
     /// Follows a link in the job's directories. One to an input in home's `/tmp` fails here, since the
-    /// node would go on into its own.
-    pub fn examine_served_link(&self, link: &Path) -> io::Result<()> {
-        let is_input = |target: &PathBuf| {
+    /// node would go on into its own. If it leads into any other scratch directory, this gives the target.
+    pub fn examine_served_link(&self, link: &Path) -> io::Result<Option<PathBuf>> {
+        let is_input = |target: &Path| {
             target.is_file() || target.read_dir().is_ok_and(|mut names| names.next().is_some())
         };
         let target = self.resolve(link).map(|(target, _)| target);
-        if let Some(target) = target.filter(|target| self.is_temporary(target)).filter(is_input) {
-            return Err(self.refuse(&target, Refusal::Unserved));
+        if let Some(target) = target.as_ref().filter(|it| self.is_temporary(it) && is_input(it)) {
+            return Err(self.refuse(target, Refusal::Unserved));
         }
         self.follow(link);
-        Ok(())
+        Ok(target.filter(|it| {
+            !self.is_temporary(it) && self.tree.is_scratch(it) && !self.tree.hides(it)
+        }))
     }
 
     fn is_temporary(&self, path: &Path) -> bool {

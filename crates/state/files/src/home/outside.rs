@@ -82,6 +82,7 @@ impl Home {
                 self.tell_of_miss(path.as_ref());
                 return Ok(Answer::Done);
             }
+            Query::Lack(path) => return Err(self.refuse(path.as_ref(), Refusal::Unserved)),
             Query::Change(path, change) => return Err(self.refuse_change(path.as_ref(), change)),
             Query::MayWrite(path) => {
                 // Where home has nothing, the rank has the node's own file, which is read-only.

@@ -43,6 +43,17 @@ pub async fn is_opening(thread: u32) -> Option<bool> {
     use libc::{
         SYS_connect, SYS_creat, SYS_open, SYS_openat, SYS_openat2, SYS_sendmsg, SYS_sendto,
     };
+    let openings =
+        [SYS_open, SYS_openat, SYS_openat2, SYS_creat, SYS_connect, SYS_sendto, SYS_sendmsg];
+    Some(openings.contains(&system_call(thread).await?))
+}
+
+/// Whether this thread only wants a link's text. In doubt, it may be following the link.
+pub async fn is_reading_link(thread: u32) -> bool {
+    matches!(system_call(thread).await, Some(libc::SYS_readlink | libc::SYS_readlinkat))
+}
+
+async fn system_call(thread: u32) -> Option<libc::c_long> {
     let look = move || loop {
         let call = fs::read_to_string(format!("/proc/{thread}/syscall")).ok()?;
         // It has made its request, and is about to sleep.
@@ -51,10 +62,7 @@ pub async fn is_opening(thread: u32) -> Option<bool> {
         }
         std::thread::yield_now();
     };
-    let looked = tokio::time::timeout(PATIENCE, tokio::task::spawn_blocking(look)).await;
-    let openings =
-        [SYS_open, SYS_openat, SYS_openat2, SYS_creat, SYS_connect, SYS_sendto, SYS_sendmsg];
-    Some(openings.contains(&looked.ok()?.ok()??))
+    tokio::time::timeout(PATIENCE, tokio::task::spawn_blocking(look)).await.ok()?.ok()?
 }
 
 /// The files that a rank and all its processes could use with no further call that names them.

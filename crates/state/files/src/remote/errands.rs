@@ -18,7 +18,7 @@ use super::by_number::DIRECTORY_NAME;
 enum Errand {
     /// With the volume's place among the file systems.
     DropPages(usize, INodeNo, Sender<()>),
-    Visit(PathBuf, oneshot::Sender<()>),
+    Visit(PathBuf, oneshot::Sender<bool>),
     End(io::Result<()>),
 }
 
@@ -42,11 +42,11 @@ impl Errands {
         let _ = wait.recv();
     }
 
-    /// Walks a path as the ranks would.
-    pub async fn visit(self, path: PathBuf) {
+    /// Walks a path as the ranks would, and says whether it leads anywhere.
+    pub async fn visit(self, path: PathBuf) -> bool {
         let (done, wait) = oneshot::channel();
         let _ = self.0.send(Errand::Visit(path, done));
-        let _ = wait.await;
+        wait.await.unwrap_or(false)
     }
 
     pub fn end(&self, result: io::Result<()>) {
@@ -77,9 +77,9 @@ impl Runner {
                 // Its lookups may need pages dropped.
                 Errand::Visit(path, done) => {
                     let _ = std::thread::Builder::new().spawn(move || {
-                        let _ =
+                        let found =
                             rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
-                        done.send(())
+                        done.send(found.is_ok())
                     });
                 }
                 Errand::End(result) => return result,

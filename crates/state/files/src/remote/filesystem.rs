@@ -140,7 +140,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn readlink(&self, caller: &Caller, ino: INodeNo, reply: ReplyData) {
-        self.0.read_link(self.0.horizon(caller.pid()), ino, self.reply(caller, reply, data));
+        self.0.read_link(caller.pid(), ino, self.reply(caller, reply, data));
     }
 
     fn mkdir(

@@ -357,33 +357,6 @@ impl Volume {
         is_current && (access == libc::F_OK as u32 || inode.permits(access))
     }
 
-    pub fn read_link(
-        self: &Arc<Self>,
-        horizon: Horizon,
-        number: INodeNo,
-        then: impl FnOnce(Outcome) + Send + 'static,
-    ) {
-        let mut state = self.state();
-        let inode = state.inodes.get(number);
-        if let Some(real) = inode.redirection.clone() {
-            return then(Ok(Answer::Bytes(real.into_os_string().into_encoded_bytes().into())));
-        }
-        let changed = inode.current(horizon).map(|known| known.stat.changed);
-        if let Some((_, contents)) =
-            inode.link_contents.clone().filter(|link| Some(link.0) == changed)
-        {
-            return then(Ok(Answer::Bytes(contents)));
-        }
-        let volume = self.clone();
-        drop(state);
-        self.call_about(number, Request::ReadLink, move |outcome| {
-            if let (Ok(Answer::Bytes(contents)), Some(changed)) = (&outcome, changed) {
-                volume.state().inodes.get(number).link_contents = Some((changed, contents.clone()));
-            }
-            then(outcome);
-        });
-    }
-
     /// What this thread can have been told of.
     pub fn horizon(&self, thread: u32) -> Horizon {
         self.session.fence.horizon(session_of(thread))

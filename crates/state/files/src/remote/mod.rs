@@ -16,6 +16,7 @@ mod holds;
 mod inodes;
 mod knowledge;
 mod leases;
+mod links;
 mod listing;
 mod locks;
 mod lookup;

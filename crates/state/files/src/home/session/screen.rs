@@ -9,7 +9,7 @@ use rustix::fs::{Access, Mode, OFlags};
 use rustix::io::Errno;
 
 use super::Session;
-use crate::descriptors::{open_plain, path_of, reopen};
+use crate::descriptors::{link_contents, open_plain, path_of, reopen};
 use crate::home::keys::{SEARCHED_BYTES_MAX, holds_key, starts_with_key};
 use crate::home::outside::{Refusal, is_exhaustion};
 use crate::home::tree::name_of;
@@ -88,8 +88,11 @@ impl Session {
                     })?
                 }
             }
-            Request::ReadLink(Target::Path(path)) if home.tree.holds(path.as_ref()) => {
-                home.examine_served_link(path.as_ref())?
+            Request::ReadLink(link @ Target::Path(path)) if home.tree.holds(path.as_ref()) => {
+                if let Some(target) = home.examine_served_link(path.as_ref())? {
+                    let text = link_contents(&*self.files.find(home, link)?)?.into_encoded_bytes();
+                    return Ok(Some(Answer::LinkToScratch(text.into(), target.into())));
+                }
             }
             Request::List { target: Target::Path(path), .. }
             | Request::MakeDirectory { path, .. }
