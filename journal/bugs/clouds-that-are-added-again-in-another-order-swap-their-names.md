@@ -18,4 +18,6 @@ The cause was as read. The rule that a name passes to the higher generation held
 
 That was not enough once generations differed by seconds. A whole file raised both old entries first, and the older newcomer then met a namesake that looked newer. News is merged newest first.
 
+The script then still failed, and showed a second cause. Until home's relay has read the new file, it admitted the new clouds under the old names, since their generations are higher. That lasts a second in the script, and for good if the file is not copied. A greeting now carries the domain's name, and newer credentials under another name are refused. The name alone cannot be the test, or a domain could not be renamed. The registrars take new names at once, and not at their next tick.
+
 Sending all domains in one notice would have mended the swap, but not a host that has only one half of it from a witness.

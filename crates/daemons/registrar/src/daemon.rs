@@ -41,6 +41,7 @@ pub async fn serve(
     gauges: watch::Sender<Gauges>,
 ) -> anyhow::Result<Infallible> {
     let mut clock = Clock::new(RAFT_TICK);
+    let mut clusters = mesh.clusters();
     let config = Config {
         own: mesh.id(),
         registrars: mesh.cluster().registrar_ids(),
@@ -77,8 +78,8 @@ pub async fn serve(
             }
             (aggregator, link) = aggregators.next() => registrar.handle_aggregator(aggregator, link, clock.now()),
             (command, link) = commands.next() => registrar.handle_command(command, link, clock.now()),
+            Ok(()) = clusters.changed() => registrar.set_domain_names(domain_names(&mesh)),
             now = clock.tick() => {
-                registrar.set_domain_names(domain_names(&mesh));
                 registrar.set_lacks_relay(mesh.reach().borrow().relays.is_empty());
                 registrar.tick(now);
                 let jobs = registrar.registry().map(|registry| registry.live().clone());

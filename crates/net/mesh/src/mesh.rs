@@ -132,6 +132,7 @@ impl Mesh {
         let port = listeners.first().map(TcpListener::local_addr).transpose()?;
         let greeting = Greeting {
             name: name.to_owned(),
+            domain_name: entry.name.clone(),
             incarnation: rand::random(),
             port: port.map_or(0, |address| address.port()),
             session: 0,

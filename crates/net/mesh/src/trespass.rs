@@ -35,7 +35,14 @@ fn tls(cluster: &Cluster, domain: &str, role: Role) -> Tls {
 }
 
 fn greeting(name: &str) -> Greeting {
-    Greeting { name: name.to_owned(), incarnation: 1, port: 0, session: 1, purpose: Purpose::Hop }
+    Greeting {
+        name: name.to_owned(),
+        domain_name: "east".into(),
+        incarnation: 1,
+        port: 0,
+        session: 1,
+        purpose: Purpose::Hop,
+    }
 }
 
 async fn socket(cluster: &Cluster) -> TcpStream {

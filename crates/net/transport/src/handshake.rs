@@ -27,6 +27,8 @@ pub type Connection = TlsStream<BufReader<TcpStream>>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Greeting {
     pub name: String,
+    /// What its own cluster file calls its domain.
+    pub domain_name: String,
     /// Random for each start of a host.
     pub incarnation: u64,
     /// Where it listens, or zero.
@@ -141,6 +143,15 @@ fn identify(
 ) -> anyhow::Result<Peer> {
     let grant = grant_of(connection.get_ref().1.peer_certificates())?;
     check_grant(grant, cluster)?;
+    // Newer credentials under another name are those of a new domain, which has a deleted one's id.
+    if let Some(known) = cluster.domain(grant.domain) {
+        ensure!(
+            grant.generation == known.generation || greeting.domain_name == known.name,
+            "domain {} is still {} in the cluster file; copy the new file to home's relays",
+            grant.domain.0,
+            known.name
+        );
+    }
     check_name(&greeting.name).map_err(anyhow::Error::msg)?;
     let id = HostId::new(grant.domain, grant.role, &greeting.name);
     let address = SocketAddr::new(address.ip().to_canonical(), address.port());
