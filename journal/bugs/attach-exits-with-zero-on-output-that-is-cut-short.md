@@ -1,6 +1,6 @@
 # `attach` prints part of a job's output and exits with 0, with no word, if the stored output has lost its end
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/attach-exits-with-zero-on-output-that-is-cut-short`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -10,3 +10,6 @@
 A detached job prints 200,000 lines and succeeds. The script then truncates its transcript, which stands in for the power cut.
 `attach` waits for 15 s, prints about 80,000 lines, writes nothing to standard error and exits with 0.
 It showed in 2 of 2 runs, and the control is right. The last release has it too.
+
+Both of the tester's ideas were taken. A console syncs the transcript before it marks the spool finished, at the cost of one sync at the job's end. If a finished spool has no last entry, `attach` says that it is cut short and exits with at least 1.
+An unfinished one belongs to a job whose consoles all died, and keeps the log's status.

@@ -136,7 +136,7 @@ impl Snapshot {
     }
 
     /// Whether a job could go back to it without the nodes that are `gone`.
-    pub(crate) fn survives(&self, gone: impl Fn(NodeId) -> bool) -> bool {
+    pub fn survives(&self, gone: impl Fn(NodeId) -> bool) -> bool {
         let left = |set| self.confirmed(set).filter(|&node| !gone(node));
         self.is_safe() && self.sets.iter().all(|set| set.fatal_losses(left(set)) > 0)
     }

@@ -43,6 +43,8 @@ pub struct Undone {
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Obstacle {
     pub cause: String,
+    /// False if another file has an open one's name, since an equal copy may do.
+    pub is_certain: bool,
     state: [u64; 3],
 }
 
@@ -159,7 +161,7 @@ impl Journal {
     /// What would stop a rollback to this snapshot, as far as that shows without a look at any file's bytes.
     /// The ledgers are read before the files, so while the job runs only one that is found twice is true.
     pub fn obstacles(&self, snapshot: SnapshotId) -> BTreeSet<Obstacle> {
-        let lasting = |cause| Obstacle { cause, state: [0; 3] };
+        let lasting = |cause| Obstacle { cause, is_certain: true, state: [0; 3] };
         let find = || {
             let surveys = self.stores.iter().map(|store| Rollback::survey(store, snapshot));
             let (rollbacks, mut found) =
@@ -167,12 +169,15 @@ impl Journal {
             let pasts = Vec::from_iter(rollbacks.iter().map(|rollback| &rollback.past));
             for rollback in &rollbacks {
                 let certain = rollback.clashes()?.into_iter().filter(|clash| clash.is_certain);
-                found.extend(certain.map(|it| Obstacle { cause: it.to_string(), state: it.state }));
+                found.extend(
+                    certain.map(|it| Obstacle { state: it.state, ..lasting(it.to_string()) }),
+                );
                 for name in open_files::missing(rollback.first_interval(), &pasts)? {
-                    let name = name.display();
-                    found.insert(lasting(format!(
-                        "{name}, which a rank had open then, has been moved, removed or replaced"
-                    )));
+                    let cause = format!(
+                        "{}, which a rank had open then, has been moved, removed or replaced",
+                        name.display()
+                    );
+                    found.insert(Obstacle { is_certain: !name.exists(), ..lasting(cause) });
                 }
             }
             io::Result::Ok(found)

@@ -32,7 +32,7 @@ pub use self::node_list::NodeList;
 use self::plan::Plan;
 pub use self::pool::{pool, pool_of_names};
 pub use self::progress::LINKS_WAIT;
-pub use self::recovery::snapshot;
+pub use self::recovery::{OBSTACLE_SERVICE, snapshot};
 pub use self::report::{PENDING, REFUSED, Report, UNSTOPPED};
 pub use self::reunion::reunite_on_request;
 use self::review::Review;

@@ -1,6 +1,7 @@
 //! Carries the standard streams of a job's ranks between their keepers and the console.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::io;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
@@ -94,6 +95,8 @@ impl LocalJob {
         mut queue: mpsc::UnboundedReceiver<(ToConsole, Changes)>,
         contact: Rc<RefCell<Contact>>,
     ) {
+        // What followed a gap would be spliced to what came before it.
+        let mut cut_short = BTreeSet::new();
         loop {
             let console = self.replica().await.console();
             let stream = self.node.mesh.connect(console, TERMINAL_SERVICE, Lane::Small);
@@ -102,9 +105,10 @@ impl LocalJob {
             let send = async {
                 while let Some((mut message, changes)) = queue.recv().await {
                     // A line such as "checkpoint saved" must not be seen unless it is true.
-                    if let ToConsole::Output(_, chunk) = &mut message
-                        && !changes.settled().await
+                    if let ToConsole::Output(copy, chunk) = &mut message
+                        && (cut_short.contains(&(*copy, chunk.channel)) || !changes.settled().await)
                     {
+                        cut_short.insert((*copy, chunk.channel));
                         chunk.bytes.clear();
                     }
                     // A call that cannot be undone waits until the console has confirmed its notice,

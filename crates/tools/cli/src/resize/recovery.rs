@@ -2,16 +2,23 @@
 
 use std::collections::BTreeSet;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use causeway_membership::{Job, Outcome};
 use causeway_membership_driver::Client;
 use causeway_placement::Share;
-use causeway_wire::DomainId;
+use causeway_wire::{DomainId, Lane};
 
 use super::node_list::NodeList;
 use super::report::Report;
 use crate::Globals;
+
+/// `shrink --abandon` sends the console a snapshot's id, and gets what would stop a rollback to it, if anything.
+pub const OBSTACLE_SERVICE: &str = "obstacle";
+
+/// The console must read the whole journal. If it has not answered by then, the rollback will find out.
+const OBSTACLE_WAIT: Duration = Duration::from_secs(60);
 
 pub fn snapshot(job: &str, globals: &Globals) -> anyhow::Result<ExitCode> {
     super::conclude(globals, false, async |client, _, _, _| {
@@ -39,9 +46,30 @@ pub async fn abandon(
     let nodes = job.hosts().iter().filter(|node| domains.contains(&node.domain()));
     let ranks = job.map().seats().iter().filter(|seat| domains.contains(&seat.node.domain()));
     let released = NodeList::new(nodes.map(|&node| (node, job.node_name(node).to_owned())));
-    report.plan_abandonment(ranks.count(), released);
+    let ranks = ranks.count();
+    report.plan_abandonment(ranks, released);
+    if ranks > 0
+        && let Some(cause) = find_obstacle(client, job, &domains).await
+    {
+        return super::refuse(format!(
+            "the job could not roll back, since {cause}; mend that, wait for the ranks, or use `causeway cancel --force`"
+        ));
+    }
     if is_dry_run {
         return Ok(None);
     }
     Ok(Some(client.abandon_domains(job.id(), domains).await))
+}
+
+/// A rollback that fails ends the job, whose ranks may yet be heard again.
+async fn find_obstacle(client: &Client, job: &Job, domains: &BTreeSet<DomainId>) -> Option<String> {
+    let mut snapshots = job.snapshots().iter().rev();
+    let snapshot = snapshots.find(|it| it.survives(|node| domains.contains(&node.domain())))?;
+    let stream = client.mesh().connect(job.console(), OBSTACLE_SERVICE, Lane::Control);
+    let (mut reader, mut writer) = stream.messages();
+    let exchange = async {
+        writer.send(&snapshot.id).await?;
+        reader.expect().await
+    };
+    tokio::time::timeout(OBSTACLE_WAIT, exchange).await.ok()?.ok()?
 }

@@ -38,17 +38,22 @@ pub async fn attach(client: &Client, name: &str, label: bool) -> anyhow::Result<
     // A machine that shuts down sends the others, and the job is to outlive this one.
     let signals = Signals::catch(&[libc::SIGINT, libc::SIGQUIT, libc::SIGUSR1, libc::SIGUSR2])?;
     let follow = async {
+        let mut is_cut_short = false;
         if let Some(spool) = job.console_site().and_then(|site| site.spool.clone()) {
             let (versions, spool) = (versions.clone(), PathBuf::from(spool));
-            let mut closed_since = None;
+            let (mut closed_since, read) = (None, spool.clone());
             let is_abandoned = move || {
                 (versions.borrow().is_closed() || versions.has_changed().is_err())
                     && closed_since.get_or_insert_with(Instant::now).elapsed() > FINISH_TIME_MAX
             };
             if let Some(status) =
-                spawn_blocking(move || print(&spool, label, is_abandoned)).await??
+                spawn_blocking(move || print(&read, label, is_abandoned)).await??
             {
                 return Ok(status);
+            }
+            is_cut_short = spool::is_finished(&spool);
+            if is_cut_short {
+                eprintln!("causeway: the job's output in {} is cut short", spool.display());
             }
         } else {
             eprintln!(
@@ -56,7 +61,7 @@ pub async fn attach(client: &Client, name: &str, label: bool) -> anyhow::Result<
             );
         }
         let job = versions.wait_for(|job| job.is_closed()).await.ok().context(JOB_FORGOTTEN)?;
-        Ok(supervise::conclude(&job))
+        Ok(supervise::conclude(&job).max(is_cut_short.into()))
     };
     tokio::select! {
         status = follow => status,

@@ -9,8 +9,9 @@ use causeway_keeper::Channel;
 use causeway_membership::messages::{ConsoleRequest, ProtectionRequest};
 use causeway_membership::{Job, Outcome, RollbackStep, Snapshot, SnapshotStep};
 use causeway_membership_driver::Client;
+use causeway_mesh::Listener;
 use causeway_undo::{Journal, Places};
-use causeway_wire::{Change, SnapshotId, Timeline};
+use causeway_wire::{Change, Role, SnapshotId, Timeline};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -19,6 +20,7 @@ use super::book::Book;
 use super::input::Feeder;
 use super::tenure::Tenure;
 use super::transcript::Entry;
+use crate::resize::OBSTACLE_SERVICE;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -102,6 +104,9 @@ impl Protector {
     /// Does what each version of the job asks of the console.
     pub async fn follow(self: Arc<Self>, client: Client, mut versions: watch::Receiver<Arc<Job>>) {
         tokio::spawn(self.clone().tidy(versions.clone()));
+        tokio::spawn(
+            self.clone().answer_inquiries(client.mesh().listen(OBSTACLE_SERVICE), versions.clone()),
+        );
         tokio::spawn(self.clone().audit(versions.clone()));
         tokio::spawn(self.clone().renew_snapshot(client.clone(), versions.clone()));
         let mut progress = Progress { announced: self.first_timeline, ..Progress::default() };
@@ -263,6 +268,46 @@ impl Protector {
                 let _ = spawn_blocking(move || book.say(text)).await;
             }
         }
+    }
+
+    /// Tells an operator who is about to abandon a domain whether that would end the job.
+    async fn answer_inquiries(
+        self: Arc<Self>,
+        mut listener: Listener,
+        versions: watch::Receiver<Arc<Job>>,
+    ) {
+        loop {
+            let (this, versions, stream) =
+                (self.clone(), versions.clone(), listener.accept().await);
+            if stream.peer().role() != Role::Operator {
+                stream.abort();
+                continue;
+            }
+            tokio::spawn(async move {
+                let (mut reader, mut writer) = stream.messages();
+                let (snapshot, timeline) = (reader.expect().await?, versions.borrow().timeline());
+                let cause = spawn_blocking(move || this.certain_obstacle(snapshot)).await?;
+                // What was seen during a rollback, or as a snapshot was dropped, proves nothing.
+                let job = versions.borrow().clone();
+                let is_steady = job.rollback().is_none()
+                    && job.timeline() == timeline
+                    && job.snapshot(snapshot).is_some();
+                writer.send(&cause.filter(|_| is_steady)).await?;
+                reader.receive().await.map(drop)
+            });
+        }
+    }
+
+    fn certain_obstacle(&self, snapshot: SnapshotId) -> Option<String> {
+        if let Some(effect) = self.book.open().effects_since(snapshot, Channel::Irreversible).next()
+        {
+            return Some(format!("something cannot be undone ({effect})"));
+        }
+        let mut suspects = self.journal.obstacles(snapshot);
+        suspects.retain(|it| it.is_certain);
+        suspects.first()?;
+        std::thread::sleep(AUDIT_PERIOD_MIN);
+        self.journal.obstacles(snapshot).intersection(&suspects).next().map(|it| it.cause.clone())
     }
 
     fn mark(&self, timeline: Timeline, snapshot: SnapshotId) -> Result<(), String> {

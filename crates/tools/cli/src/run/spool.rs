@@ -50,6 +50,8 @@ pub fn is_begun(directory: &Path) -> bool {
 
 /// For when the last entry is written. Nobody needs the input then.
 pub fn finish(directory: &Path) -> io::Result<()> {
+    let mut generations = (0..).take_while(|&generation| exists(directory, generation));
+    generations.try_for_each(|generation| File::open(path(directory, generation))?.sync_all())?;
     std::fs::remove_file(input_path(directory))
 }
 
