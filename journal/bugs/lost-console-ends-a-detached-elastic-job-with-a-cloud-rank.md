@@ -16,3 +16,6 @@
 
 No fix has been tried. A mount's session, inode numbers, locks and unconfirmed writes go with the console, so the mount itself must say whether it can begin afresh.
 Refusing `--detach` for such jobs would take away more than the fault does.
+
+A smaller step was weighed: count a node as served only from its first call that leaves something at home, and let a new console adopt any other session. But a look-up leaves a held handle, and a read of a file outside the job's
+directories leaves blocks that only the old console can serve. A rank that had opened nothing could then get `ESTALE` or `EIO`, where today the job ends with a clear cause. The mount must drop all that it knows when its console changes.
