@@ -127,6 +127,19 @@ Asking at each use made a rank at home, which sent no message, wait through a cu
 
 The grantor's mark is a file beside the records, so it outlives its agent and a keeper finds it with one `stat`. The first look at a name in an epoch still asks, and only a name that is asked about twice is leased, or each of `mkstemp`'s would leave a mark.
 
+### Directories after a meeting
+
+Two directories of one name became one. So one rank's `mkdir` failed for a stranger's, its `rmdir` took the stranger's away, and its listing showed the stranger's files.
+
+| Way | Why not |
+|---|---|
+| Stop the job, as for files | `mkdir -p $TMPDIR/work` on every node is ordinary, and every `shrink` would end such a job |
+| An instance for each origin | A rank that runs cannot be given one, and the name may be made long after the move |
+| **One directory, and a mark for each origin that has it** | Chosen. The keeper answers `mkdir`, `rmdir`, looks and listings for the rank's origin |
+
+A node's keepers take a lock on the store for `mkdir` and `rmdir`, and make the `rmdir` themselves. Otherwise one could remove the directory just after a stranger was told that it had made it.
+A look in the instant in which a stranger makes the directory may still see it. A rank that then makes a name in it is marked as having it.
+
 ### One name on every node
 
 Stopping at a meeting made a job that writes `$TMPDIR/progress` on every node unable to lose one.

@@ -1,6 +1,6 @@
 # A listing of $TMPDIR shows the files of a rank that began on another node
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/listing-shows-the-temporary-files-of-a-rank-from-another-node`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -9,3 +9,12 @@
 - The tester's idea for a fix: let the keeper answer the listing without the names whose record is a stranger's.
 - Shows: two ranks on two nodes each make $TMPDIR/done.RANK, and are moved to one node. Each then finds both names, with status 0, so a count of the node's finished ranks is wrong. A clean-up by `rm -r` of a directory that both have is killed for the same reason.
 - Repeats: 3 of 3 runs at f683c38; the control is right. The release 4d4e689 has it too.
+
+## The fix
+
+The cause was as the tester read it. The keeper answers each listing of a temporary directory, and leaves out what only a stranger has. See [the journal](../temporary-files.md#directories-after-a-meeting).
+
+The first try chose the names before the directory was read, and showed a file that was made in between. It also took a file for the rank's own once a snapshot had counted it as a neighbour's.
+
+- Cost: once a rank has come or gone, about ten calls of the keeper's for each name that is listed.
+- Other test: `ranks_that_a_move_brings_together_each_make_and_remove_a_directory_of_one_name`.

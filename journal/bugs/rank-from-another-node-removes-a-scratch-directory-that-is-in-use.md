@@ -1,6 +1,6 @@
 # A rank from another node removes a scratch directory that its new neighbour still needs
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/rank-from-another-node-removes-a-scratch-directory-that-is-in-use`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -9,3 +9,7 @@
 - The tester's idea for a fix: record each origin that has a directory. When one removes or renames it, stop the job, or make it again for the others at their next use.
 - Shows: two ranks on two nodes each make $TMPDIR/work, and are moved to one node. Rank 0 uses its directory and removes it. Rank 1 then cannot create its file ("Directory nonexistent"), and its record is missing, with status 0 and no word from `run`.
 - Repeats: 3 of 3 runs at f683c38; the control is right. The release 4d4e689 has it too.
+
+## The fix
+
+The cause was as the tester read it. A directory is removed only for the last origin that has it, and is absent for the others. Renaming one that a stranger has too stops the job. See [the journal](../temporary-files.md#directories-after-a-meeting).

@@ -1,6 +1,6 @@
 # Ranks that a move brings onto one node share one lock in $TMPDIR, and one skips its work
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/ranks-brought-together-share-one-lock-and-one-skips-its-work`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -9,3 +9,7 @@
 - The tester's idea for a fix: stop a rank whose `mkdir` meets a directory that a stranger has made, or let it succeed once for each origin. `mkdir -p` must still pass.
 - Shows: each node's leader is whoever makes $TMPDIR/lock, and it appends that node's record. Two ranks begin on two nodes and are moved to one, as a shrink does. The second gets EEXIST, and its record is missing, with status 0 and no warning.
 - Repeats: 3 of 3 runs at f683c38; the control is right. The release 4d4e689 has it too.
+
+## The fix
+
+The cause was as the tester read it. `mkdir` succeeds once for each origin, also when two try at the same moment. See [the journal](../temporary-files.md#directories-after-a-meeting).

@@ -67,6 +67,26 @@ fn former_neighbours_find_each_others_pids_alive_and_a_signal_stops_the_job() {
 }
 
 #[test]
+fn ranks_that_a_move_brings_together_each_make_and_remove_a_directory_of_one_name() {
+    let world = World::start("east-0,east-1", 2, "obeys");
+    world.lab.resize("move j 0-1:home-0").done();
+    let rounds = "set -e; cd $TMPDIR; for n in $(seq 30); do mkdir work
+        touch work/$$; [ \"$(ls work)\" = $$ ]; rm -r work; done";
+    world.lab.write("first-orders", rounds);
+    world.obey(rounds);
+    assert!(!world.temporary.path().join("work").exists());
+
+    world.lab.write("first-orders", "mkdir $TMPDIR/work");
+    world.obey("mkdir $TMPDIR/work");
+    world.lab.write("first-orders", "test -d $TMPDIR/work");
+    world.obey("rmdir $TMPDIR/work");
+    world.obey("test ! -e $TMPDIR/work && [ -z \"$(ls $TMPDIR | grep work)\" ]");
+    world.lab.resize("move j 1:east-0").done();
+    world.obey("mkdir $TMPDIR/work");
+    world.finish();
+}
+
+#[test]
 fn ranks_that_a_rollback_brings_together_keep_their_own_files_of_one_name() {
     let world = World::start("east-0,east-1", 2, "obeys");
     world.lab.write("stage", "cd $1; truncate -s 65M mesh; chmod 644 mesh; touch -d @17 mesh");

@@ -1,6 +1,6 @@
 //! Sees the rank's file calls and commands, and makes sure that a rollback can deal with each.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::PathBuf;
@@ -12,7 +12,7 @@ use causeway_files::{GuardPlan, LeaseGuard, UNCOVERED};
 use causeway_temporary::{Covered, Guard, Objection};
 use causeway_undo::{Caller, Places, Recorder, Refusal};
 use causeway_watch::mounted::Mounts;
-use causeway_watch::{Call, Intent, Naming, RemoteEntry, Watched, Watcher};
+use causeway_watch::{Amendment, Call, Intent, Naming, Watched, Watcher};
 use causeway_wire::Timeline;
 use rustix::event::EventfdFlags;
 use serde::{Deserialize, Serialize};
@@ -166,8 +166,12 @@ impl causeway_watch::Observer for Observer {
         leased.filter(|_| !self.temporary.is_disturbed())
     }
 
-    fn remote_entries(&mut self) -> Vec<RemoteEntry> {
-        self.temporary.take_remote_entries()
+    fn amendment(&mut self) -> Option<Amendment> {
+        self.temporary.take_amendment()
+    }
+
+    fn shows(&self, name: &OsStr) -> bool {
+        self.temporary.shows(name)
     }
 
     fn before_partial_listing(&mut self) {

@@ -2,10 +2,11 @@
 //! that holds a store, the link count of a file that a store keeps, and a file's [group](crate::groups).
 //! Also completes a listing with names that lie on other nodes.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
 use std::mem::{MaybeUninit, offset_of};
+use std::os::unix::ffi::OsStrExt;
 
 use rustix::fs::{FileType, RawDir};
 use rustix::io::Errno;
@@ -28,6 +29,14 @@ pub struct RemoteEntry {
     pub name: OsString,
     pub inode: u64,
     pub mode: u32,
+}
+
+/// How a call on a temporary name must differ from what the kernel would make of it.
+pub enum Amendment {
+    /// Its observer is asked about each name. Unless it `is_needed`, the kernel's would have done a moment ago.
+    Listing { added: Vec<RemoteEntry>, is_needed: bool },
+    /// The call does not run.
+    Outcome(io::Result<()>),
 }
 
 /// What the watcher does in the place of the kernel.
@@ -76,7 +85,7 @@ fn list(
     Some(stores).filter(|stores| stores.are_in(&thread.descriptor(descriptor)))?;
     let mut directory = File::from(thread.duplicate(descriptor).ok()?);
     let start = directory.stream_position().ok()?;
-    let listed = visible_entries(&directory, length.min(LISTING_BYTES_MAX));
+    let listed = visible_entries(&directory, length.min(LISTING_BYTES_MAX), |_| true);
     // The kernel will then meet the same error.
     let bytes = listed.inspect_err(|_| _ = directory.seek(SeekFrom::Start(start))).ok()?;
     Some(Answer { result: bytes.len() as i64, bytes, address })
@@ -84,7 +93,7 @@ fn list(
 
 /// Answers `getdents64`, with the remote entries in a listing's first part. It fails if they do not fit there.
 pub fn list_with(
-    remote: &[RemoteEntry],
+    (remote, is_shown): (&[RemoteEntry], impl Fn(&OsStr) -> bool),
     thread: Thread,
     [descriptor, address, length, ..]: [u64; 6],
 ) -> io::Result<Answer> {
@@ -97,18 +106,22 @@ pub fn list_with(
         }
     }
     let room = (length as u32 as usize).min(LISTING_BYTES_MAX).saturating_sub(bytes.len());
-    bytes.extend(visible_entries(&directory, room)?);
+    bytes.extend(visible_entries(&directory, room, is_shown)?);
     Ok(Answer { result: bytes.len() as i64, bytes, address })
 }
 
-/// The next entries that are not stores. There are none only at the end.
-fn visible_entries(directory: &File, length: usize) -> io::Result<Vec<u8>> {
+/// The next entries that are shown, and are not stores. There are none only at the end.
+fn visible_entries(
+    directory: &File,
+    length: usize,
+    is_shown: impl Fn(&OsStr) -> bool,
+) -> io::Result<Vec<u8>> {
     let mut buffer = vec![MaybeUninit::uninit(); length];
     let (mut entries, mut bytes) = (RawDir::new(directory, &mut buffer), Vec::new());
     while bytes.is_empty() || !entries.is_buffer_empty() {
         let Some(entry) = entries.next().transpose()? else { break };
         let name = entry.file_name().to_bytes();
-        if !name.starts_with(STORE_PREFIX.as_bytes()) {
+        if !name.starts_with(STORE_PREFIX.as_bytes()) && is_shown(OsStr::from_bytes(name)) {
             push_entry(
                 &mut bytes,
                 (entry.ino(), entry.next_entry_cookie()),

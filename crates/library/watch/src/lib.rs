@@ -23,7 +23,7 @@ mod thread;
 mod unwatched;
 
 pub use call::{Call, Edit, Found, handle_of, is_dead_end, is_local, is_unwritable};
-pub use conceal::RemoteEntry;
+pub use conceal::{Amendment, RemoteEntry};
 pub use filter::Watched;
 pub use groups::UNMAPPED;
 pub use handover::{Watcher, is_watched, submit};

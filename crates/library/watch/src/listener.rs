@@ -1,5 +1,6 @@
 //! The watcher's end of a filter.
 
+use std::ffi::OsStr;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags, poll};
 
 use crate::call::Call;
-use crate::conceal::{self, Answer, RemoteEntry};
+use crate::conceal::{self, Amendment, Answer};
 use crate::decode::Decoder;
 use crate::filter::{self, Watched};
 use crate::groups::Groups;
@@ -37,12 +38,17 @@ pub trait Observer: Send + 'static {
         Some(Vec::new())
     }
 
-    /// What must be added to the listing that it has just been shown.
-    fn remote_entries(&mut self) -> Vec<RemoteEntry> {
-        Vec::new()
+    /// For the call that it has just been shown.
+    fn amendment(&mut self) -> Option<Amendment> {
+        None
     }
 
-    /// Those cannot be added, and the call runs without them when this returns.
+    /// Whether an amended listing has this name, which the kernel has just given.
+    fn shows(&self, _name: &OsStr) -> bool {
+        true
+    }
+
+    /// A listing cannot be amended, and runs as it is when this returns.
     fn before_partial_listing(&mut self) {}
 }
 
@@ -159,20 +165,23 @@ pub fn listen(
         // A store that keeps files is only where they are changed directly.
         let may_differ =
             watched == Watched::Lookups || i64::from(notice.data.nr) == libc::SYS_getdents64;
-        let remote = observer.remote_entries();
-        let own = match (may_answer, is_question) {
-            _ if !remote.is_empty() => {
-                let listing =
-                    may_answer.then(|| conceal::list_with(&remote, thread, notice.data.args));
+        let own = match (observer.amendment(), may_answer, is_question) {
+            (Some(Amendment::Outcome(outcome)), ..) => Some(Answer::of(outcome.map(|()| 0))),
+            (Some(Amendment::Listing { added, is_needed }), ..) => {
+                let shows = |name: &OsStr| observer.shows(name);
+                let listing = may_answer
+                    .then(|| conceal::list_with((&added, shows), thread, notice.data.args));
                 let listing = listing.and_then(Result::ok);
-                if listing.is_none() && held.is_waiting() {
+                if is_needed && listing.is_none() && held.is_waiting() {
                     observer.before_partial_listing();
                 }
                 listing
             }
-            (true, true) => Some(grant_permit(&mut observer, watched, mounts, address)),
-            (true, false) if may_differ => conceal::answer((stores, &groups), thread, &notice.data)
-                .or_else(|| groups.change_owner(thread, &notice.data)),
+            (None, true, true) => Some(grant_permit(&mut observer, watched, mounts, address)),
+            (None, true, false) if may_differ => {
+                conceal::answer((stores, &groups), thread, &notice.data)
+                    .or_else(|| groups.change_owner(thread, &notice.data))
+            }
             _ => None,
         };
         let own =

@@ -16,6 +16,8 @@ pub struct Naming {
     pub intent: Intent,
     /// Whether the call goes on through a link at the end of the path.
     pub follows: bool,
+    /// Whether it is `mkdir` or `rmdir`.
+    pub is_for_directory: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -93,7 +95,11 @@ impl Naming {
             }
             _ => return None,
         };
-        Some(Self { thread: thread.0, path: path(directory, address)?, intent, follows })
+        let is_for_directory =
+            matches!(number, libc::SYS_mkdir | libc::SYS_mkdirat | libc::SYS_rmdir)
+                || number == libc::SYS_unlinkat && has(third, AtFlags::REMOVEDIR);
+        let path = path(directory, address)?;
+        Some(Self { thread: thread.0, path, intent, follows, is_for_directory })
     }
 }
 

@@ -3,18 +3,19 @@
 mod claims;
 mod kin;
 mod leftovers;
+mod meetings;
+mod recording;
 mod sharing;
 
 use std::collections::{HashMap, HashSet};
-use std::fs::Metadata;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use causeway_checkpoint::temporary::{
-    ACCESS_LIST, ARRIVING, Deed, Entry, JournalRecord, RELEASED, Stamp, UNKNOWN, UNSEEN_PID,
+    ACCESS_LIST, ARRIVING, Deed, Entry, RELEASED, Stamp, UNSEEN_PID,
 };
-use causeway_watch::{Found, Intent, Naming, RemoteEntry, is_unwritable};
+use causeway_watch::{Amendment, Intent, Naming};
 use serde::{Deserialize, Serialize};
 
 use crate::agent::Request;
@@ -23,7 +24,7 @@ use crate::counted::{Counted, Kind, PathHash, version};
 use crate::journal::identity;
 use crate::left_behind::{LeftBehind, Need};
 use crate::resolver::Resolver;
-use crate::testimony::Found as Sighted;
+use crate::testimony::Found;
 use crate::{AgentPlan, Covered, Directories, Instances, Journal, Origin};
 
 /// A command's last call has no next one. Past this many, the calls of ended threads are looked for.
@@ -53,18 +54,12 @@ pub enum Objection {
     Irreversible(String),
 }
 
-struct Unfinished {
-    name: PathBuf,
-    /// The text of its record before the call.
-    earlier: Option<Vec<u8>>,
-}
-
 pub struct Guard {
     plan: Plan,
     journal: Journal,
     covered: Covered,
     resolver: Resolver,
-    /// See [`JournalRecord::since`].
+    /// See [`JournalRecord::since`](causeway_checkpoint::temporary::JournalRecord::since).
     since: u32,
     /// The rank is still being rebuilt, so its calls put its image's files in place.
     is_arriving: bool,
@@ -74,6 +69,8 @@ pub struct Guard {
     /// The files that the latest snapshot can put back because a rank has written them. An older one either
     /// can too, or came before they were made.
     outputs: HashSet<PathHash>,
+    /// What the rank's own latest image holds.
+    carried: HashSet<PathHash>,
     /// The inputs that every image of this copy has held. Absent before the first.
     inputs: Option<HashSet<PathHash>>,
     /// The identity and version of each file that the rank found here as its image held it.
@@ -82,11 +79,12 @@ pub struct Guard {
     unplaced: HashSet<PathHash>,
     /// The files here that were found to hold what their namesakes on the origin do.
     compared: HashSet<PathHash>,
-    /// The directory that was last listed, and what the present call must be given of it from other nodes.
+    /// The directory that was last listed.
     listed: PathBuf,
-    remote_entries: Vec<RemoteEntry>,
+    /// For the present call.
+    amendment: Option<Amendment>,
     /// The names that each thread's last call may have made or removed.
-    unfinished: HashMap<u32, Vec<Unfinished>>,
+    unfinished: HashMap<u32, Vec<recording::Unfinished>>,
     /// What has turned up while the present call was recorded.
     objection: Option<Objection>,
     /// Whether that call would open a file which another rank has just made.
@@ -106,12 +104,13 @@ impl Guard {
             is_arriving: plan.is_restored,
             left_behind: LeftBehind::default(),
             outputs: HashSet::new(),
+            carried: HashSet::new(),
             inputs: None,
             brought: HashMap::new(),
             compared: HashSet::new(),
             unplaced: HashSet::new(),
             listed: PathBuf::new(),
-            remote_entries: Vec::new(),
+            amendment: None,
             unfinished: HashMap::new(),
             objection: None,
             may_make_file: false,
@@ -128,6 +127,11 @@ impl Guard {
     }
 
     pub fn before(&mut self, call: &Naming) -> Result<(), Objection> {
+        // A call that took long is shown again, and must not be made twice.
+        self.amendment.take_if(|it| matches!(it, Amendment::Listing { .. }));
+        if self.amendment.is_some() {
+            return Ok(());
+        }
         self.finish_calls(|thread| thread == call.thread);
         self.withdraw_claims(call.thread);
         if self.unfinished.len() > UNFINISHED_MAX {
@@ -161,8 +165,14 @@ impl Guard {
         self.check(call, &name, need)?;
         let thread = call.thread;
         self.may_make_file = matches!(call.intent, Intent::MakeOrChange | Intent::Overwrite);
+        let may_meet = call.is_for_directory && self.is_temporary(&name) && self.is_disturbed();
         match &call.intent {
+            Intent::Make if may_meet => self.before_mkdir(thread, &name),
+            _ if need == Need::Content && self.is_foreign_directory(&name) => {
+                self.amendment = Some(Amendment::Outcome(Err(rustix::io::Errno::NOENT.into())))
+            }
             _ if self.is_refused(&call.intent, &name) => {}
+            Intent::Remove if may_meet => self.before_rmdir(thread, &name),
             Intent::Look | Intent::List => {}
             Intent::Change => self.before_change(&name),
             Intent::Make => self.before_making(thread, &name),
@@ -238,6 +248,7 @@ impl Guard {
         if self.plan.is_restored && self.inputs.is_none() {
             self.take_over(&bytes);
         }
+        self.carried = paths(Entry::HeldOutput).chain(paths(Entry::HeldInput)).collect();
         self.outputs = paths(Entry::HeldOutput).chain(neighbours).collect();
         let is_always_held =
             |hash: &PathHash| self.inputs.as_ref().is_none_or(|it| it.contains(hash));
@@ -267,10 +278,12 @@ impl Guard {
     fn take_over(&mut self, ledger: &[u8]) {
         let versions = |record| Entry::Version.of(record).or(Entry::Input.of(record));
         let versions: HashSet<_> = records(ledger).filter_map(versions).collect();
+        let mut directories = HashSet::new();
         for record in records(ledger) {
             let output = Entry::HeldOutput.of(record);
             let Some(name) = output.or(Entry::HeldInput.of(record)).map(path_of) else { continue };
             let Ok(status) = name.symlink_metadata() else { continue };
+            directories.extend(name.ancestors().skip(usize::from(!status.is_dir())));
             // A rank that runs here may have changed it since the restore.
             let path = name.as_os_str().as_bytes();
             if Stamp::at(path).is_some_and(|it| versions.contains(&[it.bytes(), path].concat()[..]))
@@ -284,6 +297,11 @@ impl Guard {
                 self.note(name, deed, identity(&status));
             }
         }
+        // Without a store, no stranger's record can say that these are not the rank's.
+        directories
+            .into_iter()
+            .filter(|it| self.is_temporary(it))
+            .for_each(|it| _ = self.mark(it, true));
     }
 
     /// Whether the latest image holds the file.
@@ -319,7 +337,7 @@ impl Guard {
     /// The node's own file may stand in for one that stayed, also where an instance covers it.
     fn copy_covered(&self, root: &Path, name: &Path) -> bool {
         let is_alike = |own: &PathBuf| {
-            let found = Sighted::at(own).filter(|_| own.is_file());
+            let found = Found::at(own).filter(|_| own.is_file());
             found.is_some_and(|found| self.left_behind.has_counted(PathHash::of(name), found))
         };
         let Some(own) = self.covered.reach(root, name).filter(is_alike) else { return false };
@@ -333,181 +351,6 @@ impl Guard {
 
     fn is_common(&self, name: &Path) -> bool {
         self.plan.directories.common.iter().any(|it| it == name)
-    }
-
-    fn is_free(&self, name: &Path) -> bool {
-        let is_absent = |error: io::Error| error.kind() == io::ErrorKind::NotFound;
-        self.is_temporary(name) && name.symlink_metadata().is_err_and(is_absent)
-    }
-
-    fn status(&self, name: &Path) -> Option<Metadata> {
-        let status = self.is_temporary(name).then(|| name.symlink_metadata().ok()).flatten();
-        status.filter(|it| it.is_file() || it.is_dir() || it.is_symlink())
-    }
-
-    fn making(&self) -> Deed {
-        if self.is_arriving { Deed::Placed } else { Deed::Made }
-    }
-
-    fn before_making(&mut self, thread: u32, name: &Path) {
-        if self.is_free(name) {
-            self.left_behind.settle(name);
-            self.await_outcome(thread, name);
-            self.note(name, self.making(), UNKNOWN);
-        }
-    }
-
-    /// Whether a call is sure to fail, because the name is that of another user's temporary file.
-    fn is_refused(&self, intent: &Intent, name: &Path) -> bool {
-        let is_refused: fn(&Found) -> bool = match intent {
-            Intent::Look | Intent::List | Intent::Make | Intent::LinkAs(_) => return false,
-            Intent::Change | Intent::MakeOrChange | Intent::Overwrite => {
-                |file| is_unwritable(&file.path)
-            }
-            _ => |file| file.path.parent().is_some_and(|directory| file.is_fixed_in(directory)),
-        };
-        let file = self.is_temporary(name).then(|| Found::named(name.into()).ok()).flatten();
-        file.is_some_and(|file| !file.is_own() && is_refused(&file))
-    }
-
-    fn before_removal(&mut self, thread: u32, name: &Path) {
-        let is_input = self.inputs.as_ref().is_some_and(|it| it.contains(&PathHash::of(name)));
-        self.before_change(name);
-        if let Some(status) = self.status(name) {
-            // The original of an input goes too, if the rank comes back to it.
-            if is_input {
-                self.note(name, Deed::Changed, identity(&status));
-            }
-            self.await_outcome(thread, name);
-        }
-    }
-
-    fn before_change(&mut self, name: &Path) {
-        let Some(status) = self.status(name).filter(|_| !self.is_arriving) else { return };
-        self.left_behind.settle(name);
-        let record = self.journal.author(name, &status);
-        if record.is_some_and(|it| !status.is_dir() && self.is_strangers(&it, name))
-            || self.journal.is_shared(name, &status)
-        {
-            return self.objection = Some(sharing::met(name));
-        }
-        let is_own = |record: &JournalRecord| record.member == self.plan.member;
-        if !self.holds(name) && !record.is_some_and(|it| is_own(&it) || it.since >= self.since) {
-            let cause = format!("it changed {name:?}, a temporary file that no snapshot holds");
-            self.objection.get_or_insert(Objection::Irreversible(cause));
-        }
-        let deed = match record {
-            None => Deed::Changed,
-            // Removing a directory in a rollback would need all that it holds to go too.
-            Some(record) if record.deed == Deed::Changed || status.is_dir() => return,
-            Some(record)
-                if record.deed == Deed::Made
-                    && (!is_own(&record) || record.since == self.since) =>
-            {
-                return;
-            }
-            Some(_) => Deed::Made,
-        };
-        self.note(name, deed, identity(&status));
-    }
-
-    /// Records go by path, so a directory takes all that it holds from one path to another.
-    fn before_rename(&mut self, thread: u32, old: &Path, new: &Path) -> Result<(), Objection> {
-        let is_ours = self.is_temporary(old) || self.is_temporary(new);
-        let Some(Ok(status)) = (is_ours && !new.starts_with(old)).then(|| old.symlink_metadata())
-        else {
-            return Ok(());
-        };
-        self.before_removal(thread, old);
-        if self.is_temporary(new) {
-            self.before_change(new);
-            self.left_behind.settle(new);
-            self.await_outcome(thread, new);
-            self.note(new, self.making(), identity(&status));
-        }
-        if status.is_dir() {
-            self.check_census(old, Need::Listing)?;
-            for entry in old.read_dir().into_iter().flatten().flatten() {
-                self.before_rename(thread, &entry.path(), &new.join(entry.file_name()))?;
-            }
-        }
-        Ok(())
-    }
-
-    fn note(&mut self, name: &Path, deed: Deed, identity: (u64, u64)) {
-        self.note_for(self.plan.member, name, deed, identity);
-    }
-
-    fn note_for(&mut self, member: u32, name: &Path, deed: Deed, identity: (u64, u64)) {
-        let (timeline, since, may_race) = (self.plan.timeline, self.since, self.may_make_file);
-        let (origin, path) = (self.origin_number(name), name.as_os_str().as_bytes());
-        // The node may die before the call runs, and a rollback must then still know the file that has the name.
-        let present = name.symlink_metadata().ok().as_ref().map(crate::journal::identity);
-        let displaced = present.filter(|&it| ![it, UNKNOWN].contains(&identity)).unwrap_or(UNKNOWN);
-        let record =
-            JournalRecord { deed, member, origin, timeline, since, identity, displaced, path };
-        // Another keeper may have found the name free too.
-        let is_raced = |other: JournalRecord| {
-            may_race
-                && other.identity == UNKNOWN
-                && self.is_strangers(&other, name)
-                && self.journal.is_fresh(name)
-        };
-        match self.journal.write_unless(record, is_raced) {
-            Ok(true) => {}
-            Ok(false) => self.objection = Some(sharing::met(name)),
-            Err(error) => {
-                let cause = format!("its change to {name:?} could not be recorded: {error}");
-                self.objection.get_or_insert(Objection::Irreversible(cause));
-            }
-        }
-        self.end_lease(name);
-    }
-
-    fn end_lease(&self, name: &Path) {
-        if let Some(&Origin { node, .. }) = self.origin.as_ref() {
-            let revoke = || self.plan.agent.ask(&Request::Revoke(node, name.into()));
-            self.journal.end_lease(name, node, revoke);
-        }
-    }
-
-    fn await_outcome(&mut self, thread: u32, name: &Path) {
-        // A command's last record may still go by its own age, which would not hold if it were written again.
-        let known = name.symlink_metadata().ok().and_then(|status| {
-            let record = self.journal.author(name, &status).filter(|it| it.identity == UNKNOWN)?;
-            let (identity, path) = (identity(&status), name.as_os_str().as_bytes());
-            Some(JournalRecord { identity, path, ..record }.text())
-        });
-        let earlier = known.or_else(|| self.journal.read(name));
-        let unfinished = Unfinished { name: name.into(), earlier };
-        self.unfinished.entry(thread).or_default().push(unfinished);
-    }
-
-    /// Brings the records of calls that have returned up to date. A keeper is not told when that is.
-    fn finish_calls(&mut self, has_returned: impl Fn(u32) -> bool) {
-        let returned = self.unfinished.extract_if(|&thread, _| has_returned(thread));
-        for Unfinished { name, earlier } in returned.flat_map(|(_, names)| names) {
-            let text = self.journal.read(&name);
-            let Some(record) = text.as_deref().and_then(JournalRecord::parse) else { continue };
-            let status = name.symlink_metadata().ok();
-            let mended = match status.as_ref().filter(|it| self.journal.describes(&record, it)) {
-                Some(status) => {
-                    Some(JournalRecord { identity: identity(status), displaced: UNKNOWN, ..record })
-                }
-                None if record.deed == Deed::Changed => continue,
-                // The call has removed the file, or has failed.
-                None => earlier
-                    .as_deref()
-                    .and_then(JournalRecord::parse)
-                    .filter(|earlier| status.is_some() || earlier.deed == Deed::Changed),
-            };
-            match mended {
-                // If this fails, a new file is still known by its time of birth.
-                Some(mended) if mended != record => _ = self.journal.write(mended),
-                Some(_) => {}
-                None => self.journal.erase(&name),
-            }
-        }
     }
 }
 

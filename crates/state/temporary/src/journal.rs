@@ -335,7 +335,15 @@ mod tests {
         let mut guard = Guard::new(Plan { directories: directories.clone(), ..Default::default() });
         let (draft, result) = (root.path().join("draft"), root.path().join("result"));
         let mut announce = |thread, path: &Path, intent| {
-            guard.before(&Naming { thread, path: path.into(), intent, follows: false }).unwrap()
+            guard
+                .before(&Naming {
+                    thread,
+                    path: path.into(),
+                    intent,
+                    follows: false,
+                    is_for_directory: false,
+                })
+                .unwrap()
         };
         for (thread, path) in [(1, &draft), (2, &result)] {
             announce(thread, path, Intent::Overwrite);
@@ -361,7 +369,13 @@ mod tests {
         let directories = Directories { named, store: "store".into(), ..Default::default() };
         let mut guard = Guard::new(Plan { directories: directories.clone(), ..Default::default() });
         let mut announce = |intent| {
-            guard.before(&Naming { thread: 1, path: table.clone(), intent, follows: false })
+            guard.before(&Naming {
+                thread: 1,
+                path: table.clone(),
+                intent,
+                follows: false,
+                is_for_directory: false,
+            })
         };
         announce(Intent::Overwrite).unwrap();
         fs::write(&table, "").unwrap();

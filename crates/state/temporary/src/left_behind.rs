@@ -55,6 +55,11 @@ impl LeftBehind {
         })
     }
 
+    /// Whether a census has found the name, and no rank had made it.
+    pub fn was_staged(&self, path: &Path) -> bool {
+        self.versions.get(&PathHash::of(path)).is_some_and(|counted| !counted.is_written)
+    }
+
     /// What has stayed behind under this name.
     pub fn kind_of(&self, path: &Path) -> Option<Kind> {
         self.names.get(&PathHash::of(path)).map(|it| it.kind)

@@ -179,6 +179,14 @@ impl TemporaryFiles {
         else {
             return Ok(());
         };
+        // The keeper says so of a directory that the rank has removed, and that a stranger still has.
+        let look = || fs::access(PathText::from_bytes(path).as_c_str(), fs::Access::EXISTS);
+        if entry <= Entry::Written
+            && kind(&status).is_dir()
+            && look() == Err(rustix::io::Errno::NOENT)
+        {
+            return Ok(());
+        }
         use FileType::{Directory, Fifo, RegularFile, Symlink};
         if matches!(kind(&status), RegularFile | Directory | Symlink | Fifo) {
             let path = self.bytes.extend(path)?;

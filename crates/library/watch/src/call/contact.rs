@@ -253,7 +253,13 @@ mod tests {
     fn write_after(path: &Path, opens: &[Intent]) -> Option<Peer> {
         let mut pipes = Pipes::default();
         for intent in opens.iter().cloned() {
-            let naming = Naming { thread: own().0, path: path.into(), intent, follows: true };
+            let naming = Naming {
+                thread: own().0,
+                path: path.into(),
+                intent,
+                follows: true,
+                is_for_directory: false,
+            };
             assert!(pipes.before_open(&naming).is_ok());
         }
         pipes.before_write(&Found::at(path.into()).unwrap())

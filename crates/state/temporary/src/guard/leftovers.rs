@@ -46,10 +46,13 @@ impl Guard {
                 let inside = name.read_dir().into_iter().flatten().flatten().map(|it| it.path());
                 let owned = inside.filter(|path| self.owner_of(path) == Some(owner));
                 owned.for_each(|path| _ = self.remove_owned(&path, owner));
-                fs::remove_dir(name)
+                self.remove_directory(name)
             }
             false => fs::remove_file(name),
         };
-        removed.map(|()| self.journal.erase(name)).is_ok()
+        if name.symlink_metadata().is_err() {
+            self.journal.erase(name);
+        }
+        removed.is_ok()
     }
 }

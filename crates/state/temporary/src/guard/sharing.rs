@@ -7,7 +7,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use causeway_checkpoint::temporary::{Deed, JournalRecord};
-use causeway_watch::{Intent, Naming, RemoteEntry};
+use causeway_watch::{Amendment, Intent, Naming, RemoteEntry};
 
 use super::{Guard, Objection, stayed};
 use crate::Origin;
@@ -78,12 +78,24 @@ impl Guard {
         // Its kin are stopped before they make a name that the rank has written, so its own files need no question.
         let is_in_doubt = match &status {
             Some(status) if status.is_dir() => {
-                self.lists(call, name, need) || self.owner_of(name).is_some()
+                self.lists(call, name, need)
+                    || self.owner_of(name).is_some()
+                    || self.is_foreign_directory(name)
             }
             Some(_) if writer.is_none() => need != Need::Vacancy || reads(call, need),
             _ => writer != Some(self.plan.member),
         };
-        if is_in_doubt { self.inquire(call, (&root, name), need, writer) } else { Ok(()) }
+        let added = match is_in_doubt {
+            true => self.inquire(call, (&root, name), need, writer)?,
+            false => Vec::new(),
+        };
+        if need == Need::Listing {
+            let is_needed = !added.is_empty() || self.has_foreign_names(name);
+            self.listed = name.into();
+            self.amendment = Some(Amendment::Listing { added, is_needed });
+        }
+        let makes_file = matches!(need, Need::Way | Need::Vacancy) && !call.is_for_directory;
+        if makes_file && self.is_foreign_directory(name) { Err(met(name)) } else { Ok(()) }
     }
 
     /// Whether the call's outcome depends on the names in this directory.
@@ -139,14 +151,15 @@ impl Guard {
         testimony
     }
 
+    /// Gives what a listing must show of other nodes.
     fn inquire(
         &mut self,
         call: &Naming,
         (root, name): (&Path, &Path),
         need: Need,
         writer: Option<u32>,
-    ) -> Result<(), Objection> {
-        let Some(origin) = self.origin.clone() else { return Ok(()) };
+    ) -> Result<Vec<RemoteEntry>, Objection> {
+        let Some(origin) = self.origin.clone() else { return Ok(Vec::new()) };
         let (lists, testimony) =
             (need == Need::Listing, self.hear(call, (root, name), need, (&origin, writer)));
         if testimony.is_unlike_on(origin.node) {
@@ -161,7 +174,7 @@ impl Guard {
                 Need::Vacancy => theirs.is_some() && !reads(call, need),
                 _ => false,
             };
-            return if is_harmless { Ok(()) } else { Err(parted(name)) };
+            return if is_harmless { Ok(Vec::new()) } else { Err(parted(name)) };
         }
         let discards = need == Need::Way || call.intent == Intent::Remove;
         let mut binding: Vec<_> = testimony.binding(&origin, self.plan.member).collect();
@@ -171,7 +184,9 @@ impl Guard {
             let hash = PathHash::of(step);
             for sighting in binding.extract_if(.., |it| it.name == hash) {
                 let is_alike = match (sighting.found, Found::at(step)) {
-                    (Found::Directory { .. }, Some(Found::Directory { .. })) => true,
+                    (Found::Directory { .. }, Some(Found::Directory { .. })) => {
+                        !self.is_foreign_directory(step) || self.mark(step, true).is_ok()
+                    }
                     (Found::Directory { mode }, None) if sighting.is_users => {
                         self.make_directory(step, mode, sighting.owner())
                     }
@@ -190,25 +205,25 @@ impl Guard {
         }
         // The rest lie in the directory that is being listed.
         let entries = lists.then(|| name.read_dir().ok()).flatten().into_iter().flatten().flatten();
-        let here: HashSet<_> = entries.map(|entry| PathHash::of(&entry.path())).collect();
+        let shown = entries.filter(|entry| self.is_visible(&entry.path()));
+        let here: HashSet<_> = shown.map(|entry| PathHash::of(&entry.path())).collect();
         let missing = binding.iter().filter(|it| it.is_users && !here.contains(&it.name));
         let missing: HashSet<_> = missing.map(|it| it.name).collect();
         if missing.is_empty() || !lists {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let mut written = testimony.written_in(name);
         let entries: Option<_> = missing.iter().map(|hash| written.remove(hash)).collect();
         self.listed = name.into();
-        self.remote_entries = entries.ok_or_else(|| Objection::Stop(self.partial_listing()))?;
-        Ok(())
+        entries.ok_or_else(|| Objection::Stop(self.partial_listing()))
     }
 
-    /// What the listing that was just checked must show of other nodes.
-    pub fn take_remote_entries(&mut self) -> Vec<RemoteEntry> {
-        std::mem::take(&mut self.remote_entries)
+    /// For the call that was just checked.
+    pub fn take_amendment(&mut self) -> Option<Amendment> {
+        self.amendment.take()
     }
 
-    /// Why the rank is stopped if it cannot.
+    /// Why the rank is stopped if its listing cannot be amended.
     pub fn partial_listing(&self) -> String {
         format!(
             "it listed {:?}, part of which lies on another node since a move; \
