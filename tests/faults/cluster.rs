@@ -81,11 +81,7 @@ pub fn resize_until(lab: &Lab, line: &str, phase: &str) -> Process {
     let command = lab.spawn_causeway(&format!("--json {line}"));
     command.wait_until(phase, || !phases.lines_with(phase).is_empty() || !command.is_running());
     let now = phases.lines_with("").pop().unwrap_or_default();
-    eprintln!("aiming at {phase}, striking in {now}");
-    if now == "idle" {
-        // A loaded machine may miss the phase, but the resize has met no fault yet.
-        command.wait().succeeded();
-    }
+    assert_eq!(now, phase, "the fault would miss its phase");
     command
 }
 
