@@ -35,7 +35,7 @@ fn former_neighbours_take_turns_at_a_directory_that_serves_as_a_lock() {
     let world = World::start("home-0:2", 2, "obeys");
     world.lab.resize("move j 1:east-0").done();
     let turns = "for n in 1 2 3 4 5; do until mkdir $TMPDIR/lock 2> /dev/null; do sleep 0.01; done
-        mkdir inside && rmdir inside $TMPDIR/lock || exit; done";
+        mkdir inside && sleep 0.2 && rmdir inside $TMPDIR/lock || exit; done";
     world.lab.write("first-orders", turns);
     world.obey(turns);
     world.finish();
