@@ -3,7 +3,7 @@
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use causeway_program_store::{Content, Store};
@@ -30,15 +30,14 @@ pub struct Cargo {
 }
 
 impl Cargo {
-    pub(crate) fn describe(path: &Path, file: &File) -> io::Result<Self> {
+    pub(crate) fn describe(path: &Path, real: PathBuf, file: &File) -> io::Result<Self> {
         let (directory, name) =
             path.parent().zip(path.file_name()).ok_or(io::ErrorKind::InvalidFilename)?;
         let plain_path = directory.canonicalize()?.join(name).into();
-        let real_path = path.canonicalize()?.into();
         Ok(Self {
             path: path.into(),
             plain_path,
-            real_path,
+            real_path: real.into(),
             content: Content::of(file)?,
             is_covered: false,
         })

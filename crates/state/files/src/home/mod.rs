@@ -25,7 +25,6 @@ mod tree;
 mod undoing;
 
 use std::collections::HashMap;
-use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -39,6 +38,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{Semaphore, SetOnce, mpsc};
 
 use crate::blocks::{BLOCK_SERVICE, Counter};
+use crate::descriptors::{open_plain, reopen};
 use crate::programs::Cargo;
 use crate::protocol::{Call, Delivery, now_since_1970};
 use blobs::Blobs;
@@ -161,11 +161,12 @@ impl Server {
 
     /// Lets nodes fetch a program or library by its hash.
     pub fn ship(&self, path: PathBuf) -> io::Result<Cargo> {
-        let file = File::open(real_path(&path)?)?;
+        let real = real_path(&path)?;
+        let file = reopen(&open_plain(&real)?, OFlags::RDONLY)?;
         if keys::is_key(&file) {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
-        let cargo = Cargo::describe(&path, &file)?;
+        let cargo = Cargo::describe(&path, real, &file)?;
         self.home.blobs.pin(cargo.blob(), file)?;
         self.home.outside.code.ship(&cargo);
         Ok(cargo)

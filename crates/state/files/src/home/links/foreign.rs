@@ -142,15 +142,15 @@ fn is_ours(found: &Metadata) -> bool {
 }
 
 /// As [`Path::canonicalize`], for a path that the user has named. A node's link on the way may lead
-/// only to a file that anybody can read, or to what lies beside the link.
+/// only to a file that anybody can read, or to what lies beside the link. A node may have put another
+/// link on the way by the time that this returns, so open the result with [`open_plain`].
 pub fn real_path(path: &Path) -> io::Result<PathBuf> {
-    let real = path.canonicalize()?;
+    let (real, links) = resolve(path)?;
     let is_beside = |link: &Path| {
         let rest = link.parent().and_then(|parent| real.strip_prefix(parent).ok());
         rest.is_some_and(|rest| !rest.iter().any(|part| part.as_bytes().starts_with(b".")))
     };
-    for (link, metadata) in links_on_the_way(path)? {
-        let contents = link.read_link()?.into_os_string();
+    for (link, metadata, contents) in links {
         if is_foreign(&link, &metadata, &contents) && !is_beside(&link) && !is_public_file(&real) {
             let (link, real) = (link.display(), real.display());
             let remedy =
@@ -165,13 +165,56 @@ pub fn real_path(path: &Path) -> io::Result<PathBuf> {
 
 /// Each link that the kernel follows to reach a path.
 pub fn links_on_the_way(path: &Path) -> io::Result<Vec<(PathBuf, Metadata)>> {
+    Ok(resolve(path)?.1.into_iter().map(|(link, metadata, _)| (link, metadata)).collect())
+}
+
+/// A link's place, times and text, all from one descriptor.
+type Followed = (PathBuf, Metadata, OsString);
+
+/// Where a path leads, and the very links that led there.
+fn resolve(path: &Path) -> io::Result<(PathBuf, Vec<Followed>)> {
     let (mut walk, mut links) = (Walk::from_root(&std::path::absolute(path)?), Vec::new());
     while let Some(place) = walk.step() {
-        let metadata = place.symlink_metadata()?;
+        let found = open_plain(&place)?;
+        let metadata = found.metadata()?;
         if metadata.is_symlink() {
-            walk.turn(place.read_link()?.as_ref()).ok_or(Errno::LOOP)?;
-            links.push((place, metadata));
+            let contents = link_contents(&found)?;
+            walk.turn(&contents).ok_or(Errno::LOOP)?;
+            links.push((place, metadata, contents));
         }
     }
-    Ok(links)
+    Ok((walk.at, links))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{self, File};
+    use std::os::unix::fs::symlink;
+
+    use super::super::marks::make_marked;
+    use super::*;
+
+    #[test]
+    fn a_link_is_judged_by_the_text_that_was_followed_however_fast_it_is_swapped() {
+        let top = tempfile::tempdir().unwrap();
+        let at = |name| top.path().canonicalize().unwrap().join(name);
+        fs::create_dir(at("job")).unwrap();
+        ["private", "job/model"].into_iter().for_each(|name| fs::write(at(name), name).unwrap());
+        fs::set_permissions(at("private"), std::os::unix::fs::PermissionsExt::from_mode(0o600))
+            .unwrap();
+        symlink("model", at("job/program")).unwrap();
+        let job = File::open(at("job")).unwrap().into();
+        make_marked("../private".as_ref(), &job, "other".as_ref()).unwrap();
+        assert_eq!(real_path(&at("job/program")).unwrap(), at("job/model"));
+        assert!(real_path(&at("job/other")).is_err());
+        std::thread::scope(|scope| {
+            let flags = rustix::fs::RenameFlags::EXCHANGE;
+            let swap =
+                move |_| rustix::fs::renameat_with(&job, "program", &job, "other", flags).unwrap();
+            let swapper = scope.spawn(move || (0..20_000).for_each(swap));
+            while !swapper.is_finished() {
+                assert_ne!(real_path(&at("job/program")).ok(), Some(at("private")));
+            }
+        });
+    }
 }

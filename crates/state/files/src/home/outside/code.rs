@@ -76,7 +76,7 @@ impl Home {
             if !is_known_code && !is_program(&file) || holds_key(&file)? {
                 return Ok(None);
             }
-            let cargo = Cargo::describe(path, &file)?;
+            let cargo = Cargo::describe(path, path.into(), &file)?;
             described.insert(
                 path.to_owned(),
                 (has_settled.then_some(stat), if is_served { cargo.covered() } else { cargo }),
