@@ -5,6 +5,8 @@ use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 
+use flate2::read::MultiGzDecoder;
+
 use crate::descriptors::path_of;
 
 /// How much of a file's start is searched. A credential has about 1.3 KB.
@@ -17,6 +19,10 @@ const MEMBER_BYTES_MAX: u64 = 8 << 10;
 /// The tar library keeps a member's long name in memory, however long a cloud has made it.
 const MEMBER_READ_BYTES_MAX: u64 = 1 << 20;
 
+/// Of what `gzip` has packed, so much is unpacked and searched. That holds the credentials of a large site many times over.
+const UNPACKED_BYTES_MAX: u64 = 1 << 20;
+const GZIP_START: &[u8] = b"\x1f\x8b\x08";
+
 /// How PEM spells the algorithm and the start of the secret in a PKCS #8 key for Ed25519 (RFC 8410).
 const KEY_START: &[u8] = b"BQYDK2VwBCIEI";
 
@@ -26,7 +32,11 @@ pub fn is_key(file: &File) -> bool {
 }
 
 pub fn holds_key(file: &File) -> io::Result<bool> {
-    search(file, |file, start| Ok(has_key(start) || archives_key(file)?))
+    search(file, |file, start| {
+        Ok(has_key(start)
+            || archives_key(file)?
+            || start.starts_with(GZIP_START) && packs_key(file)?)
+    })
 }
 
 /// Cheap enough for each read and write.
@@ -77,6 +87,16 @@ fn archives_key(file: &File) -> io::Result<bool> {
         // Only the system's errors leave a doubt. The others say that the rest is no archive.
         Some(Err(error)) if error.raw_os_error().is_none() => Ok(false),
         found => found.unwrap_or(Ok(false)),
+    }
+}
+
+fn packs_key(file: &File) -> io::Result<bool> {
+    let (allowance, mut bytes) = (Cell::new(UNPACKED_BYTES_MAX), Vec::new());
+    let unpacked = MultiGzDecoder::new(Cursor { file, offset: 0, allowance: &allowance });
+    match unpacked.take(UNPACKED_BYTES_MAX).read_to_end(&mut bytes) {
+        Err(error) if error.raw_os_error().is_some() => Err(error),
+        // A stream that is damaged, or still being written, gives what came before.
+        _ => Ok(has_key(&bytes)),
     }
 }
 
@@ -132,6 +152,21 @@ mod tests {
         for size in [1 << 20, 8 << 30] {
             assert!(holds_key(&archive(size, KEY_START)).unwrap());
             assert!(!holds_key(&archive(size, b"a model's input")).unwrap());
+        }
+    }
+
+    #[test]
+    fn a_key_is_found_in_a_gzip_stream_even_if_that_is_cut_short() {
+        for (text, is_key) in [(KEY_START, true), (b"a model's input", false)] {
+            let (mut packed, file) = (Vec::new(), tempfile::tempfile().unwrap());
+            let plain = [&[b'7'; 500_000], text, &[b'7'; 100]].concat();
+            flate2::read::GzEncoder::new(&plain[..], Default::default())
+                .read_to_end(&mut packed)
+                .unwrap();
+            for length in [packed.len() - 6, packed.len()] {
+                file.write_all_at(&packed[..length], 0).unwrap();
+                assert_eq!(holds_key(&file).unwrap(), is_key);
+            }
         }
     }
 

@@ -1,0 +1,17 @@
+# A cloud can read the credentials in a `tar czf` backup in the job's directory
+
+- Status: fixed
+- Test: `tests/bugs/trust/keys-in-a-gzip-archive-are-served`
+- Rank: 2 (model-labelled)
+- Kind: security
+- Takes: plain use (a backup of the site's directory, and a job that starts beside it)
+- Promise: private keys are not served
+- Shows: a cloud rank unpacked the backup and counted the lab's seven keys.
+- Cause: keys were looked for only in plain text and plain tar archives.
+- Found by: a fixer (a model), who tried each of [the manual's caveats](../caveats.md)
+
+## The fix
+
+The first 1 MiB that a gzip stream unpacks to is searched too. It costs that much unpacking wherever such a file is checked, as at each `open`. There is a unit test in `home/keys.rs`.
+
+No search can know every encoding, so this closes only the commonest one. [Others](keys-in-an-xz-archive-are-served.md) are still served.
