@@ -1,9 +1,10 @@
-//! Interval timers and POSIX timers. They stand still while the process does.
+//! Interval timers and POSIX timers. They stand still while the process does, unless they were set for a time of day.
 
 use crate::list::List;
-use crate::shared::sys::{Attempt, Errno, SignalInfo, each_line, syscall};
+use crate::shared::sys::{Attempt, Errno, SignalInfo, clock_nanoseconds, each_line, syscall};
 use crate::shared::text::{Failure, failure, number, words};
 use crate::time_limit;
+use crate::time_of_day::is_set_for_time_of_day;
 use crate::usage::Account;
 
 /// The interval and the time left, as `itimerval` and `itimerspec` both lay them out.
@@ -35,6 +36,25 @@ struct Timer {
     clock: i32,
     event: Event,
     setting: Setting,
+    /// How `timer_settime` is to take the setting.
+    flags: i32,
+}
+
+impl Timer {
+    /// The same timer, with its present setting.
+    fn read(self) -> Result<Timer, Errno> {
+        const SECOND: i64 = 1_000_000_000;
+        let (mut setting, mut flags) = (read(libc::SYS_timer_gettime, self.id)?, 0);
+        let [.., seconds, fraction] = &mut setting;
+        if (*seconds, *fraction) != (0, 0)
+            && is_set_for_time_of_day(self.clock, self.id, self.event.value)
+        {
+            let sum = *fraction + clock_nanoseconds(self.clock as usize);
+            (*seconds, *fraction, flags) =
+                (*seconds + sum / SECOND, sum % SECOND, libc::TIMER_ABSTIME);
+        }
+        Ok(Timer { setting, flags, ..self })
+    }
 }
 
 pub struct Timers {
@@ -58,12 +78,10 @@ impl Timers {
             if timer.clock < 0 && timer.clock != PROCESS_CPU_CLOCK {
                 return Err(failure!("it has a timer on the CPU time of a thread"));
             }
-            match read(libc::SYS_timer_gettime, timer.id) {
+            match timer.read() {
                 // A running process has deleted it since.
                 Err(Errno(libc::EINVAL)) => Ok(()),
-                read => {
-                    timers.posix.push(Timer { setting: read.or_cannot("read a timer")?, ..timer })
-                }
+                read => timers.posix.push(read.or_cannot("read a timer")?),
             }
         })?;
         timers.posix.sort_unstable_by_key(|timer| timer.id);
@@ -79,9 +97,7 @@ impl Timers {
         for info in pending {
             let posix = |id| self.posix.binary_search_by_key(&id, |timer| timer.id).ok();
             if let Some(at) = info.timer().and_then(posix) {
-                let timer = &mut self.posix[at];
-                let setting = read(libc::SYS_timer_gettime, timer.id).or_cannot("read a timer")?;
-                timer.setting = setting;
+                self.posix[at] = self.posix[at].read().or_cannot("read a timer")?;
             } else if info.signal == libc::SIGALRM {
                 let setting = read(libc::SYS_getitimer, libc::ITIMER_REAL);
                 // While its signal is pending, a periodic one reads as having no time left. Any reads as having a
@@ -126,8 +142,8 @@ impl Timers {
                 syscall!(libc::SYS_setitimer, which, setting.as_ptr(), 0)
                     .or_cannot("set a timer")?;
             }
-            for Timer { id, setting, .. } in self.posix.iter() {
-                syscall!(libc::SYS_timer_settime, *id, 0, setting.as_ptr(), 0)
+            for Timer { id, setting, flags, .. } in self.posix.iter() {
+                syscall!(libc::SYS_timer_settime, *id, *flags, setting.as_ptr(), 0)
                     .or_cannot("set a timer")?;
             }
         }

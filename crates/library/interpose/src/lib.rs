@@ -17,6 +17,7 @@ mod restarts;
 mod signal_stacks;
 mod system_v;
 mod temporary;
+mod timers;
 
 pub use exec::note_ticket_used;
 
@@ -29,6 +30,7 @@ extern "C" fn at_load() {
     next::clock_gettime();
     next::getrusage();
     next::sigaltstack();
+    next::timer_settime();
     listing::prepare();
     temporary::prepare();
     signal_stacks::equip();

@@ -28,6 +28,8 @@ hidden! {
     getrusage(c_int, *mut libc::rusage);
     sigaction(c_int, *const libc::sigaction, *mut libc::sigaction);
     sigaltstack(*const libc::stack_t, *mut libc::stack_t);
+    timer_delete(libc::timer_t);
+    timer_settime(libc::timer_t, c_int, *const libc::itimerspec, *mut libc::itimerspec);
     pthread_create(*mut libc::pthread_t, *const libc::pthread_attr_t, Routine, *mut c_void);
     thrd_create(*mut c_ulong, Routine, *mut c_void);
 }
