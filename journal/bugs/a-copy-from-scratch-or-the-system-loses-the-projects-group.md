@@ -11,3 +11,10 @@ In a project's set-group-id directory a rank runs `cp -p restart /tmp; gzip /tmp
 At home both results are the project's. From a cloud both get the user's own group, so colleagues cannot read the restart file, of mode 660. The job exits with 0.
 docs/files.md says that temporary files can have no other group, but not that this spreads to home.
 It showed in 3 of 3 runs, and the control is right. **It is a regression:** on the build before (f683c38) and the last release both keep the group that they inherit. The script needs `site.sh`.
+
+## Still open
+
+The fix that caused it stays, since the bug before was worse: `sed -i` and `gzip` lost the group of any file outside a set-group-id directory.
+
+Ignoring a `chown` that names the rank's own user and group would mend both cases here. It was not taken, because it is a guess: `cp -p` of a file that really has the primary group makes the same call, and its copy would then be open to the project.
+The sound fix is the tester's: the view must show other users' files as theirs, and temporary files must remember a group.

@@ -1,6 +1,6 @@
 # Survivors hear of a crash only after 20 s if the program has a handler for `SIGTERM`, though none was sent
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-crash-in-a-program-that-handles-sigterm-is-hidden-for-20-seconds`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
@@ -10,3 +10,9 @@
 One handler, with `sigfillset(&action.sa_mask)`, serves `SIGSEGV` and `SIGTERM` and calls `_exit`. A rank of an elastic job crashes.
 The rank that waits for it gets its error after 20 s instead of at once. A real `SIGTERM` that is handled takes as long, by design, but the table in docs/promises.md still says 5 s.
 It showed in 3 of 3 runs, and the control is right. **It is a regression:** the build before (f683c38) and the last release are right.
+
+## The fix
+
+The cause was as read. A process that also has `SIGSEGV` blocked is in a handler for a fault, or in one that blocks everything, and is not taken to have had a `SIGTERM`. For such a handler a shutdown is known by the keeper's own `SIGTERM`, as it is for one that only sets a flag.
+
+Noting the real signal in the library's wrapper was not taken: only watched ranks have that wrapper.

@@ -1,6 +1,6 @@
 # In a cloud, a signal makes `flock` fail with `EINTR` even where it would not wait, and an unlock leaves the lock held
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/a-timer-makes-flock-fail-in-a-cloud`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -10,3 +10,7 @@
 A cloud rank has a timer whose handler lacks `SA_RESTART`. It takes and drops a lock on its own temporary file, with `LOCK_EX | LOCK_NB` and `LOCK_UN`.
 Linux never interrupts those. Here about 3 in 1,000 fail, at a tick of 1 ms. A program takes that for a lock that is held by another, or goes on holding one that it meant to drop.
 It showed in 4 of 4 runs, and the control is right. **It is a regression:** the build before (f683c38) and the last release are right.
+
+## The fix
+
+The cause was as read. A `flock` that does not wait is always restarted. For one that may, the handler's wrapper tries the lock without waiting: if it is free the restarted call finds that it has it, and if not the call ends in `EINTR`, as at home. Telling the two by their flags alone would have left a blocking call on a free lock failing. It costs one call, only after a signal.

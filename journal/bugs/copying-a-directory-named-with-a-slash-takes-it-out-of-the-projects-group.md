@@ -1,6 +1,6 @@
 # `cp -a results/ kept` in a cloud takes the copy out of the project's group
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/copying-a-directory-named-with-a-slash-takes-it-out-of-the-projects-group`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -10,3 +10,7 @@
 In a cloud `stat -c %g results` gives the project's group, and `results/` or `./` the user's own. So do Python's `os.stat` and `chgrp --reference`.
 In a project's set-group-id directory, `cp -a results/ kept` then moves `kept` to the user's own group, with mode 2770, and every later file in it follows. Colleagues are shut out, and the job exits with 0.
 It showed in 3 of 3 runs, and the control is right. **It is a regression:** on the build before (f683c38) and the last release the copy keeps the group that it inherits. The script needs `site.sh`.
+
+## The fix
+
+The cause was as read. The keeper answers a `stat` whose path ends in a slash like any other, with the slash kept and the last link followed. If that fails, the kernel gives the error. It costs nothing.

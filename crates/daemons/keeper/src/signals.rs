@@ -33,9 +33,10 @@ pub fn is_in_signal_set(pid: u32, set: &str, signal: i32) -> bool {
     set.and_then(|set| set.checked_shr(signal as u32 - 1)).is_some_and(|set| set & 1 == 1)
 }
 
-/// The kernel blocks a signal while its handler runs.
+/// The kernel blocks a signal while its handler runs. A handler that blocks all may be any signal's.
 pub fn is_in_handler(pid: u32, signal: i32) -> bool {
     ["SigCgt", "SigBlk"].iter().all(|set| is_in_signal_set(pid, set, signal))
+        && !is_in_signal_set(pid, "SigBlk", libc::SIGSEGV)
 }
 
 /// The signals that the keeper has had, and so its process too.

@@ -29,11 +29,10 @@ const FAULTS: [c_int; 7] = [
 ];
 
 /// These restart only under `SA_RESTART`, and wait for something else than a file.
-const WAITS: [c_long; 17] = [
+const WAITS: [c_long; 16] = [
     libc::SYS_wait4,
     libc::SYS_waitid,
     libc::SYS_ioctl,
-    libc::SYS_flock,
     libc::SYS_accept,
     libc::SYS_accept4,
     libc::SYS_connect,
@@ -222,7 +221,20 @@ fn is_wait(call: c_long, first: i64, second: i64) -> bool {
         // SAFETY: the kernel reads and fills one entry, and does not wait.
         unsafe { libc::syscall(libc::SYS_poll, &mut polled, 1, 0) == 0 }
     };
+    // A lock that is free is taken here, and the restarted call finds that it has it.
+    let is_held_by_another = || {
+        // SAFETY: the call takes no pointer. `errno` is put back.
+        unsafe {
+            let errno = *libc::__errno_location();
+            let result = libc::syscall(libc::SYS_flock, first, second | i64::from(libc::LOCK_NB));
+            *libc::__errno_location() = errno;
+            result != 0
+        }
+    };
     match call {
+        libc::SYS_flock => {
+            second as c_int & (libc::LOCK_NB | libc::LOCK_UN) == 0 && is_held_by_another()
+        }
         libc::SYS_openat => is_pipe(first, second),
         libc::SYS_futex => matches!(
             second as c_int & libc::FUTEX_CMD_MASK,

@@ -38,10 +38,13 @@ impl StatCall {
     pub fn of(thread: Thread, data: &libc::seccomp_data) -> Option<Self> {
         let [first, second, third, fourth, fifth, _] = data.args;
         let named = |directory, address, flags| {
-            // A `Path` would lose the slash, which asks for a directory.
+            let (path, flags) = thread.file(directory, address, flags)?;
             let text = thread.text(address).ok().filter(|_| address != 0).unwrap_or_default();
-            (!text.as_encoded_bytes().ends_with(b"/")).then_some(())?;
-            thread.file(directory, address, flags)
+            // A last slash asks for a directory, through a link too, and a `Path` may have lost it.
+            Some(match text.as_encoded_bytes().ends_with(b"/") {
+                true => (path.join(""), flags - AtFlags::SYMLINK_NOFOLLOW),
+                false => (path, flags),
+            })
         };
         let unfollowed = libc::AT_SYMLINK_NOFOLLOW as u64;
         let ((path, flags), address, wanted) = match data.nr.into() {

@@ -27,6 +27,7 @@ struct Object {
 }
 
 /// In the order of their loading, and by the names under which the loader opens them in `directory`.
+/// It has each build that some processor would choose.
 pub fn find(
     program: &Path,
     directory: &Path,
@@ -47,6 +48,7 @@ pub fn find(
 
     let mut objects = vec![Object { path, needs, inherited: Vec::new() }];
     let mut known = HashSet::<OsString>::from_iter(Path::new(LOADER).file_name().map(Into::into));
+    let mut tuned = HashMap::new();
     for next in 0..NEEDED_MAX {
         let Some(Object { path, needs, inherited }) = objects.get(next) else { break };
         let listed =
@@ -58,22 +60,30 @@ pub fn find(
         let system = system_libraries(&names)?;
         let mut loaded = Vec::new();
         for name in names {
-            let places = match name.as_bytes().contains(&b'/') {
-                true => expand(name, path),
+            let places: Vec<_> = match name.as_bytes().contains(&b'/') {
+                true => expand(name, path).into_iter().map(|path| (path, false)).collect(),
                 false => {
                     let searched = first.iter().chain(&library_path).chain(&runpath);
-                    searched
-                        .map(|place| place.join(name))
-                        .chain(system.get(name).cloned())
-                        .collect()
+                    let builds = searched.flat_map(|place| {
+                        let tuned = tuned.entry(place.clone());
+                        let tuned = tuned.or_insert_with(|| tuned_places(&directory.join(place)));
+                        let tuned = Vec::from_iter(tuned.iter().map(|it| (it.join(name), true)));
+                        tuned.into_iter().chain([(place.join(name), false)])
+                    });
+                    builds.chain(system.get(name).map(|path| (path.clone(), false))).collect()
                 }
             };
-            let mut places = places.into_iter().map(|place| directory.join(place));
-            if !known.contains(name)
-                && let Some((needs, path)) = places.find_map(|it| Some((Needs::of(&it)?, it)))
-            {
+            if known.contains(name) {
+                continue;
+            }
+            for (place, is_tuned) in places {
+                let path = directory.join(place);
+                let Some(needs) = Needs::of(&path) else { continue };
                 known.extend(needs.soname.iter().chain([name]).cloned());
                 loaded.push(Object { path, needs, inherited: rpath.clone() });
+                if !is_tuned {
+                    break;
+                }
             }
         }
         objects.append(&mut loaded);
@@ -81,6 +91,18 @@ pub fn find(
     let mut seen = HashSet::new();
     let paths = objects.into_iter().skip(1).map(|object| object.path);
     Ok(paths.filter(|path| seen.insert(path.clone())).collect())
+}
+
+/// The directories below one of a search path in which the loader first looks for a processor's own build.
+fn tuned_places(place: &Path) -> Vec<PathBuf> {
+    // Before glibc 2.37, any of these inside one another, in this order.
+    let mut older = vec![place.to_owned()];
+    for part in ["tls", "haswell", "xeon_phi", "x86_64", "avx512_1", "x86_64"] {
+        let inner = Vec::from_iter(older.iter().map(|outer| outer.join(part)));
+        older.extend(inner.into_iter().filter(|inner| inner.is_dir()));
+    }
+    let levels = [4, 3, 2].map(|level| place.join(format!("glibc-hwcaps/x86-64-v{level}")));
+    levels.into_iter().filter(|level| level.is_dir()).chain(older.drain(1..)).collect()
 }
 
 fn words<'a>(list: &'a [u8], separators: &'a [u8]) -> impl Iterator<Item = &'a OsStr> {
