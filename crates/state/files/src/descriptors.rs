@@ -16,6 +16,15 @@ pub fn path_of(descriptor: &impl AsRawFd) -> PathBuf {
     format!("/proc/thread-self/fd/{}", descriptor.as_raw_fd()).into()
 }
 
+/// Fails, with advice, on a host where [`open_plain`] cannot work.
+pub fn require_openat2() -> io::Result<()> {
+    open_plain("/".as_ref()).map(drop).map_err(|error| {
+        io::Error::other(format!(
+            "cannot serve files from this host, for lack of openat2 (Linux 5.6): {error}"
+        ))
+    })
+}
+
 /// Gives an `O_PATH` descriptor for an absolute path with no `..`, and no link before its last part.
 pub fn open_plain(path: &Path) -> io::Result<File> {
     if path.is_relative() || path.components().any(|part| part == Component::ParentDir) {

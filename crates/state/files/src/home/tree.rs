@@ -13,6 +13,7 @@ use rustix::io::Errno;
 use super::links::links_on_the_way;
 use super::mounts::Mounts;
 pub use crate::descriptors::path_of;
+use crate::descriptors::require_openat2;
 use crate::sight::TEMPORARY;
 
 /// What to serve. All paths but the secrets are canonical.
@@ -83,18 +84,7 @@ pub struct Tree {
 
 impl Tree {
     pub fn new(scope: Scope) -> io::Result<Self> {
-        let probe = openat2(
-            rustix::fs::CWD,
-            "/",
-            OFlags::PATH | OFlags::CLOEXEC,
-            Mode::empty(),
-            ResolveFlags::empty(),
-        );
-        probe.map_err(|error| {
-            io::Error::other(format!(
-                "cannot serve files from this host, for lack of openat2 (Linux 5.6): {error}"
-            ))
-        })?;
+        require_openat2()?;
         let mut sorted = scope.directories.clone();
         sorted.sort();
         sorted.dedup_by(|inner, outer| inner.starts_with(outer));

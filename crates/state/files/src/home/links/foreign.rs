@@ -1,18 +1,19 @@
 //! The links that nodes make or move, which must open nothing, in this job or a later one.
 
 use std::ffi::{OsStr, OsString};
-use std::fs::Metadata;
+use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
+use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
 use super::marks::{is_foreign, mark_at, marked_text, unmarked};
 use super::{Walk, is_public_file};
-use crate::descriptors::{link_contents, open_plain, path_of};
+use crate::descriptors::{link_contents, open_plain, path_of, require_openat2};
 use crate::home::Home;
 use crate::home::outside::Refusal;
 use crate::sight::{KERNEL, describes_machine, is_system, is_under};
@@ -145,7 +146,8 @@ fn is_ours(found: &Metadata) -> bool {
 /// only to a file that anybody can read, or to what lies beside the link. A node may have put another
 /// link on the way by the time that this returns, so open the result with [`open_plain`].
 pub fn real_path(path: &Path) -> io::Result<PathBuf> {
-    let (real, links) = resolve(path)?;
+    require_openat2()?;
+    let (real, links) = resolve(path, open_plain)?;
     let is_beside = |link: &Path| {
         let rest = link.parent().and_then(|parent| real.strip_prefix(parent).ok());
         rest.is_some_and(|rest| !rest.iter().any(|part| part.as_bytes().starts_with(b".")))
@@ -165,17 +167,23 @@ pub fn real_path(path: &Path) -> io::Result<PathBuf> {
 
 /// Each link that the kernel follows to reach a path.
 pub fn links_on_the_way(path: &Path) -> io::Result<Vec<(PathBuf, Metadata)>> {
-    Ok(resolve(path)?.1.into_iter().map(|(link, metadata, _)| (link, metadata)).collect())
+    // Commands that serve nothing ask too, on hosts that may lack `openat2`.
+    let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let open = |place: &Path| Ok(rustix::fs::open(place, flags, Mode::empty())?.into());
+    Ok(resolve(path, open)?.1.into_iter().map(|(link, metadata, _)| (link, metadata)).collect())
 }
 
 /// A link's place, times and text, all from one descriptor.
 type Followed = (PathBuf, Metadata, OsString);
 
 /// Where a path leads, and the very links that led there.
-fn resolve(path: &Path) -> io::Result<(PathBuf, Vec<Followed>)> {
+fn resolve(
+    path: &Path,
+    open: impl Fn(&Path) -> io::Result<File>,
+) -> io::Result<(PathBuf, Vec<Followed>)> {
     let (mut walk, mut links) = (Walk::from_root(&std::path::absolute(path)?), Vec::new());
     while let Some(place) = walk.step() {
-        let found = open_plain(&place)?;
+        let found = open(&place)?;
         let metadata = found.metadata()?;
         if metadata.is_symlink() {
             let contents = link_contents(&found)?;
@@ -188,7 +196,7 @@ fn resolve(path: &Path) -> io::Result<(PathBuf, Vec<Followed>)> {
 
 #[cfg(test)]
 mod tests {
-    use std::fs::{self, File};
+    use std::fs;
     use std::os::unix::fs::symlink;
 
     use super::super::marks::make_marked;
