@@ -1,6 +1,7 @@
 //! Runs the epoch protocol's parts over the mesh: a [`Follower`] in each agent, an aggregator in each
 //! relay ([`run_aggregator`]) and a [`Client`] in each command. The logic is in `causeway-membership`.
 
+mod account;
 mod aggregator;
 mod client;
 mod clock;
@@ -9,6 +10,7 @@ pub mod drain;
 mod follower;
 mod links;
 
+pub use account::Account;
 pub use aggregator::run_aggregator;
 pub use client::{Client, JOB_FORGOTTEN, NoLeader};
 pub use clock::Clock;

@@ -10,7 +10,7 @@ use anyhow::Context;
 use causeway_cluster::Credentials;
 use causeway_files::{Fetcher, Warehouse};
 use causeway_membership::Bookmark;
-use causeway_membership_driver::{Capacity, Follower};
+use causeway_membership_driver::{Account, Capacity, Follower};
 use causeway_mesh::{Cluster, Mesh};
 use causeway_mover::Mover;
 use causeway_transport::handshake::Tls;
@@ -72,8 +72,8 @@ impl Node {
         let machine = rustix::system::sysinfo();
         let cores = options.cores.unwrap_or(std::thread::available_parallelism()?.get() as u32);
         let memory_bytes = machine.totalram * u64::from(machine.mem_unit);
-        let capacity =
-            Capacity { cores, memory_bytes, cpu_features: codec::encode(&mover.platform()) };
+        let cpu_features = codec::encode(&(mover.platform(), Account::own()));
+        let capacity = Capacity { cores, memory_bytes, cpu_features };
         let mesh = Mesh::join(&options.cluster, Role::Agent, options.domain, &options.name).await?;
         let follower = Follower::start(&mesh, capacity, state.directory(), recalled)?;
         Ok(Self {

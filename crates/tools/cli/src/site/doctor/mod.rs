@@ -1,5 +1,6 @@
 //! `causeway doctor`: tests this host, the cluster as seen from it, and a program.
 
+mod accounts;
 mod host;
 mod kernel;
 mod network;

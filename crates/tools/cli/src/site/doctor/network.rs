@@ -230,6 +230,9 @@ async fn nodes(client: &Client, findings: &mut Findings) {
         "nodes",
         counts.join(", "),
     );
+    if let Some(home) = domains.first() {
+        super::accounts::examine(&home.nodes, findings);
+    }
     let nodes = domains.iter().flat_map(|domain| &domain.nodes);
     let processors: Vec<Cpu> =
         nodes.filter_map(|node| codec::decode(&node.cpu_features).ok()).collect();
