@@ -24,7 +24,7 @@ use crate::{Buffer, Result, Status, communicator, letter, returned};
 const WITNESSES: usize = 3;
 /// A longer list travels in parts.
 const PART_MESSAGES_MAX: usize = 256;
-const PART_BYTES_MAX: usize = 16 * PART_MESSAGES_MAX + 64;
+const PART_BYTES_MAX: usize = 16 * PART_MESSAGES_MAX + 128;
 
 /// A receipt comes within about a second of its receive.
 const RECEIPT_WAIT: Duration = Duration::from_secs(2);
@@ -51,9 +51,11 @@ struct Part {
     messages: Vec<(usize, i32)>,
     /// Who has it, as of `epoch`.
     witnesses: Vec<MemberId>,
-    /// It stays at the first that lacks the receiver.
     epoch: Epoch,
-    has_receiver_gone: bool,
+    /// The receiver's last.
+    seat: Seat,
+    /// The first epoch that lacks the receiver.
+    left_in: Option<Epoch>,
     has_receiver_died: bool,
 }
 
@@ -118,21 +120,16 @@ impl Witness {
         if part.has_receiver_died {
             return self.report(io, map, part);
         }
-        match map.seat(receiver) {
-            _ if map.epoch() <= part.epoch => {}
-            Some(seat) => {
-                part.pass_on(
-                    io,
-                    map.epoch(),
-                    known.entry(receiver).or_insert_with(|| witnesses_of(map, seat)),
-                );
+        if map.epoch() > part.epoch {
+            match (map.seat(receiver), part.left_in) {
+                (Some(seat), _) => part.seat = *seat,
+                // It has accounted for all that it never received.
+                (None, Some(epoch)) if io.endpoint.notice().drained >= epoch => return,
+                // It may yet die, and its witnesses may be leaving with it.
+                (None, epoch) => part.left_in = epoch.or(Some(map.epoch())),
             }
-            None if !part.has_receiver_gone => {
-                (part.has_receiver_gone, part.epoch) = (true, map.epoch())
-            }
-            // It has left, and has accounted for all that it never received.
-            None if io.endpoint.notice().drained >= part.epoch => return,
-            None => {}
+            let witnesses = known.entry(receiver).or_insert_with(|| witnesses_of(map, &part.seat));
+            part.pass_on(io, map.epoch(), witnesses);
         }
         self.kept.insert(part.id, part);
     }
@@ -208,7 +205,8 @@ impl Task for Testimony {
                     messages: messages.to_vec(),
                     witnesses: Vec::new(),
                     epoch: map.epoch(),
-                    has_receiver_gone: false,
+                    seat: *seat,
+                    left_in: None,
                     has_receiver_died: false,
                 };
                 part.pass_on(io, map.epoch(), &witnesses);
