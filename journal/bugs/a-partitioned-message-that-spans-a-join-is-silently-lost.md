@@ -16,7 +16,7 @@ This is new: the last release delivers every message.
 - Cause: as the tester read. A receive that was made after the join, for a send that was made before it, missed its message too.
 - Fix: a join renumbers nobody, so it changes nothing for these requests: they start, and new ones count on. After a leave or a death they fail as before and count from one, but contexts no longer depend on the epoch.
   So the request that is made again takes the old one's messages, in order. Whatever no request takes is named when its receiver finalises.
-- Left: after a shrink, a waiting message whose request was not the first for its pair and tag is passed over, and only named at the end.
+- Left: after a shrink, a waiting message whose request was not the first for its pair and tag was passed over. [That has its own fix](a-partitioned-message-of-a-later-request-is-skipped-after-a-leave.md), which put the shrink back into the context.
 - Not taken: failing only the requests whose own ranks have changed, or letting a new request inherit from a refused one. One end may make its requests again while the other does not, and the pair then hangs with no message in flight.
   Counting on through a death would do the same to a pair of which one gave the step up.
 - Test: `elastic::partitioned_messages_keep_their_order_through_a_join_and_a_leave`.

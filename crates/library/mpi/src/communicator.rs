@@ -125,6 +125,8 @@ pub struct Communicator {
     lost: OnceLock<MemberId>,
     /// For a world, the earliest one from which only joins have led to it.
     origin: OnceLock<Arc<Communicator>>,
+    /// It is a world that lacks members of the one before.
+    has_shrunk: OnceLock<()>,
     /// How many contexts have been derived from this one, for each purpose.
     derived: Mutex<BTreeMap<Context, u64>>,
 }
@@ -151,6 +153,7 @@ impl Communicator {
             admitted: true,
             lost: OnceLock::new(),
             origin: OnceLock::new(),
+            has_shrunk: OnceLock::new(),
             derived: Mutex::default(),
         }
     }
@@ -291,11 +294,20 @@ impl Communicator {
         self.origin.get().map_or(self, |origin| origin)
     }
 
+    /// The epoch of the world's last shrink, if this process and `peer` were both in it by then, or zero.
+    pub(crate) fn generation(&self, peer: MemberId) -> u32 {
+        let origin = self.origin();
+        let has_both = origin.has_shrunk.get().is_some() && origin.local.contains(peer);
+        if has_both { origin.founding_map.epoch().0 } else { 0 }
+    }
+
     /// For a world that takes the place of `earlier`.
     pub(crate) fn follow(&self, earlier: &Arc<Self>) {
         if self.size() > earlier.size() && self.local.members().starts_with(earlier.local.members())
         {
             self.origin.get_or_init(|| earlier.origin.get().unwrap_or(earlier).clone());
+        } else if earlier.admitted {
+            self.has_shrunk.get_or_init(|| ());
         }
     }
 

@@ -1,10 +1,13 @@
 //! Partitioned communication. The partitions travel as one message, once all are ready.
 
+mod pairing;
+
 use std::sync::{Arc, Mutex};
 
-use causeway_endpoint::{Envelope, Label, Mode, Pattern};
+use causeway_endpoint::{Envelope, Failure, Label, Mode, Pattern, Wait};
 use causeway_wire::MemberId;
 
+use self::pairing::{Pairing, Place};
 use crate::communicator::{Channel, Context};
 use crate::engine::{Engine, RequestId, Traffic, Work};
 use crate::handle::locked;
@@ -31,24 +34,60 @@ struct Round {
     label: Label,
     buffer: Buffer,
     partitions: Arc<Partitions>,
+    pairing: Option<Arc<Pairing>>,
     posted: bool,
+    /// It was posted for a request that the sender can start no more.
+    is_withdrawn: bool,
     received: Option<Envelope>,
+}
+
+impl Round {
+    /// Posts the receive, once it can be told for which of the sender's requests.
+    fn post_receive(&mut self, io: &mut Io) -> Option<Result<()>> {
+        let mut label = self.label;
+        if let Some(pairing) = &self.pairing {
+            let choice = pairing.partner().map(Ok).or_else(|| {
+                let is_closed =
+                    io.endpoint.probe(Pattern::exact(self.member, label), Wait::No).is_err();
+                io.look_again();
+                pairing.choose(io.endpoint.unexpected(), is_closed).transpose()
+            });
+            match choice? {
+                Ok(place) => label.context = place.context(&self.peer.communicator),
+                Err(error) => return Some(Err(error.on(self.peer.communicator.scope()))),
+            }
+        }
+        io.receive(0, Pattern::exact(self.member, label), self.buffer.clone());
+        Some(Ok(()))
+    }
 }
 
 impl Task for Round {
     fn advance(&mut self, io: &mut Io) -> Option<Result<Status>> {
         if !self.posted {
             if !self.partitions.sending {
-                io.receive(0, Pattern::exact(self.member, self.label), self.buffer.clone());
+                if let Err(error) = self.post_receive(io)? {
+                    return Some(Err(error));
+                }
             } else if locked(&self.partitions.ready).missing == 0 {
                 io.send(0, self.member, self.label, self.buffer.clone(), Mode::Standard);
             } else {
                 return None;
             }
             self.posted = true;
+        } else if !self.is_withdrawn
+            && self.pairing.as_ref().is_some_and(|it| it.partner().is_none())
+        {
+            self.is_withdrawn = true;
+            io.withdraw();
+        }
+        let outcome = io.ended()?.outcome;
+        if std::mem::take(&mut self.is_withdrawn) && outcome == Err(Failure::Cancelled) {
+            self.posted = false;
+            return self.advance(io);
         }
         let explain = |failure| returned::explain(failure, self.buffer.len(), self.peer.tag);
-        let result = io.ended()?.outcome.map_err(|failure| match self.partitions.sending {
+        let result = outcome.map_err(|failure| match self.partitions.sending {
             true => explain(failure),
             false => failure.into(),
         });
@@ -65,6 +104,12 @@ impl Task for Round {
         Some(result.map_err(|error: crate::Error| error.on(self.peer.communicator.scope())))
     }
 
+    fn describe(&self) -> Option<String> {
+        (!self.partitions.sending && !self.posted).then(|| {
+            format!("a partitioned message from member {} with tag {}", self.member, self.peer.tag)
+        })
+    }
+
     fn received(&self) -> Option<(Envelope, Buffer)> {
         Some((self.received?, self.buffer.clone()))
     }
@@ -72,8 +117,7 @@ impl Task for Round {
 
 /// Makes a persistent request. Two of them match in the order in which they were made.
 ///
-/// That order runs on through a join. When the world shrinks it starts again, in the same contexts, so that
-/// a request which is made anew takes the messages that the old one had still to take.
+/// That order runs on through a join, and [starts again](pairing) when the world shrinks.
 pub fn create(peer: Peer, buffer: Buffer, count: usize, sending: bool) -> Result<i32> {
     ensure!(peer.rank != ANY_SOURCE, Rank, "partitioned communication takes no wildcard");
     ensure!(peer.tag != ANY_TAG, Tag, "partitioned communication takes no wildcard");
@@ -81,9 +125,12 @@ pub fn create(peer: Peer, buffer: Buffer, count: usize, sending: bool) -> Result
     communicator.check_admitted()?;
     // Requests for `MPI_PROC_NULL` count apart from every member's.
     let member = communicator.peers().member(peer.rank).ok();
-    let order =
-        communicator.origin().count(Context::of(&("partitioned", sending, member, peer.tag)));
-    let context = Context::of(&(communicator.point_context, order)).channel(Channel::Partitioned);
+    let place = Place::next(communicator, sending, member, peer.tag);
+    let context = place.context(communicator);
+    let may_shrink = communicator.point_context == Context::SHORTEST
+        && runtime::lock()?.endpoint().settings().elastic;
+    let sender = member.filter(|_| may_shrink && !sending);
+    let pairing = sender.map(|sender| Pairing::new(sender, peer.tag, place));
     let ready = Mutex::new(Ready { each: vec![false; count], missing: count });
     let partitions = Arc::new(Partitions { sending, ready });
     let (label, member) = (Label { context, tag: peer.tag }, member.unwrap_or_default());
@@ -96,7 +143,9 @@ pub fn create(peer: Peer, buffer: Buffer, count: usize, sending: bool) -> Result
         label,
         buffer,
         partitions: partitions.clone(),
+        pairing,
         posted: false,
+        is_withdrawn: false,
         received: None,
     };
     let handle = request::persistent(move |engine| {

@@ -40,6 +40,9 @@ fn advance(membership: &mut Membership, engine: &mut Engine) {
         membership.names.serve_if_first(engine);
     }
     engine.follow_placement();
+    while let Some(id) = engine.requests.looking.pop() {
+        engine.wake(id);
+    }
     engine.advance();
 }
 

@@ -87,6 +87,7 @@ pub struct Io<'a> {
     transfers: &'a mut Transfers,
     callbacks: &'a mut Callbacks,
     woken: Vec<RequestId>,
+    looking: &'a mut Vec<RequestId>,
 }
 
 impl Io<'_> {
@@ -154,6 +155,11 @@ impl Io<'_> {
         self.woken.extend(others);
     }
 
+    /// Has this task advanced at the next progress, which may bring a message that no receive is posted for.
+    pub(crate) fn look_again(&mut self) {
+        self.looking.push(self.id);
+    }
+
     fn posted(&mut self, step: u32, completion: Option<Completion<Payload>>) {
         match completion {
             Some(Completion { buffer: Payload(buffer), outcome, .. }) => {
@@ -209,7 +215,8 @@ impl Engine<'_> {
         if running.result.is_none() {
             let (transfers, callbacks) = (&mut running.transfers, &mut self.requests.callbacks);
             let (endpoint, scratch) = (&mut *self.endpoint, &mut self.requests.scratch);
-            let mut io = Io { endpoint, scratch, id, transfers, callbacks, woken };
+            let looking = &mut self.requests.looking;
+            let mut io = Io { endpoint, scratch, id, transfers, callbacks, woken, looking };
             running.result = running.task.advance(&mut io);
             woken = io.woken;
             let is_own = |token| RequestId::of(token) == id;

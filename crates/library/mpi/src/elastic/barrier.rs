@@ -22,6 +22,11 @@ pub(super) fn following_changes<T>(call: impl FnOnce() -> Result<T>) -> Result<T
     let before = communicator::get(communicator::WORLD)?;
     let result = call()?;
     if communicator::get(communicator::WORLD)?.context != before.context && before.admitted {
+        // An open partitioned receive may have lost its partner.
+        let mut library = runtime::lock()?;
+        library.engine().wake_all();
+        library.engine().advance();
+        drop(library);
         before.properties.attributes.drop_caches(communicator::WORLD)?;
     }
     Ok(result)

@@ -124,6 +124,8 @@ pub struct Requests {
     /// Counts the requests that have finished, so that a waiter knows when to look again.
     pub(crate) finished: u64,
     pub(crate) runnable: Vec<RequestId>,
+    /// The tasks to wake at the next progress.
+    pub(crate) looking: Vec<RequestId>,
     pub(crate) callbacks: Callbacks,
     pub(crate) buffered_bytes: usize,
     /// Memory that the last collective call has left for the next.
