@@ -11,3 +11,12 @@ A cloud rank runs `ln -s ../run-2/restart next`, for a run that has not begun. `
 and the job exits with 0. Home's other ranks, and the user's scripts, get that text from the start. An absolute one becomes `/.//././/./no/such`.
 So a test such as `[ "$(readlink next)" = "$wanted" ]` changes its answer with the rank's place. docs/paths.md names the mark, but not that a move shows it.
 It showed in 3 of 3 runs, and the control is right. **It is a regression:** the build before (f683c38) and the last release are right.
+
+## Still open
+
+Both of the tester's ideas give up the guard that the mark is there for, so neither was kept.
+
+- Leaving the text alone where the target does not exist reopens the case of `a_cloud_can_link_to_anything_and_no_copy_of_the_link_opens_it`: a cloud links to a private file that is yet to be made, `cp -r` drops the times, and the next job serves it.
+- If the keeper hid the mark from ranks at home, their own `cp -r` would drop it in the same way.
+
+That hole is worse than a text that leads to the same place, so the mark stays. What is left to try is the reverse: serve a private target only through a link that the user has named.
