@@ -1,6 +1,6 @@
 # `run --detach` reads its host file again on the console's node, where it is missing or another file
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/a-detached-job-reads-its-host-file-on-another-machine`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -11,3 +11,9 @@ The host file is on the starting machine's own disk, as one in `/tmp` or `$PBS_N
 file is there. So does `--hostfile <(...)`. If the console's node has a file of that name from earlier, that one is used with no word:
 the user's says `home-0:2`, and three ranks run on `home-1`.
 It showed in 2 of 2 runs, and the control (not detached) is right. The last release has it too.
+
+## The fix
+
+- Cause: as the tester read it.
+- Fix: `run` reads the host file once, before anything else, and the consoles' `Duty` carries the hosts. No other option names a file that is read for its contents, but for the cluster file, which the manual requires on home's nodes.
+- Cost: none.

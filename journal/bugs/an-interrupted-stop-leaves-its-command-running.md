@@ -1,6 +1,6 @@
 # An interrupted `stop` or `drain` leaves its stop command running with no limit, and that later switches off a job's node
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/an-interrupted-stop-leaves-its-command-running`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -10,3 +10,12 @@
 The stop script waits for its cloud. The operator interrupts `stop east`. The script goes on, long past `wait_seconds = 5`. After 30 s `undrain` succeeds, as its
 refusal said it would, and `grow` uses the node. The script then switches it off, and the job fails.
 It showed in 2 of 2 runs, and the control (`stop` times the command out itself) is right. The last release does not have it: there the signal ends the script too.
+
+## The fix
+
+- Cause: as the tester read it. Only `causeway` itself held the command's time limit and knew its process group.
+- Fix: each start or stop command has a watchdog (crates/tools/cli/src/fleet/watchdog.rs), a second process in a group of its own. It kills the command's group when its pipe from `causeway` closes, or at the limit.
+- Weighed: catching signals misses `SIGKILL`, a panic and Ctrl-Z. `PR_SET_PDEATHSIG` reaches only the script, and not the cloud's client that it runs. A watchdog that leads the command's group loses a command such as `timeout`, which makes a group for itself.
+- Cost: one more process while a command runs.
+- Left: `causeway` may be killed in the microseconds between the command's start and the write that names its group.
+- Other tests: `a-killed-or-suspended-stop-leaves-its-command-running`.

@@ -7,8 +7,8 @@ use anyhow::{anyhow, bail};
 use causeway_membership::messages::{ConsoleRequest, ProtectionRequest, Reply, Request};
 use causeway_membership::timing::{LEADER_WAIT, TICK};
 use causeway_membership::{
-    Account, DomainView, History, Job, Measure, Outcome, Overview, PidClaim, PidGrant, Requester,
-    Resize, Switch, Switched, Token, Unanswered,
+    Account, ConsoleSite, DomainView, History, Job, Measure, Outcome, Overview, PidClaim, PidGrant,
+    Requester, Resize, Switch, Switched, Token, Unanswered,
 };
 use causeway_mesh::{Cluster, Mesh};
 use causeway_wire::{DomainId, Epoch, JobId, JobSpec, NodeId, Seat, SendMode};
@@ -102,8 +102,13 @@ impl Client {
     }
 
     /// Logs a job, which starts its ranks. Agents may call its console before this returns.
-    pub async fn create(&self, spec: JobSpec, seats: Vec<Seat>) -> anyhow::Result<Arc<Job>> {
-        self.ask_for_job(Request::Create { spec, seats }).await
+    pub async fn create(
+        &self,
+        spec: JobSpec,
+        seats: Vec<Seat>,
+        site: Option<ConsoleSite>,
+    ) -> anyhow::Result<Arc<Job>> {
+        self.ask_for_job(Request::Create { spec, seats, site }).await
     }
 
     /// Follows a job from the version given, through any fault, until it is closed. The

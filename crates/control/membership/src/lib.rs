@@ -66,7 +66,7 @@ pub use participant::{
 };
 pub use power::{Switch, Switched, Switching};
 pub use protection::{Protect, Recovery, Rollback, RollbackPlan, RollbackStep};
-pub use registry::{Position, Record, Registry, name_taken};
+pub use registry::{Creation, Position, Record, Registry, name_taken};
 pub use replica::{Bookmark, Feed, Item, Jobs, Rejection};
 pub use report::{Finding, Report};
 pub use requester::{Requester, RequesterOutput, Unanswered};

@@ -160,6 +160,8 @@ pub enum Request {
     Create {
         spec: JobSpec,
         seats: Vec<Seat>,
+        /// Where a detached job's console is.
+        site: Option<ConsoleSite>,
     },
     Resize(JobId, Resize),
     Cancel(JobId),

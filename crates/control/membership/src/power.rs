@@ -22,7 +22,8 @@ pub enum Switch {
 pub struct Switching {
     pub switch: Switch,
     pub command: HostId,
-    /// Each with its name, and the life of its agent if that answered at the beginning.
+    /// Each with its name, and the life of its agent: for a start one that answers, and for a stop the
+    /// last that was heard.
     pub nodes: BTreeMap<NodeId, (String, Option<Incarnation>)>,
 }
 

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::power::Power;
 use crate::{
-    Account, Event, History, Job, Jobs, Life, Measure, NodeEntry, NodeUse, Switched, Switching,
-    Token, WallTime,
+    Account, ConsoleSite, Event, History, Job, Jobs, Life, Measure, NodeEntry, NodeUse, Switched,
+    Switching, Token, WallTime,
 };
 
 const ENDED_JOBS_MAX: usize = 256;
@@ -39,14 +39,7 @@ pub enum Record {
     Found {
         lineage: u64,
     },
-    Create {
-        token: Token,
-        spec: JobSpec,
-        seats: Vec<Seat>,
-        nodes: Vec<NodeEntry>,
-        #[serde(deserialize_with = "stored::since_4")]
-        time: WallTime,
-    },
+    Create(Creation),
     /// It takes effect only on the version that it was decided for, so the first decision wins.
     Append {
         job: JobId,
@@ -63,6 +56,19 @@ pub enum Record {
     EndSwitching(Token, Switched),
     /// The first nodes have drained themselves, and the second no longer have.
     SelfDrains(Vec<NodeId>, Vec<NodeId>),
+    /// The job holds its console's node from its first version on.
+    CreateDetached(Creation, ConsoleSite),
+}
+
+/// A new job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Creation {
+    pub token: Token,
+    pub spec: JobSpec,
+    pub seats: Vec<Seat>,
+    pub nodes: Vec<NodeEntry>,
+    #[serde(deserialize_with = "stored::since_4")]
+    pub time: WallTime,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,18 +138,8 @@ impl Registry {
                 self.accounts.get_mut(job)?.measure(*epoch, measure);
                 return None;
             }
-            Record::Create { token, spec, seats, nodes, time } => {
-                if self.running(&spec.name).is_some() || self.created_by(*token).is_some() {
-                    return None;
-                }
-                let id = self.last_job.next();
-                let job = Job::new(id, *token, spec.clone(), seats.clone(), nodes).ok()?;
-                self.last_job = id;
-                if *time != WallTime::default() {
-                    self.accounts.insert(id, Account::open(&job, *time));
-                }
-                job
-            }
+            Record::Create(creation) => self.create(creation, None)?,
+            Record::CreateDetached(creation, site) => self.create(creation, Some(site))?,
             Record::Append { job, version, event, time } => {
                 let before = self.live.get(job).filter(|job| job.version() == *version)?.clone();
                 let mut job = Job::clone(&before);
@@ -171,6 +167,23 @@ impl Registry {
             self.archive(job.clone());
         } else {
             self.live.insert(job.id(), job.clone());
+        }
+        Some(job)
+    }
+
+    fn create(&mut self, creation: &Creation, site: Option<&ConsoleSite>) -> Option<Job> {
+        let Creation { token, spec, seats, nodes, time } = creation;
+        if self.running(&spec.name).is_some() || self.created_by(*token).is_some() {
+            return None;
+        }
+        let id = self.last_job.next();
+        let mut job = Job::new(id, *token, spec.clone(), seats.clone(), nodes).ok()?;
+        if let Some(site) = site {
+            job.apply(&Event::Console(spec.console, site.clone())).ok()?;
+        }
+        self.last_job = id;
+        if *time != WallTime::default() {
+            self.accounts.insert(id, Account::open(&job, *time));
         }
         Some(job)
     }

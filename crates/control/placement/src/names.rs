@@ -1,6 +1,7 @@
 //! Finds the domain or node that a user means by a name.
 
 use causeway_wire::DomainId;
+use causeway_wire::host_name::is_same_host;
 
 use crate::{Node, PlacementError, Pool};
 
@@ -8,17 +9,6 @@ use crate::{Node, PlacementError, Pool};
 pub enum Place<'a> {
     Domain(DomainId),
     Node(&'a Node),
-}
-
-/// A host name's first label, in lower case.
-pub(crate) fn short_name(name: &str) -> String {
-    name.split('.').next().unwrap_or_default().to_ascii_lowercase()
-}
-
-/// Whether one host name is the other, or the other with more labels, as DNS compares them.
-fn is_same_host(a: &str, b: &str) -> bool {
-    let labels = |name| str::split_terminator(name, '.');
-    labels(a).zip(labels(b)).all(|(a, b)| a.eq_ignore_ascii_case(b))
 }
 
 impl Pool {

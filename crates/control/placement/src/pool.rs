@@ -3,11 +3,11 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
+use causeway_wire::host_name::short_name;
 use causeway_wire::{DomainId, NodeId};
 use rustc_hash::FxHashMap;
 
 use crate::condition::{Condition, NodeReading};
-use crate::names::short_name;
 use crate::{Place, PlacementError};
 
 /// A node that is live, or could be started.

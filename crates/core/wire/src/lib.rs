@@ -6,6 +6,7 @@ pub mod cores;
 pub mod direct;
 pub mod environment;
 mod epoch;
+pub mod host_name;
 mod identity;
 pub mod inquiry;
 mod job;

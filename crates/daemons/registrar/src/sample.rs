@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_membership::{
-    Cause, ConsoleSite, Ending, Event, Exit, ImageSet, Incarnation, Job, Life, Measure, NodeEntry,
-    Protect, Record, Registry, Resize, RollbackPlan, Spawn, Token, WallTime,
+    Cause, ConsoleSite, Creation, Ending, Event, Exit, ImageSet, Incarnation, Job, Life, Measure,
+    NodeEntry, Protect, Record, Registry, Resize, RollbackPlan, Spawn, Token, WallTime,
 };
 use causeway_wire::local::CallSite;
 use causeway_wire::{
@@ -273,7 +273,7 @@ fn records(
         job.apply(&event).unwrap();
         Record::Append { job: id, version, event: Arc::new(event), time: WallTime(1000 * version) }
     });
-    [Record::Create { token, spec, seats, nodes: nodes.to_vec(), time: WallTime(1) }]
+    [Record::Create(Creation { token, spec, seats, nodes: nodes.to_vec(), time: WallTime(1) })]
         .into_iter()
         .chain(appends)
         .collect()

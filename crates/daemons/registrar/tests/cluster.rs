@@ -101,7 +101,7 @@ impl Site {
             world: WorldId(0),
             program: ProgramId(0),
         };
-        while client.create(spec.clone(), vec![seat]).await.is_err()
+        while client.create(spec.clone(), vec![seat], None).await.is_err()
             && client.job("job").await.is_err()
         {}
         follower

@@ -8,6 +8,7 @@ mod own;
 mod power;
 pub mod reach;
 mod spot;
+mod watchdog;
 
 use std::process::ExitCode;
 use std::time::Duration;
@@ -36,6 +37,8 @@ pub enum Command {
     },
     /// Wait for this cloud machine's notice of eviction, and then drain it
     WatchSpot(spot::Arguments),
+    #[command(hide = true)]
+    Watchdog { limit_ms: u64 },
 }
 
 #[derive(clap::Args)]
@@ -60,6 +63,7 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
     let json = globals.json;
     match command {
         Command::WatchSpot(arguments) => spot::watch(&arguments, json),
+        Command::Watchdog { limit_ms } => watchdog::serve(Duration::from_millis(limit_ms)),
         Command::Drain(Drain { own: true, deadline, .. }) => own::drain(deadline, json),
         Command::Drain(arguments) => as_operator(globals, async |client, fleets| {
             drain::drain(client, fleets, &arguments, json).await

@@ -141,6 +141,7 @@ impl World {
         let (name, programs, snapshots) =
             (format!("job {index}"), vec![program], scenario.snapshots);
         self.launch(|console| Request::Create {
+            site: None,
             spec: JobSpec {
                 name,
                 console,

@@ -72,7 +72,7 @@ impl Coordinator {
     }
 
     /// A console outlives its node's agent, so a silent node's last word counts.
-    fn is_closed(&self, node: NodeId) -> bool {
+    pub(super) fn is_closed(&self, node: NodeId) -> bool {
         self.drain_of(node).is_some() || self.has_drained_itself(node)
     }
 

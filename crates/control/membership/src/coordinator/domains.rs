@@ -10,7 +10,7 @@ use crate::messages::FromAggregator;
 use crate::node::is_plain_name;
 use crate::planted::{Bug, planted};
 use crate::timing::{DOMAIN_SILENCE, LOSS_GRACE, NODE_SUSPECT, TICK, Vigil, WITNESS_SILENCE};
-use crate::{NodeInfo, Rejection, Report};
+use crate::{Incarnation, NodeEntry, NodeInfo, Rejection, Report};
 
 /// The most nodes in one domain.
 const NODES_MAX: usize = 1 << 16;
@@ -25,8 +25,8 @@ pub(super) struct Domains {
     answered: BTreeMap<DomainId, Duration>,
     /// Since when every live relay of its domain has called each node silent.
     silent_since: BTreeMap<NodeId, Duration>,
-    /// The nodes that a relay has stopped listing, with their names and when.
-    unlisted: BTreeMap<NodeId, (String, Duration)>,
+    /// The nodes that a relay has stopped listing, and when.
+    unlisted: BTreeMap<NodeId, (NodeEntry, Duration)>,
     /// The last that each domain has objected to, until it answers a ping.
     objections: BTreeMap<DomainId, Rejection>,
 }
@@ -235,6 +235,13 @@ impl Domains {
         listings.max_by_key(|info| info.incarnation)
     }
 
+    /// The newest life of a node that is listed or lately was, whether or not it answers now.
+    pub fn last_life(&self, node: NodeId) -> Option<Incarnation> {
+        let listed = self.of(node.domain()).filter_map(|(_, view)| view.nodes.get(&node));
+        let unlisted = self.unlisted.get(&node).map(|(node, _)| node.incarnation);
+        listed.map(|node| node.incarnation).chain(unlisted).max()
+    }
+
     /// A domain's nodes that can take ranks, with `east-2` before `east-10`.
     pub fn nodes(&self, domain: DomainId, now: Duration) -> Vec<&NodeInfo> {
         let ids: BTreeSet<_> = self.live(domain, now).flat_map(|(_, at)| at.nodes.keys()).collect();
@@ -250,7 +257,7 @@ impl Domains {
     pub fn names(&self, domain: DomainId) -> impl Iterator<Item = (NodeId, &str)> {
         let listed = self.of(domain).flat_map(|(_, view)| view.nodes.values());
         let unlisted =
-            self.unlisted.range(span(domain)).map(|(&id, (name, _))| (id, name.as_str()));
+            self.unlisted.range(span(domain)).map(|(&id, (node, _))| (id, node.name.as_str()));
         listed.map(|node| (node.id, node.name.as_str())).chain(unlisted)
     }
 
@@ -308,13 +315,14 @@ impl Domains {
 }
 
 fn remember(
-    unlisted: &mut BTreeMap<NodeId, (String, Duration)>,
+    unlisted: &mut BTreeMap<NodeId, (NodeEntry, Duration)>,
     nodes: impl Iterator<Item = NodeInfo>,
     now: Duration,
 ) {
     for node in nodes {
-        if unlisted.len() < NODES_MAX {
-            unlisted.insert(node.id, (node.name, now));
+        let known = unlisted.get(&node.id).map(|(known, _)| known.incarnation);
+        if known.map_or(unlisted.len() < NODES_MAX, |known| known <= node.incarnation) {
+            unlisted.insert(node.id, (NodeEntry::from(&node), now));
         }
     }
 }

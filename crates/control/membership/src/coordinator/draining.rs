@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 use causeway_wire::NodeId;
 
+use super::marks::Mark;
 use super::{Coordinator, Order};
 use crate::messages::{Reply, ToAggregator};
 use crate::{Drain, Job, Record, Switch};
@@ -29,7 +30,15 @@ impl Coordinator {
         if has_outlived_stop || power.is_under(Switch::Stop, node) {
             return Some(Drain::ByStop);
         }
-        listing.is_some_and(|listing| listing.is_drained).then_some(Drain::ByItself)
+        let own = listing.is_some_and(|listing| listing.is_drained).then_some(Drain::ByItself);
+        self.aliased_marks(node).next().map(|mark| mark.drain).or(own)
+    }
+
+    /// The marks that a live node has under other names. A name that a live agent has means only that.
+    fn aliased_marks(&self, node: NodeId) -> impl Iterator<Item = &Mark> {
+        let listing = |node| self.domains.node(node, self.vigil.now());
+        let marks = listing(node).into_iter().flat_map(|agent| self.marks.like(agent));
+        marks.filter(move |mark| listing(mark.node).is_none())
     }
 
     /// Whether a node had drained itself when it was last heard.
@@ -52,7 +61,8 @@ impl Coordinator {
 
     pub(super) fn undrain(&mut self, nodes: &[NodeId]) -> Option<Reply> {
         let (power, uses) = (self.registry.power(), self.registry.node_uses());
-        let named = BTreeSet::from_iter(nodes);
+        let aliases = nodes.iter().flat_map(|&node| self.aliased_marks(node)).map(|mark| mark.node);
+        let named = BTreeSet::from_iter(nodes.iter().copied().chain(aliases));
         if let Some((_, name)) = power.nodes_under(Switch::Stop).find(|(id, _)| named.contains(id))
         {
             return Some(Reply::Error(format!(
@@ -65,9 +75,9 @@ impl Coordinator {
                 || power.stopped.contains_key(node)
                 || uses.get(node).is_some_and(|used| !used.released_by.is_empty())
         };
-        let is_done = !nodes.iter().any(is_marked);
+        let is_done = !named.iter().any(is_marked);
         let own = nodes.iter().copied().filter(|&node| self.has_drained_itself(node)).collect();
-        self.log_drains(is_done, BTreeSet::new(), Record::Undrain(nodes.to_vec()))
+        self.log_drains(is_done, BTreeSet::new(), Record::Undrain(Vec::from_iter(named)))
             .then_some(Reply::Nodes(own))
     }
 
@@ -82,6 +92,7 @@ impl Coordinator {
             return false;
         } else if !is_done {
             self.proposed_drains = Some(new);
+            self.marks.anticipate(&record);
             self.orders.push(Order::Propose(record));
         }
         is_done

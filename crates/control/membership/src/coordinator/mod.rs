@@ -8,6 +8,7 @@ mod decide;
 mod domains;
 mod draining;
 mod home_budget;
+mod marks;
 #[cfg(test)]
 mod model;
 mod nodes;
@@ -91,6 +92,7 @@ pub struct Coordinator {
     is_creating: bool,
     /// Present while a record about nodes is on its way into the log, with the nodes that it closes.
     proposed_drains: Option<BTreeSet<NodeId>>,
+    marks: marks::Marks,
     /// When each command that is starting or stopping nodes was last heard.
     switchers_heard: BTreeMap<HostId, Duration>,
     /// The detached jobs whose consoles say that no node of the present version mounts their files.
@@ -115,6 +117,7 @@ impl Coordinator {
             term,
             settings,
             timers: registry.live().keys().map(|&id| (id, Timers::new(now))).collect(),
+            marks: marks::Marks::of(&registry),
             registry,
             vigil: Vigil::new(now),
             domains: Domains::default(),
@@ -229,21 +232,25 @@ impl Coordinator {
     /// Takes each committed record, in order, and tells those whom it concerns.
     pub fn commit(&mut self, record: &Record, now: Duration) {
         self.vigil.observe(now);
-        let mut before = BTreeSet::new();
+        let (mut before, mut changes_marks) = (BTreeSet::new(), false);
         match record {
             Record::Append { job, .. } => {
                 self.appending.remove(job);
                 before = self.registry.job(*job).map(|job| job.domains()).unwrap_or_default();
             }
-            Record::Create { .. } => self.is_creating = false,
+            Record::Create(_) | Record::CreateDetached(..) => self.is_creating = false,
             Record::Drain(_)
             | Record::Undrain(_)
             | Record::BeginSwitching(..)
             | Record::EndSwitching(..)
-            | Record::SelfDrains(..) => self.proposed_drains = None,
+            | Record::SelfDrains(..) => (self.proposed_drains, changes_marks) = (None, true),
             Record::Found { .. } | Record::Measure(..) => {}
         }
-        let Some(job) = self.registry.apply(record) else { return };
+        let job = self.registry.apply(record);
+        if changes_marks {
+            self.marks = marks::Marks::of(&self.registry);
+        }
+        let Some(job) = job else { return };
         let item = match record.clone() {
             Record::Append { job, version, event, .. } => Item::Event { job, version, event },
             _ => Item::Whole(job.clone()),

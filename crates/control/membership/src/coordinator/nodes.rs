@@ -39,7 +39,11 @@ impl Coordinator {
         let (mut uses, power) = (self.registry.node_uses(), self.registry.power());
         let stopping = power.nodes_under(Switch::Stop).map(|(node, _)| node);
         let logged = self.registry.drained().keys().chain(power.stopped.keys()).copied();
-        for node in logged.chain(stopping).chain(self.domains.self_drained(self.vigil.now())) {
+        // A live node may have a mark under another name.
+        let domains = self.settings.domain_names.keys().filter(|_| !self.marks.is_empty());
+        let now = self.vigil.now();
+        let live = domains.flat_map(|&domain| self.domains.nodes(domain, now)).map(|node| node.id);
+        for node in logged.chain(stopping).chain(live).chain(self.domains.self_drained(now)) {
             if let Some(drain) = self.drain_of(node) {
                 uses.entry(node).or_default().drain = Some(drain);
             }

@@ -11,7 +11,8 @@ use super::{Coordinator, JOBS_MAX, Order};
 use crate::messages::{Reply, Request, ToCommand};
 use crate::timing::{ADOPTION_GRACE, REQUEST_HOLD};
 use crate::{
-    Ending, Event, Job, Life, Misfit, NodeEntry, Outcome, Phase, Record, Resize, Token, Verdict,
+    ConsoleSite, Creation, Ending, Event, Job, Life, Misfit, NodeEntry, Outcome, Phase, Record,
+    Resize, Token, Verdict,
 };
 
 const HELD_MAX: usize = 4096;
@@ -99,7 +100,7 @@ impl Coordinator {
             Request::AwaitWarning(id) => self.with_job(*id, |this, job| {
                 (job.life() != Life::Running || this.is_warned(job)).then_some(Reply::Logged)
             }),
-            Request::Create { spec, seats } => self.create(held, spec, seats),
+            Request::Create { spec, seats, site } => self.create(held, spec, seats, site.as_ref()),
             Request::Resize(id, resize) => {
                 self.with_job(*id, |this, job| this.resize(held, job, resize).map(Reply::Outcome))
             }
@@ -183,13 +184,19 @@ impl Coordinator {
         }
     }
 
-    fn create(&mut self, held: &Held, spec: &JobSpec, seats: &[Seat]) -> Option<Reply> {
+    fn create(
+        &mut self,
+        held: &Held,
+        spec: &JobSpec,
+        seats: &[Seat],
+        site: Option<&ConsoleSite>,
+    ) -> Option<Reply> {
         if let Some(job) = self.registry.created_by(held.token) {
             return Some(Reply::Job(job.clone()));
         } else if self.is_creating {
             return None;
         }
-        match self.creation(held.token, spec, seats) {
+        match self.creation(held.token, spec, seats, site) {
             Ok(record) => {
                 self.is_creating = true;
                 self.orders.push(Order::Propose(record));
@@ -199,7 +206,13 @@ impl Coordinator {
         }
     }
 
-    fn creation(&self, token: Token, spec: &JobSpec, seats: &[Seat]) -> Result<Record, Obstacle> {
+    fn creation(
+        &self,
+        token: Token,
+        spec: &JobSpec,
+        seats: &[Seat],
+        site: Option<&ConsoleSite>,
+    ) -> Result<Record, Obstacle> {
         let name = &spec.name;
         let problem = if !(1..=NAME_BYTES_MAX).contains(&name.len())
             || name.contains(char::is_control)
@@ -211,6 +224,11 @@ impl Coordinator {
             Some(format!("the cluster holds its limit of {JOBS_MAX} jobs"))
         } else if codec::encode(spec).len() > SPEC_BYTES_MAX {
             Some(format!("a job's command line has at most {SPEC_BYTES_MAX} bytes"))
+        } else if let Some(site) = site.filter(|at| at.node.is_some_and(|at| self.is_closed(at))) {
+            let node = &site.host_name;
+            Some(format!(
+                "{node}, which was to have the job's console, has been drained; try again"
+            ))
         } else {
             let nodes = seats.iter().map(|seat| seat.node);
             self.overflow().or_else(|| self.refuse_targets(nodes.clone(), nodes))
@@ -220,12 +238,11 @@ impl Coordinator {
             self.enlist(BTreeSet::new(), seats.iter().map(|seat| seat.node).collect(), None)?;
         Job::new(JobId::default(), token, spec.clone(), seats.to_vec(), &nodes)
             .map_err(|misfit| Obstacle::Lasting(misfit.to_string()))?;
-        Ok(Record::Create {
-            token,
-            spec: spec.clone(),
-            seats: seats.to_vec(),
-            nodes,
-            time: self.wall_time(),
+        let (spec, seats, time) = (spec.clone(), seats.to_vec(), self.wall_time());
+        let creation = Creation { token, spec, seats, nodes, time };
+        Ok(match site {
+            Some(site) => Record::CreateDetached(creation, site.clone()),
+            None => Record::Create(creation),
         })
     }
 

@@ -27,7 +27,11 @@ impl Coordinator {
                 "at most {DRAINED_MAX} nodes can be drained, started or stopped at once"
             )));
         }
-        let life = |node| self.domains.node(node, self.vigil.now()).map(|at| at.incarnation);
+        let life = |node| match switch {
+            Switch::Start => self.domains.node(node, self.vigil.now()).map(|at| at.incarnation),
+            // A silent node may be only paused or cut off.
+            Switch::Stop => self.domains.last_life(node),
+        };
         let nodes = nodes.iter().map(|(node, name)| (*node, (name.clone(), life(*node))));
         let switching = Switching { switch, command, nodes: nodes.collect() };
         let closed = match switch {

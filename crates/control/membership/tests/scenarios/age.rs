@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use causeway_membership::messages::Request;
 use causeway_membership::{
-    Cause, Ending, Event, Exit, Incarnation, NodeEntry, Record, Registry, Resize, Spawn, Token,
-    WallTime,
+    Cause, Creation, Ending, Event, Exit, Incarnation, NodeEntry, Record, Registry, Resize, Spawn,
+    Token, WallTime,
 };
 use causeway_wire::local::ToRank;
 use causeway_wire::{
@@ -30,7 +30,13 @@ fn create(registry: &mut Registry, token: u64) -> JobId {
     let seat = |member| Seat { member: MemberId(member), node: entry(0).id, ..seats()[0] };
     let (token, seats, nodes) = (Token(token), (0..RANKS).map(seat).collect(), vec![entry(0)]);
     registry
-        .apply(&Record::Create { token, spec: spec(false), seats, nodes, time: WallTime(1) })
+        .apply(&Record::Create(Creation {
+            token,
+            spec: spec(false),
+            seats,
+            nodes,
+            time: WallTime(1),
+        }))
         .unwrap()
         .id()
 }

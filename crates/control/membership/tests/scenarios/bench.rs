@@ -108,7 +108,11 @@ impl Bench {
             bench.agent_says(domain, FromAgent::Hello { node: node(domain), seen: None });
         }
         bench.coordinator.handle_command(host(0, Role::Operator), Link::Up, now);
-        bench.ask(Token(0), false, Request::Create { spec: spec(elastic), seats: seats() });
+        bench.ask(
+            Token(0),
+            false,
+            Request::Create { spec: spec(elastic), seats: seats(), site: None },
+        );
         bench
     }
 

@@ -42,8 +42,10 @@ fn damaged_messages_are_refused_or_obeyed() {
         deadline: Duration::MAX,
     };
     let requests = changes.map(|change| Request::Resize(JOB, resize(change))).into_iter();
-    let requests =
-        requests.chain([Request::Create { spec: spec(true), seats: seats() }, Request::Overview]);
+    let requests = requests.chain([
+        Request::Create { spec: spec(true), seats: seats(), site: None },
+        Request::Overview,
+    ]);
     let commands = Vec::from_iter(requests.map(|request| FromCommand::Request {
         token: Token(1),
         repeated: true,

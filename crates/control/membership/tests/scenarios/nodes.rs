@@ -1,14 +1,17 @@
-//! A drain and a resize that race for one node.
+//! Drains and stops that race with jobs, or with their nodes, for one node.
 
 use std::time::Duration;
 
 use causeway_membership::messages::{
     FromAgent, FromAggregator, FromCommand, Link, Reply, Request, ToAggregator,
 };
-use causeway_membership::{NodeInfo, Order, Outcome, Record, Resize, Token};
-use causeway_wire::{Change, DomainId, Epoch, MemberId, NodeId, Role};
+use causeway_membership::{
+    ConsoleSite, Drain, Incarnation, NodeInfo, Order, Outcome, Record, Resize, Switch, Switched,
+    Token,
+};
+use causeway_wire::{Change, DomainId, Epoch, JobSpec, MemberId, NodeId, Role};
 
-use crate::bench::{Bench, JOB, host, node};
+use crate::bench::{Bench, JOB, host, node, seats, spec};
 
 fn spare() -> NodeInfo {
     NodeInfo { id: NodeId::new(DomainId(1), "spare"), name: "spare".into(), ..node(1) }
@@ -99,4 +102,78 @@ fn a_node_can_drain_only_itself() {
     bench.agent_says(1, FromAgent::Drained(true));
     bench.settle();
     assert!(matches!(bench.replies[&Token(1)], Reply::Logged));
+}
+
+/// Why the leader gives a node of the cloud no ranks.
+fn drain_of(bench: &mut Bench, node: NodeId) -> Option<Drain> {
+    bench.ask(Token(9), false, Request::Domains { wanted: vec![] });
+    let Reply::Domains(domains) = &bench.replies[&Token(9)] else { panic!("no domains") };
+    domains[1].uses.get(&node)?.drain
+}
+
+fn begin_stop(bench: &mut Bench) {
+    let nodes = vec![(spare().id, spare().name)];
+    bench.ask(Token(2), false, Request::BeginSwitching(Token(7), Switch::Stop, nodes));
+}
+
+fn end_stop(bench: &mut Bench) {
+    let switched = Switched { stopped: vec![spare().id], untouched: vec![] };
+    bench.ask(Token(3), false, Request::EndSwitching(Token(7), switched));
+}
+
+#[test]
+fn a_drain_or_stop_covers_an_agent_that_comes_under_a_longer_name() {
+    let name = "Spare.cloud.internal";
+    let agent = NodeInfo { id: NodeId::new(DomainId(1), name), name: name.into(), ..spare() };
+    let mut bench = Bench::new(false);
+    begin_stop(&mut bench);
+    list(&mut bench, agent.clone());
+    assert_eq!(drain_of(&mut bench, agent.id), Some(Drain::ByStop));
+    end_stop(&mut bench);
+
+    let drain = || Request::Drain(vec![(spare().id, spare().name)]);
+    bench.ask(Token(4), false, drain());
+    assert_eq!(drain_of(&mut bench, agent.id), Some(Drain::ByOperator));
+    bench.ask(Token(5), false, Request::Undrain(vec![agent.id]));
+    assert_eq!(drain_of(&mut bench, agent.id), None);
+
+    list(&mut bench, spare());
+    bench.ask(Token(6), false, drain());
+    assert_eq!(drain_of(&mut bench, agent.id), None, "the name is another live agent's");
+}
+
+#[test]
+fn a_node_that_is_silent_at_its_stop_is_closed_until_it_restarts() {
+    let mut bench = Bench::new(false);
+    list(&mut bench, spare());
+    let gone = FromAggregator::Nodes { up: vec![], down: vec![spare().id] };
+    bench.coordinator.handle_aggregator(host(1, Role::Relay), Link::Message(gone), bench.now);
+    begin_stop(&mut bench);
+    end_stop(&mut bench);
+    list(&mut bench, spare());
+    assert_eq!(drain_of(&mut bench, spare().id), Some(Drain::ByStop));
+    list(&mut bench, NodeInfo { incarnation: Incarnation(u64::MAX), ..spare() });
+    assert_eq!(drain_of(&mut bench, spare().id), None);
+}
+
+#[test]
+fn a_detached_job_holds_its_consoles_node_from_its_creation_or_is_refused() {
+    let create = |name: &str| Request::Create {
+        spec: JobSpec { name: name.into(), ..spec(false) },
+        seats: seats(),
+        site: Some(ConsoleSite {
+            host_name: spare().name,
+            node: Some(spare().id),
+            spool: Some("/spool".into()),
+        }),
+    };
+    let mut bench = Bench::new(false);
+    list(&mut bench, spare());
+    bench.ask(Token(1), false, create("early"));
+    let Reply::Job(job) = &bench.replies[&Token(1)] else { panic!("no job") };
+    assert!(job.held_nodes().contains(&spare().id));
+
+    bench.ask(Token(2), false, Request::Drain(vec![(spare().id, spare().name)]));
+    bench.ask(Token(3), false, create("late"));
+    assert!(matches!(&bench.replies[&Token(3)], Reply::Error(cause) if cause.contains("drained")));
 }

@@ -49,7 +49,7 @@ fn a_request_that_cannot_fit_is_refused_with_the_cause_and_not_logged() {
 #[test]
 fn a_running_jobs_name_is_taken() {
     let mut bench = Bench::new(false);
-    bench.ask(Token(1), false, Request::Create { spec: spec(false), seats: seats() });
+    bench.ask(Token(1), false, Request::Create { spec: spec(false), seats: seats(), site: None });
     assert!(refusal(&bench, 1).unwrap().contains("is running"));
 }
 

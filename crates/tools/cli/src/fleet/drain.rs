@@ -53,13 +53,22 @@ pub async fn drain(
     json: bool,
 ) -> anyhow::Result<ExitCode> {
     let began = Instant::now();
-    let nodes = Directory::new(&client.domains(&[]).await?, fleets).find_all(&arguments.nodes)?;
-    if !arguments.dry_run {
+    let find = |domains: &[DomainView]| Directory::new(domains, fleets).find_all(&arguments.nodes);
+    let mut domains = client.domains(&[]).await?;
+    let mut nodes = find(&domains)?;
+    while !arguments.dry_run {
         client.drain(nodes.to_vec()).await?;
+        domains = client.domains(&[]).await?;
+        // A machine may have booted under another name meanwhile, and taken ranks.
+        let come = find(&domains).unwrap_or_default().only(|node| !nodes.contains(node));
+        if come.is_empty() {
+            break;
+        }
+        nodes.append(come);
     }
     let (mut jobs, mut status) = (Vec::new(), 0);
     // One job at a time, so that each plan sees the memory that the last one took.
-    for job in holders(&client.domains(&[]).await?, &nodes) {
+    for job in holders(&domains, &nodes) {
         status =
             status.max(drain_job(client, job, &nodes, arguments, (began, json), &mut jobs).await?);
     }

@@ -9,15 +9,14 @@ use anyhow::{Context, ensure};
 use causeway_membership::{DomainView, Switch, Switched, Token};
 use causeway_membership_driver::Client;
 use futures::future::join_all;
-use rustix::process::{Pid, Signal, kill_process_group};
 use serde::Serialize;
-use tokio::process::Child;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::file::Program;
 use super::names::Machine;
 use super::reach::Reach;
+use super::watchdog::Watched;
 use super::{Fleet, Fleets};
 use crate::resize::NodeList;
 
@@ -262,17 +261,6 @@ async fn await_none(
     }
 }
 
-/// A command that leads its own process group, all of which is killed if it is not left to end.
-struct Group(Child);
-
-impl Drop for Group {
-    fn drop(&mut self) {
-        if let Some(leader) = self.0.id().and_then(|pid| Pid::from_raw(pid as i32)) {
-            kill_process_group(leader, Signal::KILL).ok();
-        }
-    }
-}
-
 /// Names are arguments, and pass through no shell. The working directory is not the operator's, which
 /// is often the job's, and from which interpreters load code. There is no status if it was killed.
 async fn run(
@@ -288,14 +276,13 @@ async fn run(
     command.envs(reach.search_paths()).env("CAUSEWAY_DOMAIN", &fleet.domain_name).current_dir("/");
     let (output, input) = io::pipe()?;
     command.stdin(Stdio::null()).stdout(input.try_clone()?).stderr(input);
-    let child = command.process_group(0).spawn().with_context(|| format!("cannot run {path}"))?;
-    drop(command);
+    let child = Watched::spawn(command, until).with_context(|| format!("cannot run {path}"))?;
     let (copying, copied) = oneshot::channel::<()>();
     std::thread::spawn(move || {
         copy_to_errors(output);
         drop(copying);
     });
-    let status = timeout_at(until, Group(child).0.wait()).await.ok().transpose()?;
+    let status = child.wait().await?;
     timeout(LAST_WORDS_WAIT, copied).await.ok();
     Ok(status)
 }

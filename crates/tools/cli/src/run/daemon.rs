@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};
-use std::path::Path;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -27,6 +28,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use super::book::Book;
+use super::hosts::Host;
 use super::input::Feeder;
 use super::output::Printer;
 use super::protection::has_lost_files;
@@ -53,6 +55,8 @@ const CLAIM_PERIOD: Duration = Duration::from_millis(500);
 pub struct Duty {
     /// The command line of `run`.
     pub arguments: Vec<OsString>,
+    /// As `run` has read them. Its host file may be on no other machine.
+    pub hosts: Vec<Host>,
     pub limits: Limits,
     pub spool: OsString,
     /// The first console has none, and creates it.
@@ -114,6 +118,7 @@ pub async fn home_nodes(
 
 pub struct Daemon {
     duty: Duty,
+    spool: File,
     served: OnceLock<Served>,
     /// Copies what this process says into the transcript.
     scribe: Mutex<Option<JoinHandle<()>>>,
@@ -126,11 +131,14 @@ impl Daemon {
         client: &Client,
         label: bool,
     ) -> anyhow::Result<Option<Tenure>> {
-        let daemon = Arc::new(Self { duty, served: OnceLock::new(), scribe: Mutex::default() });
-        let spool = daemon.spool();
-        let input =
-            File::open(spool::input_path(spool)).context("it does not see the job's directory")?;
-        let store = spool.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        const UNSEEN: &str = "it does not see the job's directory";
+        let named = Path::new(&duty.spool);
+        let store = named.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        let spool = File::open(named).context(UNSEEN)?;
+        let daemon =
+            Arc::new(Self { duty, spool, served: OnceLock::new(), scribe: Mutex::default() });
+        let spool = &daemon.spool();
+        let input = File::open(spool::input_path(spool)).context(UNSEEN)?;
         let mut inherited = None;
         if let Some(id) = daemon.duty.job {
             let post = free_post(&store).context("it cannot look for another standby")?;
@@ -142,6 +150,8 @@ impl Daemon {
                 never = answer_callers(post) => match never {},
             };
             let Some(_) = inherited else { return Ok(None) };
+        } else {
+            daemon.require_open_node(client).await?;
         }
         let writer = Writer::succeed(spool, inherited.as_ref().map_or(0, |job| job.version()));
         let Some(writer) = writer.context("cannot write in the job's directory")? else {
@@ -169,18 +179,31 @@ impl Daemon {
         Ok(self.served.get_or_init(|| served).clone())
     }
 
-    fn spool(&self) -> &Path {
-        Path::new(&self.duty.spool)
+    /// A path to the spool that holds if a directory above it is renamed.
+    fn spool(&self) -> PathBuf {
+        format!("/proc/self/fd/{}", self.spool.as_raw_fd()).into()
     }
 
-    fn claim(&self) -> ConsoleRequest {
+    /// Where other processes find the spool now.
+    fn spool_for_others(&self) -> OsString {
+        let renamed = || self.spool().canonicalize().ok();
+        let path = Some(PathBuf::from(&self.duty.spool)).filter(|path| path.exists());
+        path.or_else(renamed).map_or_else(|| self.duty.spool.clone(), Into::into)
+    }
+
+    pub fn site(&self) -> ConsoleSite {
         let (node, host_name) = self.duty.node.clone().unzip();
-        let site = ConsoleSite {
-            host_name: host_name.unwrap_or_default(),
-            node,
-            spool: Some(self.duty.spool.clone()),
-        };
-        ConsoleRequest::Claim(site)
+        let spool = Some(self.spool_for_others());
+        ConsoleSite { host_name: host_name.unwrap_or_default(), node, spool }
+    }
+
+    /// The leader would refuse the job, and by then `run` could not try another node.
+    async fn require_open_node(&self, client: &Client) -> anyhow::Result<()> {
+        let domains = client.domains(&[]).await?;
+        let used = |(node, _): &(NodeId, String)| domains.iter().find_map(|at| at.uses.get(node));
+        let drain = self.duty.node.as_ref().and_then(used).and_then(|used| used.drain);
+        ensure!(drain.is_none(), "it is drained");
+        Ok(())
     }
 
     /// Also returns a job that has closed with no console left to finish its transcript.
@@ -193,15 +216,18 @@ impl Daemon {
             })
             .await
             else {
-                // With no registrar to answer, the next try may find one.
-                let _ = client.console(id, self.claim()).await;
+                // One that cannot reach the spool could not carry on.
+                if !spool::is_finished(&self.spool()) {
+                    // With no registrar to answer, the next try may find one.
+                    let _ = client.console(id, ConsoleRequest::Claim(self.site())).await;
+                }
                 continue;
             };
             let job = news.context("the registrars have lost the job")?;
             if job.is_closed() {
                 sleep(CONSOLE_SUSPECT).await;
             }
-            return Ok((!spool::is_finished(self.spool())).then_some(job));
+            return Ok((!spool::is_finished(&self.spool())).then_some(job));
         }
     }
 
@@ -213,8 +239,7 @@ impl Daemon {
         book: &Arc<Book>,
     ) -> anyhow::Result<()> {
         if self.duty.job.is_none() {
-            client.console(job.id(), self.claim()).await?;
-            spool::name(self.spool(), &job.spec().name)?;
+            spool::name(&self.spool(), &job.spec().name)?;
             self.recruit(client, job).await;
             report_ready(job.id())?;
             self.keep_own_words(book)?;
@@ -251,10 +276,9 @@ impl Daemon {
         nodes.reverse();
         let is_new = |node: NodeId| !job.standbys().contains(&node);
         nodes.sort_by_key(|node| (Some(node) == self.duty.node.as_ref(), is_new(node.0)));
-        let (duty, mut standbys) = (
-            Duty { job: Some(job.id()), served: self.served.get().cloned(), ..self.duty.clone() },
-            Vec::new(),
-        );
+        let (served, spool) = (self.served.get().cloned(), self.spool_for_others());
+        let duty = Duty { job: Some(job.id()), served, spool, ..self.duty.clone() };
+        let mut standbys = Vec::new();
         while standbys.len() < STANDBYS && !nodes.is_empty() {
             let asked: Vec<_> = nodes.drain(..nodes.len().min(STANDBYS - standbys.len())).collect();
             let ask = async |node: &(NodeId, String)| {
@@ -294,7 +318,7 @@ impl Daemon {
         let _ = scribe.join();
         if book.open().is_closed {
             book.enter(Entry::Exit(outcome.unwrap_or(1)));
-            spool::finish(self.spool())?;
+            spool::finish(&self.spool())?;
         }
         Ok(0)
     }

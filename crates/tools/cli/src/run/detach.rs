@@ -19,6 +19,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::time::{sleep, timeout};
 
 use super::daemon::{Duty, home_nodes};
+use super::hosts::Host;
 use super::{spool, tenure};
 
 /// If this many nodes do not see the job's directory, home has no shared storage for it.
@@ -39,6 +40,7 @@ const POLL_PERIOD: Duration = Duration::from_millis(50);
 pub async fn start(
     client: &Client,
     program: &Program,
+    hosts: &[Host],
     allocation: &BTreeSet<NodeId>,
     limits: Limits,
     json: bool,
@@ -49,6 +51,7 @@ pub async fn start(
     let arguments = super::as_mpiexec(std::env::args_os().collect());
     let duty = Duty {
         arguments,
+        hosts: hosts.into(),
         limits,
         spool: spool.clone().into(),
         job: None,

@@ -7,9 +7,10 @@ use std::str::FromStr;
 use anyhow::{Context, anyhow, ensure};
 use causeway_placement::{Node, PlacementError, Pool, RANKS_MAX};
 use causeway_wire::{DomainId, MemberId, NodeId, ProgramId, Seat, WorldId};
+use serde::{Deserialize, Serialize};
 
 /// A node, and how many ranks it gets in each round.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Host {
     name: String,
     slots: Option<u32>,

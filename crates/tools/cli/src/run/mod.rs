@@ -34,7 +34,7 @@ use causeway_agent::console::Context;
 use causeway_files::{MountTable, Server, Trouble};
 use causeway_history::command::Run;
 use causeway_keeper::{Limits, Places, RANKS_SIGNALS};
-use causeway_membership::Job;
+use causeway_membership::{ConsoleSite, Job};
 use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
 use causeway_wire::{DomainId, JobSpec, NodeId, Program, RankSettings, Seat, SendMode};
@@ -70,7 +70,12 @@ pub enum Command {
 
 pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> {
     match command {
-        Command::Run(options) => start(&options, globals, None),
+        Command::Run(mut options) => {
+            if let Some(file) = &options.hostfile {
+                options.hosts = hosts::read(file)?;
+            }
+            start(&options, globals, None)
+        }
         Command::Attach { job, label } => {
             let cluster = Cluster::load(globals.cluster_file()?)?;
             with_client(&cluster, async |client| attach::attach(client, &job, label).await)
@@ -79,9 +84,10 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
             rustix::process::setsid()?;
             let duty = Duty::assume()?;
             let Arguments { globals, command } = Arguments::try_parse_from(&duty.arguments)?;
-            let crate::Command::Run(Command::Run(options)) = command else {
+            let crate::Command::Run(Command::Run(mut options)) = command else {
                 anyhow::bail!("a console takes the command line of `run`");
             };
+            options.hosts.clone_from(&duty.hosts);
             start(&options, &globals, Some(duty))
         }
     }
@@ -119,8 +125,15 @@ fn start(options: &Options, globals: &Globals, duty: Option<Duty>) -> anyhow::Re
         let tenure = match duty {
             None if options.detach => {
                 let (_, allocation) = place(client, &cluster, options, &parts).await?;
-                return detach::start(client, &programs[0], &allocation, limits, globals.json)
-                    .await;
+                return detach::start(
+                    client,
+                    &programs[0],
+                    &options.hosts,
+                    &allocation,
+                    limits,
+                    globals.json,
+                )
+                .await;
             }
             None => Tenure::foreground(options.label)?,
             Some(duty) => match Daemon::await_turn(duty, client, options.label).await? {
@@ -220,7 +233,10 @@ async fn run(
     // A daemon that is told to end does so, and a standby takes over.
     let signals = tenure.daemon.is_none().then(|| Signals::catch(&RANKS_SIGNALS)).transpose()?;
     let job = match &tenure.inherited {
-        None => create(client, spec, seats, options.name.is_none()).await?,
+        None => {
+            let site = tenure.daemon.as_ref().map(|daemon| daemon.site());
+            create(client, spec, seats, site, options.name.is_none()).await?
+        }
         Some(job) => job.clone(),
     };
     let attendant = attendant::Attendant::start(client, &job, console.parted.clone())?;
@@ -254,21 +270,20 @@ async fn place(
     options: &Options,
     parts: &[Part],
 ) -> anyhow::Result<(Vec<Seat>, BTreeSet<NodeId>)> {
-    let hosts =
-        options.hostfile.as_deref().map_or_else(|| Ok(options.hosts.clone()), hosts::read)?;
+    let hosts = &options.hosts;
     let named = options.on.iter().filter_map(|share| cluster.domain_named(&share.domain).ok());
     let wanted: Vec<_> = named.map(|domain| domain.id).chain([DomainId::HOME]).collect();
-    let size = |part: &Part| part.ranks.map_or_else(|| hosts::slots(&hosts, options.ppn), Ok);
+    let size = |part: &Part| part.ranks.map_or_else(|| hosts::slots(hosts, options.ppn), Ok);
     let sizes = parts.iter().map(size).collect::<anyhow::Result<Vec<_>>>()?;
     let began = Instant::now();
     loop {
         let pool = crate::resize::pool(&client.domains(&wanted).await?, None);
         let seats = match hosts.is_empty() && options.ppn.is_none() {
             true => pool.first_seats(&options.on, &sizes).map_err(Into::into),
-            false => hosts::deal(&pool, &hosts, options.ppn, &sizes),
+            false => hosts::deal(&pool, hosts, options.ppn, &sizes),
         };
         if seats.is_ok() || options.wait.is_none_or(|wait| began.elapsed() > wait) {
-            return Ok((seats?, hosts::allocation(&pool, &hosts)));
+            return Ok((seats?, hosts::allocation(&pool, hosts)));
         }
         tokio::time::sleep(Duration::from_millis(250)).await;
     }
@@ -287,11 +302,13 @@ async fn create(
     client: &Client,
     spec: JobSpec,
     seats: Vec<Seat>,
+    site: Option<ConsoleSite>,
     may_rename: bool,
 ) -> anyhow::Result<Arc<Job>> {
     let mut name = spec.name.clone();
     loop {
-        match client.create(JobSpec { name: name.clone(), ..spec.clone() }, seats.clone()).await {
+        let named = JobSpec { name: name.clone(), ..spec.clone() };
+        match client.create(named, seats.clone(), site.clone()).await {
             Err(error)
                 if may_rename && error.to_string() == causeway_membership::name_taken(&name) =>
             {
