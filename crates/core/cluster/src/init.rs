@@ -11,6 +11,7 @@ use causeway_wire::{DomainId, Role};
 
 use crate::credentials::{Authority, Credentials, Grant};
 use crate::file::{Cluster, Domain, Registrar, Relay};
+use crate::ids::Ids;
 use crate::replace::replace_file;
 use crate::rules;
 
@@ -64,6 +65,7 @@ pub fn init(
         authority.issue(&cluster, domain)?;
         text += &describe(domain);
     }
+    Ids::of(&cluster)?.save()?;
     replace_file(&cluster.file, &text, 0o644)?;
     Ok(cluster)
 }
@@ -97,16 +99,16 @@ pub fn add_domain(file: &Path, plan: DomainPlan) -> anyhow::Result<Cluster> {
     let editing = Editing::begin(file)?;
     let mut cluster = Cluster::load(file)?;
     let authority = Authority::load(&cluster)?;
-    let last = cluster.domains.iter().map(|domain| domain.id.0).max().unwrap_or(0);
-    let id = last.checked_add(1).context("a cluster has at most 256 domains")?;
+    let id = Ids::of(&cluster)?.choose(&plan.name)?;
     // The id may have been a deleted domain's, whose credentials must not become this one's.
-    let domain = Domain { generation, ..plan.into_domain(DomainId(id)) };
+    let domain = Domain { generation, ..plan.into_domain(id) };
     cluster.domains.push(domain.clone());
     rules::check(&cluster.domains)?;
     let text = std::fs::read_to_string(file)? + &describe(&domain);
     toml::de::DeTable::parse(&text).ok().with_context(|| {
         format!("cannot add to {}; write each of its domains as [[domain]]", file.display())
     })?;
+    Ids::of(&cluster)?.save()?;
     authority.issue(&cluster, &domain)?;
     editing.finish(&text)
 }
@@ -144,6 +146,8 @@ pub fn revoke(file: &Path, name: &str) -> anyhow::Result<Cluster> {
     let place = places.domain.iter().find(|place| place.name == name);
     let span = place.context("the cluster file changed meanwhile")?.generation.span();
     text.replace_range(span, &domain.generation.to_string());
+    // A cluster from an older release has no record yet. A bad one must not hold a revocation up.
+    Ids::of(&cluster).and_then(|ids| ids.save()).ok();
     editing.finish(&text)
 }
 

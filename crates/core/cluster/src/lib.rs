@@ -2,6 +2,7 @@
 
 mod credentials;
 mod file;
+mod ids;
 mod init;
 mod replace;
 mod rules;

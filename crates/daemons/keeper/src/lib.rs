@@ -15,6 +15,7 @@ mod pipes;
 mod pmi;
 mod process;
 mod protocol;
+mod script;
 mod signals;
 mod witness;
 
@@ -27,6 +28,7 @@ pub use process::keep;
 pub use protocol::{
     Channel, Chunk, Ending, FromKeeper, INPUT_BYTES_IN_FLIGHT_MAX, Input, Launch, Limits, ToKeeper,
 };
+pub use script::check_line_ends;
 pub use signals::{RANKS_SIGNALS, block_ranks_signals, is_in_signal_set};
 pub use witness::WatchPlan;
 

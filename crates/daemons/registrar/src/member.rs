@@ -110,6 +110,13 @@ impl Member {
         }
     }
 
+    /// Stops leading, and has a peer stand at once if it has the whole log. An open election goes to the
+    /// first in the cluster file. Raft takes no proposal during a transfer, so its end is not awaited.
+    pub fn hand_over(&mut self, peer: HostId) {
+        self.node.transfer_leader(peer.0);
+        self.abstain();
+    }
+
     pub fn step(&mut self, from: HostId, bytes: &[u8]) -> anyhow::Result<()> {
         let Ok(message) = Message::parse_from_bytes(bytes) else { return Ok(()) };
         let raft = &self.node.raft;

@@ -194,8 +194,13 @@ impl<D: Disk> Registrar<D> {
             (PeerMessage::Stranded, State::Member(_)) if !self.stranding.lacks_relay => {
                 self.output.to_peers.push((from, PeerMessage::HasRelay));
             }
-            (PeerMessage::HasRelay, _) => self.stranding.give_way(now),
-            (PeerMessage::Tell { .. } | PeerMessage::Raft(_) | PeerMessage::Stranded, _) => {}
+            (PeerMessage::HasRelay, State::Member(member)) => {
+                if self.stranding.give_way(now) {
+                    member.hand_over(from);
+                }
+            }
+            (PeerMessage::Tell { .. } | PeerMessage::Raft(_), _) => {}
+            (PeerMessage::Stranded | PeerMessage::HasRelay, _) => {}
         }
     }
 

@@ -24,12 +24,14 @@ impl Stranding {
         self.is_due(now)
     }
 
-    /// A peer has said that it has a relay.
-    pub fn give_way(&mut self, now: Duration) {
-        if self.is_due(now) {
+    /// A peer has said that it has a relay. True if that peer is to lead.
+    pub fn give_way(&mut self, now: Duration) -> bool {
+        let is_due = self.is_due(now);
+        if is_due {
             tracing::warn!("this registrar reaches no relay, and lets another lead");
             (self.since, self.abstains_until) = (None, now + ABSTENTION);
         }
+        is_due
     }
 
     pub fn abstains(&self, now: Duration) -> bool {

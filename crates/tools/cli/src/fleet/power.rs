@@ -6,6 +6,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use causeway_keeper::check_line_ends;
 use causeway_membership::{DomainView, Switch, Switched, Token};
 use causeway_membership_driver::Client;
 use futures::future::join_all;
@@ -276,7 +277,8 @@ async fn run(
     command.envs(reach.search_paths()).env("CAUSEWAY_DOMAIN", &fleet.domain_name).current_dir("/");
     let (output, input) = io::pipe()?;
     command.stdin(Stdio::null()).stdout(input.try_clone()?).stderr(input);
-    let child = Watched::spawn(command, until).with_context(|| format!("cannot run {path}"))?;
+    let child = check_line_ends(&program.path).and_then(|()| Watched::spawn(command, until));
+    let child = child.with_context(|| format!("cannot run {path}"))?;
     let (copying, copied) = oneshot::channel::<()>();
     std::thread::spawn(move || {
         copy_to_errors(output);
