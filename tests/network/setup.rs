@@ -49,7 +49,7 @@ fn init_writes_private_keys_for_each_role_and_never_overwrites() {
         names.sort_by_key(fs::DirEntry::file_name);
         names.iter().map(|entry| entry.file_name().into_string().unwrap()).collect::<Vec<_>>()
     };
-    assert_eq!(files("."), ["authority.key", "east", "home"]);
+    assert_eq!(files("."), [".domain-ids.toml", "authority.key", "east", "home"]);
     assert_eq!(files("home"), ["agent.pem", "operator.pem", "registrar.pem", "relay.pem"]);
     assert_eq!(files("east"), ["agent.pem", "relay.pem"]);
     let before = site.read("credentials/authority.key");
@@ -106,6 +106,7 @@ fn a_deleted_domains_credentials_do_not_fit_the_one_that_gets_its_id() {
     let old = site.read("credentials/east/relay.pem");
     site.causeway("revoke east").succeeded();
     site.write("cluster.toml", site.read("cluster.toml").rsplit_once("[[domain]]").unwrap().0);
+    fs::remove_file(site.0.path().join("site/credentials/.domain-ids.toml")).unwrap();
     site.causeway("add-domain --relay south=127.0.0.3").succeeded();
     site.write("credentials/south/relay.pem", &old);
     let relay = "relay --domain south --name south-relay-0 --state state";
