@@ -108,7 +108,7 @@ impl Client {
         seats: Vec<Seat>,
         site: Option<ConsoleSite>,
     ) -> anyhow::Result<Arc<Job>> {
-        self.ask_for_job(Request::Create { spec, seats, site }).await
+        self.ask_for_job(Request::Create { spec, seats, site: site.map(Box::new) }).await
     }
 
     /// Follows a job from the version given, through any fault, until it is closed. The

@@ -161,7 +161,7 @@ pub enum Request {
         spec: JobSpec,
         seats: Vec<Seat>,
         /// Where a detached job's console is.
-        site: Option<ConsoleSite>,
+        site: Option<Box<ConsoleSite>>,
     },
     Resize(JobId, Resize),
     Cancel(JobId),

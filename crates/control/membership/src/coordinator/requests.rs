@@ -100,7 +100,9 @@ impl Coordinator {
             Request::AwaitWarning(id) => self.with_job(*id, |this, job| {
                 (job.life() != Life::Running || this.is_warned(job)).then_some(Reply::Logged)
             }),
-            Request::Create { spec, seats, site } => self.create(held, spec, seats, site.as_ref()),
+            Request::Create { spec, seats, site } => {
+                self.create(held, spec, seats, site.as_deref())
+            }
             Request::Resize(id, resize) => {
                 self.with_job(*id, |this, job| this.resize(held, job, resize).map(Reply::Outcome))
             }

@@ -161,11 +161,11 @@ fn a_detached_job_holds_its_consoles_node_from_its_creation_or_is_refused() {
     let create = |name: &str| Request::Create {
         spec: JobSpec { name: name.into(), ..spec(false) },
         seats: seats(),
-        site: Some(ConsoleSite {
+        site: Some(Box::new(ConsoleSite {
             host_name: spare().name,
             node: Some(spare().id),
             spool: Some("/spool".into()),
-        }),
+        })),
     };
     let mut bench = Bench::new(false);
     list(&mut bench, spare());
