@@ -56,15 +56,13 @@ pub async fn drain(
     let find = |domains: &[DomainView]| Directory::new(domains, fleets).find_all(&arguments.nodes);
     let mut domains = client.domains(&[]).await?;
     let mut nodes = find(&domains)?;
-    while !arguments.dry_run {
-        client.drain(nodes.to_vec()).await?;
+    let mut unmarked = if arguments.dry_run { NodeList::default() } else { nodes.clone() };
+    while !unmarked.is_empty() {
+        client.drain(unmarked.to_vec()).await?;
         domains = client.domains(&[]).await?;
         // A machine may have booted under another name meanwhile, and taken ranks.
-        let come = find(&domains).unwrap_or_default().only(|node| !nodes.contains(node));
-        if come.is_empty() {
-            break;
-        }
-        nodes.append(come);
+        unmarked = find(&domains)?.only(|node| !nodes.contains(node));
+        nodes.append(unmarked.clone());
     }
     let (mut jobs, mut status) = (Vec::new(), 0);
     // One job at a time, so that each plan sees the memory that the last one took.
