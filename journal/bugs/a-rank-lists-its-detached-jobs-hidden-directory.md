@@ -12,4 +12,4 @@
 
 ## Why it is open
 
-A watch from the start would hide it, and slow the file calls of every detached job. That was not tried. Before Linux 5.19 the watch cannot hide it either.
+A watch from the start would hide it, and slow the file calls of every detached job. Skipping the name in the library's `readdir` would miss `glob` and `fts`, and make `rm -r` fail on an older job's directory. Neither was tried. Before Linux 5.19 the watch cannot hide it either.
