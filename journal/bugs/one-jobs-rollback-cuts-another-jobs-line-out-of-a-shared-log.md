@@ -1,6 +1,6 @@
 # One job's rollback cuts another job's result out of a log that both append to
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/one-jobs-rollback-cuts-another-jobs-line-out-of-a-shared-log`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -11,3 +11,9 @@ Two jobs run with `>>log`. Job b prints a result, and job a takes a snapshot. Jo
 When a rolls back, it cuts the end of b's line instead of its own. Both exit with 0, and the log has `a has 7` and `the result of job a has 7`, in place of `the result of job b is 42`.
 It takes two losses, and b must be just as far as before at the second, which is likely for a job that prints seldom.
 It showed in 3 of 3 runs, and the control is right. **It is a regression:** the build before (f683c38) and the last release are right.
+
+## The fix
+
+The cause was as read. Before each write `run` checks that the file ends where it left it, and forgets each snapshot's size for which that is not so. The rollback then matches lines, as on a pipe. A job that has written after another's lines thereby stops that one from cutting too, so no two can cut across each other.
+
+It costs two calls for each write to standard output while the job has a snapshot. A hash of the bytes would need no calls, but could be compared only by reading a file that may be open for writing alone.

@@ -33,10 +33,11 @@ pub fn is_in_signal_set(pid: u32, set: &str, signal: i32) -> bool {
     set.and_then(|set| set.checked_shr(signal as u32 - 1)).is_some_and(|set| set & 1 == 1)
 }
 
-/// The kernel blocks a signal while its handler runs. A handler that blocks all may be any signal's.
+/// The kernel blocks a signal while its handler runs. A process that blocks a fault or `SIGCHLD` too may be
+/// in any handler, or be a wrapper such as `timeout`.
 pub fn is_in_handler(pid: u32, signal: i32) -> bool {
     ["SigCgt", "SigBlk"].iter().all(|set| is_in_signal_set(pid, set, signal))
-        && !is_in_signal_set(pid, "SigBlk", libc::SIGSEGV)
+        && ![libc::SIGSEGV, libc::SIGCHLD].iter().any(|&it| is_in_signal_set(pid, "SigBlk", it))
 }
 
 /// The signals that the keeper has had, and so its process too.

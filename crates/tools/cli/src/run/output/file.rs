@@ -11,7 +11,7 @@ use rustix::fs::{OFlags, fcntl_getfl};
 pub struct OutputFile {
     file: File,
     /// How many bytes this process has written to it.
-    pub written: u64,
+    written: u64,
     marks: BTreeMap<SnapshotId, Extent>,
 }
 
@@ -19,6 +19,13 @@ pub struct OutputFile {
 struct Extent {
     size: u64,
     written: u64,
+}
+
+impl Extent {
+    /// The file's size once this process has written so much in all, if no other has touched it.
+    fn end(self, written: u64) -> u64 {
+        self.size + written - self.written
+    }
 }
 
 impl OutputFile {
@@ -31,6 +38,15 @@ impl OutputFile {
         let size = self.file.metadata().ok()?.len();
         let appends = fcntl_getfl(&self.file).ok()?.contains(OFlags::APPEND);
         (appends || self.file.stream_position().ok()? == size).then_some(size)
+    }
+
+    /// Comes before each write. Another job's rollback may have cut the file, and may yet restore its size.
+    pub fn note_write(&mut self, bytes: usize) {
+        if bytes > 0 && !self.marks.is_empty() {
+            let (size, written) = (self.size(), self.written);
+            self.marks.retain(|_, then| size == Some(then.end(written)));
+        }
+        self.written += bytes as u64;
     }
 
     pub fn mark(&mut self, snapshot: SnapshotId) {
@@ -51,7 +67,7 @@ impl OutputFile {
         set_aside: impl FnOnce(&File, Range<u64>) -> io::Result<()>,
     ) -> io::Result<bool> {
         let Some(&then) = self.marks.get(&snapshot) else { return Ok(false) };
-        let end = then.size + self.written - then.written;
+        let end = then.end(self.written);
         if end > then.size {
             // The copy takes time, in which another writer may come.
             let is_cut = self.size() == Some(end)

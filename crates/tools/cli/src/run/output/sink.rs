@@ -129,7 +129,7 @@ impl<W: Write> Sink<W> {
     }
 
     fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.file.iter_mut().for_each(|file| file.written += bytes.len() as u64);
+        self.file.iter_mut().for_each(|file| file.note_write(bytes.len()));
         self.writer.write_all(bytes)
     }
 

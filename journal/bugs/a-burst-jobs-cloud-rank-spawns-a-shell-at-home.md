@@ -1,0 +1,12 @@
+# A hostile cloud that has one of a burst's ranks can run code at home, and read the key of home's agents
+
+- Status: open
+- Test: `tests/bugs/trust/a-burst-jobs-cloud-rank-spawns-a-shell-at-home`
+- Rank: 2 (model-labelled)
+- Found by: a tester (a model), reviewing [the fix for jobs that have only clouds](cloud-rank-spawns-a-shell-at-home.md)
+- Promise: A cloud gets nothing of home that is not served.
+- Cause: ranks at home run as the agent's user, and a cloud chooses what they run: by a spawn, by the program in the job's directory, or by the memory of a rank that comes home.
+
+## Still open
+
+The fixer and the tester agree that no rule for spawns closes this. Home's ranks could be kept from the key, by an account of their own or a mount namespace that hides the credentials and the agent's entries in `/proc`. That is untried. It needs namespaces or privileges on every home node, and leaves the user's own files in reach.
