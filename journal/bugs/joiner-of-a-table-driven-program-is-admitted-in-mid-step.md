@@ -20,3 +20,29 @@ The only fix is to refuse every join unless the program says where its step begi
 
 A second look found no way either. Change one word of `phases.c`, so that both phases compute and sum, and every barrier begins a step. The library then sees the same calls, stacks, counts and
 types, and the join is right. Any rule that refuses the one program refuses the other, unless it reads the program's data or its machine code.
+
+## Why no rule can close it
+
+Two things are asked: that the world changes only where a step begins, and that a program which follows the released manual can be joined. They conflict, even for a library that reads the program's memory and machine code.
+Take one program whose rank 0 reads each next phase from a pipe and broadcasts it:
+
+| Phase | Does |
+|---|---|
+| `b` | `MPI_Barrier`, and then asks for its rank and size |
+| `c` | `first = 600 * rank / size` |
+| `s` | Sums `600 * (rank + 1) / size - first` over the world |
+
+1. Fed `csb` again and again, it is the manual's loop, with one barrier a step. So a join must be admitted at some barrier, say the nth.
+2. Feed a second run the same up to that barrier, and then `s`. Its step is `csbs`, and the nth barrier lies in the middle.
+3. At the nth barrier the two runs have the same code, memory and history, since the next letter has not been written. Whatever admits the one admits the other.
+
+This was run, with two ranks and one joiner that was admitted at the fifth barrier. The first run then summed 600, and the second 900.
+
+| Also considered | Why it fails |
+|---|---|
+| Admit only at every 12th or 60th visit, which is the head of most short tables | It passes this script, but not a table with seven barriers, and every join waits that many steps |
+| Compare the caller's registers and frame with the joiner's | They differ in every right program too, by its step counter |
+| Look for a period in the values that are sent | Right programs have periods as well, such as output at every tenth step |
+
+So the choice is between this wrong answer and refusing every join of a program that has not said where its step begins. The released manual makes that choice: a program that asks for its size after each barrier
+"must be ready for a change at each". The script's program is not, and `causeway_pending` serves it. The script stays as an expected failure.
