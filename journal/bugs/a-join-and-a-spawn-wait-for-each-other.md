@@ -16,5 +16,5 @@
 
 - Cause: as the tester read.
 - Fix: a node refuses a join or leave as soon as one of its first-world ranks has an open spawn, and names that cause. The job runs on at once.
-- Not taken: letting the spawn pass. The joiners have their member numbers by then, and would be seated out of order. So a job that spawns more often than a joiner needs to start still cannot be joined.
+- Not taken: letting the spawn pass. The joiners have their member numbers by then, and would be seated out of order. That left [a job that spawns in each step](a-job-that-spawns-in-each-step-cannot-be-joined.md) unable to grow.
 - The script took only a join that is done for right. It also takes a refusal that names the spawn, if no step was held up.

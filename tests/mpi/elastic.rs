@@ -135,6 +135,24 @@ fn partitioned_messages_keep_their_order_through_a_join_and_a_leave() {
 }
 
 #[test]
+fn a_job_that_spawns_twice_a_step_is_joined_and_left_from_afar() {
+    let lab = three_domains();
+    for (name, arguments) in [("plain", ""), ("header", "hand-over")] {
+        let spawner = program("spawner.c");
+        let job = lab.run(&format!("--name {name} --elastic -n 2 {spawner} {arguments}"));
+        job.wait_for("ranks 2");
+        lab.resize(&format!("join {name} east:2")).done();
+        job.wait_for("ranks 4");
+        lab.resize(&format!("join {name} west:1")).done();
+        job.wait_for("ranks 5");
+        lab.resize(&format!("leave {name} east")).done();
+        job.wait_for("ranks 3");
+        lab.write(&format!("stop-{name}"), "");
+        job.wait().succeeded();
+    }
+}
+
+#[test]
 fn survivors_stay_in_step_wherever_in_a_barrier_a_death_falls() {
     let lab = three_domains();
     let line = format!(

@@ -64,6 +64,10 @@ pub enum Phase {
 }
 
 impl Attempt {
+    /// Ends the refusal of a join or leave that has let a spawn pass. Its command then asks again.
+    pub const GAVE_WAY: &str = "a rank waits in MPI_Comm_spawn, which must wait for this resize; try \
+        again when the program spawns less often";
+
     pub fn is_decided(&self) -> bool {
         matches!(self.phase, Phase::Adopting(_))
     }

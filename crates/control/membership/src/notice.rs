@@ -4,7 +4,7 @@ use causeway_wire::local::{MoveWarning, Notice, Offer, Origin, ToRank};
 use causeway_wire::{Change, Epoch, MemberId, RankMap, Seat, WorldId};
 
 use crate::planted::{Bug, planted};
-use crate::{Job, Phase};
+use crate::{Attempt, Job, Phase};
 
 impl Job {
     /// The messages that take a rank from the epoch that it has to the current one: its first map if
@@ -54,6 +54,7 @@ impl Job {
         Notice {
             sends: Some(self.spec.settings.sends),
             offer,
+            is_resizing: self.undecided().is_some_and(Attempt::needs_barrier),
             moving: self.move_warning(),
             decided: self.decided(),
             drained: self.drained,

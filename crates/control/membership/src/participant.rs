@@ -192,10 +192,7 @@ impl Reviewer<'_> {
                 let process = self.unclaimed.get(&self.living_copy(seat.member)).copied();
                 let stage = process.and_then(|process| process.state).map(|state| state.stage);
                 if process.is_some_and(|process| open_spawn(job, process).is_some()) {
-                    self.refuse(
-                        "a rank waits in MPI_Comm_spawn, which must wait for this resize; try again \
-                         when the program spawns less often",
-                    );
+                    self.refuse(Attempt::GAVE_WAY);
                 } else if stage == Some(Stage::Finalizing) {
                     self.refuse(
                         "the program reached MPI_Finalize before a barrier that could resize it",
@@ -211,7 +208,7 @@ impl Reviewer<'_> {
                     );
                 }
                 let gathered = stage == Some(Stage::Gathered(attempt.id));
-                self.find(Finding::Stalled, gathered);
+                self.find(Finding::Stalled, gathered || stage == Some(Stage::Held));
                 self.find(Finding::Unready, !gathered && attempt.phase != Phase::Staging);
             }
         }

@@ -93,6 +93,8 @@ pub enum Stage {
     Drained,
     /// In `MPI_Abort`, or after a fatal error.
     Aborted(i32),
+    /// Every rank of the world stays in a barrier, for a join or leave that has yet to be offered.
+    Held,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -217,6 +219,8 @@ pub enum Origin {
 pub struct Notice {
     /// A join or leave that waits for the ranks to gather.
     pub offer: Option<Offer>,
+    /// A join or leave is undecided, and may still be staging.
+    pub is_resizing: bool,
     /// A move that may be committed at any moment.
     pub moving: Option<MoveWarning>,
     /// Every attempt up to this one is decided.

@@ -78,7 +78,10 @@ pub fn spawn(
         let turn = locked(&SPAWNING);
         let mut library = runtime::lock()?;
         let serial = library.endpoint().spawn(parts, codec::encode(&greeting));
-        let world = library.wait_until(|engine| engine.endpoint.spawned(serial));
+        let world = library.wait_on_membership(|membership, engine| {
+            membership.owes_turn |= engine.endpoint.notice().is_resizing;
+            engine.endpoint.spawned(serial)
+        });
         let world = world.map_err(|cause| error!(Spawn, "{cause}"))?;
         let first = library.endpoint().map().and_then(|map| Some(map.world(world).next()?.member));
         drop((library, turn));

@@ -1,13 +1,28 @@
 //! The world barrier of an elastic job: the vote, the wait for the decision, and the next world.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use causeway_wire::Change;
+use causeway_endpoint::now;
 use causeway_wire::local::{CallSite, Offer, Stage};
+use causeway_wire::{AttemptId, Change};
 
-use super::{FIRST_WORLD, Membership, Stack, make_world, members_of, watch};
+use super::{FIRST_WORLD, Membership, Stack, VOTE_AGAIN, make_world, members_of, watch};
 use crate::runtime::{self, Library};
 use crate::{Communicator, Result, collective, communicator, ending};
+
+/// How long ranks wait for a command to ask again for the resize that a spawn has pushed aside.
+const RETRY_WAIT: Duration = Duration::from_secs(5);
+const VOTE_GAP: Duration = Duration::from_millis(20);
+
+/// What a rank wants if the ranks agree on no offer. The greatest prevails.
+#[derive(Clone, Copy)]
+enum Wish {
+    None,
+    Stay,
+    /// The resize is offered, but cannot be made in this barrier.
+    GoOn,
+}
 
 /// `MPI_Barrier`, after which a [leaver](ending::must_exit) must exit. Only an elastic world asks for the `stack`.
 pub fn barrier(communicator: &Arc<Communicator>, stack: impl FnOnce() -> Stack) -> Result<()> {
@@ -34,33 +49,59 @@ pub(super) fn following_changes<T>(call: impl FnOnce() -> Result<T>) -> Result<T
 
 fn world_barrier(world: &Arc<Communicator>, stack: impl FnOnce() -> Stack) -> Result<()> {
     let mut library = runtime::lock()?;
-    let (membership, engine) = library.parts();
-    if membership.hands_over {
+    if library.parts().0.hands_over {
         world.check_admitted()?;
-        return vote(&mut library, |_| false).map(drop);
+        return vote(&mut library, None, Wish::None).map(drop);
     }
     // Python's lock is taken and files are read from here on, so the library's lock is let go.
     if !world.admitted {
         let here = library.unlocked(|| watch::site_of_joiner(stack()))?;
         return await_admission(library, here);
     }
-    let offer = engine.endpoint.notice().offer.as_ref().map(|offer| (offer.attempt, offer.site));
-    let suitable = library.unlocked(|| {
-        watch::note_barrier(stack());
-        offer.filter(|&(_, site)| watch::suits(site, world))
-    });
-    match vote(&mut library, |offer| suitable == Some((offer.attempt, offer.site)))? {
+    library.unlocked(|| watch::note_barrier(stack()));
+    match poll(&mut library, watch::is_at_head, |site| watch::suits(site, world))? {
         Some(offer) => gather(library, &offer).map(drop),
         None => Ok(()),
     }
 }
 
-/// A barrier on the world, which gives the offer that every rank sees and finds acceptable.
-pub(super) fn vote(
+/// A barrier on the world, which gives the offer that every rank sees, if its site `suits` them all.
+pub(super) fn poll(
     library: &mut Library,
-    acceptable: impl Fn(&Offer) -> bool,
+    is_at_head: impl FnOnce() -> bool,
+    suits: impl Fn(Option<CallSite>) -> bool,
 ) -> Result<Option<Offer>> {
-    let mut offer: Option<Offer> = None;
+    let stays = library.parts().0.owes_turn && library.unlocked(is_at_head);
+    library.parts().0.owes_turn &= !stays;
+    let mut until = stays.then(|| now() + RETRY_WAIT);
+    let mut is_held = false;
+    loop {
+        let notice = library.endpoint().notice();
+        let (offer, is_resizing) = (notice.offer.clone(), notice.is_resizing);
+        // No spawn comes before this try, so its command makes no other.
+        until.take_if(|_| is_held && is_resizing);
+        let is_coming = is_resizing || until.is_some_and(|until| now() < until);
+        let (offer, wish) = match offer {
+            Some(offer) if !library.unlocked(|| suits(offer.site)) => (None, Wish::GoOn),
+            _ if stays && is_coming => (offer, Wish::Stay),
+            _ => (offer, Wish::None),
+        };
+        let offer = vote(library, offer, wish);
+        let again = offer.is_ok() && library.parts().0.agreed == VOTE_AGAIN;
+        if std::mem::replace(&mut is_held, again) != again {
+            library.endpoint().set_stage(if again { Stage::Held } else { Stage::Running });
+        }
+        if !again {
+            return offer;
+        }
+        library.unlocked(|| std::thread::sleep(VOTE_GAP));
+        library.poll();
+    }
+}
+
+/// Gives `offer` if every rank names it.
+fn vote(library: &mut Library, offer: Option<Offer>, wish: Wish) -> Result<Option<Offer>> {
+    let attempt = offer.as_ref().map_or(AttemptId(0), |offer| offer.attempt);
     loop {
         let (furthest, agreed) = library.wait_on_membership(Membership::furthest);
         let (membership, mut engine) = library.parts();
@@ -71,15 +112,13 @@ pub(super) fn vote(
                 membership.set_world(world);
             }
             // They cannot have passed without this rank's last ballot.
-            return Ok(membership.pass_barrier(offer.filter(|offer| offer.attempt == agreed)));
+            return Ok(membership.pass_vote(offer, agreed));
         }
 
         let voters = membership.survivors.last().unwrap_or(&membership.world).clone();
-        offer = engine.endpoint.notice().offer.clone().filter(&acceptable);
-        let attempt = offer.as_ref().map_or(0, |offer| u64::from(offer.attempt.0));
         // The greatest of the complements is the complement of the least.
-        let ballot = collective::words(&[attempt, !attempt]);
-        let cast = ballot.to_vec();
+        let named = u64::from(attempt.0);
+        let ballot = collective::words(&[named, !named, wish as u64]);
         let result = collective::start_maximum(&mut engine, &voters, ballot.clone())
             .and_then(|request| library.wait(request).into_result());
 
@@ -94,7 +133,13 @@ pub(super) fn vote(
             engine.requests.abandon(census.request);
             membership.set_world(voters);
         }
-        return Ok(membership.pass_barrier(offer.filter(|_| ballot.to_vec() == cast)));
+        let word = |at: usize| collective::first_word(&ballot.slice(8 * at, 8));
+        let outcome = match word(2) {
+            _ if named != 0 && word(0) == !word(1) => attempt,
+            wish if wish == Wish::Stay as u64 => VOTE_AGAIN,
+            _ => AttemptId(0),
+        };
+        return Ok(membership.pass_vote(offer, outcome));
     }
 }
 

@@ -3,7 +3,7 @@
 use causeway_wire::Change;
 use causeway_wire::local::CallSite;
 
-use super::barrier::{await_admission, following_changes, gather, vote};
+use super::barrier::{await_admission, following_changes, gather, poll};
 use crate::{Group, Result, runtime};
 
 /// Where programs that hand state over admit their joiners, wherever in the code that is.
@@ -31,7 +31,7 @@ fn show_pending() -> Result<Option<Pending>> {
     if !membership.elastic {
         return Ok(None);
     }
-    let offer = vote(&mut library, |offer| offer.site.is_none_or(|site| site == HAND_OVER_SITE))?;
+    let offer = poll(&mut library, || true, |site| site.is_none_or(|site| site == HAND_OVER_SITE))?;
     let membership = library.parts().0;
     membership.shown = offer;
     let Some(offer) = &membership.shown else { return Ok(None) };

@@ -4,6 +4,9 @@
 //! that it sees, if the joiners wait at this call site. When all name the same one, all are inside
 //! this barrier, so each tells its agent and stays until the attempt is decided.
 //!
+//! **Spawns.** A join or leave gives way to a spawn, and is asked for again. So that it gets a turn, the
+//! rank that spawned has the vote repeated at the head of its next step, until that resize is offered.
+//!
 //! **Failure.** A death can interrupt a barrier that some ranks have already passed. So on each
 //! failure epoch the survivors find out, in the background, how far the furthest of them got. A rank
 //! that is behind passes its barrier too, with their outcome. The next barrier runs among the survivors, who become the world.
@@ -34,16 +37,21 @@ use crate::{Buffer, Communicator, Group, collective};
 /// Only the world that `run` started is joined and left.
 const FIRST_WORLD: WorldId = WorldId(0);
 
+/// The outcome of a vote that does not end its barrier.
+const VOTE_AGAIN: AttemptId = AttemptId(u32::MAX);
+
 pub(crate) struct Membership {
     pub world: Arc<Communicator>,
     pub names: names::Server,
+    /// A spawn of this rank's has pushed a join or leave aside.
+    pub owes_turn: bool,
     world_id: WorldId,
     /// In the newest epoch. Ranks of spawned worlds follow it too, as their parents may leave.
     first_world_size: usize,
     elastic: bool,
-    /// The world barriers that have returned since the last join or leave.
+    /// The votes that have ended since the last join or leave.
     barriers: u64,
-    /// The attempt that all ranks named in the last of those, or zero.
+    /// The attempt that all ranks named in the last of those, or [`VOTE_AGAIN`], or zero.
     agreed: AttemptId,
     /// The latest epoch that changed the first world by a join or a leave.
     resized: Option<Arc<RankMap>>,
@@ -139,6 +147,7 @@ impl Membership {
         Self {
             world,
             names: names::Server::default(),
+            owes_turn: false,
             world_id,
             first_world_size: endpoint.map().map_or(0, |map| map.world(FIRST_WORLD).count()),
             elastic: welcome.settings.elastic && world_id == FIRST_WORLD,
@@ -242,11 +251,11 @@ impl Membership {
         Some((position, AttemptId(word(position.outcome_word()) as u32)))
     }
 
-    /// Counts a world barrier, whose outcome is `offer`.
-    fn pass_barrier(&mut self, offer: Option<Offer>) -> Option<Offer> {
+    /// Counts a vote, which gives `offer` if that is its outcome.
+    fn pass_vote(&mut self, offer: Option<Offer>, outcome: AttemptId) -> Option<Offer> {
         self.barriers += 1;
-        self.agreed = offer.as_ref().map_or(AttemptId(0), |offer| offer.attempt);
-        offer
+        self.agreed = outcome;
+        offer.filter(|offer| offer.attempt == outcome)
     }
 
     pub fn describe(&self) -> Option<String> {

@@ -73,6 +73,11 @@ pub(super) fn suits(site: Option<CallSite>, world: &Communicator) -> bool {
     false
 }
 
+/// Whether the last barrier is one at which a step may begin.
+pub(super) fn is_at_head() -> bool {
+    locked(&SITES).releases(is_vouched()) != Err(Objection::Elsewhere)
+}
+
 fn is_vouched() -> bool {
     std::env::var_os(ONE_BARRIER_VARIABLE).is_some_and(|value| value == "1")
 }

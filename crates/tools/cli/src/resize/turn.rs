@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use causeway_membership::timing::REQUEST_HOLD;
-use causeway_membership::{Job, Life, Misfit, Outcome};
+use causeway_membership::{Attempt, Job, Life, Misfit, Outcome};
 use causeway_membership_driver::Client;
 use causeway_wire::Epoch;
 
@@ -13,8 +13,10 @@ use super::{Options, Refusal, Scene, refuse};
 
 /// A cause that is the rank's own would fail every target, and each try may stall the job.
 const TARGETS_SHUNNED_MAX: usize = 4;
+/// How long a resize that has let a spawn pass waits for that to begin, lest it push it back again.
+const SPAWN_WAIT_MAX: Duration = Duration::from_secs(2);
 
-/// Calls `attempt` when no other resize is in progress, and again if another got ahead of it.
+/// Calls `attempt` when no other resize is in progress, and again if another or a spawn got ahead of it.
 pub async fn in_turn(
     client: &Client,
     mut job: Arc<Job>,
@@ -32,8 +34,14 @@ pub async fn in_turn(
             _ => return result,
         };
         let gave_up = before.attempt().is_some() || Instant::now() >= until;
-        if gave_up || was_submitted && !is_overlap(&reason) {
+        let gave_way = reason.ends_with(Attempt::GAVE_WAY);
+        if gave_up || was_submitted && !gave_way && !is_overlap(&reason) {
             return result;
+        } else if gave_way {
+            eprintln!("causeway: trying again, since a spawn came first");
+            let (mut watch, own) = (client.watch(before.clone()), before.decided().next());
+            let has_begun = |job: &Arc<Job>| job.attempt().map_or(job.decided(), |it| it.id) > own;
+            let _ = tokio::time::timeout(SPAWN_WAIT_MAX, watch.wait_for(has_begun)).await;
         }
         job = client.job_by_id(before.id()).await?;
         // Ranks that another resize has stopped answer no question.
