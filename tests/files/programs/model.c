@@ -1,6 +1,7 @@
-/* model SEED PHASES: ranks take turns at random file calls, and pass the turn on by a message.
+/* model SEED PHASES [EVERY]: ranks take turns at random file calls, and pass the turn on by a message.
  * Every rank keeps the same model of the files, and checks its own calls against it. Within a phase few ranks
- * use few names in few ways, so that they earn leases. */
+ * use few names in few ways, so that they earn leases.
+ * After EVERY phases the ranks wait for a line of input, with their files open, and can be moved. */
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <errno.h>
@@ -18,11 +19,11 @@ enum { FOLDERS = 3, FOLDER_NAMES = 4, NAMES = FOLDERS * FOLDER_NAMES, RANKS = 8,
 enum { BYTES_MAX = 20000, PHASE_STEPS = 60, HISTORY = 40 };
 
 /* The first is no file. */
-static struct file { char bytes[BYTES_MAX]; long size; int links, opens; } files[FILES];
+static struct file { char bytes[BYTES_MAX]; long size; int links, opens, names_lost; } files[FILES];
 static struct file *named[NAMES];
 
 /* What each rank has open, and for the rank itself the descriptor and a mapping of all that it can hold. */
-static struct use { struct file *file; int appends, is_locked, descriptor; char *mapped; } uses[RANKS];
+static struct use { struct file *file; int appends, is_locked, descriptor, names_lost; char *mapped; } uses[RANKS];
 
 static int rank, size, actor, is_actor;
 static unsigned long state;
@@ -78,7 +79,7 @@ static int has_contents(int descriptor, struct file *file) {
 static int describes(struct stat *status, struct file *file) { return status->st_size == file->size && status->st_nlink == file->links; }
 
 static void drop_name(int name) {
-    if (named[name]) named[name]->links--;
+    if (named[name]) named[name]->links--, named[name]->names_lost++;
     named[name] = NULL;
 }
 
@@ -88,15 +89,19 @@ static void shut(struct use *use, int name, int other) {
     use->file->opens--, *use = (struct use){0};
 }
 
+static void map(struct use *use) {
+    CHECK((use->mapped = mmap(NULL, BYTES_MAX, PROT_READ | PROT_WRITE, MAP_SHARED, use->descriptor, 0)) != MAP_FAILED);
+}
+
 static void reopen(struct use *use, int name, int other) {
     static const int ways[] = {0, 0, O_CREAT, O_CREAT | O_APPEND, O_CREAT | O_TRUNC, O_CREAT | O_EXCL};
     shut(use, name, other);
     int flags = ways[pick(6)], error = named[name] ? flags & O_EXCL ? EEXIST : 0 : flags & O_CREAT ? 0 : ENOENT;
     GIVES(use->descriptor = open(path(name), O_RDWR | flags, 0644), error);
     if (error) return;
-    use->file = made(name), use->file->opens++, use->appends = flags & O_APPEND;
+    use->file = made(name), use->file->opens++, use->appends = flags & O_APPEND, use->names_lost = use->file->names_lost;
     if (flags & O_TRUNC) use->file->size = 0;
-    CHECK((use->mapped = mmap(NULL, BYTES_MAX, PROT_READ | PROT_WRITE, MAP_SHARED, use->descriptor, 0)) != MAP_FAILED);
+    map(use);
 }
 
 static void update(struct use *use, int name, int other) {
@@ -166,7 +171,7 @@ static void remove_name(struct use *use, int name, int other) {
 static void move(struct use *use, int name, int other) {
     GIVES(rename(path(name), path(other)), named[name] ? 0 : ENOENT);
     if (!named[name] || named[name] == named[other]) return;
-    drop_name(other), named[other] = named[name], named[name] = NULL;
+    drop_name(other), named[other] = named[name], named[name] = NULL, named[other]->names_lost++;
 }
 
 static void add_link(struct use *use, int name, int other) {
@@ -228,6 +233,19 @@ static void phase(void) {
     }
 }
 
+/* Leaves a rank with an open file, and nothing that would stop its move: a lock, a mapping or a lost name. */
+static void get_ready(struct use *use) {
+    while (!use->file || use->is_locked || use->names_lost != use->file->names_lost) reopen(use, pick(NAMES), 0);
+    CHECK(munmap(use->mapped, BYTES_MAX) == 0);
+}
+
+static void await_input(void) {
+    for (int next = 0; next < size; next++) pass_turn(next), get_ready(&uses[next]);
+    pass_turn(0);
+    CHECK(printf("waiting at step %ld\n", step) > 0 && fflush(stdout) == 0 && getchar() == '\n');
+    for (int next = 0; next < size; next++) pass_turn(next), map(&uses[next]), load(&uses[next], 0, 0);
+}
+
 int main(int count, char **words) {
     MPI_Init(&count, &words);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank), MPI_Comm_size(MPI_COMM_WORLD, &size);
@@ -236,7 +254,10 @@ int main(int count, char **words) {
     MPI_Barrier(MPI_COMM_WORLD);
     if (chdir(words[1])) fail(__LINE__, "chdir");
     CHECK(mkdir("d1", 0755) == 0 && mkdir("d2", 0755) == 0);
-    for (int left = atoi(words[2]); left > 0; left--) phase();
+    for (int done = 0; done < atoi(words[2]); done++) {
+        if (count > 3 && done > 0 && done % atoi(words[3]) == 0) await_input();
+        phase();
+    }
     MPI_Barrier(MPI_COMM_WORLD);
     if (rank == 0) printf("%ld steps agree\n", step);
     MPI_Finalize();
