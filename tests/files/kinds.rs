@@ -88,3 +88,17 @@ fn opening_another_hosts_pipe_fails_the_job_with_the_cause() {
     run("test -p control && ls -l").succeeded();
     run("cat control; true").exited(1).said("control").said("a pipe, socket or device");
 }
+
+#[test]
+fn a_pipe_that_a_rank_has_made_for_others_fails_the_job_after_a_move() {
+    let lab = Lab::up(LAB);
+    fs::copy(&*compile("tests/bugs/programs/shell.c"), lab.path("shell")).unwrap();
+    let job = lab.run("--name j --on home:1 -n 1 ./shell");
+    let poll = "dd if=control iflag=nonblock; true <>control\n";
+    job.write_input(&format!("mkfifo control; {poll}"));
+    job.wait_for("step 1 done");
+    lab.resize("move j 0:east").done();
+    job.write_input(poll);
+    job.close_input();
+    job.wait().exited(1).said("control").said("a pipe, socket or device");
+}

@@ -5,6 +5,7 @@
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::sync::atomic::AtomicPtr;
 
+use causeway_checkpoint::temporary::note_pipe_made;
 use causeway_checkpoint::{note_named, note_opened, note_renamed};
 use libc::{AT_FDCWD, FILE, mode_t, off_t};
 
@@ -59,8 +60,10 @@ wrap! {
     [fopen fopen64] (path: Path, mode: Path) -> *mut FILE { {}; opened_stream }
     [freopen freopen64] (path: Path, mode: Path, old: *mut FILE) -> *mut FILE { {}; opened_stream }
     [mkdtemp] (template: Path) -> Path { {}; (|made| named(AT_FDCWD, made)) }
-    [mkdir mkfifo] (path: Path, mode: mode_t) -> c_int { named(AT_FDCWD, path); ignore }
-    [mkdirat mkfifoat] (at: c_int, path: Path, mode: mode_t) -> c_int { named(at, path); ignore }
+    [mkdir] (path: Path, mode: mode_t) -> c_int { named(AT_FDCWD, path); ignore }
+    [mkdirat] (at: c_int, path: Path, mode: mode_t) -> c_int { named(at, path); ignore }
+    [mkfifo] (path: Path, mode: mode_t) -> c_int { named(AT_FDCWD, path); (|result| made_pipe(result, AT_FDCWD, path)) }
+    [mkfifoat] (at: c_int, path: Path, mode: mode_t) -> c_int { named(at, path); (|result| made_pipe(result, at, path)) }
     [truncate truncate64] (path: Path, size: off_t) -> c_int { named(AT_FDCWD, path); ignore }
     [link symlink] (old: Path, new: Path) -> c_int { named(AT_FDCWD, new); ignore }
     [symlinkat] (old: Path, at: c_int, new: Path) -> c_int { named(at, new); ignore }
@@ -87,6 +90,15 @@ unsafe fn named(directory: c_int, path: Path) {
     if !path.is_null() {
         // SAFETY: it is a C string.
         note_named(directory, unsafe { CStr::from_ptr(path) });
+    }
+}
+
+/// # Safety
+/// `path` must be a C string, unless the call has failed.
+unsafe fn made_pipe(result: c_int, directory: c_int, path: Path) {
+    if result == 0 {
+        // SAFETY: the kernel has just read it as one.
+        note_pipe_made(directory, unsafe { CStr::from_ptr(path) });
     }
 }
 

@@ -42,6 +42,14 @@ impl Ledger {
         Gate::close(self.0.into())
     }
 
+    /// Whether the rank and its commands have made the named pipe at this path, and have opened both its ends.
+    pub fn has_own_pipe(mut self, path: &Path) -> io::Result<bool> {
+        let bytes = self.lock_and_read()?;
+        let lists =
+            |entry: Entry| records(&bytes).any(|it| entry.of(it).map(path_of) == Some(path));
+        Ok([Entry::PipeMade, Entry::PipeRead, Entry::PipeWritten].into_iter().all(lists))
+    }
+
     /// The lock lasts until this is dropped.
     pub(crate) fn lock_and_read(&mut self) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::new();

@@ -67,6 +67,10 @@ pub enum Entry {
     HeldInput,
     /// Only for the keeper: an offered file that the image could not put in place.
     Unplaced,
+    /// A named pipe outside the temporary directories that the rank has made, and each end of one that it has opened.
+    PipeMade,
+    PipeRead,
+    PipeWritten,
 }
 
 impl Entry {

@@ -55,14 +55,34 @@ pub fn note_opened(descriptor: RawFd) {
         return;
     }
     let Some(path) = path_of(descriptor) else { return };
+    // SAFETY: the caller has not handed it to the program yet.
+    let file = unsafe { BorrowedFd::borrow_raw(descriptor) };
     if roots::contain(path.bytes()) && !path.bytes().ends_with(DELETED) {
-        // SAFETY: the caller has not handed it to the program yet.
-        let flags = rustix::fs::fcntl_getfl(unsafe { BorrowedFd::borrow_raw(descriptor) });
+        let flags = rustix::fs::fcntl_getfl(file);
         let writes = flags.is_ok_and(|flags| flags.intersects(OFlags::WRONLY | OFlags::RDWR));
         ledger::note(if writes { Entry::Written } else { Entry::Read }, path.bytes());
+    } else if let Some(end) = pipe_end(file).filter(|_| path.bytes().starts_with(b"/")) {
+        ledger::note(end, path.bytes());
     } else {
         crate::file_turns::note_path(path.bytes());
     }
+}
+
+/// Nothing for a pipe that is open both ways, which is how a program waits for others' commands.
+fn pipe_end(file: BorrowedFd) -> Option<Entry> {
+    // Unlike `fstat`, this asks no file server.
+    rustix::pipe::fcntl_getpipe_size(file).ok()?;
+    match rustix::fs::fcntl_getfl(file).ok()? & OFlags::RWMODE {
+        OFlags::RDONLY => Some(Entry::PipeRead),
+        OFlags::WRONLY => Some(Entry::PipeWritten),
+        _ => None,
+    }
+}
+
+/// Reports a named pipe that has just been made, relative to `directory` as for `openat`.
+pub fn note_pipe_made(directory: RawFd, name: &CStr) {
+    let path = locate(directory, name).filter(|path| !roots::contain(path.bytes()));
+    path.inspect(|path| ledger::note(Entry::PipeMade, path.bytes()));
 }
 
 /// Reports a name that is about to be made or changed, relative to `directory` as for `openat`.
@@ -78,8 +98,13 @@ pub fn note_renamed(old: (RawFd, &CStr), directory: RawFd, name: &CStr) {
     ledger::note(if is_tree { Entry::Tree } else { Entry::Written }, path.bytes());
 }
 
-/// The whole path of a name, with no link above its last part, if it is in a temporary directory.
+/// The whole path of a name, if it is in a temporary directory.
 fn resolve(directory: RawFd, name: &CStr) -> Option<PathText> {
+    locate(directory, name).filter(|path| roots::contain(path.bytes()))
+}
+
+/// The whole path of a name, with no link above its last part.
+fn locate(directory: RawFd, name: &CStr) -> Option<PathText> {
     if !roots::are_known() {
         return None;
     }
@@ -93,7 +118,7 @@ fn resolve(directory: RawFd, name: &CStr) -> Option<PathText> {
     };
     path.push(if path.bytes() == b"/" { b"" } else { b"/" });
     path.push(last);
-    (!matches!(last, b"" | b"." | b"..") && roots::contain(path.bytes())).then_some(path)
+    (!matches!(last, b"" | b"." | b"..")).then_some(path)
 }
 
 fn path_of(descriptor: RawFd) -> Option<PathText> {

@@ -3,10 +3,11 @@
 use std::cell::RefCell;
 use std::collections::HashSet;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
+use causeway_temporary::Ledger;
 use nix::unistd::{Pid, getsid};
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 use rustix::io::Errno;
@@ -36,6 +37,13 @@ pub async fn has_let_go(thread: u32, inode: u64) -> bool {
     let look = move || any_below(keeper_of(thread)?, &holds);
     let looked = tokio::time::timeout(PATIENCE, tokio::task::spawn_blocking(look));
     matches!(looked.await, Ok(Ok(Ok(false))))
+}
+
+/// Whether this thread's rank has used a named pipe as its own, on whichever node. In doubt, it has not.
+pub async fn owns_pipe(thread: u32, path: PathBuf) -> bool {
+    let lists = move |process| Ledger::of(process).map_or(Ok(false), |it| it.has_own_pipe(&path));
+    let look = move || any_below(keeper_of(thread)?, &lists);
+    matches!(tokio::task::spawn_blocking(look).await, Ok(Ok(true)))
 }
 
 /// Whether this thread is in a system call that opens a file or reaches a socket. Nothing, in doubt.

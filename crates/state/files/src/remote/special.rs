@@ -2,7 +2,8 @@
 //!
 //! A pipe's or socket's name is home's, but what it carries stays in one node's kernel, as on NFS. The
 //! other end of one that this node did not make may be on another host, so opening that fails the job. But if
-//! the node has the directory itself, whoever opens it is shown a link to the real one.
+//! the node has the directory itself, whoever opens it is shown a link to the real one. And a rank brings along
+//! a pipe that it has made, and whose ends it has both opened.
 
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
@@ -68,6 +69,10 @@ impl Volume {
             && let Ok(rest) = path.strip_prefix(&self.state().inodes.get(INodeNo::ROOT).path)
         {
             return Ok(Some(beneath.join(rest)));
+        }
+        if stat.mode & libc::S_IFMT == libc::S_IFIFO && caller::owns_pipe(thread, path.into()).await
+        {
+            return Ok(None);
         }
         let target = Target::Path(path.into());
         let handle = self.session.new_handle();
