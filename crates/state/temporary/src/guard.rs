@@ -13,7 +13,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use causeway_checkpoint::temporary::{
-    ACCESS_LIST, ARRIVING, Deed, Entry, RELEASED, Stamp, UNSEEN_PID,
+    ACCESS_LIST, ARRIVING, Deed, Entry, FOR_IMAGE, RELEASED, Stamp, UNSEEN_PID,
 };
 use causeway_watch::{Amendment, Intent, Naming};
 use serde::{Deserialize, Serialize};
@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::agent::Request;
 use crate::census::{path_of, records};
 use crate::counted::{Counted, Kind, PathHash, version};
-use crate::journal::identity;
+use crate::journal::{identity, offered};
 use crate::left_behind::{LeftBehind, Need};
 use crate::resolver::Resolver;
 use crate::testimony::Found;
@@ -75,6 +75,8 @@ pub struct Guard {
     inputs: Option<HashSet<PathHash>>,
     /// The identity and version of each file that the rank found here as its image held it.
     brought: HashMap<PathHash, ((u64, u64), u64)>,
+    /// The files here that its images have been offered, and that it has not used since.
+    unused: HashSet<PathHash>,
     /// The offered files that could not be put in place.
     unplaced: HashSet<PathHash>,
     /// The files here that were found to hold what their namesakes on the origin do.
@@ -108,6 +110,7 @@ impl Guard {
             inputs: None,
             brought: HashMap::new(),
             compared: HashSet::new(),
+            unused: HashSet::new(),
             unplaced: HashSet::new(),
             listed: PathBuf::new(),
             amendment: None,
@@ -152,10 +155,18 @@ impl Guard {
             let cause = |error| format!("its list of temporary files cannot be read: {error}");
             return self.release(records, token).map_err(|error| Objection::Stop(cause(error)));
         }
-        if matches!(call.intent, Intent::Look | Intent::List) && !self.is_disturbed() {
+        let is_unchecked =
+            matches!(call.intent, Intent::Look | Intent::List) && !self.is_disturbed();
+        if is_unchecked && self.unused.is_empty() {
             return Ok(());
         }
         let name = self.resolve(&call.path, call.follows);
+        if !call.path.as_os_str().as_bytes().starts_with(FOR_IMAGE) {
+            self.before_use(call, &name);
+        }
+        if is_unchecked {
+            return Ok(());
+        }
         let need = match call.intent {
             Intent::List => Need::Listing,
             Intent::Overwrite => Need::Way,
@@ -248,6 +259,7 @@ impl Guard {
         if self.plan.is_restored && self.inputs.is_none() {
             self.take_over(&bytes);
         }
+        self.unused.extend(offered(&bytes, &sites).map(PathHash::of));
         self.carried = paths(Entry::HeldOutput).chain(paths(Entry::HeldInput)).collect();
         self.outputs = paths(Entry::HeldOutput).chain(neighbours).collect();
         let is_always_held =

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use causeway_checkpoint::temporary::{
-    Deed, Entry, JournalRecord, RECORDS, Site, UNKNOWN, Unsealed, each_record,
+    Deed, Entry, JournalRecord, RECORDS, Site, UNKNOWN, USES, Unsealed, each_record,
 };
 
 use crate::census::{Ledger, path_of, records};
@@ -204,6 +204,16 @@ impl Journal {
         self.shared_mark(path, status).is_some_and(|mark| mark.exists())
     }
 
+    /// Notes that the job has used a file which it has not made. Unlike a record, this lasts through rollbacks.
+    pub(crate) fn mark_used(&self, path: &Path) -> io::Result<()> {
+        let marks = self.make_store(path)?.join(USES);
+        fs::create_dir_all(&marks)?;
+        match symlink(path, marks.join(link_name(path))) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+            marked => marked,
+        }
+    }
+
     pub(crate) fn erase(&self, path: &Path) {
         let _ = self.place(path).map(fs::remove_file);
     }
@@ -216,8 +226,12 @@ impl Journal {
     }
 
     /// Keeps what a mover has written, so that the versions that it leaves are not taken for staged inputs.
+    /// This node will not see which of those it uses, so all count as used.
     pub fn keep_ledger(&self, member: u32, mut ledger: Ledger) -> io::Result<()> {
         let bytes = ledger.lock_and_read()?;
+        let sites: Vec<_> = self.sites().into_iter().map(|(_, site)| site).collect();
+        // A full disk must not keep a rank here. Without a mark, a rollback leaves the file as it finds it.
+        offered(&bytes, &sites).for_each(|path| _ = self.mark_used(path));
         let written = |record| Entry::Written.of(record).or(Entry::Tree.of(record));
         let mut paths = records(&bytes).filter_map(written).map(path_of);
         let Some(path) = paths.find(|path| self.holder(path).is_some()) else { return Ok(()) };
@@ -293,7 +307,17 @@ impl Journal {
 }
 
 fn record_in(store: &Path, path: &Path) -> PathBuf {
-    store.join(RECORDS).join(format!("{:016x}", PathHash::of(path).0))
+    store.join(RECORDS).join(link_name(path))
+}
+
+fn link_name(path: &Path) -> String {
+    format!("{:016x}", PathHash::of(path).0)
+}
+
+/// The files that a ledger offers from these sites.
+pub(crate) fn offered<'a>(ledger: &'a [u8], sites: &'a [Site]) -> impl Iterator<Item = &'a Path> {
+    let offered = records(ledger).filter_map(|record| Site::split(Entry::Offered.of(record)?));
+    offered.filter(|(site, _)| sites.contains(site)).map(|(_, path)| path_of(path))
 }
 
 pub fn is_users(status: &Metadata) -> bool {

@@ -12,7 +12,7 @@ use rustix::fs::{self, Mode, OFlags, RawDir};
 use rustix::io::Errno;
 
 use super::roots;
-use super::store::{RECORDS, find_store, join};
+use super::store::{RECORDS, USES, find_store, join};
 use crate::shared::sys::PAGE;
 use crate::shared::text::number;
 
@@ -77,6 +77,10 @@ impl<'a> JournalRecord<'a> {
 
 /// Visits the records in a directory, unless another user has made it.
 pub fn each_record(directory: &CStr, mut visit: impl FnMut(JournalRecord)) {
+    each_link(directory, |text| _ = JournalRecord::parse(text).map(&mut visit));
+}
+
+fn each_link(directory: &CStr, mut visit: impl FnMut(&[u8])) {
     let how = OFlags::DIRECTORY | OFlags::CLOEXEC | OFlags::NOFOLLOW;
     let Ok(directory) = fs::open(directory, how, Mode::empty()) else { return };
     if !fs::fstat(&directory).is_ok_and(|it| it.st_uid == rustix::process::geteuid().as_raw()) {
@@ -86,7 +90,7 @@ pub fn each_record(directory: &CStr, mut visit: impl FnMut(JournalRecord)) {
     let mut entries = RawDir::new(&directory, &mut buffer);
     while let Some(Ok(entry)) = entries.next() {
         if let Ok(length) = fs::readlinkat_raw(&directory, entry.file_name(), &mut text[..]) {
-            JournalRecord::parse(&text[..length]).map(&mut visit);
+            visit(&text[..length]);
         }
     }
 }
@@ -101,11 +105,20 @@ pub fn load() {
 
 /// Visits the job's records on this node, and says of each whether it is this rank's.
 pub fn each_here(mut visit: impl FnMut(JournalRecord, bool)) -> Result<(), Errno> {
-    let Some((member, name)) = OWN.get() else { return Ok(()) };
+    let is_own = |member| OWN.get().is_some_and(|own| own.0 == member);
+    in_stores(RECORDS, |directory| each_record(directory, |it| visit(it, is_own(it.member))))
+}
+
+/// Visits the path of each file on this node that the job has used, and has not made.
+pub fn each_used(mut visit: impl FnMut(&[u8])) -> Result<(), Errno> {
+    in_stores(USES, |directory| each_link(directory, &mut visit))
+}
+
+fn in_stores(directory: &str, mut visit: impl FnMut(&CStr)) -> Result<(), Errno> {
+    let Some((_, name)) = OWN.get() else { return Ok(()) };
     for root in roots::all() {
         let Some(store) = find_store(root, name)? else { continue };
-        let directory = join(store.bytes(), RECORDS.as_bytes());
-        each_record(directory.as_c_str(), |record| visit(record, record.member == *member));
+        visit(join(store.bytes(), directory.as_bytes()).as_c_str());
     }
     Ok(())
 }

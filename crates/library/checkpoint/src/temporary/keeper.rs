@@ -21,6 +21,9 @@ pub const ACCESS_LIST: &str = "causeway-access-list";
 /// The rank is being rebuilt. A keeper that watches it answers with any text.
 pub const ARRIVING: &str = "causeway-arriving";
 
+/// Comes before the path of a file that is opened only to be put into an image, which is no use of it.
+pub const FOR_IMAGE: &[u8] = b"/./.";
+
 /// `kill` has found no process with the token for its pid. The message is one byte: the signal. The keeper makes it
 /// longer if that is the pid of a rank which lives.
 pub const UNSEEN_PID: &str = "causeway-unseen-pid";

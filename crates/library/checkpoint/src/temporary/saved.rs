@@ -319,10 +319,13 @@ impl TemporaryFiles {
                 name.content = self.bytes.grow(name.status.st_size as usize)?;
                 let content = &mut self.bytes[name.content.clone()];
                 let read = if kind(&name.status).is_symlink() {
-                    fs::readlinkat_raw(fs::CWD, path.as_c_str(), content).map_err(Into::into)
+                    causeway_watch::read_link_unwatched(path.as_c_str(), content)
+                        .map_err(Into::into)
                 } else {
                     let how = OFlags::RDONLY | OFlags::CLOEXEC;
-                    let file = fs::open(path.as_c_str(), how, Mode::empty()).map_err(Into::into);
+                    let mut marked = PathText::from_bytes(super::FOR_IMAGE);
+                    marked.push(path.bytes());
+                    let file = fs::open(marked.as_c_str(), how, Mode::empty()).map_err(Into::into);
                     file.and_then(|file| sparse::read(file.as_fd(), content))
                 };
                 // An offered file may be another process's, and may just have gone.

@@ -17,6 +17,9 @@ use crate::shared::text::{PathText, number};
 /// The directory of records in a store. At most one of a series ever has it, and that one is the store.
 pub const RECORDS: &str = "made";
 
+/// The directory of marks in a store. Each is a link to a file that the job has used, and has not made.
+pub const USES: &str = "used";
+
 /// Gives the store's path, if the job has made one.
 pub fn find_store(root: &[u8], name: &[u8]) -> Result<Option<PathText>, Errno> {
     let is_chosen = |store: &PathText| status(&join(store.bytes(), RECORDS.as_bytes())).is_some();

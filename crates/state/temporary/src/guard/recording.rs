@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use causeway_checkpoint::temporary::{Deed, JournalRecord, UNKNOWN};
-use causeway_watch::{Found, Intent, is_unwritable};
+use causeway_watch::{Found, Intent, Naming, is_unwritable};
 
 use super::{Guard, Objection, sharing};
 use crate::Origin;
@@ -58,6 +58,35 @@ impl Guard {
         file.is_some_and(|file| !file.is_own() && is_refused(&file))
     }
 
+    /// Marks an offered file at its first use, and a link that leads the call to another.
+    pub(super) fn before_use(&mut self, call: &Naming, name: &Path) {
+        if self.unused.is_empty() {
+            return;
+        }
+        let link = call.follows.then(|| self.resolve(&call.path, false));
+        for name in link.as_deref().into_iter().chain([name]) {
+            // A look must work on a full disk. Without a mark, a rollback leaves the file as it finds it.
+            if self.unused.contains(&PathHash::of(name)) && self.journal.mark_used(name).is_ok() {
+                self.unused.remove(&PathHash::of(name));
+            }
+        }
+    }
+
+    /// Another rank's image may hold the file, and the change's own record goes with the name's next file.
+    fn mark_change(&mut self, name: &Path) {
+        let status = self.is_temporary(name).then(|| name.symlink_metadata().ok()).flatten();
+        if status.is_some_and(|status| self.journal.author(name, &status).is_none())
+            && let Err(error) = self.journal.mark_used(name)
+        {
+            self.fail_to_record(name, &error);
+        }
+    }
+
+    fn fail_to_record(&mut self, name: &Path, error: &io::Error) {
+        let cause = format!("its change to {name:?} could not be recorded: {error}");
+        self.objection.get_or_insert(Objection::Irreversible(cause));
+    }
+
     pub(super) fn before_removal(&mut self, thread: u32, name: &Path) {
         let is_input = self.inputs.as_ref().is_some_and(|it| it.contains(&PathHash::of(name)));
         self.before_change(name);
@@ -71,6 +100,7 @@ impl Guard {
     }
 
     pub(super) fn before_change(&mut self, name: &Path) {
+        self.mark_change(name);
         let Some(status) = self.status(name).filter(|_| !self.is_arriving) else { return };
         self.left_behind.settle(name);
         let record = self.journal.author(name, &status);
@@ -156,10 +186,7 @@ impl Guard {
         match self.journal.write_unless(record, is_raced) {
             Ok(true) => {}
             Ok(false) => self.objection = Some(sharing::met(name)),
-            Err(error) => {
-                let cause = format!("its change to {name:?} could not be recorded: {error}");
-                self.objection.get_or_insert(Objection::Irreversible(cause));
-            }
+            Err(error) => self.fail_to_record(name, &error),
         }
         self.end_lease(name);
     }

@@ -30,6 +30,8 @@ struct Claims<'a> {
     records: List<&'a [u8]>,
     /// In the order of their places in the byte store.
     traces: List<Trace>,
+    /// The places there of the names that the job has used on this node, in order.
+    used: List<usize>,
     is_rollback: bool,
 }
 
@@ -59,6 +61,11 @@ impl Claims<'_> {
     fn is_undone(&self, name: &Name) -> bool {
         let is_changed = self.trace(name).is_some_and(|trace| trace.deed != Deed::Placed);
         self.is_rollback && (name.is_written() || is_changed)
+    }
+
+    /// Whether a rollback may run into the same call on it again, or must undo one.
+    fn is_wanted_again(&self, name: &Name) -> bool {
+        self.is_rollback && self.used.binary_search(&name.path.start).is_ok()
     }
 
     fn may_replace(&self, name: &Name, path: &[u8]) -> bool {
@@ -91,8 +98,8 @@ impl TemporaryFiles {
         }
         keeper::require_watch()?;
         self.is_rolled_back.set(is_rollback);
-        let claims =
-            Claims { records: self.records.distinct()?, traces: self.traces()?, is_rollback };
+        let (records, traces, used) = (self.records.distinct()?, self.traces()?, self.used()?);
+        let claims = Claims { records, traces, used, is_rollback };
         self.remove_deleted(&claims)?;
         for name in self.carried() {
             self.put_back(name, &claims)?;
@@ -124,11 +131,11 @@ impl TemporaryFiles {
 
     fn put_back(&self, name: &Name, claims: &Claims) -> Result<(), Failure> {
         let (path, content) = (&self.bytes[name.path.clone()], &self.bytes[name.content.clone()]);
-        // The original of an input stays as others have left it.
+        // The original of an input stays as others have left it. One that has gone comes back only if the job uses it.
         let is_original = || {
             let is_there = || fs::lstat(PathText::from_bytes(path).as_c_str()).is_ok();
-            let counts = if claims.is_rollback { is_there() } else { name.entry == Entry::Offered };
-            counts && name.site == Site::around(path)
+            let is_spare = name.entry == Entry::Offered && !claims.is_wanted_again(name);
+            (is_spare || claims.is_rollback && is_there()) && name.site == Site::around(path)
         };
         if !claims.is_undone(name)
             && !name.is_written()
@@ -166,6 +173,18 @@ impl TemporaryFiles {
         .or_cannot("list its temporary directories")?;
         traces.sort_unstable_by_key(|trace| trace.path.start);
         outcome.map(|()| traces)
+    }
+
+    fn used(&self) -> Result<List<usize>, Failure> {
+        let (mut used, mut outcome) = (List::new(), Ok(()));
+        journal::each_used(|path| {
+            if let Some(name) = self.find(path) {
+                outcome = outcome.and_then(|()| used.push(name.path.start));
+            }
+        })
+        .or_cannot("list its temporary directories")?;
+        used.sort_unstable();
+        outcome.map(|()| used)
     }
 
     /// Tells the keeper which files the image holds. Call this last before the process runs on.
