@@ -180,8 +180,10 @@ async fn run(
         .chain(options.genv.iter().cloned())
         .chain(options.core_variables())
         .collect();
-    let variables = environment.iter().chain(parts.iter().flat_map(|part| &part.env));
-    let temporary = variables.filter(|(name, _)| name == "TMPDIR").map(|(_, path)| path.as_ref());
+    let temporary = parts.iter().filter_map(|part| {
+        let last = environment.iter().chain(&part.env).rfind(|(name, _)| name == "TMPDIR");
+        last.map(|(_, path)| path.as_ref())
+    });
     let scratch = options.scratch.iter().map(|path| path.as_path()).chain(temporary);
     let scratch: Vec<_> = scratch.flat_map(std::path::absolute).collect();
     let real_scratch = scratch.iter().flat_map(|path| path.canonicalize()).collect();
