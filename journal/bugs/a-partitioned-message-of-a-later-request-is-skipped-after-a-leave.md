@@ -17,5 +17,6 @@
 - Cost: after a shrink, a request's first receive is not posted until its message is there, and each progress meanwhile reads the queue of unexpected messages. Not measured. A world that has not shrunk pays two look-ups a receive.
 - Not taken: arrival order for every stream after a shrink, which is wrong for a sender that starts two requests out of order. Not counting a request that took only old messages, which hangs if the sender made one and never used it.
   Knowing a request's heir by its buffer, since a resize is when programs allocate anew.
-- Left, by reading: a sender that has two sends open for one tag, and readies the later first, while a transfer spans the shrink. Its receiver can take the later first. The next receive then fails, or `MPI_Finalize` names the message.
-- Other tests: the unit tests of `pairing.rs`.
+- The first version of the fix trusted the sender's order. If a sender's second request sent before the shrink and its first after, the receiver took the second's data for the first's, since that looks just like a first request that was never used.
+  So a sender that overtakes an earlier request warns its receiver, once for each tag, by an empty message (`partitioned/overtaking.rs`), and the receive then fails too. A send that would overtake one from before the shrink fails itself.
+- Other tests: the unit tests of those two files.

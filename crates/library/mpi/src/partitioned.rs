@@ -1,5 +1,6 @@
 //! Partitioned communication. The partitions travel as one message, once all are ready.
 
+mod overtaking;
 mod pairing;
 
 use std::sync::{Arc, Mutex};
@@ -7,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use causeway_endpoint::{Envelope, Failure, Label, Mode, Pattern, Wait};
 use causeway_wire::MemberId;
 
+use self::overtaking::Sender;
 use self::pairing::{Pairing, Place};
 use crate::communicator::{Channel, Context};
 use crate::engine::{Engine, RequestId, Traffic, Work};
@@ -16,6 +18,10 @@ use crate::task::{Io, Task};
 use crate::{
     ANY_SOURCE, ANY_TAG, Buffer, PROC_NULL, Result, Status, carrier, request, returned, runtime,
 };
+
+/// The steps of a round.
+const MESSAGE: u32 = 0;
+const WARNING: u32 = 1;
 
 pub(crate) struct Partitions {
     sending: bool,
@@ -34,7 +40,9 @@ struct Round {
     label: Label,
     buffer: Buffer,
     partitions: Arc<Partitions>,
+    /// On an elastic world, a request has one of these two.
     pairing: Option<Arc<Pairing>>,
+    sender: Option<Arc<Sender>>,
     posted: bool,
     /// It was posted for a request that the sender can start no more.
     is_withdrawn: bool,
@@ -54,25 +62,33 @@ impl Round {
             });
             match choice? {
                 Ok(place) => label.context = place.context(&self.peer.communicator),
-                Err(error) => return Some(Err(error.on(self.peer.communicator.scope()))),
+                Err(error) => return Some(Err(error)),
             }
         }
-        io.receive(0, Pattern::exact(self.member, label), self.buffer.clone());
+        io.receive(MESSAGE, Pattern::exact(self.member, label), self.buffer.clone());
         Some(Ok(()))
+    }
+
+    fn post_send(&self, io: &mut Io) -> Result<()> {
+        if self.sender.as_deref().map_or(Ok(false), Sender::send)? {
+            let label = overtaking::warning(self.label.tag);
+            io.send(WARNING, self.member, label, Buffer::default(), Mode::Collective);
+        }
+        io.send(MESSAGE, self.member, self.label, self.buffer.clone(), Mode::Standard);
+        Ok(())
     }
 }
 
 impl Task for Round {
     fn advance(&mut self, io: &mut Io) -> Option<Result<Status>> {
         if !self.posted {
-            if !self.partitions.sending {
-                if let Err(error) = self.post_receive(io)? {
-                    return Some(Err(error));
-                }
-            } else if locked(&self.partitions.ready).missing == 0 {
-                io.send(0, self.member, self.label, self.buffer.clone(), Mode::Standard);
-            } else {
-                return None;
+            let posted = match self.partitions.sending {
+                false => self.post_receive(io)?,
+                true if locked(&self.partitions.ready).missing == 0 => self.post_send(io),
+                true => return None,
+            };
+            if let Err(error) = posted {
+                return Some(Err(error.on(self.peer.communicator.scope())));
             }
             self.posted = true;
         } else if !self.is_withdrawn
@@ -81,7 +97,14 @@ impl Task for Round {
             self.is_withdrawn = true;
             io.withdraw();
         }
-        let outcome = io.ended()?.outcome;
+        let outcome = loop {
+            let transfer = io.ended()?;
+            match &self.sender {
+                _ if transfer.step == MESSAGE => break transfer.outcome,
+                Some(sender) if transfer.outcome.is_ok() => sender.note_warning(),
+                _ => {}
+            }
+        };
         if std::mem::take(&mut self.is_withdrawn) && outcome == Err(Failure::Cancelled) {
             self.posted = false;
             return self.advance(io);
@@ -129,8 +152,9 @@ pub fn create(peer: Peer, buffer: Buffer, count: usize, sending: bool) -> Result
     let context = place.context(communicator);
     let may_shrink = communicator.point_context == Context::SHORTEST
         && runtime::lock()?.endpoint().settings().elastic;
-    let sender = member.filter(|_| may_shrink && !sending);
-    let pairing = sender.map(|sender| Pairing::new(sender, peer.tag, place));
+    let other = member.filter(|_| may_shrink);
+    let pairing = other.filter(|_| !sending).map(|from| Pairing::new(from, peer.tag, place));
+    let sender = other.filter(|_| sending).map(|to| Sender::new(to, peer.tag, place));
     let ready = Mutex::new(Ready { each: vec![false; count], missing: count });
     let partitions = Arc::new(Partitions { sending, ready });
     let (label, member) = (Label { context, tag: peer.tag }, member.unwrap_or_default());
@@ -144,6 +168,7 @@ pub fn create(peer: Peer, buffer: Buffer, count: usize, sending: bool) -> Result
         buffer,
         partitions: partitions.clone(),
         pairing,
+        sender,
         posted: false,
         is_withdrawn: false,
         received: None,
@@ -154,6 +179,7 @@ pub fn create(peer: Peer, buffer: Buffer, count: usize, sending: bool) -> Result
             return Ok(engine.requests.finished(Ok(Status::FROM_NOBODY)));
         }
         round.peer.communicator.check_numbering()?;
+        round.sender.iter().for_each(|sender| sender.start());
         let id = engine.start(round.clone());
         engine.requests.table[id.0].traffic = sending.then_some(Traffic::To(member));
         Ok(id)

@@ -4,8 +4,9 @@
 
 #define WORLD MPI_COMM_WORLD
 /* A stream has a request for each message, or one that is its second. Its receive starts in the step after the
- * send, or in the step before. Those of DOUBLE alternate between two requests. */
-enum { LATE, LATE_EACH, LATE_LARGE, EARLY, EARLY_EACH, DOUBLE, STREAMS };
+ * send, or in the step before. Those of DOUBLE alternate between two requests, and those of
+ * SWAPPED leave in another order than their requests were made in. */
+enum { LATE, LATE_EACH, LATE_LARGE, EARLY, EARLY_EACH, DOUBLE, SWAPPED, STREAMS };
 enum { LARGE = 1 << 18 };
 static struct End {
     MPI_Request request;
@@ -13,7 +14,7 @@ static struct End {
 } ends[STREAMS][2];
 static int has_failed[STREAMS];
 
-static struct End *end_of(int tag, int number) { return &ends[tag][tag == DOUBLE && number % 2]; }
+static struct End *end_of(int tag, int number) { return &ends[tag][(tag == DOUBLE || tag == SWAPPED && rank == 0) && number % 2]; }
 
 static void make(int tag, struct End *end) {
     int count = tag == LATE_LARGE ? LARGE : 1;
@@ -39,10 +40,19 @@ static void finish(int tag, int number) {
 
 static int is_early(int tag) { return tag == EARLY || tag == EARLY_EACH; }
 
+static void swap(int step, int stop) {
+    for (int number = 2 * step - 2; rank == 1 && step > 0 && number < 2 * step; number++)
+        make(SWAPPED, end_of(SWAPPED, 0)), start(SWAPPED, number), finish(SWAPPED, number);
+    if (rank == 0 && step > 0) start(SWAPPED, 2 * step - 2), finish(SWAPPED, 2 * step - 2);
+    if (rank != 0 || stop) return;
+    make(SWAPPED, end_of(SWAPPED, 0)), make(SWAPPED, end_of(SWAPPED, 1));
+    start(SWAPPED, 2 * step + 1), finish(SWAPPED, 2 * step + 1);
+}
+
 int main(void) {
     begin();
     MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
-    for (int tag = 0; rank < 2 && tag < STREAMS; tag++) {
+    for (int tag = 0; rank < 2 && tag < SWAPPED; tag++) {
         make(tag, end_of(tag, 0)), make(tag, end_of(tag, 1));
         if (rank == 1 && is_early(tag)) start(tag, 0);
     }
@@ -52,8 +62,9 @@ int main(void) {
         if (rank == 1 && size != known) printf("ranks %d\n", known = size);
         stop = rank == 0 && !access("stop", F_OK);
         MPI_Bcast(&stop, 1, MPI_INT, 0, WORLD);
-        MPI_Bcast(&has_failed[DOUBLE], 1, MPI_INT, 1, WORLD);
-        for (int tag = 0; tag < STREAMS; tag++) {
+        MPI_Bcast(&has_failed[DOUBLE], 2, MPI_INT, 1, WORLD);
+        swap(step, stop);
+        for (int tag = 0; tag < SWAPPED; tag++) {
             if (rank == 0 && step > 0) finish(tag, step - 1);
             if (rank == 0 && (!stop || is_early(tag))) start(tag, step);
             if (rank == 0 && stop && is_early(tag)) finish(tag, step);

@@ -2,8 +2,8 @@
 //!
 //! Requests pair in the order of their making, and that order starts again at each shrink. So a message or
 //! a receive that spans one has lost its partner. If the receiver has had one request at a time for that
-//! sender and tag, its receives take the messages in order. Otherwise nothing says which request stands
-//! for which, and the receive fails.
+//! sender and tag, and the sender has [kept their order](super::overtaking), its receives take the messages
+//! in order. Otherwise nothing says which request stands for which, and the receive fails.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, Weak};
@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex, Weak};
 use causeway_endpoint::Envelope;
 use causeway_wire::MemberId;
 
+use super::overtaking;
 use crate::communicator::{self, Channel, Context};
 use crate::handle::locked;
 use crate::{Communicator, Result};
@@ -19,8 +20,9 @@ use crate::{Communicator, Result};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Place {
     /// The epoch of the last shrink that both ends have been through, or zero.
-    generation: u32,
-    order: u32,
+    pub generation: u32,
+    /// From one.
+    pub order: u32,
 }
 
 impl Place {
@@ -33,6 +35,11 @@ impl Place {
     pub fn next(on: &Communicator, sending: bool, peer: Option<MemberId>, tag: i32) -> Self {
         let order = on.origin().count(Context::of(&("partitioned", sending, peer, tag))) as u32;
         Self { generation: peer.map_or(0, |peer| on.generation(peer)), order }
+    }
+
+    /// It lies between the earlier generations and this one.
+    pub fn before_generation(self) -> Self {
+        Self { order: 0, ..self }
     }
 
     pub fn context(self, on: &Communicator) -> u64 {
@@ -58,7 +65,7 @@ impl Place {
 #[derive(Default)]
 struct Stream {
     newest: Weak<Pairing>,
-    /// Two of its requests have been alive at once, in one generation.
+    /// Two of its requests have been alive at once, in one generation, or the sender has overtaken itself.
     has_overlapped: bool,
     /// The generation in which a receive has taken another's message, so that the two ends count apart.
     shifted_in: Option<u32>,
@@ -143,9 +150,11 @@ impl Pairing {
     ) -> Result<Option<Place>> {
         let (sender, tag, generation) = (self.sender, self.tag, self.generation());
         let own = unexpected.filter(|it| it.peer == sender && it.label.tag == tag);
-        let waiting = own.filter_map(|it| Place::of(it.label.context)).collect();
+        let labels: Vec<_> = own.map(|it| it.label).collect();
+        let waiting = labels.iter().filter_map(|it| Place::of(it.context)).collect();
         let mut streams = locked(&STREAMS);
         let stream = streams.entry((sender, tag)).or_default();
+        stream.has_overlapped |= labels.contains(&overtaking::warning(tag));
         let choice = stream.choose(self.own, generation, &waiting);
         let choice = choice.map(|it| it.or(is_last_look.then_some(self.own)));
         match choice {
