@@ -1,6 +1,6 @@
 # Through a link in the job's directory, a temporary file that was staged after a move looks absent
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-link-to-a-temporary-file-made-after-a-move-looks-absent`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
@@ -10,6 +10,6 @@
 - Cause: the keeper does not follow links on the job's mounts, so only what was counted at the move is known behind one (read).
 - Found by: a fixer (a model), who tried each of [the manual's caveats](../caveats.md)
 
-## Why it is open
+## The fix
 
-The mount would have to pass each link that leads to a temporary directory to the keeper's check. That was not tried.
+The fix of [a user's link to an input in `$TMPDIR`](users-link-to-an-input-in-tmpdir-looks-absent-in-a-cloud.md) closed this too, as CI noticed: the job fails by the file's name. The script is wrong at f683c38.

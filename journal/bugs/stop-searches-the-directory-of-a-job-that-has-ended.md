@@ -10,3 +10,8 @@
 This is `stop-command-searches-a-served-directory` by the road of `stop-command-uses-what-an-ended-jobs-cloud-wrote`. The script lies out of reach and calls `uname`.
 A cloud rank has put one into the job's bin/, which the operator's `PATH` names. While the job runs, that entry is left out. After its end, which is when nodes are usually stopped, the cloud's file runs on the login host.
 It showed in 2 of 2 runs, and the control is right. It is no regression: the build before (f683c38) and the last release have it too.
+
+## Still open
+
+Marking the directories that hold an entry of `run`'s own search paths was built, and dropped: the script still failed, since the shell that runs `stop` need not have `run`'s paths.
+Marking every served directory would be exact, but leaves a file in each directory that any burst has used. What is left to try is to keep the served directories in the registrars' log.
