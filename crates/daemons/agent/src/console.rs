@@ -1,5 +1,6 @@
 //! What an agent and a job's console, the `run` command, say to each other.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 
 use causeway_files::{Cargo, MountTable, Share};
@@ -60,12 +61,19 @@ pub struct ProgramContext {
     pub served: Vec<OsString>,
 }
 
-/// What a rollback must find in place for one node's ranks.
+/// The files that one node's ranks have open or mapped.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct InUse {
+    /// Those that a rollback must find in place.
+    pub named: BTreeSet<OpenFile>,
+    pub all: BTreeSet<OsString>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenFiles {
     pub timeline: Timeline,
     pub snapshot: SnapshotId,
-    pub files: Vec<OpenFile>,
+    pub files: InUse,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -21,6 +21,8 @@ pub enum Call {
     Name(Naming),
     /// Reads a file or asks about it. The path may hold links, and may begin in `/proc`.
     Look(PathBuf),
+    /// Opens a file in a way that lets it read what is there, or reads a link.
+    Read(Found),
     /// Makes something under a name, unless the name is taken.
     Create(PathBuf),
     /// Opens the file of this name, and would make one if that were removed meanwhile.
@@ -67,6 +69,12 @@ pub enum Edit {
     Attributes,
     /// Changes only its times.
     Times,
+}
+
+/// Whether an open with these flags can read bytes that the file has already.
+pub fn reads(flags: OFlags) -> bool {
+    let others = OFlags::WRONLY | OFlags::TRUNC | OFlags::PATH | OFlags::DIRECTORY;
+    !flags.intersects(others) && !flags.contains(OFlags::CREATE | OFlags::EXCL)
 }
 
 /// Whether a call that meets this error in looking up a path has nothing to work on. Any other error, such

@@ -10,7 +10,7 @@ use rustix::fs::{FileType, OFlags};
 use rustix::io::Errno;
 
 use crate::call::contact::{Connection, Pipes, socket_path};
-use crate::call::{Call, Edit, Found, is_unwritable};
+use crate::call::{Call, Edit, Found, is_unwritable, reads};
 use crate::filter::{
     ARCHITECTURE, COMMANDS, FOREIGN_CALLS, SYS_REMOVEXATTRAT, SYS_SETXATTRAT, Watched,
 };
@@ -63,21 +63,24 @@ impl Decoder {
         let looked_at = naming.as_ref().filter(|it| it.intent == Intent::Look && !is_command);
         let look = looked_at.filter(|_| self.watched == Watched::Lookups).map(|it| it.path.clone());
         let looks_at_files = self.watched == Watched::Lookups;
-        let may_open_pipe = open_flags(thread, number, data.args)
-            .is_some_and(|flags| !flags.intersects(OFlags::PATH | OFlags::DIRECTORY));
+        let flags = open_flags(thread, number, data.args);
+        let input = naming.as_ref().filter(|_| looks_at_files && flags.is_some_and(reads));
+        let reading = input.and_then(|naming| read(naming.path.clone()));
+        let may_open_pipe =
+            flags.is_some_and(|flags| !flags.intersects(OFlags::PATH | OFlags::DIRECTORY));
         if let Some(naming) = naming.as_ref().filter(|_| may_open_pipe && looks_at_files) {
             // If this fails, so does the call or the search for its other effects.
             let _ = self.pipes.before_open(naming);
         }
         let mut calls = Vec::from_iter(naming.map(Call::Name));
         if let Some(path) = look {
-            calls.push(Call::Look(path));
+            calls.extend([Call::Look(path)].into_iter().chain(reading));
             return calls;
         } else if !looks_at_files && !is_command && number != libc::SYS_connect {
             return calls;
         }
         match self.effects(thread, number, data.args) {
-            Ok(effects) => calls.extend(effects),
+            Ok(effects) => calls.extend(effects.into_iter().chain(reading)),
             Err(Unread::Futile) => {}
             Err(Unread::Forbidden) => {
                 calls.push(Call::Hidden("it ran a program that its user may not examine".into()))
@@ -333,6 +336,10 @@ fn open(path: PathBuf, flags: u64) -> Calls {
     let reopening = may_create.then(|| name_to_create(&path)).transpose()?.map(Call::Reopen);
     let emptying = flags.contains(OFlags::TRUNC).then(|| cut(file, 0)).flatten();
     Ok([emptying.unwrap_or(Call::Look(path))].into_iter().chain(reopening).collect())
+}
+
+fn read(path: PathBuf) -> Option<Call> {
+    Found::at(path).ok().filter(|file| file.kind() == FileType::RegularFile).map(Call::Read)
 }
 
 fn execute(thread: Thread, program: PathBuf, arguments: u64) -> Calls {

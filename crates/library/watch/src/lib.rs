@@ -22,7 +22,7 @@ mod status;
 mod thread;
 mod unwatched;
 
-pub use call::{Call, Edit, Found, handle_of, is_dead_end, is_local, is_unwritable};
+pub use call::{Call, Edit, Found, handle_of, is_dead_end, is_local, is_unwritable, reads};
 pub use conceal::{Amendment, RemoteEntry};
 pub use filter::Watched;
 pub use groups::UNMAPPED;

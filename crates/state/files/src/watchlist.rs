@@ -188,6 +188,7 @@ impl LeaseGuard {
             }
             Call::Link { file, .. } | Call::Edit(file, _) => vec![touch(file, true)],
             Call::Name(_)
+            | Call::Read(_)
             | Call::Reopen(_)
             | Call::Disarm(_)
             | Call::Execute(_)

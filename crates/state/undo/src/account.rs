@@ -152,16 +152,30 @@ impl History {
         arrived.chain(left).chain(unseen).chain(is_bare.then_some(Traffic::Changed))
     }
 
+    /// Drops the handles of files, if they are not all of one kind.
+    fn comparable(&self, holder: Option<Birth>) -> impl Fn(&Birth) -> Birth + Copy + use<> {
+        let files = self.left.keys().chain(self.arrived.keys()).chain(&holder);
+        let is_uniform = files.map(Birth::kind).collect::<HashSet<_>>().len() == 1;
+        move |file| Birth { handle: file.handle.filter(|_| is_uniform), ..*file }
+    }
+
+    /// The inodes of all that the job has put under the name, if another process has taken some of that away
+    /// and the job none.
+    pub fn made_and_taken(&self, holder: Option<Birth>) -> Option<Vec<u64>> {
+        let comparable = self.comparable(holder);
+        let arrived: HashSet<_> = self.arrived.keys().map(comparable).collect();
+        let holder = holder.as_ref().map(comparable);
+        let is_taken = self.left.is_empty() && arrived.iter().any(|&file| Some(file) != holder);
+        is_taken.then(|| arrived.iter().map(|file| file.inode).collect())
+    }
+
     /// Whether the job, and what the name first stood for, account for each file that the job has taken from
     /// the name, and for its `holder`.
     pub fn explains(&self, was: Was, holder: Option<Birth>) -> bool {
-        let seen = || self.left.keys().chain(&holder);
-        let kinds: HashSet<_> = seen().chain(self.arrived.keys()).map(Birth::kind).collect();
-        let comparable =
-            |file: &Birth| Birth { handle: file.handle.filter(|_| kinds.len() == 1), ..*file };
+        let (seen, comparable) = (self.left.keys().chain(&holder), self.comparable(holder));
         let arrived: HashSet<_> = self.arrived.keys().map(comparable).collect();
         let is_strange = |file: &Birth| was.inode() != Some(file.inode) && !arrived.contains(file);
-        let strangers: HashSet<_> = seen().map(comparable).filter(is_strange).collect();
+        let strangers: HashSet<_> = seen.map(comparable).filter(is_strange).collect();
         // A writer that saw another's file there, and not its own, has named one file twice.
         let hidden = self.arrived.values().map(|&times| u64::from(times) - 1).sum::<u64>();
         strangers.len() as u64 <= self.unseen + hidden

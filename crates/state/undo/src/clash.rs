@@ -1,5 +1,6 @@
 //! Finding another writer's changes among those that a rollback would undo.
 
+use std::collections::HashSet;
 use std::fmt;
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
@@ -55,6 +56,41 @@ pub fn find(past: &Past, present: &Present) -> io::Result<Vec<Clash>> {
         at_name(past, name, was, present.0.get(name))
     })?;
     Ok(in_files.into_iter().chain(at_names).flatten().collect())
+}
+
+/// A file that the job has begun since the snapshot and another process has taken away, as to an archive.
+/// It may have been meant to go on, and a replay would then put its records before the later ones.
+pub struct Rotation {
+    name: PathBuf,
+    /// The job has appended to that file, and then to a new one of its name.
+    pub is_certain: bool,
+}
+
+impl fmt::Display for Rotation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let name = self.name.display();
+        write!(
+            f,
+            "another process has moved or removed {name}, whose records a replay writes again"
+        )
+    }
+}
+
+/// A finished output is none, unless it was appended to or its name was used again.
+pub fn find_rotations(past: &Past, present: &Present) -> Vec<Rotation> {
+    let appended = past.account.files.iter().filter(|(_, tally)| tally.appended > 0);
+    let appended: HashSet<_> = appended.map(|(id, _)| id.inode).collect();
+    let at_name = |name: &PathBuf| {
+        let holder = present.0.get(name);
+        let history = past.account.names.get(&NameId::of(name))?;
+        let made = history.made_and_taken(holder.map(|it| it.birth))?;
+        let is_series = made.iter().all(|inode| appended.contains(inode));
+        let is_file = holder.is_none_or(|it| it.found.kind() == FileType::RegularFile);
+        let is_reused = made.len() > 1 && is_file;
+        let is_certain = is_series && is_reused && past.account.trust > Trust::Partial;
+        (is_series || is_reused).then(|| Rotation { name: name.clone(), is_certain })
+    };
+    past.names.keys().filter_map(at_name).collect()
 }
 
 /// By the bytes that would be put back although the job has not written them.

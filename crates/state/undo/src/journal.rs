@@ -1,6 +1,7 @@
 //! The console's side: opening and merging intervals, and rolling back.
 
 use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -12,6 +13,7 @@ use causeway_wire::{SnapshotId, Timeline};
 
 use crate::aside::{Aside, PIECE_INFIX, Pending};
 use crate::disk::{explain, path_of, tolerate};
+use crate::inputs;
 use crate::interval::Interval;
 use crate::keeping::Annexes;
 use crate::ledger::Trust;
@@ -37,13 +39,15 @@ pub struct Journal {
 pub struct Undone {
     /// Files that may have held another writer's bytes too.
     pub doubts: Vec<PathBuf>,
+    /// What the replay may repeat, in words.
+    pub repeats: Vec<String>,
 }
 
 /// Two are equal only if their file has not changed between them.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Obstacle {
     pub cause: String,
-    /// False if another file has an open one's name, since an equal copy may do.
+    /// False if a rollback may go ahead all the same, as when an equal copy has an open file's name.
     pub is_certain: bool,
     state: [u64; 3],
 }
@@ -72,15 +76,17 @@ impl Journal {
         })
     }
 
-    /// Comes after the snapshot's mark, so that [`Self::obstacles`] can watch over these files.
+    /// Comes after the snapshot's mark, so that [`Self::obstacles`] can watch over the `named` files.
+    /// The ranks have `all` open or mapped.
     pub fn note_open(
         &self,
         timeline: Timeline,
         snapshot: SnapshotId,
-        files: Vec<OpenFile>,
+        named: BTreeSet<OpenFile>,
+        all: BTreeSet<OsString>,
     ) -> io::Result<()> {
-        let store = self.stores.first().ok_or(io::ErrorKind::NotFound)?;
-        open_files::note(&store.interval(timeline, snapshot), &self.places.roots, files)
+        let Some(store) = self.stores.first() else { return Ok(()) };
+        open_files::note(&store.interval(timeline, snapshot), &self.places.roots, named, all)
             .map_err(explain("write in", &store.directory))
     }
 
@@ -135,6 +141,15 @@ impl Journal {
             doubts.extend(rollback.check(&self.places.stores(), &roots)?);
             rollbacks.push(rollback);
         }
+        // Once a rollback has begun to change the files, the job's own changes can no longer be told.
+        if rollbacks.len() == self.stores.len()
+            && !rollbacks.iter().any(|rollback| rollback.past.is_disturbed)
+            && let Some(cause) = inputs::changed(&rollbacks)?.into_iter().next()
+        {
+            return Err(io::Error::other(cause));
+        }
+        let rotations = rollbacks.iter().flat_map(Rollback::rotations);
+        let repeats = rotations.map(|rotation| rotation.to_string()).collect();
         for rollback in rollbacks {
             if !doubts.is_empty() {
                 std::fs::create_dir_all(rollback.store.directory.join(KEEP))?;
@@ -143,7 +158,7 @@ impl Journal {
         }
         self.mark(timeline, snapshot)?;
         self.stores.iter().try_for_each(|store| make_room(store, timeline))?;
-        Ok(Undone { doubts: doubts.into_iter().collect() })
+        Ok(Undone { doubts: doubts.into_iter().collect(), repeats })
     }
 
     /// Keeps bytes that the caller is about to take out of a file, with what this timeline's rollback has undone.
@@ -158,7 +173,7 @@ impl Journal {
         draft.publish(&place)
     }
 
-    /// What would stop a rollback to this snapshot, as far as that shows without a look at any file's bytes.
+    /// What would stop a rollback to this snapshot, as far as that shows without a look at any large file's bytes.
     /// The ledgers are read before the files, so while the job runs only one that is found twice is true.
     pub fn obstacles(&self, snapshot: SnapshotId) -> BTreeSet<Obstacle> {
         let lasting = |cause| Obstacle { cause, is_certain: true, state: [0; 3] };
@@ -167,11 +182,16 @@ impl Journal {
             let (rollbacks, mut found) =
                 (surveys.collect::<io::Result<Vec<_>>>()?, BTreeSet::new());
             let pasts = Vec::from_iter(rollbacks.iter().map(|rollback| &rollback.past));
+            found.extend(inputs::changed(&rollbacks)?.into_iter().map(lasting));
             for rollback in &rollbacks {
                 let certain = rollback.clashes()?.into_iter().filter(|clash| clash.is_certain);
                 found.extend(
                     certain.map(|it| Obstacle { state: it.state, ..lasting(it.to_string()) }),
                 );
+                for rotation in rollback.rotations() {
+                    let is_certain = rotation.is_certain;
+                    found.insert(Obstacle { is_certain, ..lasting(rotation.to_string()) });
+                }
                 for name in open_files::missing(rollback.first_interval(), &pasts)? {
                     let cause = format!(
                         "{}, which a rank had open then, has been moved, removed or replaced",

@@ -16,6 +16,7 @@ mod attributes;
 mod clash;
 mod disk;
 mod identity;
+mod inputs;
 mod interval;
 mod journal;
 mod keeping;

@@ -1,4 +1,4 @@
-//! The files that a snapshot's ranks have open and its images do not hold. A rollback needs each under its name.
+//! The files that a snapshot's ranks have open or mapped. A rollback needs those that no image holds under their names.
 
 use std::collections::{BTreeSet, HashSet};
 use std::ffi::OsString;
@@ -7,13 +7,17 @@ use std::io::{self, BufReader, Write};
 use std::path::{Path, PathBuf};
 
 use causeway_wire::codec;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::disk::{self, in_parallel};
+use crate::inputs::Stamp;
 use crate::interval::Interval;
 use crate::past::Past;
 
-/// In the snapshot's interval. It has a list from each node.
-const LISTS: &str = "open";
+/// In the snapshot's interval. Each has a list from each node.
+const NAMED: &str = "open";
+const STAMPS: &str = "used";
 
 /// A path, and its inode's number unless any file there will do.
 pub type OpenFile = (OsString, Option<u64>);
@@ -29,25 +33,48 @@ fn is_in_place((path, inode): &OpenFile) -> io::Result<bool> {
 }
 
 /// Outside the `roots`, a file that this host does not see is its node's own, and is left out.
-pub fn note(interval: &Interval, roots: &[OsString], mut files: Vec<OpenFile>) -> io::Result<()> {
-    files.retain(|file| {
-        roots.iter().any(|root| Path::new(&file.0).starts_with(root))
-            || is_in_place(file).unwrap_or(false)
-    });
-    let mut lists =
-        File::options().create(true).append(true).open(interval.directory.join(LISTS))?;
-    lists.write_all(&codec::frame(&files))
+pub fn note(
+    interval: &Interval,
+    roots: &[OsString],
+    named: BTreeSet<OpenFile>,
+    all: BTreeSet<OsString>,
+) -> io::Result<()> {
+    let is_in_root = |path: &OsString| roots.iter().any(|root| Path::new(path).starts_with(root));
+    let is_seen = |file: &OpenFile| is_in_root(&file.0) || is_in_place(file).unwrap_or(false);
+    append(interval, NAMED, named.into_iter().filter(is_seen).collect())?;
+    let stamp = |path: OsString| {
+        let found = disk::look(path.as_ref()).ok()??;
+        Some((path, Stamp::of(&found)))
+    };
+    append(interval, STAMPS, all.into_iter().filter(is_in_root).filter_map(stamp).collect())
 }
 
-/// Those that are no longer in place, but for what the job has changed itself.
-pub fn missing(interval: &Interval, pasts: &[&Past]) -> io::Result<Vec<PathBuf>> {
-    let mut lists = match File::open(interval.directory.join(LISTS)) {
+fn append<T: Serialize>(interval: &Interval, name: &str, list: Vec<T>) -> io::Result<()> {
+    if list.is_empty() {
+        return Ok(());
+    }
+    let mut lists =
+        File::options().create(true).append(true).open(interval.directory.join(name))?;
+    lists.write_all(&codec::frame(&list))
+}
+
+fn read<T: DeserializeOwned>(interval: &Interval, name: &str) -> io::Result<Vec<T>> {
+    let mut lists = match File::open(interval.directory.join(name)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
         lists => BufReader::new(lists?),
     };
     // The last list may still be on its way.
-    let listed = std::iter::from_fn(|| codec::read::<Vec<OpenFile>>(&mut lists).ok());
-    let mut files = BTreeSet::from_iter(listed.flatten());
+    Ok(std::iter::from_fn(|| codec::read::<Vec<T>>(&mut lists).ok()).flatten().collect())
+}
+
+/// How each file was at the snapshot.
+pub fn stamps(interval: &Interval) -> io::Result<Vec<(OsString, Stamp)>> {
+    read(interval, STAMPS)
+}
+
+/// Those that are no longer in place, but for what the job has changed itself.
+pub fn missing(interval: &Interval, pasts: &[&Past]) -> io::Result<Vec<PathBuf>> {
+    let mut files = BTreeSet::<OpenFile>::from_iter(read(interval, NAMED)?);
     let changed: HashSet<_> =
         pasts.iter().flat_map(|past| past.files.keys()).map(|id| short(id.inode)).collect();
     files.retain(|(path, inode)| {

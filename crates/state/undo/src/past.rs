@@ -8,6 +8,7 @@ use crate::account::Account;
 use crate::attributes::Attributes;
 use crate::disk::{self, Entry, in_parallel, tolerate};
 use crate::identity::FileId;
+use crate::inputs::{self, Version};
 use crate::interval::Interval;
 use crate::keeping::Annexes;
 use crate::ledger::Trust;
@@ -26,6 +27,8 @@ pub struct Past {
     pub files: BTreeMap<FileId, OldFile>,
     /// The records of attributes, by their keys.
     attributes: HashMap<Key, Attributes>,
+    /// What the job has read under each name.
+    pub inputs: BTreeMap<PathBuf, Vec<Version>>,
     pub account: Account,
     pub is_disturbed: bool,
 }
@@ -146,6 +149,9 @@ impl Past {
                 _ => file.whole = Some(interval.path(key)),
             }
         }
+        for (version, name) in read_inputs(interval, &keys)? {
+            self.inputs.entry(name).or_default().push(version);
+        }
         let named = Vec::from_iter(keys.into_iter().filter(|key| matches!(key, Key::Name(_))));
         in_parallel(&named, |&key| interval.read(key))
     }
@@ -206,6 +212,12 @@ impl Past {
     }
 }
 
+fn read_inputs(interval: &Interval, keys: &[Key]) -> io::Result<Vec<(Version, PathBuf)>> {
+    in_parallel(&Vec::from_iter(keys.iter().filter(|key| key.is_input())), |&&key| {
+        interval.read(key)
+    })
+}
+
 /// Moves into an interval what only the next one knows. Until that is discarded, both together still
 /// say the same at every step.
 pub fn merge(earlier: &Interval, later: &Interval, annexes: &Annexes) -> io::Result<()> {
@@ -221,7 +233,10 @@ pub fn merge(earlier: &Interval, later: &Interval, annexes: &Annexes) -> io::Res
     if !(account.read(later, &theirs)? && is_whole) {
         return earlier.mark_damaged();
     }
-    for &key in theirs.iter().filter(|key| !knows(key)) {
+    for (version, name) in read_inputs(later, &theirs)? {
+        inputs::offer(earlier, version, &name)?;
+    }
+    for &key in theirs.iter().filter(|key| !knows(key) && !key.is_input()) {
         match key {
             Key::Ledger(_) => continue,
             Key::Block(id, _) if knows(&Key::Whole(id)) => continue,

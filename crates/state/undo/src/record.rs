@@ -39,6 +39,10 @@ pub enum Key {
     DirectoryAttributes(NameId),
     /// A [`Was`].
     Name(NameId),
+    /// The first [`Version`](crate::inputs::Version) that the job read under a name.
+    Input(NameId),
+    /// One that differs from that.
+    OtherInput(NameId),
     /// One writer's [`Ledger`](crate::ledger::Ledger).
     Ledger(u64),
 }
@@ -46,6 +50,10 @@ pub enum Key {
 impl Key {
     pub fn has_bytes(&self) -> bool {
         matches!(self, Self::Block(..) | Self::Whole(_))
+    }
+
+    pub fn is_input(&self) -> bool {
+        matches!(self, Self::Input(_) | Self::OtherInput(_))
     }
 
     pub fn parse(text: &str) -> Option<Self> {
@@ -59,6 +67,8 @@ impl Key {
             ("attributes", &[volume, inode]) => Self::Attributes(id(volume, inode)),
             ("attributes", &[hash]) => Self::DirectoryAttributes(NameId(hash)),
             ("name", &[hash]) => Self::Name(NameId(hash)),
+            ("input", &[hash]) => Self::Input(NameId(hash)),
+            ("other", &[hash]) => Self::OtherInput(NameId(hash)),
             ("ledger", &[writer]) => Self::Ledger(writer as u64),
             _ => return None,
         })
@@ -74,6 +84,8 @@ impl fmt::Display for Key {
             Self::Attributes(file) => write!(f, "attributes-{file}"),
             Self::DirectoryAttributes(NameId(hash)) => write!(f, "attributes-{hash:x}"),
             Self::Name(NameId(hash)) => write!(f, "name-{hash:x}"),
+            Self::Input(NameId(hash)) => write!(f, "input-{hash:x}"),
+            Self::OtherInput(NameId(hash)) => write!(f, "other-{hash:x}"),
             Self::Ledger(writer) => write!(f, "ledger-{writer:x}"),
         }
     }

@@ -8,7 +8,7 @@ use causeway_watch::{Found, Stores, is_local};
 use causeway_wire::{SnapshotId, Timeline};
 
 use crate::aside::Aside;
-use crate::clash::{self, Clash};
+use crate::clash::{self, Clash, Rotation};
 use crate::disk::in_parallel;
 use crate::identity::FileId;
 use crate::interval::Interval;
@@ -65,6 +65,14 @@ impl<'a> Rollback<'a> {
         clash::find(&self.past, &self.present)
     }
 
+    /// None show after a rollback that stopped half-way, which has taken files away itself.
+    pub fn rotations(&self) -> Vec<Rotation> {
+        match self.past.is_disturbed {
+            true => Vec::new(),
+            false => clash::find_rotations(&self.past, &self.present),
+        }
+    }
+
     /// Changes nothing. Returns the files that may have held another writer's bytes too.
     pub fn check(&mut self, stores: &Stores, roots: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
         let mut clashes = Vec::new();
@@ -75,6 +83,9 @@ impl<'a> Rollback<'a> {
         }
         if let Some(clash) = clashes.iter().find(|clash| clash.is_certain) {
             return Err(io::Error::other(clash.to_string()));
+        }
+        if let Some(rotation) = self.rotations().iter().find(|rotation| rotation.is_certain) {
+            return Err(io::Error::other(rotation.to_string()));
         }
         self.renewals = renewal::plan(&self.past, &self.present, stores, roots)?;
         Ok(clashes.into_iter().map(|clash| clash.name).collect())
@@ -102,10 +113,14 @@ impl<'a> Rollback<'a> {
         earlier: &Interval,
         successors: &HashMap<FileId, PathBuf>,
     ) -> io::Result<()> {
+        let mut departures = Vec::new();
         // A file that was renewed is as the ranks left it, and the earlier records are about that one.
         if !successors.is_empty() {
             let annexes = Annexes::of(self.store)?;
             self.undone.iter().try_for_each(|later| past::merge(earlier, later, &annexes))?;
+            departures.extend(self.present.0.iter().map(|(name, holder)| {
+                Line::Name(NameId::of(name), Traffic::Leaving(holder.birth))
+            }));
         }
         let filled = self.past.names.iter().filter(|(_, was)| **was != Was::Absent);
         let present = Present::of(filled.map(|(name, _)| name), self.store.root())?;
@@ -126,6 +141,10 @@ impl<'a> Rollback<'a> {
         };
         let tallies = in_parallel(&Vec::from_iter(self.past.files.keys()), tally)?;
         let trust = Trust::of_complete(is_local(&self.store.directory));
-        Ledger::save(earlier, trust, arrivals.chain(tallies.into_iter().flatten()))
+        Ledger::save(
+            earlier,
+            trust,
+            arrivals.chain(departures).chain(tallies.into_iter().flatten()),
+        )
     }
 }

@@ -11,6 +11,8 @@ use causeway_wire::Timeline;
 use rustix::fs::FileType;
 
 use crate::disk::{self, Entry};
+use crate::inputs::{self, Noted};
+use crate::interval::Interval;
 use crate::ledger::WriterId;
 use crate::page::{Page, Source};
 use crate::places::Places;
@@ -25,6 +27,7 @@ pub struct Writer {
     shelves: Vec<Shelf>,
     /// By device.
     gauges: HashMap<u64, Gauge>,
+    inputs: Noted,
 }
 
 /// One store, and what this writer has done in its open interval.
@@ -94,7 +97,8 @@ impl Writer {
             has_mappings: false,
         };
         let shelves = places.stores().0.into_iter().map(shelf).collect();
-        Self { id: WriterId(rand::random()), shelves, gauges: HashMap::new(), places, timeline }
+        let (id, inputs) = (WriterId(rand::random()), Noted::default());
+        Self { id, shelves, gauges: HashMap::new(), inputs, places, timeline }
     }
 
     pub fn pages(&mut self) -> impl Iterator<Item = &mut Page> {
@@ -106,6 +110,7 @@ impl Writer {
     }
 
     pub fn pause(&mut self) {
+        self.inputs = Noted::default();
         self.shelves
             .iter_mut()
             .for_each(|shelf| (shelf.page, shelf.read_at, shelf.notice_file) = (None, None, None));
@@ -124,7 +129,7 @@ impl Writer {
     }
 
     pub fn before(&mut self, caller: Caller, call: &Call) -> Result<(), Refusal> {
-        if !matches!(call, Call::Name(_) | Call::Look(_)) {
+        if !matches!(call, Call::Name(_) | Call::Look(_) | Call::Read(_)) {
             self.pages().for_each(|page| page.settle_ended_namings(caller));
         }
         loop {
@@ -147,6 +152,7 @@ impl Writer {
             | Call::Execute(_)
             | Call::Contact(_)
             | Call::Disarm(_) => Ok(()),
+            Call::Read(file) => self.before_reading(file),
             Call::Hidden(cause) => Err(Refusal::Irreversible(cause.clone())),
             Call::Create(name) | Call::Reopen(name) => self.before_making(caller, name, None),
             Call::Remove(name) => match Holding::of(name)? {
@@ -213,14 +219,39 @@ impl Writer {
 
     pub fn read_notices(&mut self) -> Result<(), Refusal> {
         for shelf in &mut self.shelves {
+            let earlier = shelf.notice;
             shelf.read_notice().map_err(|error| {
                 let store = shelf.store.directory.display();
                 Refusal::Irreversible(format!("its undo journal {store} cannot be read: {error}"))
             })?;
+            if shelf.notice != earlier {
+                self.inputs = Noted::default();
+            }
             if shelf.notice.is_some_and(|notice| self.timeline < notice.timeline) {
                 return Err(Refusal::Fenced);
             }
         }
+        Ok(())
+    }
+
+    /// This needs no ledger, so the loss of a writer that only reads takes nothing from the trust in them.
+    fn before_reading(&mut self, file: &Found) -> Result<(), Refusal> {
+        match self.read_notices() {
+            // What an old timeline reads has no effect.
+            Err(Refusal::Fenced) => return Ok(()),
+            outcome => outcome?,
+        }
+        let interval = self.shelves.iter().find_map(Shelf::interval);
+        let Some(interval) = interval.filter(|_| !self.inputs.has(file)) else { return Ok(()) };
+        for input in inputs::on_the_way_to(file) {
+            let (name, places) = (&input.path, &self.places);
+            let is_apart =
+                places.exempts(name) || places.is_private(name) || name.iter().any(is_store);
+            if places.is_in_root(name) && !is_apart {
+                inputs::note(&interval, &input).map_err(irreversible(name))?;
+            }
+        }
+        self.inputs.add(file);
         Ok(())
     }
 
@@ -381,11 +412,16 @@ impl Shelf {
         Ok(())
     }
 
+    /// The open one.
+    fn interval(&self) -> Option<Interval> {
+        let Notice { timeline, snapshot } = self.notice?;
+        Some(self.store.interval(timeline, snapshot?))
+    }
+
     fn page(&mut self, writer: WriterId) -> io::Result<Option<&mut Page>> {
-        if let (None, Some(Notice { timeline, snapshot: Some(snapshot) })) =
-            (&self.page, self.notice)
+        if self.page.is_none()
+            && let Some(interval) = self.interval()
         {
-            let interval = self.store.interval(timeline, snapshot);
             self.page = Some(Page::open(interval, writer, self.device, self.is_local)?);
         }
         Ok(self.page.as_mut())

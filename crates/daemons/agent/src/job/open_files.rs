@@ -1,11 +1,11 @@
-//! Tells the console which open files a snapshot needs, so that it notices if the user takes one away.
+//! Tells the console which files a snapshot's ranks use, so that it notices if the user takes one away.
 
 use std::io;
 
 use causeway_membership::Snapshot;
 use causeway_wire::{Lane, SnapshotId};
 
-use crate::console::{OPEN_FILES_SERVICE, OpenFiles};
+use crate::console::{InUse, OPEN_FILES_SERVICE, OpenFiles};
 use crate::job::LocalJob;
 
 impl LocalJob {
@@ -13,9 +13,9 @@ impl LocalJob {
     pub async fn report_open_files(
         &self,
         snapshot: SnapshotId,
-        files: Vec<causeway_keeper::OpenFile>,
+        files: InUse,
     ) -> Result<(), String> {
-        if files.is_empty() {
+        if files.all.is_empty() && files.named.is_empty() {
             return Ok(());
         }
         let job = self.replica_when(|job| !job.snapshot(snapshot).is_some_and(Snapshot::is_frozen));

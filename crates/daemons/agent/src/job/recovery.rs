@@ -1,7 +1,7 @@
 //! This node's ranks in a snapshot and in a rollback: capturing them, and restoring them.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsString;
 use std::io;
 use std::path::Path;
@@ -9,13 +9,13 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_keeper::OpenFile;
 use causeway_membership::timing::FREEZE_TIME_MAX;
 use causeway_membership::{CaptureStep, CopyId, ImageFacts, ImageId, Job, Progress, Snapshot};
 use causeway_mover::{Arrivals, Buffer, Passage, Pause, Restorer, Survey, Target};
 use causeway_program_store::Shown;
 use causeway_wire::{Epoch, JobId, MemberId, SnapshotId};
 
+use crate::console::InUse;
 use crate::console::ToConsole;
 use crate::job::LocalJob;
 use crate::job::copying::{Note, Original, tie};
@@ -57,11 +57,15 @@ impl Capture {
     }
 
     /// The last rank to freeze gets the open files of all.
-    fn count_frozen(&mut self, member: MemberId, survey: &Survey, named: &mut BTreeSet<OpenFile>) {
+    fn count_frozen(&mut self, member: MemberId, survey: &Survey, used: &mut InUse) {
         self.frozen.push((member, survey.clone()));
         if self.frozen.len() == self.ranks {
             let mut surveys = std::mem::take(&mut self.frozen);
-            named.extend(surveys.iter().flat_map(|(_, survey)| survey.files.named.clone()));
+            for (_, Survey { files, .. }) in &surveys {
+                used.named.extend(files.named.iter().cloned());
+                used.all.extend(files.open.iter().map(|file| file.path.clone()));
+                used.all.extend(files.mapped.iter().map(|file| file.path.clone()));
+            }
             tie(&mut surveys);
             self.is_tied |= surveys.iter().any(|(_, survey)| !survey.companions.is_empty());
             self.step = CaptureStep::Frozen;
@@ -202,15 +206,15 @@ impl LocalJob {
         Note::decode(&captured.note)?;
         // Neighbours may pass files to each other that do not exist just now.
         let may_share = ranks > 1 && self.has_temporary_writer();
-        let mut named = BTreeSet::new();
+        let mut used = InUse::default();
         self.with_capture(snapshot, |capture| {
             capture.is_tied |= may_share;
-            capture.count_frozen(copy.member, &captured.survey, &mut named)
+            capture.count_frozen(copy.member, &captured.survey, &mut used)
         });
         let is_large = captured.survey.bytes >= YIELDING_BYTES_MIN;
         let (kept, reported) = tokio::join!(
             mover.keep_image(passage(self.id, image), captured),
-            self.report_open_files(snapshot, Vec::from_iter(named)),
+            self.report_open_files(snapshot, used),
         );
         reported?;
         let buffer = kept.map_err(|cause| cause.0)?;

@@ -1,4 +1,4 @@
-//! The file server's part in rollbacks: it records what each request changes, and serves one timeline.
+//! The file server's part in rollbacks: it records what each request changes or reads, and serves one timeline.
 
 use std::ffi::OsStr;
 use std::fs::File;
@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard, Weak};
 
 use causeway_undo::{Caller, Places, Recorder, Refusal};
-use causeway_watch::{Call, Edit, Found, Stores, is_unwritable};
+use causeway_watch::{Call, Edit, Found, Stores, is_unwritable, reads};
 use causeway_wire::Timeline;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
@@ -191,6 +191,7 @@ fn changes(
         home.tree.parent(path).map(|_| Path::new(path).components().collect::<PathBuf>())
     };
     let truncates = |flags: &u32| OFlags::from_bits_retain(*flags).contains(OFlags::TRUNC);
+    let is_reading = |flags: &u32| reads(OFlags::from_bits_retain(*flags));
     let emptying =
         |file: Found| (!is_unwritable(&file.path)).then_some(Call::Edit(file, Edit::Resize(0)));
     Ok(match request {
@@ -198,8 +199,9 @@ fn changes(
             Err(error) if is_shortage(&error) => return Err(error),
             Err(_) => vec![Call::Create(name(path)?)],
             Ok(file) => {
+                let reading = is_reading(flags).then(|| Call::Read(file.clone()));
                 let emptying = truncates(flags).then(|| emptying(file)).flatten();
-                emptying.into_iter().chain(name(path).map(Call::Reopen)).collect()
+                emptying.into_iter().chain(reading).chain(name(path).map(Call::Reopen)).collect()
             }
         },
         Request::MakeDirectory { path, .. }
@@ -215,6 +217,8 @@ fn changes(
         Request::Open { target, flags, .. } if truncates(flags) => {
             Vec::from_iter(emptying(find(target)?))
         }
+        Request::Open { target, flags, .. } if is_reading(flags) => vec![Call::Read(find(target)?)],
+        Request::ReadLink(target) => vec![Call::Read(find(target)?)],
         Request::Alter { target, mode, group, size, .. } => {
             let other =
                 if mode.is_some() || group.is_some() { Edit::Attributes } else { Edit::Times };

@@ -344,9 +344,9 @@ impl Protector {
             .then(|| self.journal.roll_back(timeline, snapshot))
             .ok_or("it has ended")?;
         drop(is_closed);
-        for doubt in
-            undone.map_err(|error| format!("its files cannot be taken back: {error}"))?.doubts
-        {
+        let undone = undone.map_err(|error| format!("its files cannot be taken back: {error}"))?;
+        undone.repeats.iter().for_each(|repeat| self.book.say(format!("warning: {repeat}")));
+        for doubt in undone.doubts {
             let name = doubt.display();
             self.book.say(format!("warning: another process may have written to {name} too; what was undone there is kept"));
         }

@@ -31,6 +31,11 @@ impl Session {
         let target = Target::Path(path.into());
         let found = self.run(home, admission, Request::Stat(target.clone())).and_then(|answer| {
             let Answer::Stat(stat) = answer else { return Err(Errno::IO.into()) };
+            if stat.mode & libc::S_IFMT == libc::S_IFLNK {
+                // A mount that has its text follows it without asking.
+                let reading = Request::ReadLink(target.clone());
+                admission.before(home, &reading, |target| self.files.find(home, target))?;
+            }
             if stat.is_regular() && !home.tree.is_private(path.as_ref()) {
                 self.hold(home, &target, hold, must_hold)
             } else {
