@@ -198,6 +198,8 @@ pub enum ProtectionRequest {
     Marked(SnapshotId, Result<(), String>),
     /// From the console: it has taken them back for this timeline, or why it cannot.
     Undone(Timeline, Result<(), String>),
+    /// From the console: another process has made the files unfit for a rollback to home's copy, which is this one.
+    Obstructed(SnapshotId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -177,6 +177,11 @@ impl Job {
         self.snapshots().iter().rfind(|snapshot| snapshot.is_safe())
     }
 
+    /// The snapshot that outlives every cloud.
+    pub fn home_copy(&self) -> Option<&Snapshot> {
+        self.snapshots().iter().rfind(|at| at.is_safe() && at.home == HomeCopy::Held)
+    }
+
     /// Whether a rollback would mend the loss of this node.
     pub(crate) fn outlives(&self, node: NodeId) -> bool {
         self.snapshots().iter().any(|snapshot| snapshot.survives(|other| other == node))
@@ -486,7 +491,7 @@ impl Job {
     fn prune_snapshots(&mut self) {
         let safe = || self.snapshots().iter().filter(|snapshot| snapshot.is_safe());
         let newest = safe().next_back().map(|snapshot| snapshot.id);
-        let at_home = safe().rfind(|at| at.home == HomeCopy::Held).map(|snapshot| snapshot.id);
+        let at_home = self.home_copy().map(|snapshot| snapshot.id);
         self.protection.snapshots.retain_mut(|snapshot| {
             let id = Some(snapshot.id);
             if id < newest && id == at_home {

@@ -114,6 +114,8 @@ pub fn on_the_way_to(file: &Found) -> Vec<Found> {
     if file.kind() == FileType::RegularFile {
         inputs.extend(Found::named(name).ok().filter(has_bytes));
     }
+    // A job's directory may be the root.
+    inputs.retain(|it| !["/proc", "/sys"].iter().any(|top| it.path.starts_with(top)));
     inputs
 }
 

@@ -30,7 +30,7 @@ pub(super) struct Timers {
     pub attempt: Option<AttemptTimers>,
     /// When a command asked for the next turn.
     pub reserved: Option<Duration>,
-    snapshots: Schedule,
+    pub snapshots: Schedule,
     /// When a rank was first seen to have died of what may be its node's shutdown.
     terminated: Option<Duration>,
     /// Whether a rollback is due, and waits to hear a node that could take the ranks.

@@ -47,6 +47,12 @@ impl Coordinator {
                         .map_or_else(|why| Protect::Spoil(clip(why)), |()| Protect::Marked)
                 })
             }
+            &ProtectionRequest::Obstructed(id) => {
+                if let Some(timers) = self.timers.get_mut(&job.id()) {
+                    timers.snapshots.obstruct(id);
+                }
+                None
+            }
             ProtectionRequest::Undone(timeline, outcome) => {
                 let is_due = job.timeline() == *timeline
                     && job

@@ -43,6 +43,10 @@ pub(super) struct Schedule {
     /// When the last one ended, and how long the next waits by default.
     last: (Duration, Duration),
     budget: HomeBudget,
+    /// A copy at home to which the files cannot go back.
+    obstructed: Option<SnapshotId>,
+    /// The refreshes that replace such a copy have a share of the link of their own.
+    repair_budget: HomeBudget,
     /// When a refresh of home's copy was last seen in progress.
     last_sending: Option<Duration>,
     /// Ranks are frozen only while the console, whose word they then wait for, is heard.
@@ -64,6 +68,8 @@ impl Schedule {
             taking: None,
             last: (now, PERIOD_MIN),
             budget: HomeBudget::default(),
+            obstructed: None,
+            repair_budget: HomeBudget::default(),
             last_sending: None,
             has_console: true,
         }
@@ -89,6 +95,15 @@ impl Schedule {
         }
         self.last_sending = sending(job).map(|_| now).or(self.last_sending);
         self.budget.observe(sending(job).is_some() || is_moving_out(job), now);
+        self.repair_budget.observe(sending(job).is_some() && self.needs_repair(job), now);
+    }
+
+    pub fn obstruct(&mut self, id: SnapshotId) {
+        self.obstructed = self.obstructed.max(Some(id));
+    }
+
+    fn needs_repair(&self, job: &Job) -> bool {
+        job.home_copy().is_some_and(|copy| Some(copy.id) <= self.obstructed)
     }
 
     fn may_refresh(&self, now: Duration) -> bool {
@@ -205,18 +220,19 @@ impl Coordinator {
             return self.freeze(job, ballot, None).filter(|_| schedule.has_console);
         }
         let newest = job.safe_snapshot().filter(|snapshot| snapshot.home == HomeCopy::Absent)?;
-        let is_urgent = || job.snapshot_trouble().is_none() && !self.is_home_covered(job);
+        let may_repair = schedule.needs_repair(job) && schedule.repair_budget.allows(now);
+        let is_urgent =
+            || job.snapshot_trouble().is_none() && (may_repair || !self.is_home_covered(job));
         let is_due = sending(job).is_none() && (schedule.may_refresh(now) || is_urgent());
         self.send_home(job, is_due.then_some(newest)?)
     }
 
     /// Whether home has a copy, on as many of its nodes as it can.
     fn is_home_covered(&self, job: &Job) -> bool {
-        let copy = job.snapshots().iter().rfind(|at| at.is_safe() && at.home == HomeCopy::Held);
         let count = |set: &ImageSet| {
             set.fatal_losses(set.nodes().filter(|node| node.domain() == DomainId::HOME))
         };
-        let fewest = copy.and_then(|snapshot| snapshot.sets.iter().map(count).min());
+        let fewest = job.home_copy().and_then(|snapshot| snapshot.sets.iter().map(count).min());
         fewest.is_some_and(|fewest| {
             fewest >= HOME_HOLDERS || self.usable(job, DomainId::HOME).count() <= fewest
         })

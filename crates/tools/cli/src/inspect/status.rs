@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use causeway_membership::{
-    DomainView, EndedJob, Footprint, HomeCopy, Job, JobView, Life, Overview, Phase, Verdict,
+    DomainView, EndedJob, Footprint, Job, JobView, Life, Overview, Phase, Verdict,
 };
 use causeway_membership_driver::Client;
 use causeway_mesh::{Cluster, LinkStatistics};
@@ -272,7 +272,7 @@ impl JobStatus {
 
 impl Snapshots {
     fn of(job: &Job) -> Self {
-        let at_home = job.snapshots().iter().rfind(|at| at.is_safe() && at.home == HomeCopy::Held);
+        let at_home = job.home_copy();
         Self {
             safe: job.safe_snapshot().map(|snapshot| snapshot.id.0),
             at_home: at_home.map(|snapshot| snapshot.id.0),

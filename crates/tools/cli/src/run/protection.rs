@@ -107,7 +107,8 @@ impl Protector {
         tokio::spawn(
             self.clone().answer_inquiries(client.mesh().listen(OBSTACLE_SERVICE), versions.clone()),
         );
-        tokio::spawn(self.clone().audit(versions.clone()));
+        tokio::spawn(self.clone().audit_safe_snapshot(versions.clone()));
+        tokio::spawn(self.clone().audit_home_copy(client.clone(), versions.clone()));
         tokio::spawn(self.clone().renew_snapshot(client.clone(), versions.clone()));
         let mut progress = Progress { announced: self.first_timeline, ..Progress::default() };
         loop {
@@ -243,31 +244,70 @@ impl Protector {
     }
 
     /// Finds out before a node is lost that a user has, say, compressed a file that a rollback would need.
-    async fn audit(self: Arc<Self>, versions: watch::Receiver<Arc<Job>>) {
-        let is_steady = |job: &&Arc<Job>| job.rollback().is_none() && !job.is_doomed();
-        let latest = || Some(Some(&*versions.borrow()).filter(is_steady)?.safe_snapshot()?.id);
+    async fn audit_safe_snapshot(self: Arc<Self>, versions: watch::Receiver<Arc<Job>>) {
+        let obstructed = || *self.obstructed.lock().unwrap();
+        let safe = |job: &Job| Some(job.safe_snapshot()?.id).filter(|&id| obstructed() != Some(id));
+        loop {
+            let (id, cause) = self.audit(&versions, safe).await;
+            *self.obstructed.lock().unwrap() = Some(id);
+            self.warn(format!(
+                "the job needs a newer snapshot than {} to roll back, since {cause}",
+                id.0
+            ))
+            .await;
+        }
+    }
+
+    /// Home's copy is older, and so needs more files as they were. The leader refreshes it when it is told.
+    async fn audit_home_copy(self: Arc<Self>, client: Client, versions: watch::Receiver<Arc<Job>>) {
+        let at_home = |job: &Job| Some(job.home_copy()?.id);
+        let older =
+            |job: &Job| at_home(job).filter(|&id| job.safe_snapshot().is_some_and(|it| it.id > id));
+        let latest = || versions.borrow().clone();
+        loop {
+            let (id, cause) = self.audit(&versions, older).await;
+            if *self.obstructed.lock().unwrap() < Some(id) {
+                let copy = format!("a newer copy at home than snapshot {}", id.0);
+                self.warn(format!("the job needs {copy} to outlive a cloud, since {cause}")).await;
+            }
+            // A new leader does not know what the last was told.
+            while at_home(&latest()) == Some(id) {
+                // By then it is known whether the safe snapshot would be a better copy.
+                sleep(AUDIT_PERIOD_MIN).await;
+                let job = latest();
+                if job.safe_snapshot().map(|it| it.id) > *self.obstructed.lock().unwrap() {
+                    let _ = client.protect(job.id(), ProtectionRequest::Obstructed(id)).await;
+                }
+            }
+        }
+    }
+
+    /// Waits until the same thing has twice stood in the way of a rollback to the chosen snapshot.
+    async fn audit(
+        &self,
+        versions: &watch::Receiver<Arc<Job>>,
+        choose: impl Fn(&Job) -> Option<SnapshotId>,
+    ) -> (SnapshotId, String) {
+        let is_steady = |job: &Arc<Job>| job.rollback().is_none() && !job.is_doomed();
+        let chosen = || choose(&*Some(versions.borrow().clone()).filter(is_steady)?);
         let (mut delay, mut suspects) = (AUDIT_PERIOD_MIN, (None, BTreeSet::new()));
         loop {
             sleep(delay).await;
-            let Some(safe) = latest().filter(|&it| *self.obstructed.lock().unwrap() != Some(it))
-            else {
-                continue;
-            };
-            let (this, began) = (self.clone(), Instant::now());
-            let found =
-                spawn_blocking(move || this.journal.obstacles(safe)).await.unwrap_or_default();
+            let Some(id) = chosen() else { continue };
+            let (journal, began) = (self.journal.clone(), Instant::now());
+            let found = spawn_blocking(move || journal.obstacles(id)).await.unwrap_or_default();
             delay = AUDIT_PERIOD_MIN.max(began.elapsed() * PERIOD_PER_AUDIT);
-            let (since, earlier) = std::mem::replace(&mut suspects, (Some(safe), found));
+            let (since, earlier) = std::mem::replace(&mut suspects, (Some(id), found));
             let lasting = earlier.into_iter().find(|it| suspects.1.contains(it)).map(|it| it.cause);
-            if let Some(cause) = lasting.filter(|_| since == Some(safe) && latest() == since) {
-                *self.obstructed.lock().unwrap() = Some(safe);
-                let (book, id) = (self.book.clone(), safe.0);
-                let text = format!(
-                    "warning: the job needs a newer snapshot than {id} to roll back, since {cause}"
-                );
-                let _ = spawn_blocking(move || book.say(text)).await;
+            if let Some(cause) = lasting.filter(|_| since == Some(id) && chosen() == since) {
+                return (id, cause);
             }
         }
+    }
+
+    async fn warn(&self, text: String) {
+        let book = self.book.clone();
+        let _ = spawn_blocking(move || book.say(format!("warning: {text}"))).await;
     }
 
     /// Tells an operator who is about to abandon a domain whether that would end the job.
