@@ -1,6 +1,6 @@
 # A cut stops a rank at home that sends nothing, if it makes a temporary file
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-cut-stops-a-home-rank-that-makes-a-temporary-file`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
@@ -10,3 +10,10 @@
 - Shows: rank 1 has moved to a cloud, which is then cut off. Rank 0 never moved and sends no message, but stands in `mktemp` until the cut heals. With no cut, each such file costs it a wide-area round trip.
 - Repeats: 3 of 3 runs at 24ba353; the control is right.
 - Regression: yes. The build before (f683c38) and the release 4d4e689 are right.
+
+## The fix
+
+Part of the earlier fix is undone. An exclusive `open` with mode 0600, of a name with six letters or digits in a row, still asks, but does without the nodes that are cut off. That is how `mkstemp`, `mktemp` and Python's `tempfile` make files.
+
+- Cost: it is a guess. In a cut, two parted ranks can both win a lock file of that very form.
+- Left: the round trip, the wait until the cut shows, and any other new name, such as `mkdtemp`'s, which waits through the cut.

@@ -1,6 +1,6 @@
 # A lock directory in $TMPDIR is never free again once the ranks that share it have parted
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-lock-in-tmpdir-is-never-free-again-after-neighbours-part`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -10,3 +10,7 @@
 - Shows: eight ranks loop on `mkdir $TMPDIR/lock`, hold it for 20 ms and remove it. After four have moved, all spin on a lock that nobody holds, within six steps. The program gives up after 20 s; a real one hangs for good. It also shows with four ranks of which one has moved. turns.c is the same as in parted-neighbours-that-contend-for-a-lock-both-hold-it.
 - Repeats: 4 of 5 runs at 24ba353, since it is a race; the control is right.
 - Regression: yes, as a hang. The build before (f683c38) and the release 4d4e689 finish, but their lock excludes nobody on the other node.
+
+## The fix
+
+A copy that belonged to another rank, and went when that rank's had, was the wrong design, and is deleted. The loser of a `mkdir` gets `EEXIST` and no copy, and `rmdir` removes every copy before it returns. See [the journal](../a-directory-of-parted-ranks.md).

@@ -1,6 +1,6 @@
 # A former neighbour's rmdir, which should fail, takes away a scratch directory that is in use
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-neighbours-rmdir-takes-a-scratch-directory-that-is-in-use`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -10,3 +10,7 @@
 - Shows: both ranks run `mkdir -p $TMPDIR/work` and keep a file there. Rank 0 finishes, removes its file and tries `rmdir`, which fails under stock MPICH. Here it succeeds. Rank 1 removes its file to begin the next, and its directory has gone. Its result is missing, with status 0 and no word from `run`. It is the same if the directory was made before the move and the mover leaves first.
 - Repeats: 3 of 3 runs at 24ba353; the control is right.
 - Regression: yes. The build before (f683c38) and the release 4d4e689 are right. On f683c38 the `rmdir` succeeds too, but rank 1 keeps its directory.
+
+## The fix
+
+The cause was as the tester read it. `rmdir` lists the copies on the former neighbours' nodes, and fails with `ENOTEMPTY` if any holds a name of theirs. See [the journal](../a-directory-of-parted-ranks.md).

@@ -1,6 +1,6 @@
 # A rank cannot make the scratch directory that it has just removed, once a neighbour has moved
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-removed-scratch-directory-cannot-be-made-again-after-a-move`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -10,3 +10,7 @@
 - Shows: rank 0 makes $TMPDIR/work, and both ranks use it. Rank 1 moves, and both remove their files. Rank 0's `rm -r work && mkdir work` then fails with EEXIST, with status 0 and no word from `run`. A program that checks its `mkdir` aborts. Likewise, a lock directory that rank 0 made and the moved rank 1 removes stays taken for both, and a listing shows the removed directory.
 - Repeats: 3 of 3 runs at 24ba353; the control is right.
 - Regression: yes. The build before (f683c38) and the release 4d4e689 are right.
+
+## The fix
+
+The cause was as the tester read it. `rmdir`, and the renaming of a directory, remove its copies on the former neighbours' nodes. See [the journal](../a-directory-of-parted-ranks.md).

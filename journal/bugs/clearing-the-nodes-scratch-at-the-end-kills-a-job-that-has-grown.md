@@ -1,6 +1,6 @@
 # Clearing the node's scratch directory at the end kills a job in which a rank has moved
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/clearing-the-nodes-scratch-at-the-end-kills-a-job-that-has-grown`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -11,3 +11,10 @@
 By the same change, a job is now killed if each rank fills a cache with equal bytes after a move (`echo same >c.RANK; mv c.RANK c`). That was right on f683c38 too.
 - Repeats: 3 of 3 runs at 24ba353; the control is right.
 - Regression: yes. The build before (f683c38) and the release 4d4e689 are right.
+
+## The fix
+
+`unlink` removes the writer's file too, on the writer's node (crates/state/temporary/src/removal.rs). That is what it would do at home, also for a descriptor that is open.
+
+- Left: replacing a former neighbour's file still stops the job, also with equal bytes. Letting it pass would leave two files that each count as their writer's own, which is
+  [a wrong answer](rank-reads-its-old-temporary-file-after-a-former-neighbour-rewrote-it.md) once either changes. `rm` also still stops at a file that is only on the other node, since it looks first.

@@ -17,4 +17,4 @@
 first claims the name (crates/state/temporary/src/guard/claims.rs).
 
 - Other tests: `former_neighbours_that_make_a_directory_at_once_have_one_winner_each_time` and `former_neighbours_take_turns_at_a_directory_that_serves_as_a_lock`.
-- Left: a directory that a rank removes stays for a former neighbour that made it.
+- The first fix [did not hold under contention](parted-neighbours-that-contend-for-a-lock-both-hold-it.md).

@@ -1,6 +1,6 @@
 # Parted neighbours that contend for a lock in $TMPDIR still both hold it
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/parted-neighbours-that-contend-for-a-lock-both-hold-it`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -10,3 +10,7 @@
 - Shows: two ranks loop on `mkdir $TMPDIR/lock`, hold it for 20 ms and remove it. After one has moved, both hold it at the same instant in 18 to 44 of 150 steps, with status 0 and no word from `run`.
 - Repeats: 4 of 4 runs at 24ba353; the control is right.
 - Regression: no. On the build before (f683c38) and the release 4d4e689 it shows in every step.
+
+## The fix
+
+A report dropped the claims on a name wherever it found a directory, also a copy that bound nobody (read, not traced). The keeper now makes `mkdir` and `rmdir` itself, under a claim that it withdraws afterwards, so no claim is guessed to be over. See [the journal](../a-directory-of-parted-ranks.md).

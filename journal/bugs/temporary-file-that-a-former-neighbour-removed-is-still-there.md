@@ -13,4 +13,4 @@
 ## The fix
 
 `check_sharing` chose which calls to ask about by what they were likely to mean. The rule is now that every use of a name asks, unless the file there is the rank's own; see
-[the journal](../temporary-files.md#one-rule-for-asking). Removing a file that a former neighbour has on another node stops the job, by name.
+[the journal](../temporary-files.md#one-rule-for-asking). Removing a file that a former neighbour has on another node removes it there. At first it stopped the job, which [ended jobs that tidy up](clearing-the-nodes-scratch-at-the-end-kills-a-job-that-has-grown.md).

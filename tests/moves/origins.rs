@@ -55,6 +55,20 @@ fn a_directory_can_be_removed_once_a_former_neighbour_has_removed_its_files() {
 }
 
 #[test]
+fn a_directory_has_its_makers_mode_and_its_name_is_free_once_it_is_renamed() {
+    let world = World::start("home-0:2", 2, "obeys");
+    world.lab.resize("move j 1:east-0").done();
+    world.obey("cd $TMPDIR; umask 027; mkdir -p work/inner && [ $(stat -c %a work/inner) = 750 ]");
+    world.lab.write("first-orders", "cd $TMPDIR/work/inner");
+    world.obey("true");
+    world.lab.write("first-orders", "true");
+    world.obey("cd $TMPDIR; mv work done && mkdir work && ! mkdir done absent/inner 2> /dev/null");
+    world.lab.write("first-orders", "cd $TMPDIR; test -d done/inner && test ! -e work/inner");
+    world.obey("true");
+    world.finish();
+}
+
+#[test]
 fn former_neighbours_find_each_others_pids_alive_and_a_signal_stops_the_job() {
     let world = World::start("home-0:2", 2, "obeys");
     world.lab.write("first-orders", "echo $PPID > first");

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::census::path_of;
-use crate::{Instances, Journal, Origin, Topic};
+use crate::{Instances, Journal, Origin, Removal, Topic};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -37,12 +37,14 @@ pub enum Request {
     AccessList(Vec<u8>, Instances),
     /// The answer is `()`, once that node has given up its lease on the name.
     Revoke(NodeId, OsString),
+    /// Removes a name on the nodes of the rank's kin. The answer says whether any had it.
+    Remove(Box<Removal>),
     /// The answer says whether this member has a process on any node.
     Lives(u32),
 }
 
 /// Asks what a rank's origin, and the nodes of its kin, have under a name.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Inquiry {
     pub origin: Origin,
     pub topic: Topic,
@@ -52,6 +54,8 @@ pub struct Inquiry {
     pub needs_origin: bool,
     /// Whether only the name itself matters, and not the way to it or what it holds.
     pub may_lease: bool,
+    /// Whether to do without the nodes that are cut off.
+    pub is_urgent: bool,
 }
 
 impl AgentPlan {

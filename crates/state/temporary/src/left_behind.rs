@@ -104,6 +104,10 @@ impl LeftBehind {
             };
             is_uncounted = counted.kind == Kind::UncountedDirectory;
             let is_directory = counted.kind.is_directory();
+            // A rank may have removed it since, so the nodes that would have it are asked.
+            if is_directory && counted.is_written && step.symlink_metadata().is_err() {
+                return true;
+            }
             let mode = counted.version as u32 & 0o777;
             if is_directory && counted.is_users && DirBuilder::new().mode(mode).create(step).is_ok()
             {

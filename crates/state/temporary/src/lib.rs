@@ -16,9 +16,11 @@ mod journal;
 mod lease;
 mod left_behind;
 mod origin;
+mod removal;
 mod resolver;
 mod store;
 mod testimony;
+mod users;
 
 pub use agent::{AgentPlan, Inquiry, Request};
 pub use causeway_checkpoint::temporary::Gate;
@@ -28,4 +30,5 @@ pub use guard::{Guard, Objection, Plan};
 pub use instance::{Covered, Footprint, Instances, Root};
 pub use journal::Journal;
 pub use origin::{Origin, Ticket};
+pub use removal::Removal;
 pub use testimony::{Report, Testimony, Topic};

@@ -27,6 +27,7 @@ pub struct Topic {
     pub lists: bool,
     /// What the asker's own file of that name holds, if the origin is to compare that.
     pub digest: Option<[u8; 32]>,
+    pub timeline: u32,
 }
 
 pub fn digest(path: &Path) -> std::io::Result<[u8; 32]> {
@@ -103,7 +104,14 @@ impl Journal {
         };
         let sight = |path: &Path| {
             let status = self.reach(path).symlink_metadata().ok()?;
-            let writer = self.author(path, &status).map(|it| (it.member, it.deed == Deed::Placed));
+            let record = self.author(path, &status);
+            let users =
+                status.is_dir().then(|| self.users(path, &status, topic.timeline)).flatten();
+            // Its maker has removed it, and only strangers have it still.
+            if record.zip(users).is_some_and(|(it, users)| users.get(it.origin) == Some(false)) {
+                return None;
+            }
+            let writer = record.map(|it| (it.member, it.deed == Deed::Placed));
             // A file's record goes when the file does.
             if writer.is_none()
                 && identity(&self.reach(path).symlink_metadata().ok()?) != identity(&status)
@@ -119,9 +127,9 @@ impl Journal {
         for step in way(root, path) {
             let sighting = sight(step).map(|it| it.0);
             report.sightings.extend(sighting);
-            if let Some(Sighting { found, writer, .. }) = sighting.filter(|_| step == path) {
-                let is_directory = matches!(found, Found::Directory { .. });
-                report.claimants.retain(|&it| !is_directory && writer != Some((it, false)));
+            // A claim on a file lasts until its maker's next call.
+            if let Some(Sighting { found: Found::File { .. }, writer, .. }) = sighting {
+                report.claimants.retain(|&it| writer != Some((it, false)));
             }
             if step == path
                 && let Some(theirs) = topic.digest
@@ -196,6 +204,16 @@ impl Testimony {
         written.filter_map(entry).collect()
     }
 
+    /// Whether any of the nodes has the name, or may be getting it with a mover.
+    pub(crate) fn may_have(&self, name: PathHash) -> bool {
+        self.seats.values().any(|nodes| nodes.len() > 1)
+            || self
+                .reports
+                .iter()
+                .flat_map(|(_, report)| &report.sightings)
+                .any(|it| it.name == name)
+    }
+
     pub(crate) fn claimants(&self) -> impl Iterator<Item = u32> {
         self.reports.iter().flat_map(|(_, report)| report.claimants.iter().copied())
     }
@@ -214,10 +232,6 @@ impl Testimony {
 }
 
 impl Sighting {
-    pub(crate) fn owner(&self) -> Option<u32> {
-        self.writer.map(|(member, _)| member)
-    }
-
     /// Whether no rank has written it.
     pub(crate) fn is_staged(&self) -> bool {
         self.writer.is_none()
@@ -242,8 +256,9 @@ mod tests {
         std::os::unix::fs::symlink(&outside, root.join("link")).unwrap();
         let named = vec![root.clone().into()];
         let journal = Journal::new(Directories { named, store: "s".into(), ..Default::default() });
-        let list =
-            |path: &Path| journal.report(&Topic { path: path.into(), lists: true, digest: None });
+        let list = |path: &Path| {
+            journal.report(&Topic { path: path.into(), lists: true, ..Topic::default() })
+        };
         let sees =
             |path: &Path| list(path).sightings.iter().any(|it| it.name == PathHash::of(path));
 

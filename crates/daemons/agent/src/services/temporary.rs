@@ -1,11 +1,12 @@
 //! Answers keepers and other agents about this node's temporary directories.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::rc::Rc;
 
 use anyhow::{Context, ensure};
 use causeway_mesh::{MessageReader, Stream};
-use causeway_temporary::{Journal, Report, Request, Root, Ticket, Topic};
+use causeway_temporary::{Journal, Removal, Report, Request, Root, Ticket, Topic};
 use causeway_wire::{JobId, NodeId, Role, codec};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
@@ -22,6 +23,8 @@ pub const SERVICE: &str = "temporary";
 pub enum Question {
     /// The answer is a [`Report`], and whether that is leased.
     Name(Box<NameQuestion>),
+    /// With the members that the node runs. The answer says whether it had the name.
+    Remove(Box<Removal>, BTreeSet<u32>),
     /// The answer is `()`.
     Revoke(OsString),
     /// The answer says whether this member has a process on the node.
@@ -47,6 +50,7 @@ pub async fn keeper(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> 
     let answer = match request {
         Request::Inquire(inquiry) => codec::frame(&job.inquire(*inquiry).await),
         Request::Revoke(holder, path) => codec::frame(&job.revoke_name(holder, path).await),
+        Request::Remove(removal) => codec::frame(&job.remove_elsewhere(*removal).await),
         Request::Lives(member) => codec::frame(&job.lives_anywhere(member).await),
         Request::AccessList(message, instances) => {
             let directories = job.temporary_directories(job.setting().await?);
@@ -67,12 +71,31 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
         Question::Name(question) => {
             codec::encode(&report(&agent, job, NodeId(peer), *question).await?)
         }
+        Question::Remove(removal, seated) => {
+            let journal = journal_for(job, NodeId(peer), &removal.origin.sites).await?;
+            let remove = move || journal.is_some_and(|it| it.remove_for(&removal, &seated));
+            codec::encode(&spawn_blocking(remove).await?)
+        }
         Question::Revoke(path) => {
             codec::encode(&job.iter().for_each(|job| job.give_up_name(&path)))
         }
         Question::Lives(member) => codec::encode(&job.is_some_and(|job| job.lives_here(member))),
     };
     Ok(writer.send(&answer).await?)
+}
+
+/// Nothing, unless both nodes are the job's.
+async fn journal_for(
+    job: Option<Rc<LocalJob>>,
+    asker: NodeId,
+    roots: &[Root],
+) -> anyhow::Result<Option<Journal>> {
+    Ok(match job {
+        Some(job) if job.replica().await.hosts().contains(&asker) => {
+            Some(job.temporary_journal(job.setting().await?, &job.instances_for(roots)))
+        }
+        _ => None,
+    })
 }
 
 async fn report(
@@ -82,12 +105,8 @@ async fn report(
     NameQuestion { ticket, roots, topic, wants_lease }: NameQuestion,
 ) -> anyhow::Result<(Report, bool)> {
     let (key, may_lease) = (agent.node.state.ticket_key()?, wants_lease && ticket.is_none());
-    let journal = match job {
-        Some(job) if job.replica().await.hosts().contains(&asker) => {
-            Some(job.temporary_journal(job.setting().await?, &job.instances_for(&roots)))
-        }
-        _ => ticket.and_then(|ticket| ticket.redeem(&key)).map(Journal::new),
-    };
+    let journal = journal_for(job, asker, &roots).await?;
+    let journal = journal.or_else(|| ticket?.redeem(&key).map(Journal::new));
     let report = move |journal: Journal| {
         let is_leased = may_lease && journal.grant_lease(topic.path.as_ref(), asker);
         let report = journal.report(&topic);

@@ -1,4 +1,4 @@
-//! Keeps ranks that began on one node, and are now apart, from making one name at the same time.
+//! Keeps ranks that began on one node, and are now apart, from making or removing one name at the same time.
 //!
 //! A keeper claims the name on its own node before it asks the others, so of two at least one sees the other's claim.
 //! It then waits until that call has run or is withdrawn. The higher member withdraws meanwhile.
@@ -17,11 +17,18 @@ const RETRY_DELAY: Duration = Duration::from_millis(10);
 /// A keeper lets a call run within this time of its claim, or looks at the call again.
 const CLAIM_AGE_MAX: Duration = Duration::from_secs(2);
 
-/// One that a thread's last call has made.
+/// It is withdrawn when this is dropped.
 pub struct Claim {
-    thread: u32,
+    /// The thread whose call the kernel is to make. The claim then lasts until its next.
+    thread: Option<u32>,
     made_at: Instant,
     mark: PathBuf,
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.mark);
+    }
 }
 
 impl Journal {
@@ -52,42 +59,59 @@ impl Journal {
 }
 
 impl Guard {
-    /// Gives what `ask` says while the rank has claimed the name, and none of its kin has.
+    /// Gives a claim, and what `ask` has said while none of the rank's kin had one. There is no claim if what it
+    /// says `is_final` without. Only for a directory do the kin on this node count, since the kernel settles the rest.
     pub(super) fn claim(
         &mut self,
-        (thread, name): (u32, &Path),
+        name: &Path,
+        is_directory: bool,
         ask: impl Fn(&Self) -> Testimony,
-    ) -> Testimony {
-        let (member, mut gives_way) = (self.plan.member, false);
+        is_final: impl Fn(&Self, &Testimony) -> bool,
+    ) -> (Option<Claim>, Testimony) {
+        let (member, mut claim, mut gives_way) = (self.plan.member, None, false);
         loop {
-            let claimed = (!gives_way).then(|| self.journal.claim(name, member)).transpose();
-            // Without a store the call cannot be recorded either.
-            let mark = claimed.unwrap_or_else(|error| {
-                let cause = format!("its change to {name:?} could not be recorded: {error}");
-                self.objection.get_or_insert(Objection::Irreversible(cause));
-                None
-            });
-            self.end_lease(name);
+            if !gives_way {
+                // Without a store the call cannot be recorded either.
+                let mark = self.journal.claim(name, member).unwrap_or_else(|error| {
+                    let cause = format!("its change to {name:?} could not be recorded: {error}");
+                    self.objection.get_or_insert(Objection::Irreversible(cause));
+                    PathBuf::new()
+                });
+                let made_at = Instant::now();
+                claim.get_or_insert_with(|| Claim { thread: None, made_at, mark }).made_at =
+                    made_at;
+                self.end_lease(name);
+            }
+            let near = if is_directory { self.journal.claimants(name) } else { Vec::new() };
             let testimony = ask(self);
+            if is_final(self, &testimony) {
+                return (None, testimony);
+            }
             let is_kin = |other: &u32| self.origin.iter().any(|origin| origin.kin.contains(other));
-            let rival = testimony.claimants().filter(|it| *it != member && is_kin(it)).min();
-            if rival.is_none() && !gives_way {
-                self.claims.extend(mark.map(|mark| Claim {
-                    thread,
-                    made_at: Instant::now(),
-                    mark,
-                }));
-                return testimony;
+            let rival =
+                testimony.claimants().chain(near).filter(|it| *it != member && is_kin(it)).min();
+            if rival.is_none() && claim.as_ref().is_some_and(|it| !it.has_lapsed()) {
+                return (claim, testimony);
             }
             gives_way = rival.is_some_and(|rival| rival < member);
-            let _ = mark.filter(|_| gives_way).map(fs::remove_file);
+            claim.take_if(|_| gives_way);
             std::thread::sleep(RETRY_DELAY);
         }
     }
 
     /// Withdraws those whose calls have run, as this thread's last one has.
     pub(super) fn withdraw_claims(&mut self, thread: u32) {
-        let is_over = |it: &mut Claim| it.thread == thread || it.made_at.elapsed() > CLAIM_AGE_MAX;
-        self.claims.extract_if(.., is_over).for_each(|claim| _ = fs::remove_file(claim.mark));
+        self.claims.retain(|claim| claim.thread != Some(thread) && !claim.has_lapsed());
+    }
+}
+
+impl Claim {
+    pub fn for_call_of(mut self, thread: u32) -> Self {
+        self.thread = Some(thread);
+        self
+    }
+
+    fn has_lapsed(&self) -> bool {
+        self.made_at.elapsed() > CLAIM_AGE_MAX
     }
 }

@@ -4,45 +4,28 @@
 //! others' calls in the kernel's place. Marks in the store say which origins have it, where its record does not.
 
 use std::ffi::OsStr;
-use std::fs::{self, File, Metadata};
+use std::fs::{self, Metadata};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use causeway_checkpoint::temporary::{Deed, JournalRecord, UNKNOWN};
-use causeway_watch::Amendment;
+use causeway_checkpoint::temporary::{Deed, JournalRecord};
 
 use super::Guard;
 use crate::counted::PathHash;
 use crate::journal::identity;
 use crate::origin::site_of;
-
-const RETRY_DELAY: Duration = Duration::from_millis(1);
-
-/// An origin's number follows one of these in the name of a mark.
-const HAS: &str = "has-";
-const LACKS: &str = "lacks-";
+use crate::users::Users;
 
 impl Guard {
-    /// Where the marks of this very directory are. A rollback begins them afresh.
-    fn marks(&self, name: &Path, status: &Metadata) -> Option<PathBuf> {
-        let (timeline, (inode, birth)) = (self.plan.timeline, identity(status));
-        Some(self.journal.place(name)?.with_file_name(format!("users-{timeline}-{inode}-{birth}")))
-    }
-
-    fn is_marked(&self, (name, status): (&Path, &Metadata), kind: &str, origin: u64) -> bool {
-        self.marks(name, status).is_some_and(|marks| marks.join(format!("{kind}{origin}")).exists())
+    fn users(&self, name: &Path, status: &Metadata) -> Option<Users> {
+        self.journal.users(name, status, self.plan.timeline)
     }
 
     /// Notes whether the rank's origin has this directory.
     pub(super) fn mark(&self, name: &Path, has_it: bool) -> io::Result<()> {
         self.journal.make_store(name)?;
-        let marks = self.marks(name, &name.symlink_metadata()?).ok_or(io::ErrorKind::NotFound)?;
-        let mark = |kind| marks.join(format!("{kind}{}", self.origin_number(name)));
-        fs::create_dir_all(&marks)?;
-        File::create(mark(if has_it { HAS } else { LACKS }))?;
-        let _ = fs::remove_file(mark(if has_it { LACKS } else { HAS }));
-        Ok(())
+        let users = self.users(name, &name.symlink_metadata()?).ok_or(io::ErrorKind::NotFound)?;
+        users.set(self.origin_number(name), has_it)
     }
 
     /// The record of a file that would not be here without a stranger.
@@ -55,10 +38,9 @@ impl Guard {
 
     /// Whether the name is here only for a stranger's sake, as far as this node knows.
     fn is_foreign(&self, name: &Path, status: &Metadata) -> bool {
-        let is_marked = |kind| self.is_marked((name, status), kind, self.origin_number(name));
-        match status.is_dir() {
-            true if is_marked(HAS) => false,
-            true if is_marked(LACKS) => true,
+        let users = status.is_dir().then(|| self.users(name, status)).flatten();
+        match users.and_then(|users| users.get(self.origin_number(name))) {
+            Some(has_it) => !has_it,
             _ => {
                 self.strangers_record(name, status).is_some()
                     && !self.carried.contains(&PathHash::of(name))
@@ -102,62 +84,9 @@ impl Guard {
     }
 
     pub(super) fn strangers_have(&self, name: &Path, status: &Metadata) -> bool {
-        let own = format!("{HAS}{}", self.origin_number(name));
-        let is_other = |mark: &str| mark.starts_with(HAS) && mark != own;
-        let marks = self.marks(name, status).and_then(|marks| marks.read_dir().ok());
-        let is_kept = |record: JournalRecord| !self.is_marked((name, status), LACKS, record.origin);
-        marks
-            .into_iter()
-            .flatten()
-            .flatten()
-            .any(|it| it.file_name().to_str().is_some_and(is_other))
-            || self.strangers_record(name, status).is_some_and(is_kept)
+        let stranger = self.strangers_record(name, status).map(|record| record.origin);
+        self.users(name, status).is_some_and(|it| it.has_others(self.origin_number(name), stranger))
             || self.has_foreign_names(name)
-    }
-
-    /// The keepers of a node make and remove directories in turn.
-    fn take_turn(&self, name: &Path) -> Option<File> {
-        let store = File::open(self.journal.make_store(name).ok()?).ok()?;
-        store.lock().ok().map(|()| store)
-    }
-
-    pub(super) fn before_mkdir(&mut self, thread: u32, name: &Path) {
-        loop {
-            let turn = self.take_turn(name);
-            let is_pending = |text: Vec<u8>| {
-                let is_strangers =
-                    |it: JournalRecord| it.identity == UNKNOWN && self.is_strangers(&it, name);
-                JournalRecord::parse(&text).is_some_and(is_strangers) && self.journal.is_fresh(name)
-            };
-            match self.status(name) {
-                Some(status) if status.is_dir() => {
-                    let is_new = self.is_foreign(name, &status);
-                    let marked = self.mark(name, true);
-                    return self.amendment = is_new.then_some(Amendment::Outcome(marked));
-                }
-                None if self.journal.read(name).is_some_and(is_pending) => drop(turn),
-                // It may have been made since the first look.
-                _ if name.is_dir() && !name.is_symlink() => continue,
-                _ => return self.before_making(thread, name),
-            }
-            std::thread::sleep(RETRY_DELAY);
-        }
-    }
-
-    /// The keeper makes the call itself, or a stranger could come to rely on the directory before it ran.
-    pub(super) fn before_rmdir(&mut self, thread: u32, name: &Path) {
-        let _turn = self.take_turn(name);
-        if !self.status(name).is_some_and(|status| status.is_dir()) {
-            return;
-        }
-        self.before_removal(thread, name);
-        // A removal that no rollback can undo must first be told, and so is left to the kernel.
-        if self.objection.is_none()
-            || self.status(name).is_some_and(|it| self.strangers_have(name, &it))
-        {
-            self.amendment = Some(Amendment::Outcome(self.remove_directory(name)));
-            self.finish_calls(|other| other == thread);
-        }
     }
 
     /// Removes it for the rank's origin, and for good if no other has it.
@@ -165,7 +94,7 @@ impl Guard {
         let status = name.symlink_metadata()?;
         if !self.strangers_have(name, &status) {
             fs::remove_dir(name)?;
-            let _ = self.marks(name, &status).map(fs::remove_dir_all);
+            self.users(name, &status).into_iter().for_each(Users::discard);
             Ok(())
         } else if name.read_dir()?.flatten().any(|entry| self.is_visible(&entry.path())) {
             Err(rustix::io::Errno::NOTEMPTY.into())

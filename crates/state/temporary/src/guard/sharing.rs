@@ -1,13 +1,15 @@
 //! Stops a rank that uses a name across a parting or a meeting: one that the ranks it began with, or a job script,
 //! have a file under on another node, or under which a rank from elsewhere has a file here.
 
+mod directories;
+
 use std::collections::HashSet;
-use std::fs::{DirBuilder, Metadata};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::Metadata;
 use std::path::Path;
 
-use causeway_checkpoint::temporary::{Deed, JournalRecord};
+use causeway_checkpoint::temporary::{Deed, JournalRecord, Site};
 use causeway_watch::{Amendment, Intent, Naming, RemoteEntry};
+use rustix::io::Errno;
 
 use super::{Guard, Objection, stayed};
 use crate::Origin;
@@ -16,7 +18,7 @@ use crate::counted::{Kind, PathHash, version};
 use crate::journal::identity;
 use crate::left_behind::Need;
 use crate::origin::{site_number, site_of};
-use crate::testimony::{Found, Testimony, Topic, digest, way};
+use crate::testimony::{Found, Sighting, Testimony, Topic, digest, way};
 
 /// The names of the library's own thread, which looks at a rank's files for its image.
 const LIBRARY_THREAD: [&[u8]; 2] = [b"causeway\n", b"causeway-frozen\n"];
@@ -78,9 +80,7 @@ impl Guard {
         // Its kin are stopped before they make a name that the rank has written, so its own files need no question.
         let is_in_doubt = match &status {
             Some(status) if status.is_dir() => {
-                self.lists(call, name, need)
-                    || self.owner_of(name).is_some()
-                    || self.is_foreign_directory(name)
+                need == Need::Listing && !self.is_common(name) || self.is_foreign_directory(name)
             }
             Some(_) if writer.is_none() => need != Need::Vacancy || reads(call, need),
             _ => writer != Some(self.plan.member),
@@ -89,6 +89,12 @@ impl Guard {
             true => self.inquire(call, (&root, name), need, writer)?,
             false => Vec::new(),
         };
+        if let Intent::RenameTo(new) | Intent::RenameToFree(new) = &call.intent
+            && need == Need::Content
+            && status.is_some_and(|status| status.is_dir())
+        {
+            self.before_renaming_directory(name, new);
+        }
         if need == Need::Listing {
             let is_needed = !added.is_empty() || self.has_foreign_names(name);
             self.listed = name.into();
@@ -98,12 +104,14 @@ impl Guard {
         if makes_file && self.is_foreign_directory(name) { Err(met(name)) } else { Ok(()) }
     }
 
-    /// Whether the call's outcome depends on the names in this directory.
-    fn lists(&self, call: &Naming, name: &Path, need: Need) -> bool {
-        let is_filled = || name.read_dir().is_ok_and(|mut entries| entries.next().is_some());
-        !self.is_common(name)
-            && (need == Need::Listing
-                || call.intent == Intent::Remove && !name.is_symlink() && is_filled())
+    /// That of the temporary directory which holds this name.
+    pub(super) fn site(&self, name: &Path) -> Option<Site> {
+        site_of(self.plan.directories.root_of(name)?)
+    }
+
+    pub(super) fn ask(&self, inquiry: Inquiry) -> Testimony {
+        let site = self.site(inquiry.topic.path.as_ref());
+        self.plan.agent.ask::<Testimony>(&Request::Inquire(inquiry.into())).apart_from(site)
     }
 
     /// Whether a stranger's file is still what the rank's own image held. If so, nobody may change it from here on,
@@ -117,12 +125,12 @@ impl Guard {
     fn hear(
         &mut self,
         call: &Naming,
-        (root, name): (&Path, &Path),
+        name: &Path,
         need: Need,
         (origin, writer): (&Origin, Option<u32>),
     ) -> Testimony {
         let is_directory = name.symlink_metadata().is_ok_and(|status| status.is_dir());
-        let lists = is_directory && self.lists(call, name, need);
+        let lists = need == Need::Listing;
         // The census has let this node's own file stand in for one that stayed, by its size and time.
         let stands_in = self.left_behind.kind_of(name) == Some(Kind::File)
             && reads(call, need)
@@ -130,23 +138,25 @@ impl Guard {
             && self.compared.insert(PathHash::of(name));
         let digest = stands_in.then(|| digest(name).ok()).flatten();
         let has_way = name.parent().is_some_and(Path::is_dir);
-        let request = Request::Inquire(Box::new(Inquiry {
+        let inquiry = Inquiry {
             origin: origin.clone(),
-            topic: Topic { path: name.into(), lists, digest },
-            writer: if is_directory { self.owner_of(name).filter(|_| !lists) } else { writer },
+            topic: Topic { path: name.into(), lists, digest, timeline: self.plan.timeline },
+            writer,
             needs_origin: reads(call, need) || is_directory || !has_way,
             may_lease: !lists && digest.is_none() && has_way,
-        }));
-        let ask =
-            |this: &Self| this.plan.agent.ask::<Testimony>(&request).apart_from(site_of(root));
-        let makes = matches!(need, Need::Way | Need::Vacancy);
-        let mut testimony =
-            if makes && !is_directory { self.claim((call.thread, name), ask) } else { ask(self) };
+            is_urgent: has_way && is_like_mkstemp(call, name),
+        };
+        let ask = |this: &Self| this.ask(inquiry.clone());
+        let makes_file = matches!(need, Need::Way | Need::Vacancy) && !call.is_for_directory;
+        let (claim, testimony) = match makes_file && !is_directory {
+            true => self.claim(name, false, ask, |_, _| false),
+            false => (None, ask(self)),
+        };
+        self.claims.extend(claim.map(|claim| claim.for_call_of(call.thread)));
         if lists {
-            self.sweep_in(name, &testimony);
-        }
-        if need != Need::Listing && self.sweep(name, &testimony) && makes && is_directory {
-            testimony = self.claim((call.thread, name), ask);
+            self.sweep_in(name, &testimony)
+        } else {
+            self.sweep(name, &testimony)
         }
         testimony
     }
@@ -161,13 +171,26 @@ impl Guard {
     ) -> Result<Vec<RemoteEntry>, Objection> {
         let Some(origin) = self.origin.clone() else { return Ok(Vec::new()) };
         let (lists, testimony) =
-            (need == Need::Listing, self.hear(call, (root, name), need, (&origin, writer)));
+            (need == Need::Listing, self.hear(call, name, need, (&origin, writer)));
         if testimony.is_unlike_on(origin.node) {
             return Err(stayed(name, need));
         }
         let ours = Found::at(name);
         let theirs = ours.and(writer).and_then(|it| testimony.with_member(it, PathHash::of(name)));
-        if let Some(theirs) = theirs {
+        let is_written = |it: &Sighting| {
+            it.name == PathHash::of(name)
+                && !it.is_staged()
+                && matches!(it.found, Found::File { .. })
+        };
+        if call.intent == Intent::Remove
+            && !call.is_for_directory
+            && (theirs.is_some() || testimony.binding(&origin, self.plan.member).any(is_written))
+        {
+            if self.remove_elsewhere(name, false) && ours.is_none() {
+                self.amendment = Some(Amendment::Outcome(Ok(())));
+            }
+            return Ok(Vec::new());
+        } else if let Some(theirs) = theirs {
             let is_harmless = match need {
                 _ if matches!(call.intent, Intent::Look | Intent::List) => theirs == ours,
                 Need::Way => theirs.is_none(),
@@ -184,11 +207,21 @@ impl Guard {
             let hash = PathHash::of(step);
             for sighting in binding.extract_if(.., |it| it.name == hash) {
                 let is_alike = match (sighting.found, Found::at(step)) {
-                    (Found::Directory { .. }, Some(Found::Directory { .. })) => {
-                        !self.is_foreign_directory(step) || self.mark(step, true).is_ok()
+                    (Found::Directory { .. }, Some(Found::Directory { .. }))
+                        if !self.is_foreign_directory(step) =>
+                    {
+                        true
                     }
-                    (Found::Directory { mode }, None) if sighting.is_users => {
-                        self.make_directory(step, mode, sighting.owner())
+                    (Found::Directory { .. }, _)
+                        if step == name && call.is_for_directory && call.intent == Intent::Make =>
+                    {
+                        self.amendment = Some(Amendment::Outcome(Err(Errno::EXIST.into())));
+                        true
+                    }
+                    (Found::Directory { mode }, None | Some(Found::Directory { .. }))
+                        if sighting.is_users =>
+                    {
+                        self.copy_directory(step, mode, sighting).is_ok()
                     }
                     // Its writer would go on with a file that should be gone.
                     _ if step == name && discards => sighting.is_staged(),
@@ -231,16 +264,18 @@ impl Guard {
             self.listed
         )
     }
+}
 
-    /// It stays its owner's, and so goes when that has removed its own.
-    fn make_directory(&mut self, path: &Path, mode: u32, owner: Option<u32>) -> bool {
-        if DirBuilder::new().mode(mode).create(path).is_ok()
-            && let Ok(status) = path.metadata()
-        {
-            self.note_for(owner.unwrap_or(self.plan.member), path, Deed::Placed, identity(&status));
-        }
-        path.is_dir()
-    }
+/// Whether the call wants a private file under a name that may well be random. Another rank is so unlikely to have
+/// that name that it is not worth waiting through a cut for.
+fn is_like_mkstemp(call: &Naming, name: &Path) -> bool {
+    const RANDOM_CHARACTERS_MIN: usize = 6;
+    let last = name.file_name().unwrap_or_default().as_encoded_bytes();
+    let mut words = last.split(|byte| !byte.is_ascii_alphanumeric() && *byte != b'_');
+    call.intent == Intent::Make
+        && !call.is_for_directory
+        && words.any(|word| word.len() >= RANDOM_CHARACTERS_MIN)
+        && Naming::mode_asked_by(call.thread) == Some(0o600)
 }
 
 /// Whether the call uses what the name holds, and does not only replace it, remove it or want it free.

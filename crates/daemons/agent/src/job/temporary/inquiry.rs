@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use causeway_membership::{Job, Phase};
-use causeway_temporary::{Inquiry, Testimony};
+use causeway_temporary::{Inquiry, Removal, Testimony};
 use causeway_wire::{Change, DomainId, Lane, MemberId, NodeId, codec};
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
@@ -27,7 +27,7 @@ pub type Silent = RefCell<BTreeSet<NodeId>>;
 
 impl LocalJob {
     pub async fn inquire(self: &Rc<Self>, inquiry: Inquiry) -> Testimony {
-        let Inquiry { origin, topic, writer, needs_origin, may_lease } = inquiry;
+        let Inquiry { origin, topic, writer, needs_origin, may_lease, is_urgent } = inquiry;
         let job = self.replica().await;
         let (own, seats) = (self.node.follower.node(), seats(&job, &origin.kin));
         let mut nodes: BTreeSet<_> =
@@ -47,8 +47,12 @@ impl LocalJob {
             let ticket = (node == origin.node).then(|| origin.ticket.clone());
             let (roots, wants_lease) = (origin.sites.clone(), round.is_some());
             let question = NameQuestion { ticket, roots, topic: topic.clone(), wants_lease };
-            let (report, is_leased) =
-                self.ask_while_there(node, Question::Name(question.into())).await?;
+            let mut reach = self.node.mesh.reach();
+            let cut = reach.wait_for(|reach| reach.unreachable.contains(&node.domain()));
+            let (report, is_leased) = tokio::select! {
+                answer = self.ask_while_there(node, Question::Name(question.into())) => answer?,
+                true = async { cut.await.is_ok() }, if is_urgent => return None,
+            };
             if let Some(round) = round.filter(|_| is_leased) {
                 leases.borrow_mut().keep(round, node, &topic.path, &report);
             }
@@ -56,6 +60,33 @@ impl LocalJob {
         };
         let reports = join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect();
         Testimony { seats, reports }
+    }
+
+    /// Says whether any of the other nodes that run the rank's kin had the name.
+    pub async fn remove_elsewhere(self: &Rc<Self>, removal: Removal) -> bool {
+        // A mover may have read the name, and be about to put it on its target. The move may need the remover to stop.
+        let is_calm = |job: &Job| {
+            let seats = seats(job, &removal.origin.kin);
+            job.attempt().is_none_or(|attempt| attempt.is_decided())
+                || seats.values().all(|nodes| nodes.len() == 1)
+                || seats.get(&removal.member).is_some_and(|nodes| nodes.len() > 1)
+        };
+        let mut was_there = false;
+        loop {
+            let job = self.replica_when(is_calm).await;
+            let seated = seats(&job, &removal.origin.kin);
+            let mut nodes: BTreeSet<_> = seated.values().flatten().copied().collect();
+            nodes.remove(&self.node.follower.node());
+            let ask = async |node| {
+                let members = seated.iter().filter(|(_, nodes)| nodes.contains(&node));
+                let members = members.map(|(&member, _)| member).collect();
+                self.ask_while_there(node, Question::Remove(removal.clone().into(), members)).await
+            };
+            was_there |= join_all(nodes.into_iter().map(ask)).await.contains(&Some(true));
+            if seats(&*self.replica().await, &removal.origin.kin) == seated {
+                return was_there;
+            }
+        }
     }
 
     /// Ends a lease that this node has granted.

@@ -1,0 +1,180 @@
+//! Keeps a directory one thing for ranks that began on one node, though each of their nodes may have a copy.
+//!
+//! It exists while any copy does. So it is made, copied and removed only under a claim, and removed on all their nodes.
+//! The keeper makes these calls itself, since it would not learn when the kernel had.
+
+use std::fs::{self, DirBuilder};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use causeway_checkpoint::temporary::Deed;
+use causeway_watch::{Amendment, Naming};
+use rustix::fs::{Access, Mode};
+use rustix::io::Errno;
+
+use crate::Guard;
+use crate::agent::{Inquiry, Request};
+use crate::counted::PathHash;
+use crate::journal::identity;
+use crate::testimony::Sighting;
+use crate::{Removal, Testimony, Topic};
+
+impl Guard {
+    /// What the nodes of the rank's kin have at this name, or in it.
+    fn ask_kin(&self, name: &Path, lists: bool) -> Testimony {
+        let Some(origin) = self.origin.clone() else { return Testimony::default() };
+        let topic = Topic { path: name.into(), lists, digest: None, timeline: self.plan.timeline };
+        self.ask(Inquiry {
+            origin,
+            topic,
+            writer: None,
+            needs_origin: false,
+            may_lease: !lists && name.parent().is_some_and(Path::is_dir),
+            is_urgent: false,
+        })
+    }
+
+    /// What the rank's kin have made, of the names that the testimony tells of.
+    fn made_by_kin<'a>(&'a self, testimony: &'a Testimony) -> impl Iterator<Item = &'a Sighting> {
+        let binding =
+            self.origin.iter().flat_map(|origin| testimony.binding(origin, self.plan.member));
+        binding.filter(|sighting| !sighting.is_staged())
+    }
+
+    fn is_elsewhere(&self, name: &Path, testimony: &Testimony) -> bool {
+        self.made_by_kin(testimony).any(|it| it.name == PathHash::of(name))
+    }
+
+    fn is_here(&self, name: &Path) -> bool {
+        name.symlink_metadata().is_ok() && !self.is_foreign_directory(name)
+    }
+
+    /// Gives this node a directory that another was seen to have, unless that has been removed since.
+    pub(super) fn copy_directory(
+        &mut self,
+        name: &Path,
+        mode: u32,
+        sighting: &Sighting,
+    ) -> io::Result<()> {
+        let mut claim = None;
+        if !sighting.is_staged() {
+            let testimony;
+            (claim, testimony) =
+                self.claim(name, true, |this| this.ask_kin(name, false), |_, _| false);
+            if !self.is_elsewhere(name, &testimony) {
+                return Ok(());
+            }
+        }
+        let _held = (claim, self.journal.take_turn(name));
+        match DirBuilder::new().mode(mode).create(name) {
+            Ok(()) => name.metadata().map(|it| self.note(name, Deed::Placed, identity(&it))),
+            Err(_) if name.is_dir() => self.mark(name, true),
+            failure => failure,
+        }
+    }
+
+    pub(in crate::guard) fn before_mkdir(&mut self, thread: u32, name: &Path) {
+        if self.amendment.is_some() {
+            return;
+        }
+        // Those that wait for a lock must not keep its holder from claiming it.
+        let is_taken = |this: &Self, testimony: &Testimony| {
+            this.is_here(name) || this.is_elsewhere(name, testimony)
+        };
+        let ask = |this: &Self| this.ask_kin(name, false);
+        let (claim, testimony) = if self.is_here(name) {
+            Default::default()
+        } else {
+            self.claim(name, true, ask, is_taken)
+        };
+        let _turn = self.journal.take_turn(name);
+        let outcome = if claim.is_none() || is_taken(self, &testimony) {
+            // A stranger must not remove what the rank is told that it has.
+            let _ = (self.is_here(name) && name.is_dir()).then(|| self.mark(name, true));
+            Err(Errno::EXIST.into())
+        } else if name.is_dir() {
+            self.mark(name, true)
+        } else {
+            self.before_making(thread, name);
+            mkdir_as(thread, name)
+        };
+        self.finish_calls(|other| other == thread);
+        self.amendment = Some(Amendment::Outcome(outcome));
+    }
+
+    pub(in crate::guard) fn before_rmdir(&mut self, thread: u32, name: &Path) {
+        if !self.status(name).is_some_and(|status| status.is_dir()) {
+            return;
+        }
+        let (_claim, testimony) =
+            self.claim(name, true, |this| this.ask_kin(name, false), |_, _| false);
+        let has_copies = testimony.may_have(PathHash::of(name));
+        let testimony = if has_copies { self.ask_kin(name, true) } else { Testimony::default() };
+        self.sweep_in(name, &testimony);
+        let way: Vec<_> = name.ancestors().map(PathHash::of).collect();
+        let is_filled = self.made_by_kin(&testimony).any(|it| !way.contains(&it.name))
+            || name
+                .read_dir()
+                .into_iter()
+                .flatten()
+                .flatten()
+                .any(|it| self.is_visible(&it.path()));
+        if let Err(error) =
+            may_change_parent(name).and(if is_filled { Err(Errno::NOTEMPTY) } else { Ok(()) })
+        {
+            return self.amendment = Some(Amendment::Outcome(Err(error.into())));
+        }
+        if has_copies {
+            self.remove_elsewhere(name, true);
+        }
+        let _turn = self.journal.take_turn(name);
+        self.before_removal(thread, name);
+        // A removal that no rollback can undo must first be told, and so is left to the kernel.
+        if self.objection.is_none()
+            || self.status(name).is_some_and(|it| self.strangers_have(name, &it))
+        {
+            self.amendment = Some(Amendment::Outcome(self.remove_directory(name)));
+            self.finish_calls(|other| other == thread);
+        }
+    }
+
+    /// The copies of a directory that is renamed would keep its old name taken.
+    pub(super) fn before_renaming_directory(&mut self, old: &Path, new: &Path) {
+        let (new, roots) = (self.resolve(new, false), &self.plan.directories);
+        let may_succeed = roots.root_of(old) == roots.root_of(&new)
+            && self.is_free(&new)
+            && new.parent().is_some_and(|parent| parent.is_dir() && !parent.starts_with(old));
+        if may_succeed && self.ask_kin(old, false).may_have(PathHash::of(old)) {
+            self.remove_elsewhere(old, true);
+        }
+    }
+
+    /// Says whether any node of the rank's kin had the name.
+    pub(super) fn remove_elsewhere(&self, name: &Path, is_directory: bool) -> bool {
+        let Some(origin) = self.origin.clone() else { return false };
+        let (member, timeline, site) = (self.plan.member, self.plan.timeline, self.site(name));
+        let removal = Removal { origin, member, timeline, path: name.into(), is_directory, site };
+        self.plan.agent.ask(&Request::Remove(removal.into()))
+    }
+}
+
+/// In a job's user namespace a keeper has rights that its rank lacks, and `access` leaves those out.
+fn may_change_parent(name: &Path) -> rustix::io::Result<()> {
+    rustix::fs::access(name.parent().unwrap_or(name), Access::WRITE_OK | Access::EXEC_OK)
+}
+
+/// No other thread of a keeper makes files, so it can borrow the caller's umask.
+fn mkdir_as(thread: u32, name: &Path) -> io::Result<()> {
+    may_change_parent(name)?;
+    let status = fs::read(format!("/proc/{thread}/status"))?;
+    let status = String::from_utf8_lossy(&status);
+    let mask = status
+        .lines()
+        .find_map(|line| u32::from_str_radix(line.strip_prefix("Umask:")?.trim(), 8).ok());
+    let mode = Naming::mode_asked_by(thread).ok_or(Errno::INTR)?;
+    let own = rustix::process::umask(Mode::from_raw_mode(mask.ok_or(Errno::SRCH)?));
+    let made = DirBuilder::new().mode(mode).create(name);
+    rustix::process::umask(own);
+    made
+}
