@@ -111,8 +111,8 @@ itself written the file that is there. That is sound since it asked when it made
 | Ask afterwards, and fail the job on a clash | Both winners have acted by then, and a lock that was held briefly is missed |
 | A lease on each directory | Neighbours that both make scratch files would take it from each other at every call |
 
-Two that ask at once would both hear "absent". So a keeper first leaves a claim on its own node, and the higher member gives way. A directory that only another node has is made here as its owner's, and goes when the owner's has,
-as does any file that a mover left. Otherwise a rank that once lost `mkdir lock` would lose it for ever.
+Two that ask at once would both hear "absent". So a keeper first leaves a claim on its own node, and the higher member gives way.
+[Directories](a-directory-of-parted-ranks.md) need more than that. And the first way above came back for one purpose: such a call still asks, but does not wait through a cut.
 
 ### A name that is looked for at every step
 

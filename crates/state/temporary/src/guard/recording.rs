@@ -165,10 +165,7 @@ impl Guard {
     }
 
     pub(super) fn note(&mut self, name: &Path, deed: Deed, identity: (u64, u64)) {
-        self.note_for(self.plan.member, name, deed, identity);
-    }
-
-    pub(super) fn note_for(&mut self, member: u32, name: &Path, deed: Deed, identity: (u64, u64)) {
+        let member = self.plan.member;
         let (timeline, since, may_race) = (self.plan.timeline, self.since, self.may_make_file);
         let (origin, path) = (self.origin_number(name), name.as_os_str().as_bytes());
         // The node may die before the call runs, and a rollback must then still know the file that has the name.
