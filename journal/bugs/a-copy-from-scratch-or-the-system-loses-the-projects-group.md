@@ -17,4 +17,9 @@ It showed in 3 of 3 runs, and the control is right. **It is a regression:** on t
 The fix that caused it stays, since the bug before was worse: `sed -i` and `gzip` lost the group of any file outside a set-group-id directory.
 
 Ignoring a `chown` that names the rank's own user and group would mend both cases here. It was not taken, because it is a guess: `cp -p` of a file that really has the primary group makes the same call, and its copy would then be open to the project.
-The sound fix is the tester's: the view must show other users' files as theirs, and temporary files must remember a group.
+
+The system's files [are mended](a-copy-of-a-system-file-loses-the-projects-group.md), and the script is wrong only for `restart.gz`. Temporary files must remember a group. That was not tried; by reading, it takes:
+
+- A place for it. `cp -a` and `mv` would copy an extended attribute to home, so it belongs in the keeper, and in what a move or a snapshot carries.
+- A way to send `stat` to the keeper. A local file has no block size to mark, and a permit's table of inodes is consulted for paths, not descriptors.
+- The user's groups at home, since a `chown` to any other must fail.

@@ -12,6 +12,7 @@ use super::forwarded::name_at_home;
 use super::holds::Confirmation;
 use super::lookup::stat_in;
 use super::numbers::NUMBERS_ATTRIBUTE;
+use super::replies::group_attribute;
 use super::volume::Volume;
 use super::waits::WAITS_ATTRIBUTE;
 use crate::protocol::{Answer, Group, Handle, Outcome, Request, Target, Time};
@@ -99,10 +100,7 @@ impl Volume {
         }
         if text == GROUP {
             return self.describe(self.horizon(thread), number, |outcome| {
-                then(stat_in(outcome).map(|stat| {
-                    let group = stat.group.into_iter().flat_map(u32::to_ne_bytes);
-                    Answer::Bytes(stat.number().to_ne_bytes().into_iter().chain(group).collect())
-                }))
+                then(stat_in(outcome).map(|stat| group_attribute(&stat)))
             });
         }
         // The kernel itself asks before it cuts or writes a file. No program has capabilities on this mount.

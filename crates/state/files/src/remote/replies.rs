@@ -51,6 +51,12 @@ pub fn attributes(stat: &Stat) -> FileAttr {
     }
 }
 
+/// The value of [`GROUP`](causeway_watch::mounted::GROUP).
+pub fn group_attribute(stat: &Stat) -> Answer {
+    let group = stat.group.into_iter().flat_map(u32::to_ne_bytes);
+    Answer::Bytes(stat.number().to_ne_bytes().into_iter().chain(group).collect())
+}
+
 /// A directory that home may lack, on the way to one of this node's own.
 pub fn waypoint(path: &Path) -> Stat {
     let inode = BuildHasherDefault::<DefaultHasher>::default().hash_one(path);

@@ -7,7 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use causeway_watch::mounted::LOCK_DIRECTORY;
+use causeway_watch::mounted::{GROUP, LOCK_DIRECTORY};
 use fuser::{
     AccessFlags, Errno, FileHandle, FileType, FopenFlags, Generation, INodeNo, IoctlFlags,
     KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate,
@@ -22,7 +22,7 @@ use super::{Node, View};
 use crate::protocol::{Answer, Lock, Stat};
 use crate::remote::filesystem::Filesystem;
 use crate::remote::locks::directory_lock;
-use crate::remote::replies::{attributes, done, errno, extended, kind, waypoint};
+use crate::remote::replies::{attributes, done, errno, extended, group_attribute, kind, waypoint};
 use crate::sight::{Change, Query};
 
 #[derive(Clone)]
@@ -442,9 +442,12 @@ impl fuser::Filesystem for ViewFilesystem {
     }
 
     fn getxattr(&self, caller: &Caller, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
-        match self.is_target(ino) {
-            true => self.targets.getxattr(caller, ino, name, room, reply),
-            false => reply.error(Errno::ENODATA),
+        match self.node(ino) {
+            None => self.targets.getxattr(caller, ino, name, room, reply),
+            Some((path, node)) if name == GROUP => {
+                extended((reply, room), Ok(group_attribute(&stat_of(&path, &node))))
+            }
+            Some(_) => reply.error(Errno::ENODATA),
         }
     }
 

@@ -15,7 +15,9 @@ pub fn stat_of(path: &Path, node: &Node) -> Stat {
             *stat,
             BuildHasherDefault::<DefaultHasher>::default().hash_one((stat.version(), cargo)),
         ),
-        Node::Copy(stat, _) | Node::Own(stat) => (*stat, number(Some(stat.version()))),
+        Node::Copy(stat, _) => (*stat, number(Some(stat.version()))),
+        // The node's groups mean nothing at home.
+        Node::Own(stat) => (Stat { group: None, ..*stat }, number(Some(stat.version()))),
         Node::Directory(stat) => (*stat, number(None)),
         Node::Link(contents) => {
             let link =
@@ -24,5 +26,5 @@ pub fn stat_of(path: &Path, node: &Node) -> Stat {
         }
         Node::Target => unreachable!("targets have their own volume"),
     };
-    Stat { device: 0, inode, group: None, ..stat }
+    Stat { device: 0, inode, ..stat }
 }
