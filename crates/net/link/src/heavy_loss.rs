@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use crate::congestion::LOSS_MAX;
-use crate::datagram::Arrivals;
 
 /// Loss is judged over at least this long, and this many datagrams.
 const SPAN_MIN: Duration = Duration::from_millis(750);
@@ -14,27 +13,34 @@ const DATAGRAMS_MIN: u64 = 40;
 /// A link that looks for its rate can overflow the path for one span.
 const HEAVY_SPANS_MIN: u32 = 2;
 
+/// Counts of a path's datagrams, or of TCP's segments, since some start.
+#[derive(Clone, Copy, Default)]
+pub struct Tally {
+    pub sent: u64,
+    pub arrived: u64,
+}
+
 #[derive(Default)]
 pub struct HeavyLoss {
     /// The report with which the present span began, and when it came.
-    first: (Arrivals, Duration),
+    first: (Tally, Duration),
     heavy_spans: u32,
 }
 
 impl HeavyLoss {
-    pub fn report(&mut self, arrivals: Arrivals, now: Duration) {
+    pub fn report(&mut self, tally: Tally, now: Duration) {
         let (first, since) = self.first;
-        let sent = arrivals.expected - first.expected;
+        let sent = tally.sent - first.sent;
         if sent < DATAGRAMS_MIN || now < since + SPAN_MIN {
             return;
         }
-        let received = arrivals.datagrams.saturating_sub(first.datagrams);
+        let received = tally.arrived.saturating_sub(first.arrived);
         let share_lost = 1.0 - received as f64 / sent as f64;
         // An avoided link carries few datagrams, and some of its spans are lucky.
         let share_max = if self.is_lasting() { LOSS_MAX / 3.0 } else { LOSS_MAX };
         self.heavy_spans =
             if share_lost > share_max { self.heavy_spans.saturating_add(1) } else { 0 };
-        self.first = (arrivals, now);
+        self.first = (tally, now);
     }
 
     pub fn is_lasting(&self) -> bool {
@@ -48,13 +54,13 @@ mod tests {
 
     /// The verdict after each second, in which 100 datagrams leave and so many are lost.
     fn verdicts<const N: usize>(losses: [u64; N]) -> [bool; N] {
-        let (mut loss, mut arrivals, mut now) =
-            (HeavyLoss::default(), Arrivals::default(), Duration::ZERO);
+        let (mut loss, mut tally, mut now) =
+            (HeavyLoss::default(), Tally::default(), Duration::ZERO);
         losses.map(|lost| {
             now += Duration::from_secs(1);
-            arrivals.expected += 100;
-            arrivals.datagrams += 100 - lost;
-            loss.report(arrivals, now);
+            tally.sent += 100;
+            tally.arrived += 100 - lost;
+            loss.report(tally, now);
             loss.is_lasting()
         })
     }

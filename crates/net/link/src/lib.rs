@@ -18,4 +18,5 @@ mod receiver;
 mod sender;
 
 pub use datagram::{Channel, DATAGRAM_BYTES_MIN, Violation};
+pub use heavy_loss::{HeavyLoss, Tally};
 pub use link::{ChunkSource, Link, Statistics};

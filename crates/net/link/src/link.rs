@@ -9,7 +9,7 @@ use crate::congestion::Congestion;
 use crate::datagram::{
     Arrivals, Channel, Content, HEADER_BYTES, Header, LENGTH_BYTES, Status, Violation, expand,
 };
-use crate::heavy_loss::HeavyLoss;
+use crate::heavy_loss::{HeavyLoss, Tally};
 use crate::pacer::Pacer;
 use crate::receiver::ChannelReceiver;
 use crate::sender::ChannelSender;
@@ -278,7 +278,7 @@ impl Link {
             return Ok(());
         }
         self.reported = arrivals.expected;
-        self.heavy_loss.report(arrivals, now);
+        self.heavy_loss.report(Tally { sent: arrivals.expected, arrived: arrivals.datagrams }, now);
         let age = (now.as_micros() as u32).wrapping_sub(arrivals.stamp);
         let sent_at = now.saturating_sub(Duration::from_micros(age.into()));
         for (sender, gaps) in self.senders.iter_mut().zip(&status.channels) {

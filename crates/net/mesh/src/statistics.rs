@@ -80,6 +80,7 @@ pub struct Gauges {
     pub quic_delay: Mutex<Duration>,
     /// Its last connection came to rely on TCP, so the next does not wait for QUIC.
     pub needs_stripes: AtomicBool,
+    pub tcp_loss: Mutex<crate::carrier::loss::TcpLoss>,
     rate: Mutex<Rate>,
 }
 

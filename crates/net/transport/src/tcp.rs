@@ -1,10 +1,12 @@
 //! TCP sockets, set up as Causeway's connections need them.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::LazyLock;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use causeway_link::Tally;
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::time::timeout;
@@ -118,6 +120,40 @@ pub fn tune(connection: &Connection, span: Span) {
         // Keeps an idle connection in the tables of address translators.
         let _ = socket
             .set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(Duration::from_secs(30)));
+    }
+}
+
+/// Reads the kernel's counts of a connection's segments. It must not outlive the connection.
+pub struct SegmentCounter {
+    socket: RawFd,
+    sent: u32,
+    repeated: u32,
+}
+
+impl SegmentCounter {
+    pub fn new(connection: &Connection) -> Self {
+        Self { socket: connection.get_ref().0.get_ref().as_raw_fd(), sent: 0, repeated: 0 }
+    }
+
+    /// Adds the segments of data since the last call. Each retransmission stands for one that was lost.
+    #[allow(unsafe_code)]
+    pub fn add_to(&mut self, tally: &mut Tally) -> std::io::Result<()> {
+        let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: the structure is plain numbers, and the kernel writes at most `length` bytes of it.
+        let (result, info) = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let place = (&raw mut info).cast();
+            (libc::getsockopt(self.socket, libc::SOL_TCP, libc::TCP_INFO, place, &mut length), info)
+        };
+        if result != 0 {
+            return Err(std::io::Error::last_os_error());
+        }
+        let sent = info.tcpi_data_segs_out.wrapping_sub(self.sent);
+        let repeated = info.tcpi_total_retrans.wrapping_sub(self.repeated);
+        (self.sent, self.repeated) = (info.tcpi_data_segs_out, info.tcpi_total_retrans);
+        tally.sent += u64::from(sent);
+        tally.arrived += u64::from(sent.saturating_sub(repeated));
+        Ok(())
     }
 }
 

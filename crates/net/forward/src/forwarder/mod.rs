@@ -225,7 +225,7 @@ impl Forwarder {
 
     /// Says whether a hop's carrier loses too much for bulk data, so that any other is better.
     pub fn set_lossy(&mut self, id: HopId, is_lossy: bool) {
-        if let Some(hop) = self.hops.get_mut(id) {
+        if let Some(hop) = self.hops.get_mut(id).filter(|hop| hop.is_lossy != is_lossy) {
             hop.is_lossy = is_lossy;
             self.replan(false);
         }

@@ -3,6 +3,7 @@
 //! A carrier needs two things from the rest: [`HopIo::take`] on one side and
 //! [`Inbound`](crate::inbound::Inbound) on the other.
 
+pub mod loss;
 pub mod order;
 pub mod quic;
 pub mod stripes;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use anyhow::anyhow;
 use causeway_forward::Relation;
 use causeway_transport::handshake::Connection;
+use causeway_transport::tcp::SegmentCounter;
 use causeway_wire::Lane;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -39,6 +41,7 @@ pub async fn carry(host: &Arc<Host>, hop: &Arc<HopIo>, connection: Connection) -
     ) -> BoxFuture<'a, anyhow::Error> {
         work.map(|Err(error)| error).boxed()
     }
+    let segments = SegmentCounter::new(&connection);
     let (reader, writer) = tokio::io::split(connection);
     let mut parts = FuturesUnordered::from_iter([
         hop.stop.cancelled().map(|()| anyhow!("it was replaced or refused")).boxed(),
@@ -47,6 +50,7 @@ pub async fn carry(host: &Arc<Host>, hop: &Arc<HopIo>, connection: Connection) -
         part(tcp::write(host, hop, writer, &hop.ready, &Lane::ALL, Bearer::First)),
     ]);
     if hop.relation == Relation::Wide {
+        parts.push(part(loss::watch(host, hop, segments)));
         parts.extend(hop.dialled.then(|| part(stripes::open(host, hop))));
         parts.extend((!host.tcp_only).then(|| part(quic::carry(host, hop))));
     }

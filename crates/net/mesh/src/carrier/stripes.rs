@@ -21,13 +21,14 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, ReadHalf, WriteHalf};
 use tokio::sync::Notify;
 
-use super::tcp;
+use super::{loss, tcp};
 use crate::carrier::order::Bearer;
 use crate::hop_io::HopIo;
 use crate::host::Host;
 use crate::inbound::Inbound;
 use crate::{connect, dial};
 use causeway_transport::handshake::{Connection, Purpose};
+use causeway_transport::tcp::SegmentCounter;
 
 /// QUIC's handshake on the longest link, with one lost packet. Where it works, no stripe is then dialled.
 const QUIC_HEAD_START: Duration = Duration::from_millis(600);
@@ -93,16 +94,21 @@ pub async fn carry(host: Arc<Host>, hop: Arc<HopIo>, lane: Lane, connection: Con
     let place = hop.carriers.stripes.open[lane as usize].fetch_add(1, Relaxed);
     note_need(&host, &hop);
     hop.hand_over(lane, Bearer::Stripes);
+    let watch = loss::watch(&host, &hop, SegmentCounter::new(&connection));
     let (reader, writer) = tokio::io::split(connection);
     let run = async {
         match (lane, place) {
             (Lane::Small, 0) => {
                 let ready = &hop.lane_ready[lane as usize];
                 let write = tcp::write(&host, &hop, writer, ready, &[Lane::Small], Bearer::Stripes);
-                tokio::try_join!(tcp::read(&host, &hop, reader), write)
+                tokio::try_join!(tcp::read(&host, &hop, reader), write, watch)
             }
             (Lane::Bulk, ..STRIPES) => {
-                tokio::try_join!(read(&host, &hop, reader), write(&host, &hop, writer, place))
+                tokio::try_join!(
+                    read(&host, &hop, reader),
+                    write(&host, &hop, writer, place),
+                    watch
+                )
             }
             _ => bail!("it opened too many connections for the lane {lane:?}"),
         }

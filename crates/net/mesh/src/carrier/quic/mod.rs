@@ -146,6 +146,7 @@ async fn upgrade(host: &Arc<Host>, hop: &Arc<HopIo>) -> anyhow::Result<Connectio
     };
     let _ = hop.carriers.quic.active_since.set(host.now());
     super::stripes::note_need(host, hop);
+    super::loss::forget(host, hop);
     Lane::ALL.into_iter().for_each(|lane| hop.hand_over(lane, Bearer::Quic));
     hop.ready.notify_waiters();
     Ok(connection)

@@ -1,0 +1,46 @@
+//! Finds a link on TCP lossy by its retransmissions, under the rule that holds for datagrams.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use causeway_link::{HeavyLoss, Tally};
+use causeway_transport::tcp::SegmentCounter;
+
+use crate::hop_io::HopIo;
+use crate::host::Host;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Of all of a link's connections. Heavy loss ends them often, so this outlives them.
+#[derive(Default)]
+pub struct TcpLoss {
+    tally: Tally,
+    verdict: HeavyLoss,
+}
+
+/// Counts one connection's segments, until QUIC takes over.
+pub async fn watch(
+    host: &Host,
+    hop: &HopIo,
+    mut segments: SegmentCounter,
+) -> anyhow::Result<Infallible> {
+    loop {
+        {
+            let TcpLoss { tally, verdict } = &mut *hop.gauges.tcp_loss.lock();
+            if hop.carriers.quic.is_active() {
+                break;
+            }
+            segments.add_to(tally)?;
+            verdict.report(*tally, host.now());
+            host.forward(|forwarder, _| forwarder.set_lossy(hop.id, verdict.is_lasting()));
+        }
+        tokio::time::sleep(SAMPLE_INTERVAL).await;
+    }
+    std::future::pending().await
+}
+
+/// QUIC has taken over, and judges the link afresh.
+pub fn forget(host: &Host, hop: &HopIo) {
+    *hop.gauges.tcp_loss.lock() = TcpLoss::default();
+    host.forward(|forwarder, _| forwarder.set_lossy(hop.id, false));
+}
