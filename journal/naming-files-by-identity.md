@@ -46,8 +46,18 @@ When a number passes to a new file, the kernel is told so only if the old one is
 
 A model-based tester made 205,000 random calls from three domains, with directories swapped, through 140 moves and 55 cuts and lost relays. It found no mismatch. Both seeds of `tests/files/model.rs` fail without these changes.
 
-`tests/site/boot` has still not passed whole. One run was stopped after ten minutes in an MPI-IO case on home's own NFS clients, where a collective write makes one synchronous write for each run. In a second, on a host that was four times overloaded,
-a move stayed pending before NFS was reached, and the cause was not found. A copy without that move and without the two MPI-IO runs passed on NFS 4.2 and 3.
+`tests/site/boot` has still not passed whole. Its latest runs used debug builds, on a host of 32 cores at a load of 40 to 180. No check failed, but none of them could end within its 30 minutes.
+
+| Part | Result |
+|---|---|
+| The units, and the job that moves through their restarts | Passed three times. A move that once stayed pending did not do so again |
+| MPI-IO with a hole after every third word | Each run is a synchronous write, and 5,000 took 58 s. The 280,000 of one case would take an hour, four times over. Only writing the holes back would avoid that, and it [loses others' data](bugs/collective-write-from-a-cloud-overwrites-another-writers-bytes-in-its-holes.md). So this machine has at most 400 holes for each length of run |
+| NFS 3 | All passed in 11 minutes, in a copy without the two shortest lengths of run |
+| NFS 4.2 | Passed up to the small files, which took up to 2 s each. A trace showed a steady 35 or so calls to the server a file, of 50 to 100 ms each. The moves after them were not reached |
+| A rollback of twelve kinds of change, from two clients and a cloud node | Right on both versions |
+| A cloud's links, seen from another client | Both marks lasted on both versions, and `run` offered only the user's own link. The refusal itself cannot show, since the machine's cloud nodes share its disk |
+
+The emulated kernel reads the HPET for each look at the clock. `tsc=reliable` doubled the processor time that the machine used and made nothing faster, so it was dropped.
 
 On NFS the small files of `waits.c` waited 736 and 566 times, where a local disk needs under 40. At least 200 are opens without a hold, and in that slow machine answers outlive their second. By arithmetic MITgcm's 68 reopenings
 a day would cost 4 s at 60 ms there. Under a lease on the name's family they could go ahead by path, at the price of a failed job if an outsider takes the name. That was not built.
