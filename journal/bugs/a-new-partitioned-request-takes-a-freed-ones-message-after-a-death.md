@@ -1,6 +1,6 @@
 # After a death, a new partitioned request takes the message of a freed one, and every later step gets stale data
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-new-partitioned-request-takes-a-freed-ones-message-after-a-death`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -11,3 +11,9 @@ Rank 1 receives from rank 2 and then from rank 0 in each step. Rank 2 dies, so r
 From then on each receive succeeds with the data of the step before, 19 times of 19. The status is 0, and the only trace is a line at `MPI_Finalize` about the last message.
 A plain `MPI_Recv` would take the old message too, but new partitioned requests do not in any other MPI.
 It showed in 2 of 2 runs, and the control is right. **It is a regression:** the build before (f683c38) and the last release give each step its own data.
+
+## The fix
+
+The cause was as read. A receive request that is made after a death passes over the messages of earlier worlds, unless the program has tried to start the old request and been refused. Those messages are named at `MPI_Finalize`. After a leave, which comes between steps, it takes them as before.
+
+A program that gives a step up, and makes its request anew only when the next start fails, still gets the old message, as `MPI_Recv` would. Its calls are those of one that receives a step late.

@@ -1,6 +1,6 @@
 # A rollback replaces a file that another process has locked, and what that process then writes is lost
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-rollback-takes-a-locked-file-from-under-another-writer`
 - Rank: 1 (model-labelled)
 - Found by: a tester (a model)
@@ -11,3 +11,7 @@ A job and another process of the same user append to one results file, each unde
 The write succeeds, the job ends with status 0, `run` says nothing of the file, and the line is gone. Meanwhile a second process can take the same lock.
 Any process that has the file open at that moment is cut off in the same way, as are all that wait for the lock. A second job, an editor or a database client would do.
 It showed in 2 of 2 runs, and the control is right. **It is a regression:** the build before (f683c38) and the last release are right.
+
+## The fix
+
+The cause was as read, and the change that brought it is undone. Nothing says whose a lock is, and the bug before it, [a paused node's lock](a-paused-home-nodes-lock-blocks-the-replay.md), ends a job with an error where this one lost data in silence. That bug is open again.

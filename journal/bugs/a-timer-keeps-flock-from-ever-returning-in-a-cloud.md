@@ -1,6 +1,6 @@
 # In a cloud, a timer keeps a contended `flock` from ever returning, and the lock stays held
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/a-timer-keeps-flock-from-ever-returning-in-a-cloud`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -10,3 +10,7 @@
 Two cloud ranks take turns at a `flock` on a file of the job. Each has a timer at 100 Hz whose handler lacks `SA_RESTART`, as with a sampling profiler or Python's `setitimer`, and tries again at `EINTR`.
 With a round trip of 40 ms they stand still after two turns. Any period below the round trip should do. A lock on the job's directory hangs too, and one rank alone is right.
 It showed in 3 of 3 runs, and the control is right. **It is a regression:** the build before (f683c38) and the last release are right.
+
+## The fix
+
+The cause was as read. If the try gets the lock, the call ends there with success. The first fix had left it to start again, and its script had one rank with a local file, where a try takes no time.

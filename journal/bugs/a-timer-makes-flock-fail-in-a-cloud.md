@@ -13,4 +13,4 @@ It showed in 4 of 4 runs, and the control is right. **It is a regression:** the 
 
 ## The fix
 
-The cause was as read. A `flock` that does not wait is always restarted. For one that may, the handler's wrapper tries the lock without waiting: if it is free the restarted call finds that it has it, and if not the call ends in `EINTR`, as at home. Telling the two by their flags alone would have left a blocking call on a free lock failing. It costs one call, only after a signal.
+The cause was as read. A `flock` that does not wait is always restarted. For one that may, the handler's wrapper tries the lock without waiting: if it is free the call succeeds, and if not the call ends in `EINTR`, as at home. Telling the two by their flags alone would have left a blocking call on a free lock failing. It costs one call, only after a signal.

@@ -1,6 +1,6 @@
 # A library's tuned build hides what its plain build needs, and the job fails in a cloud
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/a-tuned-build-hides-what-the-plain-library-needs`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
@@ -10,3 +10,7 @@
 Two libraries are installed in `lib` and in `lib/glibc-hwcaps/x86-64-v4`, each with a run path of `$ORIGIN`. A cloud rank that takes the plain builds, here by `--cpu-baseline x86-64-v2`, exits with 127, and `run` names `lib/libinner.so` as not served.
 It showed in 3 of 3 runs, and the control is right. **It is a regression where home's processor takes the plain build too.** `TUNED=xeon_phi` shows that: f683c38 and the last release are right, and this build is wrong.
 As the script stands, those two fail on a machine that has level 4, and the build just before 31e9c6f2 is right.
+
+## The fix
+
+The cause was as read. A tuned build, and all that it leads to, is told apart by its path, and keeps no other library of its name off the list.

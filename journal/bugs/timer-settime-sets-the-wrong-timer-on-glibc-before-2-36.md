@@ -1,6 +1,6 @@
 # Before glibc 2.36, `timer_settime` sets another timer than the one that it is given
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/timer-settime-sets-the-wrong-timer-on-glibc-before-2-36`
 - Rank: 1 (model-labelled)
 - Found by: a tester (a model)
@@ -11,3 +11,7 @@ It needs no move, snapshot or fault. A rank sets one timer for an hour and anoth
 So a program's "time is up" signal comes at the wrong time, in silence.
 The script links the program to conda-forge's glibc 2.34, with the unchanged release build. It downloads that unless `OLD_GLIBC` names a prefix that has it.
 It showed in 2 of 2 runs, and the control is right. **It is a regression:** the build before (f683c38) and the last release are right under the same glibc.
+
+## The fix
+
+The cause was as read. The two timer functions, and `posix_spawn` and `posix_spawnp`, which have an older behaviour too, are looked up with `dlvsym`. It costs nothing. The script needs another C library, so it runs from `scripts/faults`.

@@ -16,7 +16,7 @@ use crate::replace::replace_file;
 
 /// The name that every certificate also has. TLS checks this one; we check the grant afterwards.
 pub const SERVER_NAME: &str = "causeway";
-const AUTHORITY_FILE: &str = "authority.key";
+pub(crate) const AUTHORITY_FILE: &str = "authority.key";
 const ROLES: [Role; 4] = [Role::Agent, Role::Relay, Role::Registrar, Role::Operator];
 
 /// What a certificate entitles its holder to be.

@@ -4,14 +4,16 @@
 //! its drained nodes, and be charged with its jobs.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::io;
 use std::path::PathBuf;
 
 use anyhow::Context;
 use causeway_wire::DomainId;
 
+use crate::credentials::AUTHORITY_FILE;
 use crate::file::Cluster;
-use crate::replace::replace_file;
+use crate::replace::{inherit_readers, replace_file};
 
 /// It lies beside the authority's key. No domain can have its name.
 const FILE: &str = ".domain-ids.toml";
@@ -47,8 +49,10 @@ impl Ids {
         id.map(DomainId).context("a cluster has at most 256 domains")
     }
 
+    /// It belongs to whoever has the authority's key, though root may be the first to write it.
     pub fn save(&self) -> anyhow::Result<()> {
-        replace_file(&self.file, &toml::to_string(&self.by_name)?, 0o600)
+        replace_file(&self.file, &toml::to_string(&self.by_name)?, 0o600)?;
+        inherit_readers(&File::open(&self.file)?, &self.file.with_file_name(AUTHORITY_FILE))
     }
 }
 

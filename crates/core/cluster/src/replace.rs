@@ -31,7 +31,7 @@ pub fn replace_file(path: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
 }
 
 /// Gives `new` the owner, group and access list of the file at `path`, if there is one.
-fn inherit_readers(new: &fs::File, path: &Path) -> anyhow::Result<()> {
+pub(crate) fn inherit_readers(new: &fs::File, path: &Path) -> anyhow::Result<()> {
     let old = match path.metadata() {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
         old => old?,

@@ -1,6 +1,6 @@
 //! The functions that ours hide.
 
-use std::ffi::{c_int, c_ulong, c_void};
+use std::ffi::{CStr, c_int, c_ulong, c_void};
 use std::sync::atomic::{AtomicPtr, Ordering};
 
 use crate::exec::Strings;
@@ -34,13 +34,27 @@ hidden! {
     thrd_create(*mut c_ulong, Routine, *mut c_void);
 }
 
+/// For a function whose oldest version behaves otherwise. Before glibc 2.36, `dlsym` gives that one.
+fn version(name: &str) -> Option<&'static CStr> {
+    match name {
+        "timer_settime\0" | "timer_delete\0" => Some(c"GLIBC_2.3.3"),
+        "posix_spawn\0" | "posix_spawnp\0" => Some(c"GLIBC_2.15"),
+        _ => None,
+    }
+}
+
 /// Another library's constructor may call ours before our own has run, so this is done on demand.
 #[inline]
 pub fn find(found: &AtomicPtr<c_void>, name: &str) -> *mut c_void {
     let mut address = found.load(Ordering::Relaxed);
     if address.is_null() {
         // SAFETY: the name ends in a zero.
-        let look_in = |library| unsafe { libc::dlsym(library, name.as_ptr().cast()) };
+        let look_in = |library| unsafe {
+            match version(name) {
+                Some(version) => libc::dlvsym(library, name.as_ptr().cast(), version.as_ptr()),
+                None => libc::dlsym(library, name.as_ptr().cast()),
+            }
+        };
         address = look_in(libc::RTLD_NEXT);
         if address.is_null() {
             // Loaded through another library, and not preloaded, we come after the C library.

@@ -193,8 +193,8 @@ unsafe extern "C-unwind" fn wrapper(
                 registers[REG_RCX as usize] == registers[REG_RIP as usize] + SYSCALL_BYTES;
             let [call, first, second] =
                 [REG_RAX, REG_RDI, REG_RSI].map(|at| registers[at as usize]);
-            if is_restarting && is_wait(call, first, second) {
-                registers[REG_RAX as usize] = -i64::from(libc::EINTR);
+            if is_restarting && let Some(result) = ending(call, first, second) {
+                registers[REG_RAX as usize] = result;
                 registers[REG_RIP as usize] += SYSCALL_BYTES;
             }
         }
@@ -203,8 +203,26 @@ unsafe extern "C-unwind" fn wrapper(
     }
 }
 
-/// Whether a signal would have ended this call with no watcher.
+/// What the call must return instead of starting again, if anything.
 #[inline(never)]
+fn ending(call: c_long, first: i64, second: i64) -> Option<i64> {
+    let interrupted = -i64::from(libc::EINTR);
+    if call != libc::SYS_flock {
+        return is_wait(call, first, second).then_some(interrupted);
+    }
+    // Only a lock that another holds can be interrupted, and only trying it shows that.
+    // SAFETY: the call takes no pointer. `errno` is put back.
+    let is_taken = || unsafe {
+        let errno = *libc::__errno_location();
+        let result = libc::syscall(libc::SYS_flock, first, second | i64::from(libc::LOCK_NB));
+        *libc::__errno_location() = errno;
+        result == 0
+    };
+    let may_wait = second as c_int & (libc::LOCK_NB | libc::LOCK_UN) == 0;
+    may_wait.then(|| if is_taken() { 0 } else { interrupted })
+}
+
+/// Whether a signal would have ended this call with no watcher.
 fn is_wait(call: c_long, first: i64, second: i64) -> bool {
     let is_pipe = |directory: i64, path: i64| {
         // SAFETY: the kernel checks the path's address and fills `found`. `errno` is put back.
@@ -221,20 +239,7 @@ fn is_wait(call: c_long, first: i64, second: i64) -> bool {
         // SAFETY: the kernel reads and fills one entry, and does not wait.
         unsafe { libc::syscall(libc::SYS_poll, &mut polled, 1, 0) == 0 }
     };
-    // A lock that is free is taken here, and the restarted call finds that it has it.
-    let is_held_by_another = || {
-        // SAFETY: the call takes no pointer. `errno` is put back.
-        unsafe {
-            let errno = *libc::__errno_location();
-            let result = libc::syscall(libc::SYS_flock, first, second | i64::from(libc::LOCK_NB));
-            *libc::__errno_location() = errno;
-            result != 0
-        }
-    };
     match call {
-        libc::SYS_flock => {
-            second as c_int & (libc::LOCK_NB | libc::LOCK_UN) == 0 && is_held_by_another()
-        }
         libc::SYS_openat => is_pipe(first, second),
         libc::SYS_futex => matches!(
             second as c_int & libc::FUTEX_CMD_MASK,

@@ -398,6 +398,10 @@ pub(crate) fn has_died(member: MemberId) -> bool {
     locked(&LIVE).dead.contains(&member)
 }
 
+pub(crate) fn death_count() -> usize {
+    locked(&LIVE).dead.len()
+}
+
 pub(crate) fn fate(member: MemberId) -> Option<Fate> {
     locked(&LIVE).fates.get(&member).copied()
 }

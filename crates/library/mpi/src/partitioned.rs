@@ -178,7 +178,9 @@ pub fn create(peer: Peer, buffer: Buffer, count: usize, sending: bool) -> Result
         if round.peer.rank == PROC_NULL {
             return Ok(engine.requests.finished(Ok(Status::FROM_NOBODY)));
         }
-        round.peer.communicator.check_numbering()?;
+        round.peer.communicator.check_numbering().inspect_err(|_| {
+            round.pairing.iter().for_each(|pairing| pairing.note_refusal());
+        })?;
         round.sender.iter().for_each(|sender| sender.start());
         let id = engine.start(round.clone());
         engine.requests.table[id.0].traffic = sending.then_some(Traffic::To(member));

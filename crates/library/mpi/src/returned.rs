@@ -49,6 +49,16 @@ pub(crate) fn defer(mut error: Error) {
     WAITING.store(true, Ordering::Relaxed);
 }
 
+/// Runs `wait` for a program that has entered `MPI_Finalize`. The errors that come meanwhile are only printed.
+pub(crate) fn print_during(member: MemberId, wait: impl FnOnce()) {
+    let earlier = std::mem::take(&mut locked(&LATE).errors);
+    wait();
+    let errors = std::mem::replace(&mut locked(&LATE).errors, earlier);
+    for error in errors {
+        runtime::report(&format!("for member {member}, which has finalised: {}", error.message()));
+    }
+}
+
 fn describe(bytes: usize, tag: i32) -> String {
     format!("a message of {bytes} bytes with tag {tag}")
 }

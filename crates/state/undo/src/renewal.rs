@@ -2,18 +2,15 @@
 //!
 //! One is a file that another process has given a name of its own, as by moving it to an archive. Another is
 //! a file that a paused node has mapped, or that a paused console is undoing: no check can stop either of
-//! them, so what they write must lead nowhere. The last is a file that a lost node still has locked, which the
-//! replay could not lock again.
+//! them, so what they write must lead nowhere.
 
 use std::collections::{HashMap, HashSet};
-use std::fs::{File, TryLockError};
 use std::io;
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use causeway_watch::{Found, Stores};
 use rustix::fs::FileType;
-use rustix::process::{FlockType, fcntl_getlk, getegid, geteuid, getgroups};
 
 use crate::attributes::Attributes;
 use crate::disk::{self, Draft, Entry, explain, in_parallel};
@@ -52,11 +49,7 @@ pub fn plan(
         let untouched_max = (old.shape.links as usize).saturating_sub(has_lost_name.into());
         let is_archived = unrecorded > untouched_max;
         let is_due = mapped.contains(&id) || is_changed && (is_archived || past.is_disturbed);
-        // A lock that stays costs no data, so it is no reason to fail a rollback.
-        let is_replaceable = || old.shape.links == 1 && is_own(&found);
-        if found.kind() != FileType::RegularFile
-            || !(is_due || is_changed && is_replaceable() && is_locked(path))
-        {
+        if !is_due || found.kind() != FileType::RegularFile {
             return Ok(None);
         }
         let is_it = |(_, it): (_, Found)| it.stat.stx_ino == id.inode;
@@ -76,21 +69,6 @@ pub fn plan(
         }
     };
     Ok(in_parallel(&Vec::from_iter(&past.files), plan)?.into_iter().flatten().collect())
-}
-
-/// Whether a copy can have its owner and group.
-fn is_own(file: &Found) -> bool {
-    let mut groups = getgroups().unwrap_or_default().into_iter().chain([getegid()]);
-    let is_member = groups.any(|group| group.as_raw() == file.stat.stx_gid);
-    geteuid().is_root() || file.stat.stx_uid == geteuid().as_raw() && is_member
-}
-
-/// Whether a writer's lock is on it, though every rank that can be reached has ended. A reader's does not count.
-fn is_locked(path: &Path) -> bool {
-    File::open(path).is_ok_and(|file| {
-        matches!(fcntl_getlk(&file, &FlockType::ReadLock.into()), Ok(Some(_)))
-            || matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock))
-    })
 }
 
 /// Goes through whole trees, and so is only for a file that is known to have more names.

@@ -238,10 +238,12 @@ pub(crate) fn testify_if_spawned(library: &mut Library) {
         return;
     }
     let until = now() + RECEIPT_WAIT;
-    while unreceipted(library.endpoint()).next().is_some() && now() < until {
-        library.unlocked(|| std::thread::sleep(LOOK_GAP));
-        library.poll();
-    }
+    returned::print_during(library.endpoint().member(), || {
+        while unreceipted(library.endpoint()).next().is_some() && now() < until {
+            library.unlocked(|| std::thread::sleep(LOOK_GAP));
+            library.poll();
+        }
+    });
     testify(&mut library.engine());
 }
 

@@ -4,8 +4,12 @@
 //! a receive that spans one has lost its partner. If the receiver has had one request at a time for that
 //! sender and tag, and the sender has [kept their order](super::overtaking), its receives take the messages
 //! in order. Otherwise nothing says which request stands for which, and the receive fails.
+//!
+//! A death can make a program give a step up. So after one, a new request takes an old one's messages only if
+//! the program has tried to start that.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 use std::sync::{Arc, Mutex, Weak};
 
 use causeway_endpoint::Envelope;
@@ -70,6 +74,11 @@ struct Stream {
     /// The generation in which a receive has taken another's message, so that the two ends count apart.
     shifted_in: Option<u32>,
     last_taken: Place,
+    /// How many deaths were known when the newest request was made, and whether its start has been refused.
+    deaths: usize,
+    was_refused: bool,
+    /// Messages from before this generation were for steps that the program has given up.
+    given_up_before: u32,
     /// The requests whose receives wait to choose a message.
     choosing: BTreeSet<Place>,
 }
@@ -126,9 +135,18 @@ impl Pairing {
         let pairing = Arc::new(Self { sender, tag, own, partner });
         let mut streams = locked(&STREAMS);
         let stream = streams.entry((sender, tag)).or_default();
+        let (deaths, was_refused) = (communicator::death_count(), take(&mut stream.was_refused));
+        if std::mem::replace(&mut stream.deaths, deaths) != deaths && !was_refused {
+            stream.given_up_before = own.generation;
+        }
         let earlier = std::mem::replace(&mut stream.newest, Arc::downgrade(&pairing)).upgrade();
         stream.has_overlapped |= earlier.is_some_and(|it| it.own.generation == own.generation);
         pairing
+    }
+
+    /// The program has tried to start this request after a shrink, so it still wants what was sent to it.
+    pub fn note_refusal(&self) {
+        locked(&STREAMS).entry((self.sender, self.tag)).or_default().was_refused = true;
     }
 
     fn generation(&self) -> u32 {
@@ -151,9 +169,11 @@ impl Pairing {
         let (sender, tag, generation) = (self.sender, self.tag, self.generation());
         let own = unexpected.filter(|it| it.peer == sender && it.label.tag == tag);
         let labels: Vec<_> = own.map(|it| it.label).collect();
-        let waiting = labels.iter().filter_map(|it| Place::of(it.context)).collect();
         let mut streams = locked(&STREAMS);
         let stream = streams.entry((sender, tag)).or_default();
+        let oldest = stream.given_up_before.min(self.own.generation);
+        let places = labels.iter().filter_map(|it| Place::of(it.context));
+        let waiting = places.filter(|it| it.generation >= oldest).collect();
         stream.has_overlapped |= labels.contains(&overtaking::warning(tag));
         let choice = stream.choose(self.own, generation, &waiting);
         let choice = choice.map(|it| it.or(is_last_look.then_some(self.own)));

@@ -24,6 +24,8 @@ struct Object {
     needs: Needs,
     /// The `DT_RPATH` of each object that led to it.
     inherited: Vec<PathBuf>,
+    /// Only some processors load it, so it stands in for no other file of its name.
+    is_optional: bool,
 }
 
 /// In the order of their loading, and by the names under which the loader opens them in `directory`.
@@ -46,11 +48,11 @@ pub fn find(
     let preloads = words(own.as_bytes(), b": ").chain(words(&systems, b": \t\n"));
     needs.names.splice(..0, preloads.filter(|name| !name.is_empty()).map(Into::into));
 
-    let mut objects = vec![Object { path, needs, inherited: Vec::new() }];
+    let mut objects = vec![Object { path, needs, inherited: Vec::new(), is_optional: false }];
     let mut known = HashSet::<OsString>::from_iter(Path::new(LOADER).file_name().map(Into::into));
-    let mut tuned = HashMap::new();
+    let (mut tuned, mut optional) = (HashMap::new(), HashSet::new());
     for next in 0..NEEDED_MAX {
-        let Some(Object { path, needs, inherited }) = objects.get(next) else { break };
+        let Some(Object { path, needs, inherited, is_optional }) = objects.get(next) else { break };
         let listed =
             |list: &Option<OsString>| search_path(list.as_deref().unwrap_or_default(), path);
         let (rpath, runpath) =
@@ -79,8 +81,13 @@ pub fn find(
             for (place, is_tuned) in places {
                 let path = directory.join(place);
                 let Some(needs) = Needs::of(&path) else { continue };
-                known.extend(needs.soname.iter().chain([name]).cloned());
-                loaded.push(Object { path, needs, inherited: rpath.clone() });
+                let is_optional = *is_optional || is_tuned;
+                if !is_optional {
+                    known.extend(needs.soname.iter().chain([name]).cloned());
+                }
+                if !is_optional || optional.insert(path.clone()) {
+                    loaded.push(Object { path, needs, inherited: rpath.clone(), is_optional });
+                }
                 if !is_tuned {
                     break;
                 }
