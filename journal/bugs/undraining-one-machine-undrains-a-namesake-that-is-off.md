@@ -1,0 +1,12 @@
+# Undraining one machine undrains a namesake that is off
+
+- Status: open
+- Test: `tests/bugs/operations/undraining-one-machine-undrains-a-namesake-that-is-off`
+- Rank: 3 (model-labelled)
+- Found by: a tester (a model)
+- Promise: A drained node takes no ranks, and its mark "outlasts any restart".
+- The tester's cause: `aliased_marks` (crates/control/membership/src/coordinator/draining.rs) gives a silent node's mark to any live agent of a like name, even one that was up beside it. `undrain` then deletes the first machine's mark, and names only the second.
+- The tester's idea for a fix: Count no agent as an alias if its life began before the marked node fell silent. At least, have `undrain` print each mark that it removes.
+`east-0` and `east-0.rack2` are two machines. The first is drained and switched off for repair, whereupon the second counts as drained, which is a recorded cost.
+The operator undrains the second. The first boots, and takes a rank.
+This is a regression from 1fe4cde9: the build before it and the last release are right. It showed in 2 of 2 runs, and the control is right.
