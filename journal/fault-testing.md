@@ -134,3 +134,18 @@ job's frozen ranks. Checking only the leader's disk would have let the followers
 `load::ten_bursts_leak_nothing` failed once with "the ranks grew", while the whole suite and the fault matrix ran together at a load of 290. It had passed in the three runs before, and the test of a hundred bursts passed at the same time.
 Three more runs at that load went from 72 to 78 MB to 112 to 122, where the limit was 124 to 133. By hand, six ranks held 50 to 57 MB through seven cycles and 66 after the eighth, and the growth was in `malloc`'s heaps. So it looks like the
 high-water mark of the backlog after a long stall, and not a loss at each move. How much of it is the test program's own was not separated. Neither the test nor the library was changed.
+
+## Long runs after the fixes of testers' finds
+
+All ran on a shared machine of 32 cores, at a load of 60 to 280.
+
+| Run | Commit | Result |
+|---|---|---|
+| The fault matrix on QUIC | dae125f | 331 of 331. All 227 aimed faults hit their phase, so a miss now fails its test |
+| The soak, seed 1, 12 minutes | 605ce9c | Clean: 14 jobs, 250 faults, 87 resizes, 16 million messages |
+| The soak, seed 0 | 605ce9c | **Failed** in its fourth job, and is not explained |
+| The outside suites, whole | f683c38 | All as the manual then said, but for four of `f08`. Two did not link, which the installer now mends. `writeshf90` and `iwriteshf90` were still making progress when a limit of 900 s, half the usual, ended them |
+
+In the failed job, the coupled model had rolled back for a paused cloud node. Within six seconds, and about when `run` was paused and resumed, home's ranks died of `SIGHUP`, and `run` exited with 129.
+Nothing in the product sends that signal, though `run` and `lab exec` pass it on. The first guess was the kernel's hang-up of an orphaned process group with a stopped member, since the soak ran in the background.
+Against that, other processes of the same group lived on. Next: run seed 0 in a session of its own, and record the signal's sender.

@@ -51,7 +51,7 @@ A model-based tester made 205,000 random calls from three domains, with director
 | Part | Result |
 |---|---|
 | The units, and the job that moves through their restarts | Passed three times. A move that once stayed pending did not do so again |
-| MPI-IO with a hole after every third word | Each run is a synchronous write, and 5,000 took 58 s. The 280,000 of one case would take an hour, four times over. Only writing the holes back would avoid that, and it [loses others' data](bugs/collective-write-from-a-cloud-overwrites-another-writers-bytes-in-its-holes.md). So this machine has at most 400 holes for each length of run |
+| MPI-IO with a hole after every third word | Each run is a synchronous write, and 5,000 took 58 s. The 280,000 of one case would take an hour, four times over. Only writing the holes back would avoid that, and it [loses others' data](bugs/collective-write-from-a-cloud-overwrites-another-writers-bytes-in-its-holes.md). The runs below had at most 400 holes for each length of run. That is less strict, so it was not kept, and the case as it stands cannot end in time |
 | NFS 3 | All passed in 11 minutes, in a copy without the two shortest lengths of run |
 | NFS 4.2 | Passed up to the small files, which took up to 2 s each. A trace showed a steady 35 or so calls to the server a file, of 50 to 100 ms each. The moves after them were not reached |
 | A rollback of twelve kinds of change, from two clients and a cloud node | Right on both versions |

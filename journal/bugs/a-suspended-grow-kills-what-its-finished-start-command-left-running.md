@@ -1,6 +1,6 @@
 # A suspended `grow` kills what its finished start command left running
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/a-suspended-grow-kills-what-its-finished-start-command-left-running`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
@@ -10,3 +10,7 @@
 A start command leaves a helper in the background, such as a tunnel or a local virtual machine, and exits with 0. The operator has suspended `grow` meanwhile, for longer than `wait_seconds`.
 The helper is killed, and `grow` exits with 0 when it is resumed. Without the suspension the helper lives on.
 This is a regression from the last release, which is right. The build before 1fe4cde9 is wrong too. It showed in 2 of 2 runs, and the control is right.
+
+## The fix
+
+Both halves were as read. The watchdog leaves when the command ends, and `causeway` looks whether it has ended before it gives up.

@@ -1,6 +1,6 @@
 # `attach` drops output and succeeds after a copy replaces the job's directory
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/attach-drops-output-and-succeeds-after-a-copy-replaces-the-jobs-directory`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -11,3 +11,7 @@ While a detached job runs, its directory is set aside and a copy takes its name 
 `attach` prints only what the copy held, and exits with 0.
 This is a regression from 1fe4cde9: the script is right on the build before it and on the last release, where the standby went on in the copy. It showed in 2 of 2 runs, and the control is right.
 Without the drain, this build and the last release are both wrong. The second half of the fix covers that too.
+
+## The fix
+
+Both halves were as read. A console names the first path only if that is still the directory it writes in. And `attach` says that the output is cut short, and exits with at least 1, whenever the spool has no last entry, finished or not.

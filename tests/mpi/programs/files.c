@@ -108,11 +108,6 @@ static void a_short_read_counts_its_elements(void) {
 }
 
 /* Runs of `run` words, dealt to the ranks in turn with a hole after each turn. The file ends inside one. */
-/* A hole follows each turn of the ranks, so each turn is a write of its own. */
-#ifndef TURNS_MAX
-#define TURNS_MAX (1 << 18)
-#endif
-
 static void interleaved_ranks_read_what_they_wrote_up_to_the_end(void) {
     enum { COUNT = 1 << 18 };
     static int written[COUNT], back[COUNT];
@@ -120,8 +115,7 @@ static void interleaved_ranks_read_what_they_wrote_up_to_the_end(void) {
         MPI_File file = open_new();
         MPI_Datatype block, tile;
         MPI_Status status;
-        int words = COUNT / run < TURNS_MAX ? COUNT : TURNS_MAX * run;
-        int turn = size * run + 1, own = words - words / 262 * rank, end = words * size / 2 + run / 2, count, expected = 0;
+        int turn = size * run + 1, own = COUNT - 1000 * rank, end = COUNT * size / 2 + run / 2, count, expected = 0;
         MPI_Type_contiguous(run, MPI_INT, &block), MPI_Type_create_resized(block, 0, turn * sizeof(int), &tile);
         MPI_Type_commit(&tile);
         for (int at = 0; at < COUNT; at++) written[at] = at / run * turn + rank * run + at % run, back[at] = -1;

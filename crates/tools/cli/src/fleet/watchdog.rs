@@ -4,12 +4,13 @@
 //! be killed or suspended, so a second process, in a third group, holds the limit too.
 
 use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
 use std::process::{ExitCode, ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::Context;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, PidfdFlags, Signal, kill_process_group, pidfd_open};
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, timeout_at};
 
@@ -38,7 +39,11 @@ impl Watched {
 
     /// There is no status if its time ran out.
     pub async fn wait(mut self) -> io::Result<Option<ExitStatus>> {
-        let status = timeout_at(self.until, self.command.wait()).await.ok().transpose()?;
+        let status = match timeout_at(self.until, self.command.wait()).await {
+            Ok(status) => Some(status?),
+            // It may have ended in time while this process was suspended.
+            Err(_) => self.command.try_wait()?,
+        };
         Ok(status.filter(|status| status.code().is_some() || Instant::now() < self.until))
     }
 }
@@ -55,12 +60,20 @@ fn kill_group(leader: u32) {
     }
 }
 
-/// Reads a process group's id, and kills the group when standard input closes, or after `limit`.
+/// Reads a process group's id, and kills the group when standard input closes, or after `limit`,
+/// unless its leader has ended.
 pub fn serve(limit: Duration) -> anyhow::Result<ExitCode> {
     let (mut input, mut leader) = (io::stdin(), [0; 4]);
     input.read_exact(&mut leader).context("no process group was named")?;
     let limit = limit.try_into()?;
-    rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&limit)))?;
-    kill_group(u32::from_ne_bytes(leader));
+    let leader = u32::from_ne_bytes(leader);
+    let pid = Pid::from_raw(leader.try_into()?).context("no process group was named")?;
+    let command = pidfd_open(pid, PidfdFlags::empty())?;
+    let mut polled =
+        [input.as_fd(), command.as_fd()].map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
+    rustix::io::retry_on_intr(|| poll(&mut polled, Some(&limit)))?;
+    if polled[1].revents().is_empty() {
+        kill_group(leader);
+    }
     Ok(ExitCode::SUCCESS)
 }

@@ -51,10 +51,8 @@ pub async fn attach(client: &Client, name: &str, label: bool) -> anyhow::Result<
             {
                 return Ok(status);
             }
-            is_cut_short = spool::is_finished(&spool);
-            if is_cut_short {
-                eprintln!("causeway: the job's output in {} is cut short", spool.display());
-            }
+            is_cut_short = true;
+            eprintln!("causeway: the job's output in {} is cut short", spool.display());
         } else {
             eprintln!(
                 "causeway: note: job {name} was not detached, so its output goes to its `run` command"

@@ -8,6 +8,7 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::JoinHandle;
@@ -187,7 +188,10 @@ impl Daemon {
     /// Where other processes find the spool now.
     fn spool_for_others(&self) -> OsString {
         let renamed = || self.spool().canonicalize().ok();
-        let path = Some(PathBuf::from(&self.duty.spool)).filter(|path| path.exists());
+        let identity = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+        let is_own =
+            |path: &PathBuf| path.exists() && identity(path) == identity(self.spool().as_ref());
+        let path = Some(PathBuf::from(&self.duty.spool)).filter(is_own);
         path.or_else(renamed).map_or_else(|| self.duty.spool.clone(), Into::into)
     }
 
