@@ -142,10 +142,11 @@ All ran on a shared machine of 32 cores, at a load of 60 to 280.
 | Run | Commit | Result |
 |---|---|---|
 | The fault matrix on QUIC | dae125f | 331 of 331. All 227 aimed faults hit their phase, so a miss now fails its test |
+| The fault matrix on TCP | 605ce9c | 330 of 331. `a_movers_old_neighbour_sends_nothing_across_a_cut_that_hides_the_commit` **failed**: none of its five tries hid the commit. No send succeeded across the cut in any. Why it misses there is not traced |
 | The soak, seed 1, 12 minutes | 605ce9c | Clean: 14 jobs, 250 faults, 87 resizes, 16 million messages |
 | The soak, seed 0 | 605ce9c | **Failed** in its fourth job, and is not explained |
 | The outside suites, whole | f683c38 | All as the manual then said, but for four of `f08`. Two did not link, which the installer now mends. `writeshf90` and `iwriteshf90` were still making progress when a limit of 900 s, half the usual, ended them |
 
 In the failed job, the coupled model had rolled back for a paused cloud node. Within six seconds, and about when `run` was paused and resumed, home's ranks died of `SIGHUP`, and `run` exited with 129.
 Nothing in the product sends that signal, though `run` and `lab exec` pass it on. The first guess was the kernel's hang-up of an orphaned process group with a stopped member, since the soak ran in the background.
-Against that, other processes of the same group lived on. Next: run seed 0 in a session of its own, and record the signal's sender.
+Against that, other processes of the same group lived on. Next: run seed 0 under `setsid`, and record the signal's sender.

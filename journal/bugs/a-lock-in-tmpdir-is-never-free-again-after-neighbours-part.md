@@ -8,7 +8,7 @@
 - The tester's cause: since fbdac31 a loser of `mkdir` gets a copy of the directory in the winner's name, and `sweep` in crates/state/temporary/src/guard/leftovers.rs removes it only when the winner's node has nothing under that name. Probably each node ends up with a copy that is owned by a rank of the other, and each copy keeps the other alive (read, not proved).
 - The tester's idea for a fix: in `with_member`, count a directory only if it is that member's own there. Or give the loser EEXIST and make no copy.
 - Shows: eight ranks loop on `mkdir $TMPDIR/lock`, hold it for 20 ms and remove it. After four have moved, all spin on a lock that nobody holds, within six steps. The program gives up after 20 s; a real one hangs for good. It also shows with four ranks of which one has moved. turns.c is the same as in parted-neighbours-that-contend-for-a-lock-both-hold-it.
-- Repeats: 4 of 5 runs at 24ba353, since it is a race; the control is right.
+- Repeats: 4 of 5 runs at 004ef4a, since it is a race; the control is right.
 - Regression: yes, as a hang. The build before (f683c38) and the release 4d4e689 finish, but their lock excludes nobody on the other node.
 
 ## The fix

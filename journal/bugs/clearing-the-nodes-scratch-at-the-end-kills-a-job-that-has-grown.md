@@ -9,7 +9,7 @@
 - The tester's idea for a fix: let the removal run, and record it at the writer's node. Remove the file there too, or stop the writer if it uses the name again.
 - Shows: each rank keeps its files in $TMPDIR/work/RANK. After the last barrier rank 0, which never moved, runs `rm -rf $TMPDIR/work`. It is killed and the job ends with 137, with all its work done. Nothing warns at the move. The stop has a cause, so no answer is wrong.
 By the same change, a job is now killed if each rank fills a cache with equal bytes after a move (`echo same >c.RANK; mv c.RANK c`). That was right on f683c38 too.
-- Repeats: 3 of 3 runs at 24ba353; the control is right.
+- Repeats: 3 of 3 runs at 004ef4a; the control is right.
 - Regression: yes. The build before (f683c38) and the release 4d4e689 are right.
 
 ## The fix

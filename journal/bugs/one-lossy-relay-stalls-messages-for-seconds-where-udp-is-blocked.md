@@ -8,7 +8,7 @@
 - The tester's cause: only the QUIC carrier calls `set_lossy` (crates/net/mesh/src/carrier/quic/mod.rs). A TCP link is used again whenever a ping gets through (read).
 - The tester's idea for a fix: judge a TCP link by the retransmissions in `TCP_INFO`, or hold a link back for longer each time that it turns slow.
 - Shows: one of east's three relays loses half of what comes from the wide area. Steps of 0.06 s take up to 5 to 12 s, though two healthy relays are there. At 25% loss the job runs at an eighth of its speed. A relay that drops all packets over 1,000 bytes held a step for 12 s once. Nothing is lost.
-- Repeats: 3 of 3 runs at 24ba353; the control is right.
+- Repeats: 3 of 3 runs at 004ef4a; the control is right.
 - Regression: no. The build before (f683c38) and the release 4d4e689 have it too.
 
 ## Still open

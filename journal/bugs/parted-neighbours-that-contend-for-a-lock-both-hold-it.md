@@ -8,7 +8,7 @@
 - The tester's cause: not traced. In `hear` (crates/state/temporary/src/guard/sharing.rs) a loser gets a copy of the winner's directory. `Journal::report` in testimony.rs drops all claimants where it finds a directory, though such a copy binds nobody and is about to be swept. Leases are a second suspect (read).
 - The tester's idea for a fix: keep the claimants unless the directory is its writer's own, and test with ranks that contend. Giving the loser EEXIST with no copy would remove the copies altogether.
 - Shows: two ranks loop on `mkdir $TMPDIR/lock`, hold it for 20 ms and remove it. After one has moved, both hold it at the same instant in 18 to 44 of 150 steps, with status 0 and no word from `run`.
-- Repeats: 4 of 4 runs at 24ba353; the control is right.
+- Repeats: 4 of 4 runs at 004ef4a; the control is right.
 - Regression: no. On the build before (f683c38) and the release 4d4e689 it shows in every step.
 
 ## The fix
