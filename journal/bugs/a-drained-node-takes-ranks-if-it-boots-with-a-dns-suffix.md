@@ -14,6 +14,6 @@ It showed in 2 of 2 runs, and the control (no suffix) is right. The last release
 ## The fix
 
 - Cause: as the tester read it. The nodes of a stop that is under way were compared by id in the same way.
-- Fix: the leader indexes drains and stops by host name (crates/control/membership/src/coordinator/marks.rs). A live agent has each mark of its domain whose name may mean its machine, unless a live agent has that very name. `undrain` of either name removes the mark. `drain` looks its names up again once they are marked, in case the machine booted and took ranks meanwhile.
+- Fix: the leader indexes drains and stops by host name (crates/control/membership/src/coordinator/marks.rs). A live agent has each mark of its domain whose name may mean its machine, unless a live agent has that very name. `undrain` of either name removes the mark, if the cluster file lists the machine. `drain` looks its names up again once they are marked, in case the machine booted and took ranks meanwhile.
 - Cost: of two machines `n1` and `n1.other` in one domain, the second takes no new ranks while the first is both drained and off. The index is built again at each record about nodes.
 - Other tests: membership's `nodes::a_drain_or_stop_covers_an_agent_that_comes_under_a_longer_name`.

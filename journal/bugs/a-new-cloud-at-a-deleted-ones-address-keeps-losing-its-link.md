@@ -1,6 +1,6 @@
 # A new cloud at a deleted one's address keeps losing its link
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/a-new-cloud-at-a-deleted-ones-address-keeps-losing-its-link`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
@@ -11,3 +11,8 @@ East is revoked and deleted, and south is added with the same public address, as
 `doctor` said in 3 of 6 runs that south's relay does not answer. A small job there kept running. It lasts until home's daemons restart, which is the control.
 It showed in 2 of 2 labs. It is no regression: the script is wrong on the last release, and on the build before e845d700. That commit widens it, though.
 Before, the deleted domain had to have a lower id than some other, and now any will do. The other case then failed in a worse way.
+
+## The fix
+
+The cause was as read. A host that dials compares the certificate's domain and role with those that it expects before it greets, so a stranger never takes it for a new connection.
+Home's relays still try the deleted domain's addresses until they restart.

@@ -1,6 +1,6 @@
 # `stop` runs a cloud's command from the operator's `PATH` once the job has ended
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/stop-searches-the-directory-of-a-job-that-has-ended`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -11,7 +11,13 @@ This is `stop-command-searches-a-served-directory` by the road of `stop-command-
 A cloud rank has put one into the job's bin/, which the operator's `PATH` names. While the job runs, that entry is left out. After its end, which is when nodes are usually stopped, the cloud's file runs on the login host.
 It showed in 2 of 2 runs, and the control is right. It is no regression: the build before (f683c38) and the last release have it too.
 
-## Still open
+## The fix
 
-Marking the directories that hold an entry of `run`'s own search paths was built, and dropped: the script still failed, since the shell that runs `stop` need not have `run`'s paths.
-Marking every served directory would be exact, but leaves a file in each directory that any burst has used. What is left to try is to keep the served directories in the registrars' log.
+Where the cluster file has a start or stop command, every directory that a job serves gets its `.causeway-job-served` before a cloud can write there. Ranks do not see that file. It costs one hidden file in each such directory.
+
+| Tried | Outcome |
+|---|---|
+| Marking the directories on `run`'s own search paths | Built and dropped: the shell that runs `stop` need not have `run`'s paths |
+| Keeping the directories in the registrars' log | Not built: paths there would miss a rename, and nothing could clear one that the operator has checked |
+
+A served directory that the job's user cannot write gets no mark, though a cloud may be able to write further down in it.

@@ -81,19 +81,22 @@ impl Tls {
         let connector = TlsConnector::from(self.client.clone());
         let connected = connector.connect(ServerName::try_from(SERVER_NAME)?, socket).await;
         let mut connection = TlsStream::from(connected.context(TLS_FAILED)?);
+        // A greeting replaces the connection that the other host has with this one, so none goes to a stranger.
+        let grant = grant_of(connection.get_ref().1.peer_certificates())?;
+        ensure!(
+            (grant.domain, grant.role) == (expected.domain(), expected.role()),
+            "the host there has the role {} in domain {}; check the cluster file",
+            role_name(grant.role),
+            cluster.domain_name(grant.domain)
+        );
         may_greet()?;
         write(&mut connection, PROTOCOL_VERSION, own).await?;
         let answer: Result<Greeting, String> = read(&mut connection).await?;
         let mut greeting = answer.map_err(|cause| anyhow!("it refused this host: {cause:?}"))?;
         greeting.session = own.session;
         let peer = identify(&connection, greeting, address, cluster)?;
-        ensure!(
-            peer.id == expected,
-            "the host there is {} {} of domain {}; check the cluster file",
-            role_name(peer.grant.role),
-            peer.greeting.name,
-            cluster.domain_name(peer.grant.domain)
-        );
+        let name = &peer.greeting.name;
+        ensure!(peer.id == expected, "the host there is {name}; check the cluster file");
         self.finish(connection, peer).await
     }
 

@@ -61,13 +61,20 @@ impl Coordinator {
 
     pub(super) fn undrain(&mut self, nodes: &[NodeId]) -> Option<Reply> {
         let (power, uses) = (self.registry.power(), self.registry.node_uses());
-        let aliases = nodes.iter().flat_map(|&node| self.aliased_marks(node)).map(|mark| mark.node);
-        let named = BTreeSet::from_iter(nodes.iter().copied().chain(aliases));
-        if let Some((_, name)) = power.nodes_under(Switch::Stop).find(|(id, _)| named.contains(id))
-        {
+        let named = BTreeSet::from_iter(nodes.iter().copied());
+        let aliases = Vec::from_iter(nodes.iter().flat_map(|&node| self.aliased_marks(node)));
+        let is_meant = |id| named.contains(&id) || aliases.iter().any(|mark| mark.node == id);
+        if let Some((_, name)) = power.nodes_under(Switch::Stop).find(|&(id, _)| is_meant(id)) {
             return Some(Reply::Error(format!(
                 "a command is stopping {name}; try again when it has ended, or {} s after it was killed",
                 self.settings.console_timeout.as_secs()
+            )));
+        }
+        // Nothing tells whether a like name is this machine's or another's.
+        if let Some(Mark { name, .. }) = aliases.iter().find(|mark| !named.contains(&mark.node)) {
+            return Some(Reply::Error(format!(
+                "{name} is drained and does not answer, and may be the same machine; \
+                 undrain {name} too, or try again when it answers"
             )));
         }
         let is_marked = |node| {

@@ -14,7 +14,7 @@ use crate::{Drain, NodeInfo, Record, Registry, Switch};
 pub(super) struct Mark {
     pub node: NodeId,
     pub drain: Drain,
-    name: String,
+    pub name: String,
 }
 
 #[derive(Debug, Default)]

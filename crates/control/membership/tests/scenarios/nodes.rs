@@ -134,7 +134,10 @@ fn a_drain_or_stop_covers_an_agent_that_comes_under_a_longer_name() {
     let drain = || Request::Drain(vec![(spare().id, spare().name)]);
     bench.ask(Token(4), false, drain());
     assert_eq!(drain_of(&mut bench, agent.id), Some(Drain::ByOperator));
-    bench.ask(Token(5), false, Request::Undrain(vec![agent.id]));
+    bench.ask(Token(8), false, Request::Undrain(vec![agent.id]));
+    assert!(matches!(&bench.replies[&Token(8)], Reply::Error(it) if it.contains("undrain spare")));
+    assert_eq!(drain_of(&mut bench, spare().id), Some(Drain::ByOperator));
+    bench.ask(Token(5), false, Request::Undrain(vec![agent.id, spare().id]));
     assert_eq!(drain_of(&mut bench, agent.id), None);
 
     list(&mut bench, spare());

@@ -15,6 +15,8 @@ pub struct Directory {
     pool: Pool,
     /// The names in the cluster file that no agent is known to have. Its own may differ by a suffix.
     unseen: BTreeSet<NodeId>,
+    /// Each name in the cluster file is a machine of its own.
+    listed: BTreeSet<NodeId>,
 }
 
 fn known(domain: &DomainView) -> impl Iterator<Item = (&NodeId, &String)> {
@@ -32,7 +34,8 @@ impl Directory {
             .flat_map(|domain| &domain.nodes)
             .for_each(|node| _ = unseen.remove(&node.id));
         let names = BTreeMap::from_iter(domains.iter().flat_map(known).chain(listed()));
-        Self { pool: pool_of_names(domains, names), unseen }
+        let listed = listed().map(|(&id, _)| id).collect();
+        Self { pool: pool_of_names(domains, names), unseen, listed }
     }
 
     pub fn pool(&self) -> &Pool {
@@ -71,7 +74,10 @@ impl Directory {
 
     fn aliases(&self, node: &Node) -> impl Iterator<Item = &Node> {
         let (id, like) = (node.id, Vec::from_iter(self.pool.nodes_like(&node.name)));
-        like.into_iter().filter(move |at| at.id != id && at.id.domain() == id.domain())
+        let are_both_listed = move |other| [id, other].iter().all(|at| self.listed.contains(at));
+        like.into_iter().filter(move |at| {
+            at.id != id && at.id.domain() == id.domain() && !are_both_listed(at.id)
+        })
     }
 }
 

@@ -30,8 +30,8 @@ const ANSWER_WAIT: Duration = Duration::from_secs(2);
 /// By then a silent console has been replaced, or its job is ending.
 const CONSOLE_WAIT: Duration = Duration::from_secs(60);
 
-const MARK_TEXT: &str = "Ranks in a cloud could write in this directory, so Causeway runs no start or \
-                         stop command from it.\nCheck what the commands use here, and then remove this file.\n";
+const MARK_TEXT: &str = "Ranks in a cloud could write in this directory, so Causeway's start and \
+                         stop commands use nothing from it.\nCheck what the commands use here, and then remove this file.\n";
 
 /// Names the job that serves each directory. A directory is known by device and inode, under any name.
 #[derive(Default)]
@@ -166,7 +166,8 @@ fn mark_in(directory: &Path) -> PathBuf {
     directory.join(format!("{STORE_PREFIX}served"))
 }
 
-fn identity(path: &Path) -> Option<(u64, u64)> {
+/// What a file is under any name: its device and inode.
+pub fn identity(path: &Path) -> Option<(u64, u64)> {
     path.metadata().ok().map(|status| (status.dev(), status.ino()))
 }
 

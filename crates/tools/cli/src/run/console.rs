@@ -1,7 +1,6 @@
 //! The services that a console offers its job's nodes: context, pids, standard streams and files.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::OsString;
 use std::io;
 use std::sync::{Arc, Mutex, Once, Weak};
 use std::time::Duration;
@@ -16,6 +15,7 @@ use causeway_membership_driver::Client;
 use causeway_mesh::{Mesh, Stream};
 use causeway_undo::Journal;
 use causeway_wire::{DomainId, NodeId};
+use rustix::fs::Access;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::spawn_blocking;
 
@@ -39,8 +39,8 @@ pub struct Console {
     log_failures: Once,
     context: Context,
     files: Server,
-    /// The directories to mark before a cloud can write in them.
-    unmarked: Mutex<Vec<OsString>>,
+    /// Its directories are marked before a cloud can write in them.
+    unmarked: Mutex<Option<Served>>,
     marker: Mutex<Weak<Marker>>,
     pub book: Arc<Book>,
     feeder: Arc<Feeder>,
@@ -81,7 +81,7 @@ impl Console {
             terminals: Mutex::default(),
             context,
             files: files.clone(),
-            unmarked: Mutex::new(served.with_commands),
+            unmarked: Mutex::new(Some(served)),
             marker: Mutex::default(),
             book: tenure.book.clone(),
             feeder: tenure.feeder.clone(),
@@ -119,11 +119,16 @@ impl Console {
     }
 
     fn mark_directories(&self) {
-        for directory in self.unmarked.lock().unwrap().drain(..) {
-            if let Err(error) = reach::mark(directory.as_ref()) {
+        let Some(served) = self.unmarked.lock().unwrap().take() else { return };
+        for directory in &served.to_mark {
+            // Inputs often lie where the job, and so its clouds, cannot write.
+            if let Err(error) = reach::mark(directory.as_ref())
+                && (served.with_commands.contains(directory)
+                    || rustix::fs::access(directory, Access::WRITE_OK).is_ok())
+            {
                 self.book.say(format!(
                     "clouds may change what a start or stop command uses in {}, and no note of that can be left there ({error}); \
-                     move the command elsewhere",
+                     keep the commands and their search paths out of it",
                     directory.display()
                 ));
             }

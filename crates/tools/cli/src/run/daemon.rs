@@ -8,7 +8,6 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::JoinHandle;
@@ -37,6 +36,7 @@ use super::scope::Served;
 use super::spool::{self, Reader, Writer};
 use super::tenure::Tenure;
 use super::transcript::{Entry, Transcript};
+use crate::fleet::reach::identity;
 
 /// With the console itself they outlast the loss of any two nodes, as a snapshot does.
 const STANDBYS: usize = 2;
@@ -188,7 +188,6 @@ impl Daemon {
     /// Where other processes find the spool now.
     fn spool_for_others(&self) -> OsString {
         let renamed = || self.spool().canonicalize().ok();
-        let identity = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
         let is_own =
             |path: &PathBuf| path.exists() && identity(path) == identity(self.spool().as_ref());
         let path = Some(PathBuf::from(&self.duty.spool)).filter(is_own);

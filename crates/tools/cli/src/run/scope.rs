@@ -17,7 +17,9 @@ use crate::fleet::{Fleets, reach};
 pub struct Served {
     directories: Vec<OsString>,
     secrets: Vec<OsString>,
-    /// Those of the directories that hold a file of a start or stop command.
+    /// The directories, if the site has start or stop commands: any may be on an operator's search paths.
+    pub to_mark: Vec<OsString>,
+    /// Those of them that hold a file of such a command.
     pub with_commands: Vec<OsString>,
     /// Otherwise its clouds may not spawn there.
     pub began_at_home: bool,
@@ -38,7 +40,8 @@ impl Served {
         let mut secrets = vec![cluster.file.clone(), cluster.file.with_file_name("credentials")];
         let fleets = Fleets::load(cluster)?;
         secrets.extend(fleets.files().map(Into::into));
-        let mut with_commands = directories.clone();
+        let to_mark = fleets.files().next().map_or_else(Vec::new, |_| directories.clone());
+        let mut with_commands = to_mark.clone();
         with_commands.retain(|directory| {
             fleets
                 .files()
@@ -47,7 +50,7 @@ impl Served {
         let real = secrets.iter().flat_map(|path| path.canonicalize());
         let secrets = real.chain(secrets.clone()).map(Into::into).collect();
         let began_at_home = seats.iter().any(|seat| seat.node.domain() == DomainId::HOME);
-        Ok(Self { directories, secrets, with_commands, began_at_home })
+        Ok(Self { directories, secrets, to_mark, with_commands, began_at_home })
     }
 
     /// A directory that has gone since is left out: the job may well be done with it.
