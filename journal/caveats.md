@@ -81,7 +81,7 @@ A caveat *breaks no promise* if it only costs time, ends the job with its cause,
 | 50 | Under Slurm a signal may come twice, or be dropped | Ran: twice is a [known issue](bugs/a-slurm-signal-that-is-late-on-a-node-comes-twice.md). A drop takes a signal to a keeper and not to its rank, which Slurm does not send |
 | 51 | One `grow` may stop another's node, and an ended job's nodes run on | The first is [fixed](bugs/one-grow-stops-the-node-that-another-has-started.md). No promise stops nodes at a job's end |
 | 52 | Deleting a domain does not shut it out, and an old file undoes a revocation | The second is [fixed](bugs/restarted-relay-admits-revoked-credentials.md). Only `revoke` promises to shut out |
-| 53 | Only small files in PEM form are known as keys | Fixed for [tar](bugs/keys-in-a-larger-archive-are-served.md). Ran: [fixed](bugs/keys-in-a-gzip-archive-are-served.md) for gzip, and a [known issue](bugs/keys-in-an-xz-archive-are-served.md) for other encodings |
+| 53 | Only small files in PEM form are known as keys | Fixed for [tar](bugs/keys-in-a-larger-archive-are-served.md). Ran: [fixed](bugs/keys-in-a-gzip-archive-are-served.md) for gzip, and [for xz, bzip2, zstd and zip](bugs/keys-in-an-xz-archive-are-served.md) |
 | 54 | Links slow down on starved hosts, and forecasts are too high | Breaks no promise: it costs time |
 | 55 | Old epochs, deaths and jobs are forgotten | Breaks no promise: state must be bounded. An old job's [output](bugs/a-detached-jobs-output-cannot-be-read-after-256-later-jobs.md) can still be read |
 

@@ -14,4 +14,4 @@
 
 The first 1 MiB that a gzip stream unpacks to is searched too. It costs that much unpacking wherever such a file is checked, as at each `open`. There is a unit test in `home/keys.rs`.
 
-No search can know every encoding, so this closes only the commonest one. [Others](keys-in-an-xz-archive-are-served.md) are still served.
+[Longer archives](keys-after-the-first-mebibyte-of-a-gzip-archive-are-served.md) and [other encodings](keys-in-an-xz-archive-are-served.md) have their own pages.

@@ -1,6 +1,6 @@
 # A cloud can read credentials that lie in the job's directory in an archive that is not plain tar or gzip
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/keys-in-an-xz-archive-are-served`
 - Rank: 2 (model-labelled)
 - Kind: security
@@ -10,6 +10,7 @@
 - Cause: keys are known by their text, and [only gzip](keys-in-a-gzip-archive-are-served.md) is unpacked.
 - Found by: a fixer (a model), who tried each of [the manual's caveats](../caveats.md)
 
-## Why it is open
+## The fix
 
-`xz`, `bzip2`, `zip` and `zstd` could each be added, with a decoder at home that reads what a cloud has written. No search can know every encoding, or read a large archive to its end at each `open`. Refusing all compressed files would refuse real inputs.
+Streams of `xz`, `bzip2` and `zstd` are searched [as those of gzip are](keys-after-the-first-mebibyte-of-a-gzip-archive-are-served.md), and a zip file's small members as a tar archive's.
+The decoders read what a cloud may have written, so each has a bound on its memory and on what it reads. No search can know every encoding: an archive inside an archive, for one, is not recognised.

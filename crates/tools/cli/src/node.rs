@@ -5,7 +5,6 @@ use std::process::ExitCode;
 
 use causeway_files::MountPlan;
 use causeway_mesh::Cluster;
-use causeway_wire::{JobId, Timeline};
 
 use crate::Globals;
 use crate::site::MetricsOption;
@@ -20,22 +19,7 @@ pub enum Command {
         pass_descriptor: bool,
     },
     #[command(hide = true)]
-    Mount {
-        job: u32,
-        #[arg(long)]
-        timeline: u32,
-        agent_socket: PathBuf,
-        fence: PathBuf,
-        roots: Vec<PathBuf>,
-        #[arg(long)]
-        covered: Vec<PathBuf>,
-        #[arg(long)]
-        local: Vec<PathBuf>,
-        #[arg(long)]
-        writable: Vec<PathBuf>,
-        #[arg(long)]
-        view: Option<PathBuf>,
-    },
+    Mount(MountPlan),
 }
 
 #[derive(clap::Args)]
@@ -63,31 +47,10 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
     match command {
         Command::Agent(agent) => agent.run(globals)?,
         Command::Keeper { pass_descriptor } => causeway_keeper::keep(pass_descriptor)?,
-        Command::Mount {
-            job,
-            timeline,
-            agent_socket,
-            fence,
-            roots,
-            covered,
-            local,
-            writable,
-            view,
-        } => {
+        Command::Mount(plan) => {
             // A rank that a batch system has told to stop still writes its checkpoint.
             causeway_keeper::block_ranks_signals();
-            let job = JobId(job);
-            causeway_files::mount(MountPlan {
-                job,
-                timeline: Timeline(timeline),
-                agent_socket,
-                fence,
-                roots,
-                covered,
-                local,
-                writable,
-                view,
-            })?;
+            causeway_files::mount(plan)?;
         }
     }
     Ok(ExitCode::SUCCESS)

@@ -1,27 +1,25 @@
 //! Knows any cluster's private keys by their text, since a copy can have any name and lie anywhere.
 
+mod packed;
+mod readers;
+
 use std::cell::Cell;
 use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom};
-use std::os::unix::fs::FileExt;
-
-use flate2::read::MultiGzDecoder;
+use std::io::{self, Read, Seek};
 
 use crate::descriptors::path_of;
+use packed::packs_key;
+use readers::{Cursor, Rationed};
 
 /// How much of a file's start is searched. A credential has about 1.3 KB.
 pub const SEARCHED_BYTES_MAX: u64 = 64 << 10;
 
-/// Of a tar archive, the first so many members are searched too, if they are this small.
+/// Of an archive, the first so many members are searched too, if they are this small.
 const SEARCHED_MEMBERS_MAX: usize = 20_000;
 const MEMBER_BYTES_MAX: u64 = 8 << 10;
 
 /// The tar library keeps a member's long name in memory, however long a cloud has made it.
 const MEMBER_READ_BYTES_MAX: u64 = 1 << 20;
-
-/// Of what `gzip` has packed, so much is unpacked and searched. That holds the credentials of a large site many times over.
-const UNPACKED_BYTES_MAX: u64 = 1 << 20;
-const GZIP_START: &[u8] = b"\x1f\x8b\x08";
 
 /// How PEM spells the algorithm and the start of the secret in a PKCS #8 key for Ed25519 (RFC 8410).
 const KEY_START: &[u8] = b"BQYDK2VwBCIEI";
@@ -33,9 +31,7 @@ pub fn is_key(file: &File) -> bool {
 
 pub fn holds_key(file: &File) -> io::Result<bool> {
     search(file, |file, start| {
-        Ok(has_key(start)
-            || archives_key(file)?
-            || start.starts_with(GZIP_START) && packs_key(file)?)
+        Ok(has_key(start) || archives_key(Cursor::new(file))? || packs_key(file, start)?)
     })
 }
 
@@ -71,64 +67,40 @@ fn has_key(bytes: &[u8]) -> bool {
     memchr::memmem::find(bytes, KEY_START).is_some()
 }
 
-fn archives_key(file: &File) -> io::Result<bool> {
+/// Searches a tar archive.
+fn archives_key(bytes: impl Read + Seek) -> io::Result<bool> {
     let allowance = Cell::new(MEMBER_READ_BYTES_MAX);
-    let mut archive = tar::Archive::new(Cursor { file, offset: 0, allowance: &allowance });
+    let mut archive = tar::Archive::new(Rationed { bytes, allowance: &allowance });
     let search = |member: io::Result<tar::Entry<_>>| {
         allowance.set(MEMBER_READ_BYTES_MAX);
-        let (mut member, mut bytes) = (member?, Vec::new());
-        if member.size() <= MEMBER_BYTES_MAX {
-            member.read_to_end(&mut bytes)?;
-        }
-        io::Result::Ok(has_key(&bytes))
+        let member = member?;
+        Ok(member.size() <= MEMBER_BYTES_MAX && member_has_key(member)?)
     };
     let mut members = archive.entries_with_seek()?.take(SEARCHED_MEMBERS_MAX).map(search);
-    match members.find(|found| !matches!(found, Ok(false))) {
-        // Only the system's errors leave a doubt. The others say that the rest is no archive.
-        Some(Err(error)) if error.raw_os_error().is_none() => Ok(false),
-        found => found.unwrap_or(Ok(false)),
-    }
+    members.find(|found| !matches!(found, Ok(false))).unwrap_or(Ok(false)).or_else(no_key)
 }
 
-fn packs_key(file: &File) -> io::Result<bool> {
-    let (allowance, mut bytes) = (Cell::new(UNPACKED_BYTES_MAX), Vec::new());
-    let unpacked = MultiGzDecoder::new(Cursor { file, offset: 0, allowance: &allowance });
-    match unpacked.take(UNPACKED_BYTES_MAX).read_to_end(&mut bytes) {
-        Err(error) if error.raw_os_error().is_some() => Err(error),
-        // A stream that is damaged, or still being written, gives what came before.
-        _ => Ok(has_key(&bytes)),
-    }
+fn member_has_key(member: impl Read) -> io::Result<bool> {
+    Ok(has_key(&read_some(member, MEMBER_BYTES_MAX)?))
 }
 
-/// Reads a file without moving its descriptor's offset, which others share.
-struct Cursor<'a> {
-    file: &'a File,
-    offset: u64,
-    /// The file seems to end after so many more bytes.
-    allowance: &'a Cell<u64>,
+/// What is damaged, or still being written, gives what came before.
+fn read_some(reader: impl Read, bytes_max: u64) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    reader.take(bytes_max).read_to_end(&mut bytes).err().map(no_key).transpose()?;
+    Ok(bytes)
 }
 
-impl Read for Cursor<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let room = buffer.len().min(self.allowance.get() as usize);
-        let length = self.file.read_at(&mut buffer[..room], self.offset)?;
-        self.allowance.update(|left| left - length as u64);
-        self.offset += length as u64;
-        Ok(length)
-    }
-}
-
-impl Seek for Cursor<'_> {
-    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
-        let SeekFrom::Current(step) = to else { return Err(io::ErrorKind::Unsupported.into()) };
-        let offset = self.offset.checked_add_signed(step).filter(|&it| it < i64::MAX as u64 / 2);
-        self.offset = offset.ok_or(io::ErrorKind::InvalidInput)?;
-        Ok(self.offset)
-    }
+/// Only the system's errors leave a doubt. The others say that the rest is not in the format.
+fn no_key(error: io::Error) -> io::Result<bool> {
+    if error.raw_os_error().is_some() { Err(error) } else { Ok(false) }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+    use std::os::unix::fs::FileExt;
+
     use super::*;
 
     /// A sparse archive of a member of this size, and then one with this text.
@@ -167,6 +139,47 @@ mod tests {
                 file.write_all_at(&packed[..length], 0).unwrap();
                 assert_eq!(holds_key(&file).unwrap(), is_key);
             }
+        }
+    }
+
+    fn zip_of(members: [&[u8]; 2]) -> Vec<u8> {
+        let mut zip = zip::ZipWriter::new(io::Cursor::new(Vec::new()));
+        for (name, bytes) in ["data", "last"].into_iter().zip(members) {
+            zip.start_file(name, zip::write::SimpleFileOptions::default()).unwrap();
+            zip.write_all(bytes).unwrap();
+        }
+        zip.finish().unwrap().into_inner()
+    }
+
+    #[test]
+    fn a_key_is_found_behind_data_in_each_kind_of_packed_archive() {
+        let all = |packer: &mut dyn Read| read_some(packer, u64::MAX).unwrap();
+        for (text, is_key) in [(KEY_START, true), (b"a model's input", false)] {
+            let tar = &all(&mut archive(3 << 20, text))[..];
+            for packed in [
+                all(&mut flate2::read::GzEncoder::new(tar, Default::default())),
+                all(&mut bzip2::read::BzEncoder::new(tar, Default::default())),
+                all(&mut liblzma::read::XzEncoder::new(tar, 1)),
+                zstd::encode_all(tar, 1).unwrap(),
+                zip_of([&vec![7; 3 << 20], text]),
+            ] {
+                let mut file = tempfile::tempfile().unwrap();
+                file.write_all(&packed).unwrap();
+                assert_eq!(packs_key(&file, &packed).unwrap(), is_key, "{:?}", &packed[..4]);
+            }
+        }
+    }
+
+    #[test]
+    fn a_kept_verdict_ends_with_the_files_version() {
+        let file = tempfile::tempfile().unwrap();
+        for (text, is_key) in [(&b"a model's run"[..], false), (KEY_START, true)] {
+            file.write_all_at(&zstd::encode_all(&text.repeat(20)[..], 1).unwrap(), 0).unwrap();
+            while !crate::protocol::Stat::from(&file.metadata().unwrap()).has_settled() {
+                std::thread::yield_now();
+            }
+            let start = read_start(&file, 16).unwrap();
+            assert_eq!([(); 2].map(|()| packs_key(&file, &start).unwrap()), [is_key; 2]);
         }
     }
 

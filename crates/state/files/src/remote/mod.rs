@@ -67,8 +67,11 @@ use view::{OwnRoot, View, ViewFilesystem};
 use volume::{Places, Volume};
 
 /// What a mount process is to do.
+#[derive(clap::Args)]
 pub struct MountPlan {
+    #[arg(value_parser = |text: &str| text.parse().map(JobId))]
     pub job: JobId,
+    #[arg(long, value_parser = |text: &str| text.parse().map(Timeline))]
     pub timeline: Timeline,
     /// Where the agent takes [`MountRequest`]s.
     pub agent_socket: PathBuf,
@@ -77,13 +80,17 @@ pub struct MountPlan {
     /// The directories to take from home.
     pub roots: Vec<PathBuf>,
     /// Those of them that the node has as well, and mounts only since its agent is another user.
+    #[arg(long)]
     pub covered: Vec<PathBuf>,
     /// Directories of this node that ranks must still see if they lie under a root.
+    #[arg(long)]
     pub local: Vec<PathBuf>,
     /// Where else ranks may write on this node.
+    #[arg(long)]
     pub writable: Vec<PathBuf>,
     /// If given, all other paths are seen as at home. This directory is the view's to fill: with a
     /// socket named [`VIEW_SOCKET`], and with the `writable` directories that the node lacks.
+    #[arg(long)]
     pub view: Option<PathBuf>,
 }
 
