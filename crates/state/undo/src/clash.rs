@@ -211,7 +211,11 @@ fn in_bytes(past: &Past, name: &Path, id: FileId, found: &Found) -> Option<Clash
     });
     let is_restamped = old.is_none_or(|old| old.modified != now.modified);
     let has_later_stamp = tally.is_some_and(|it| is_restamped && stamp_of(found) > it.stamp_max);
-    let was_seen = tally.is_some_and(|it| it.saw_other && it.authors != Authors::Several);
+    // A writer on another host tells the others no stamps.
+    let knows_strangers = past.account.trust == Trust::Local;
+    let was_seen = tally.is_some_and(|it| {
+        it.saw_other && it.authors != Authors::Several || it.saw_stranger && knows_strangers
+    });
     if found.kind() != FileType::RegularFile {
         None
     } else if now.size > size_max {

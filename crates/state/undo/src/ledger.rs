@@ -66,6 +66,8 @@ pub struct Tally {
     pub authors: Authors,
     /// Between two of a writer's calls, somebody else changed the file.
     pub saw_other: bool,
+    /// Between two of the job's calls, a process that is none of its writers did.
+    pub saw_stranger: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,6 +96,7 @@ impl Tally {
         self.size_max = self.size_max.max(other.size_max);
         self.stamp_max = self.stamp_max.max(other.stamp_max);
         self.saw_other |= other.saw_other;
+        self.saw_stranger |= other.saw_stranger;
         self.authors = match (self.authors, other.authors) {
             (Authors::None, authors) | (authors, Authors::None) => authors,
             (ours, theirs) if ours == theirs => ours,

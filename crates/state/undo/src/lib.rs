@@ -32,6 +32,7 @@ mod renewal;
 mod restore;
 mod rollback;
 mod room;
+mod stamps;
 mod store;
 mod touched;
 mod writer;

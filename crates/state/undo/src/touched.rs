@@ -14,6 +14,7 @@ use crate::interval::Interval;
 use crate::ledger::{Authors, Ledger, Line, Slot, Tally, WriterId, stamp_of};
 use crate::record::{BLOCK_BYTES, Key};
 use crate::recorder::TICK;
+use crate::stamps::{self, Posting};
 
 /// How long after its call was let through a write may stamp its file, beyond the time that its bytes
 /// take. This counts only for a call that is not seen to return.
@@ -56,6 +57,7 @@ pub struct Touched {
     overwritten: BTreeMap<u64, (u64, Slot)>,
     slot: Slot,
     tally: Tally,
+    posting: Option<Posting>,
     /// Whether the tally's stamp says anything of this file.
     has_stamp: bool,
     is_mapped: bool,
@@ -76,6 +78,7 @@ impl Touched {
             overwritten: BTreeMap::new(),
             slot,
             tally: Tally { authors: Authors::One(writer), ..Tally::default() },
+            posting: None,
             has_stamp: false,
             is_mapped: false,
             may_grow: false,
@@ -110,10 +113,24 @@ impl Touched {
             ledger.add(&Line::Mapped(self.id, self.writer))?;
             self.is_mapped = true;
         }
+        if is_local && self.open_calls == 0 {
+            self.post_call(interval, file)?;
+        }
         self.count(edit, stamp_of(file), is_local);
         ledger.set(self.slot, &Line::File(self.id, self.tally))?;
         (self.open_calls, self.idle_ticks) = (self.open_calls + 1, 0);
         Ok(())
+    }
+
+    /// Tells the other writers of a call, and learns from them whose stamp the file has, if it is not this one's.
+    fn post_call(&mut self, interval: &Interval, file: &Found) -> io::Result<()> {
+        if !self.has_stamp || stamp_of(file) > self.tally.stamp_max {
+            self.tally.saw_stranger |= stamps::is_strangers(interval, file)?;
+        }
+        match &self.posting {
+            Some(posting) => posting.before_call(),
+            None => Posting::begin(interval, file).map(|posting| self.posting = posting),
+        }
     }
 
     /// Allows for all that a call may do to a file which has this stamp.
@@ -165,6 +182,7 @@ impl Touched {
         }
         if !self.is_mapped {
             self.tally.stamp_max = stamp_of(&found);
+            self.posting.iter().try_for_each(|posting| posting.set(stamp_of(&found)))?;
         }
         ledger.set(self.slot, &Line::File(self.id, self.tally))
     }
