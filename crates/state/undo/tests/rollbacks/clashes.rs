@@ -1,0 +1,175 @@
+//! Another process's changes stay, or stop the rollback.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+
+use causeway_wire::SnapshotId;
+
+use crate::job::{Job, SETUP};
+
+#[test]
+fn other_writers_files_stay() {
+    let mut job = Job::new(SETUP);
+    job.outside("echo before >> a");
+    job.run("rm -f STOP; echo ours >> a; touch -c STOP");
+    job.outside("touch STOP; echo theirs >> d/a");
+    job.roll_back(1).unwrap();
+    let read = |name| fs::read_to_string(job.at(name)).unwrap();
+    assert_eq!(["STOP", "a", "d/a"].map(read), ["", "one\nbefore\n", "two\ntheirs\n"]);
+}
+
+#[test]
+fn a_clash_stops_the_rollback_before_it_changes_anything() {
+    let clashes = [
+        ("echo ours >> b", "echo theirs >> b", "/b holds more"),
+        ("echo ours > new", "echo theirs >> new", "/new holds more"),
+        ("echo ours >> b", "mv b archived", "/b has been moved"),
+        ("rm b", "echo theirs > b", "/b holds more"),
+        ("mkdir out", "touch out/theirs", "/out/theirs has been put"),
+        ("echo ours >> b", "touch -d '1 minute' b", "/b was changed"),
+        ("cp a copy", "echo theirs >> copy", "/copy holds more"),
+        ("echo ours >> b", "truncate -s 9 b", "/b has been cut short"),
+        (
+            "echo x 1<> b",
+            "touch -r b time; printf y | dd of=b bs=1 seek=5 conv=notrunc; touch -r time b",
+            "/b was changed where",
+        ),
+        ("mkdir n; rmdir n", "mkdir n", "/n has stood for"),
+        ("echo ours >> b", "find . -xtype l -delete", "deleted some of its records"),
+        ("echo x 1<> b", "find . -name 'block-*' -delete", "deleted some of its records"),
+    ];
+    for (ours, theirs, cause) in clashes {
+        let mut job = Job::new(SETUP);
+        job.run(&format!("echo more >> a; {ours}"));
+        job.outside(theirs);
+        let before = job.tree();
+        let refusal = job.roll_back(1).unwrap_err();
+        assert!(refusal.contains(cause), "{refusal}");
+        assert_eq!(job.tree(), before);
+    }
+}
+
+#[test]
+fn an_empty_file_is_not_blamed_for_the_one_whose_number_it_got() {
+    let mut job = Job::new("true");
+    let before = job.tree();
+    // On ext4 one of so many gets a number again. The pause outlasts the stamps that a write may cause.
+    job.run("for n in {1..20}; do echo $n > old-$n; done; sleep 2.2; rm old-*; for n in {1..20}; do : > flag-$n; done");
+    job.roll_back(1).unwrap();
+    assert_eq!(job.tree(), before);
+}
+
+#[test]
+fn a_name_that_another_process_refills_stops_the_rollback_even_after_a_merge() {
+    for is_merged in [false, true] {
+        let mut job = Job::new("echo 1 > order");
+        job.run("rm order");
+        job.mark(2);
+        job.outside("echo 2 > order");
+        job.run("rm order");
+        if is_merged {
+            job.mark(3);
+            job.journal.keep_only(&[SnapshotId(1), SnapshotId(3)].into()).unwrap();
+        }
+        assert!(job.roll_back(1).unwrap_err().contains("/order has stood for"));
+    }
+}
+
+#[test]
+fn calls_that_failed_claim_no_name_and_a_flag_stays_under_a_name_that_the_job_has_used() {
+    let mut job = Job::new(&format!("{SETUP}; mkdir archive"));
+    job.run("touch STOP; rm STOP; mv d archive; mv -n a b; rmdir archive; echo ours >> a");
+    job.outside("touch STOP; echo theirs > archive/a; echo new > n; mv n b; chmod 600 a");
+    job.roll_back(1).unwrap();
+    let read = |name| fs::read_to_string(job.at(name)).unwrap();
+    assert_eq!(["STOP", "archive/a", "b", "d/a"].map(read), ["", "theirs\n", "new\n", "two\n"]);
+    assert_eq!(job.at("a").metadata().unwrap().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn writers_that_contend_for_names_are_not_taken_for_strangers() {
+    let mut job = Job::new("echo old > latest");
+    let before = job.tree();
+    let script = "for turn in {1..60}; do mkdir lock && rmdir lock; (set -C; : > flag); rm -f flag; \
+        : >> kept; rm -f kept; echo $$ > new.$$; mv new.$$ latest; mv latest mine.$$; mv mine.$$ latest; done";
+    for snapshot in 2..5 {
+        std::thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| assert_eq!(job.run(script), []));
+            }
+        });
+        job.mark(snapshot);
+        job.journal.keep_only(&[SnapshotId(1), SnapshotId(snapshot)].into()).unwrap();
+    }
+    assert_eq!((job.roll_back(1), job.tree()), (Ok(()), before));
+}
+
+#[test]
+fn what_would_stop_a_rollback_shows_beforehand() {
+    let job = Job::new(SETUP);
+    job.run("echo last >> b");
+    assert_eq!(job.journal.obstacles(SnapshotId(1)), [].into());
+    job.outside("gzip b");
+    let found = job.journal.obstacles(SnapshotId(1));
+    assert!(found.first().unwrap().cause.contains("/b has been moved"));
+    assert_eq!(job.journal.obstacles(SnapshotId(1)), found);
+    job.mark(2);
+    assert_eq!(job.journal.obstacles(SnapshotId(2)), [].into());
+}
+
+#[test]
+fn an_archived_series_calls_for_a_snapshot_and_stops_a_rollback_once_it_has_gone_on() {
+    let cases = [
+        ("echo 1 > out", "true", false, false),
+        ("echo 1 >> out", "true", true, false),
+        ("echo 1 > out", "echo 2 > out", true, false),
+        ("echo 1 >> out", "echo 2 >> out", true, true),
+    ];
+    for (first, second, is_told, stops) in cases {
+        let mut job = Job::new(SETUP);
+        job.run(first);
+        job.outside("gzip out");
+        job.run(second);
+        let (found, before) = (job.journal.obstacles(SnapshotId(1)), job.tree());
+        assert_eq!(
+            found.iter().any(|it| it.cause.contains("/out, whose")),
+            is_told,
+            "{first}; {second}"
+        );
+        assert_eq!(job.roll_back(1).is_err(), stops, "{first}; {second}");
+        assert_eq!(job.tree() == before, stops || second == "true");
+    }
+}
+
+#[test]
+fn a_series_that_a_rollback_gave_to_a_copy_was_not_taken_by_another_process() {
+    let mut job = Job::new(SETUP);
+    job.run("echo 1 >> out");
+    job.mark(2);
+    job.run("echo 2 >> out");
+    job.outside("ln out archived");
+    job.roll_back(2).unwrap();
+    job.run("echo 2 >> out");
+    assert_eq!(job.journal.obstacles(SnapshotId(1)), [].into());
+    assert_eq!(job.roll_back(1), Ok(()));
+}
+
+#[test]
+fn a_log_that_threads_append_to_is_no_lasting_obstacle_and_no_clash() {
+    let mut job = Job::new(SETUP);
+    let before = job.tree();
+    let script = "python3 -c \"import os, threading; log = os.open('a', os.O_WRONLY | os.O_APPEND); \
+        work = lambda: [(os.write(log, b'line'), os.access('b', 0)) for _ in range(2000)]; \
+        [threading.Thread(target=work).start() for _ in range(3)]\"";
+    std::thread::scope(|scope| {
+        let (writer, mut earlier) =
+            (scope.spawn(|| assert_eq!(job.run(script), [])), BTreeSet::new());
+        while !writer.is_finished() {
+            let found = job.journal.obstacles(SnapshotId(1));
+            assert_eq!(found.intersection(&earlier).next(), None);
+            earlier = found;
+        }
+    });
+    assert_eq!((job.roll_back(1), job.tree()), (Ok(()), before));
+}

@@ -1,0 +1,79 @@
+//! A replay reads what the job read.
+
+use causeway_wire::SnapshotId;
+
+use crate::job::Job;
+
+const INPUTS: &str = "echo monday > day; seq 400000 > large; mkdir 1 2; echo 1 > 1/f; echo 2 > 2/f; \
+    ln -s 1 current; touch STOP";
+
+#[test]
+fn an_input_that_another_process_has_changed_stops_a_rollback_across_the_change() {
+    let cases = [
+        ("cat day", "echo tuesday > new; mv new day", "day"),
+        ("exec 3<>day", "echo friday > day", "day"),
+        ("cat day", "gzip day", "day"),
+        ("head -1 large", "echo 1 >> large", "large"),
+        ("cat current/f", "ln -sfT 2 current", "current"),
+        ("cat current/../current/f", "rm 1/f", "1/f"),
+    ];
+    for (reading, change, name) in cases {
+        let mut job = Job::new(INPUTS);
+        assert_eq!(job.run(&format!("({reading}) > result")), []);
+        assert_eq!(job.journal.obstacles(SnapshotId(1)), [].into());
+        job.outside(change);
+        let (cause, before) = (format!("{} has been changed", job.at(name).display()), job.tree());
+        assert!(job.journal.obstacles(SnapshotId(1)).first().unwrap().cause.contains(&cause));
+        job.mark(2);
+        assert_eq!(job.roll_back(2), Ok(()));
+        assert!(job.roll_back(1).unwrap_err().contains(&cause), "{change}");
+        assert_eq!(job.tree(), before);
+    }
+}
+
+#[test]
+fn an_input_that_is_as_the_job_read_it_or_was_not_read_stops_nothing() {
+    let cases = [
+        ("cat day", "cp day new; mv new day"),
+        ("cat day", "echo tuesday > day; echo monday > day"),
+        ("cat STOP; test -e day; test -r large", "rm STOP day large"),
+        ("exec 3>>day", "gzip day"),
+        ("echo 1 > out; cat out", "gzip out"),
+        ("cat day; echo 1 >> day; cat day large; rm large", "true"),
+        ("cat current/f; ln -sfT 2 current; cat current/f; mv 2 3", "true"),
+    ];
+    for (script, change) in cases {
+        let mut job = Job::new(INPUTS);
+        assert_eq!(job.run(&format!("({script}) > /dev/null")), []);
+        job.outside(change);
+        assert_eq!(job.journal.obstacles(SnapshotId(1)), [].into(), "{script}");
+        assert_eq!(job.roll_back(1), Ok(()), "{script}");
+    }
+}
+
+#[test]
+fn a_version_that_was_read_and_has_gone_again_outlasts_a_merge_in_two_records() {
+    let mut job = Job::new(INPUTS);
+    for (snapshot, day) in (2..).zip(["tuesday", "friday", "saturday", "monday"]) {
+        job.run("for i in {1..20}; do read line < day; done");
+        job.outside(&format!("echo {day} > day"));
+        job.mark(snapshot);
+    }
+    job.journal.keep_only(&[SnapshotId(1), SnapshotId(5)].into()).unwrap();
+    let records = job.shell("readlink .causeway-job-*/*/* | grep -c /day$").output().unwrap();
+    assert_eq!(records.stdout, b"2\n");
+    assert!(job.roll_back(1).unwrap_err().contains("/day has been changed"));
+}
+
+#[test]
+fn a_file_that_was_in_use_at_the_snapshot_counts_only_in_later_versions() {
+    let mut job = Job::new(INPUTS);
+    let in_use = [job.at("day").into()].into();
+    job.journal.note_open(job.timeline, SnapshotId(1), [].into(), in_use).unwrap();
+    job.run("read line < day");
+    job.outside("echo tuesday > day");
+    job.run("read line < day");
+    assert_eq!(job.journal.obstacles(SnapshotId(1)), [].into());
+    job.outside("echo friday > day");
+    assert!(job.roll_back(1).unwrap_err().contains("/day has been changed"));
+}

@@ -1,0 +1,7 @@
+//! Real commands change files under a real filter, and the journal takes the changes back.
+
+mod changes;
+mod clashes;
+mod inputs;
+mod job;
+mod keeping;
