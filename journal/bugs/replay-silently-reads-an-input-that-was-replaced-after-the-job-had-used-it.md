@@ -16,7 +16,7 @@ file's name before it changes anything. Each link on the way has a record too, s
 
 A name has at most two records in an interval, the first version and one that differs. The second is for a file that went from one version to another and back, with the job reading both.
 
-Other tests: the four about inputs and versions in `crates/state/undo/tests/rollbacks.rs`.
+Other tests: the four about inputs and versions in `crates/state/undo/tests/rollbacks/inputs.rs`.
 
 ## Costs
 

@@ -1,7 +1,9 @@
 //! The sum of many ledgers.
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::io;
+use std::path::PathBuf;
 
 use rangemap::RangeSet;
 
@@ -9,13 +11,16 @@ use crate::disk::in_parallel;
 use crate::identity::{Birth, FileId};
 use crate::interval::Interval;
 use crate::ledger::{Ledger, Line, Tally, Traffic, Trust, WriterId};
-use crate::record::{Key, NameId, Was};
+use crate::link_record;
+use crate::record::{Key, NameId, Shape, Was};
 
 pub struct Account {
     pub files: HashMap<FileId, Tally>,
     pub overwritten: HashMap<FileId, RangeSet<u64>>,
     pub names: HashMap<NameId, History>,
     saved: HashSet<Key>,
+    /// The first record of each file's shape.
+    shapes: HashMap<FileId, PathBuf>,
     mapped: HashSet<(FileId, WriterId)>,
     ended: HashSet<WriterId>,
     pub trust: Trust,
@@ -41,6 +46,7 @@ impl Default for Account {
             overwritten: HashMap::new(),
             names: HashMap::new(),
             saved: HashSet::new(),
+            shapes: HashMap::new(),
             mapped: HashSet::new(),
             ended: HashSet::new(),
             trust: Trust::Local,
@@ -53,6 +59,7 @@ impl Account {
     pub fn read(&mut self, interval: &Interval, keys: &[Key]) -> io::Result<bool> {
         let ledgers = Vec::from_iter(keys.iter().filter(|key| matches!(key, Key::Ledger(_))));
         let mut is_whole = interval.has_canaries()?;
+        self.look_for_strangers(interval, keys)?;
         // A few at a time, so that memory goes with the sum.
         for ledgers in ledgers.chunks(64) {
             for bytes in in_parallel(ledgers, |&&key| std::fs::read(interval.path(key)))? {
@@ -67,6 +74,31 @@ impl Account {
             }
         }
         Ok(is_whole)
+    }
+
+    /// Finds the files that an interval's writers have found with a later stamp than the earlier ones left.
+    fn look_for_strangers(&mut self, interval: &Interval, keys: &[Key]) -> io::Result<()> {
+        let mut known = Vec::new();
+        for &key in keys {
+            let Key::Shape(id) = key else { continue };
+            match self.shapes.entry(id) {
+                Entry::Occupied(first) => known.push((id, first.get().clone())),
+                Entry::Vacant(place) => _ = place.insert(interval.path(key)),
+            }
+        }
+        let changed = in_parallel(&known, |(id, first)| {
+            let (shape, name): (Shape, _) = interval.read(Key::Shape(*id))?;
+            let is_later = |tally: &Tally| shape.modified.as_nanos() > tally.stamp_max.into();
+            // Another file may have got the number.
+            let is_changed = shape.size > 0
+                && self.files.get(id).is_some_and(is_later)
+                && link_record::read::<Shape>(first)?.1 == name;
+            Ok(is_changed.then_some(*id))
+        })?;
+        for id in changed.into_iter().flatten() {
+            self.files.entry(id).and_modify(|tally| tally.saw_stranger = true);
+        }
+        Ok(())
     }
 
     fn add(&mut self, line: Line) {

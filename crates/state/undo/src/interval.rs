@@ -1,21 +1,18 @@
 //! The directory of records for the time from one snapshot to the next.
 
-use std::ffi::{OsStr, OsString};
-use std::io::{self, Write};
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::ffi::OsStr;
+use std::io;
 use std::path::{Path, PathBuf};
 
-use causeway_wire::{SnapshotId, Timeline, codec};
+use causeway_wire::{SnapshotId, Timeline};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::attributes::Attributes;
 use crate::disk::{self, tolerate};
+use crate::link_record;
 use crate::record::Key;
 use crate::store::{Notice, Store};
-
-/// The longest symbolic link that XFS takes, which is the least among the usual file systems.
-const LINK_BYTES_MAX: usize = 1023;
 
 /// Says that a rollback has begun to change the files, which therefore no longer match the ledgers.
 const DISTURBED: &str = "disturbed";
@@ -92,26 +89,13 @@ impl Interval {
     }
 
     /// Offers a record about a path, and returns the one that counts: the first that any writer offered.
-    ///
-    /// A record is the text of a symbolic link. One call makes that whole, and a file server has it on
-    /// its disk before it answers.
     pub fn offer<T: Serialize + DeserializeOwned>(
         &self,
         key: Key,
         record: T,
         about: &Path,
     ) -> io::Result<T> {
-        let text =
-            [hex::encode(codec::encode(&record)).as_bytes(), about.as_os_str().as_bytes()].concat();
-        let made = if text.len() <= LINK_BYTES_MAX {
-            std::os::unix::fs::symlink(OsStr::from_bytes(&text), self.path(key))
-        } else {
-            let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
-            file.write_all(&text)?;
-            file.as_file().sync_data()?;
-            std::fs::hard_link(file.path(), self.path(key))
-        };
-        match made {
+        match link_record::write(&self.path(key), &record, about) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(self.read(key)?.0),
             made => made.map(|()| record),
         }
@@ -130,15 +114,7 @@ impl Interval {
 
     /// A record, and the path that it is about.
     pub fn read<T: DeserializeOwned>(&self, key: Key) -> io::Result<(T, PathBuf)> {
-        let mut text = match self.path(key).read_link() {
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
-                std::fs::read(self.path(key))?
-            }
-            link => link?.into_os_string().into_vec(),
-        };
-        let about = text.split_off(text.iter().position(|&byte| byte == b'/').unwrap_or(0));
-        let record = codec::decode(&hex::decode(text).map_err(io::Error::other)?)?;
-        Ok((record, OsString::from_vec(about).into()))
+        link_record::read(&self.path(key))
     }
 
     pub fn mark_disturbed(&self) -> io::Result<()> {

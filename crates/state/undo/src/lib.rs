@@ -21,6 +21,7 @@ mod interval;
 mod journal;
 mod keeping;
 mod ledger;
+mod link_record;
 mod open_files;
 mod page;
 mod past;

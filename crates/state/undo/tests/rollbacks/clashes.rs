@@ -173,3 +173,31 @@ fn a_log_that_threads_append_to_is_no_lasting_obstacle_and_no_clash() {
     });
     assert_eq!((job.roll_back(1), job.tree()), (Ok(()), before));
 }
+
+#[test]
+fn an_edit_between_two_writers_stops_the_rollback_and_their_own_do_not() {
+    // Each write comes in a later tick of the clock.
+    let write = |byte: char| format!("sleep 0.02; printf {byte} 1<> b; test -e b");
+    for (snapshots, is_merged) in [(1, false), (2, false), (3, true)] {
+        for is_edited in [false, true] {
+            let mut job = Job::new(SETUP);
+            job.outside(&write('u'));
+            job.run(&write('1'));
+            if snapshots > 1 {
+                job.mark(2);
+            }
+            if is_edited {
+                job.outside(&write('v'));
+            }
+            job.run(&write('2'));
+            job.run(&write('3'));
+            if is_merged {
+                job.mark(3);
+                job.journal.keep_only(&[SnapshotId(1), SnapshotId(3)].into()).unwrap();
+            }
+            let refusal = job.roll_back(1).err();
+            let is_named = refusal.as_ref().map(|it| it.contains("/b was changed when"));
+            assert_eq!(is_named, is_edited.then_some(true), "{snapshots}: {refusal:?}");
+        }
+    }
+}
