@@ -16,4 +16,4 @@ The tally belongs to the link and not to the hop, so that a link which is dialle
 | 25% | 61, 39 | 267, 271 | 1.3, 2.0 s | 0.22, 0.35 s |
 | 50% | 114, 27, 32 | 71, 160, 205 | 3.4, 9.6, 12.4 s | 18.2, 2.4, 9.6 s |
 
-So it does not end the stalls at 50%, and that bug stays open. It costs four `getsockopt` calls a second for each of a link's ten connections, and none on QUIC.
+So it does not end the stalls at 50%, which took more. It costs four `getsockopt` calls a second for each of a link's ten connections, and none on QUIC.

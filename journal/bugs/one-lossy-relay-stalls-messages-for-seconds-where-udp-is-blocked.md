@@ -1,6 +1,6 @@
 # Where UDP is blocked, one lossy relay still stalls messages for seconds
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/one-lossy-relay-stalls-messages-for-seconds-where-udp-is-blocked`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
@@ -11,10 +11,21 @@
 - Repeats: 3 of 3 runs at 004ef4a; the control is right.
 - Regression: no. The build before (f683c38) and the release 4d4e689 have it too.
 
-## Still open
+## The fix
 
-TCP links [are judged by their retransmissions](a-tcp-link-that-loses-a-quarter-stays-in-use.md), which mends 25% loss. At 50% the job takes more steps, but single ones still took up to 18 s.
-The script is a weak witness: it was right in 5 of 6 runs with that change, and in 2 of 4 without, because it forgives one late step of any length.
+[Counting retransmissions](a-tcp-link-that-loses-a-quarter-stays-in-use.md) was not enough at 50% loss, for three reasons.
 
-Two causes are likely, and neither is proved. TCP backs off so far that 40 segments take many seconds to leave, so the verdict is late. And what a stripe already holds is not sent again by another link.
-Next, try a verdict from `tcpi_backoff`, and have senders repeat what is unconfirmed when a link turns lossy. Closing the link would do that too, but a domain's only link would then have to shake hands through the loss.
+- A connection that backs off sends too little to be judged. One that two looks, 250 ms apart, find waiting after a time-out makes its link lossy at once.
+- What the link held already was not sent again. Senders are told to repeat it when a link turns lossy, and when a good way returns after only a lossy one was left. That holds for QUIC too.
+- What waited in the relay for that link held its senders' credit, and so kept them from the relay's healthy links. Where there is a good one, those packets are dropped (`Forwarder::relieve`).
+
+The longest step from the moment of the fault, on a machine loaded four to six times over:
+
+| Build | Runs | Seconds |
+|---|---|---|
+| Before | 5 | 0.6, 1.1, 1.9, 2.4, 5.1 |
+| The first remedy, and repeating when a link turns lossy | 6 | 0.3, 0.5, 0.7, 0.8, 1.7, 11.0 |
+| All of them | 14 | 0.4 to 0.5, and once 0.9 |
+
+The last two changes were measured only together, so the part of the credit is read and not proved. Closing the link would do the same, but a domain's only link would then have to shake hands through the loss.
+The script forgave one late step of any length, and missed one that was under way at its end. It now also fails for any step over 3 s.

@@ -28,4 +28,4 @@ Not taken:
 - The rate controller's estimate of loss. It is capped at 15% and learns only from times with no queue, on purpose.
 - Calling the hop `Suspect`. It would tie with a paused relay, and each change would make all ranks send again.
 
-It costs nothing while no link is lossy. Links on TCP are not covered by it; there the same loss makes the pings late. What was already inside the lossy link when it was found out still crawls, once.
+It costs nothing while no link is lossy. Links on TCP, and what a link holds when it is found out, have [their own page](one-lossy-relay-stalls-messages-for-seconds-where-udp-is-blocked.md).

@@ -43,6 +43,11 @@ impl HeavyLoss {
         self.first = (tally, now);
     }
 
+    /// The path has stood still for loss, and so sends too little to be judged by its counts. A new span begins.
+    pub fn report_stall(&mut self, tally: Tally, now: Duration) {
+        *self = Self { first: (tally, now), heavy_spans: HEAVY_SPANS_MIN };
+    }
+
     pub fn is_lasting(&self) -> bool {
         self.heavy_spans >= HEAVY_SPANS_MIN
     }
@@ -68,6 +73,17 @@ mod tests {
     #[test]
     fn an_overflow_and_loss_that_parity_covers_do_not_count() {
         assert_eq!(verdicts([90, 0, 60, 12, 12, 12]), [false; 6]);
+    }
+
+    #[test]
+    fn a_stall_counts_at_once_and_until_a_whole_span_is_good() {
+        let (mut loss, second) = (HeavyLoss::default(), Duration::from_secs(1));
+        let all_of = |sent| Tally { sent, arrived: sent };
+        loss.report_stall(all_of(100), second);
+        loss.report(all_of(110), 2 * second);
+        assert!(loss.is_lasting());
+        loss.report(all_of(200), 3 * second);
+        assert!(!loss.is_lasting());
     }
 
     #[test]

@@ -128,11 +128,19 @@ pub struct SegmentCounter {
     socket: RawFd,
     sent: u32,
     repeated: u32,
+    /// How many looks in a row have found it waiting after a time-out, with nothing acknowledged since.
+    stalled_looks: u32,
 }
 
 impl SegmentCounter {
     pub fn new(connection: &Connection) -> Self {
-        Self { socket: connection.get_ref().0.get_ref().as_raw_fd(), sent: 0, repeated: 0 }
+        let socket = connection.get_ref().0.get_ref().as_raw_fd();
+        Self { socket, sent: 0, repeated: 0, stalled_looks: 0 }
+    }
+
+    /// Whether the last two calls of [`Self::add_to`] found it backing off.
+    pub fn is_stalled(&self) -> bool {
+        self.stalled_looks >= 2
     }
 
     /// Adds the segments of data since the last call. Each retransmission stands for one that was lost.
@@ -151,6 +159,7 @@ impl SegmentCounter {
         let sent = info.tcpi_data_segs_out.wrapping_sub(self.sent);
         let repeated = info.tcpi_total_retrans.wrapping_sub(self.repeated);
         (self.sent, self.repeated) = (info.tcpi_data_segs_out, info.tcpi_total_retrans);
+        self.stalled_looks = if info.tcpi_retransmits > 0 { self.stalled_looks + 1 } else { 0 };
         tally.sent += u64::from(sent);
         tally.arrived += u64::from(sent.saturating_sub(repeated));
         Ok(())

@@ -17,6 +17,7 @@ use crate::dials::Dial;
 use crate::grid::Grid;
 use crate::hop::{Hop, HopId, Hops, Phase};
 use crate::liveness::Health;
+use crate::outbox::Chunk;
 use crate::packet::Signal;
 use crate::policy::Policy;
 use crate::relation::Relation;
@@ -227,8 +228,30 @@ impl Forwarder {
     pub fn set_lossy(&mut self, id: HopId, is_lossy: bool) {
         if let Some(hop) = self.hops.get_mut(id).filter(|hop| hop.is_lossy != is_lossy) {
             hop.is_lossy = is_lossy;
-            self.replan(false);
+            // What it holds already would crawl, so senders repeat that by another way.
+            self.replan(is_lossy);
         }
+    }
+
+    /// Drops what waits for a lossy hop that routes now avoid. It would hold its senders' credit, and
+    /// so keep them from the better ways too.
+    pub fn relieve(&mut self, id: HopId, now: Duration) {
+        let is_avoided = |hop: &&Hop| hop.is_lossy && self.routes.is_good(hop.peer.domain());
+        let Some(hop) = self.hops.get(id).filter(is_avoided) else { return };
+        let lanes = [Lane::Small, Lane::Bulk];
+        if lanes.iter().any(|&lane| hop.queued_bytes(lane) > 0) {
+            for lane in lanes {
+                while let Some(chunk) = self.hops[id].outboxes[lane as usize].pop() {
+                    self.drop_chunk(chunk, lane, now);
+                }
+            }
+            self.note_change(Relation::Wide, true);
+        }
+    }
+
+    fn drop_chunk(&mut self, chunk: Chunk, lane: Lane, now: Duration) {
+        self.counters.queued_bytes -= chunk.bytes.len();
+        chunk.receipts.into_iter().for_each(|receipt| self.repay(receipt, lane, now));
     }
 
     /// Takes a connection that the forwarder did not ask for, or one from the host to itself.
@@ -281,8 +304,7 @@ impl Forwarder {
         }
         for (lane, outbox) in Lane::ALL.into_iter().zip(&mut hop.outboxes) {
             while let Some(chunk) = outbox.pop() {
-                self.counters.queued_bytes -= chunk.bytes.len();
-                chunk.receipts.into_iter().for_each(|receipt| self.repay(receipt, lane, now));
+                self.drop_chunk(chunk, lane, now);
             }
         }
         if self.hops.current.get(&hop.peer) == Some(&id) {
@@ -307,7 +329,11 @@ impl Forwarder {
     fn replan(&mut self, lost: bool) {
         self.routes.plan(self.own, &self.hops);
         let domains = self.routes.healths();
-        let has_returned = domains.keys().any(|domain| !self.advert.domains.contains_key(domain));
+        // What was given to a lossy way, for want of a better, is as good as lost.
+        let has_returned = domains.iter().any(|(domain, &health)| {
+            let before = self.advert.domains.get(domain);
+            before.is_none_or(|&before| before == Health::Lossy && health == Health::Good)
+        });
         let disruptions = self.advert.disruptions + u64::from(lost || has_returned);
         let answers = |relay: &&HostId| {
             **relay == self.own

@@ -1,4 +1,5 @@
-//! Finds a link on TCP lossy by its retransmissions, under the rule that holds for datagrams.
+//! Finds a link on TCP lossy by its retransmissions, under the rule that holds for datagrams, or by a
+//! connection that backs off.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -31,8 +32,18 @@ pub async fn watch(
                 break;
             }
             segments.add_to(tally)?;
-            verdict.report(*tally, host.now());
-            host.forward(|forwarder, _| forwarder.set_lossy(hop.id, verdict.is_lasting()));
+            let was_lossy = verdict.is_lasting();
+            if segments.is_stalled() {
+                verdict.report_stall(*tally, host.now());
+            } else {
+                verdict.report(*tally, host.now());
+            }
+            host.forward(|forwarder, now| {
+                forwarder.set_lossy(hop.id, verdict.is_lasting());
+                if segments.is_stalled() || !was_lossy {
+                    forwarder.relieve(hop.id, now);
+                }
+            });
         }
         tokio::time::sleep(SAMPLE_INTERVAL).await;
     }
