@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use causeway_membership::timing::{BEAT, TICK};
@@ -18,6 +18,9 @@ use crate::drain::DrainMark;
 use crate::{Clock, FEED_SERVICE, Links};
 
 const BOOKMARK_FILE: &str = "bookmark";
+
+/// A relay that is there answers sooner, and knows better than the agent's last life.
+const RELAY_WAIT: Duration = Duration::from_secs(1);
 
 /// What a node has to offer.
 #[derive(Clone, Debug)]
@@ -50,12 +53,14 @@ enum DrainState {
 
 impl Follower {
     /// Announces the node under the mesh's name. `state` is the agent's own directory, and
-    /// `recalled` are the bookmarks that its running processes were started with.
+    /// `recalled` are the bookmarks that its running processes were started with. `last_jobs` are
+    /// those that its last life held.
     pub fn start(
         mesh: &Mesh,
         capacity: Capacity,
         state: &Path,
         recalled: Vec<Bookmark>,
+        last_jobs: Jobs,
     ) -> anyhow::Result<Self> {
         let path = state.join(BOOKMARK_FILE);
         let mut file = File::options()
@@ -98,7 +103,7 @@ impl Follower {
         let (marker, bookmark) = watch::channel(bookmark);
         tokio::spawn(follow(
             mesh.clone(),
-            core,
+            (core, last_jobs),
             (file, incarnation),
             (publisher, marker),
             queue,
@@ -117,7 +122,7 @@ impl Follower {
 
     /// The jobs of which this node is a host. They never go back, not even across a restart.
     ///
-    /// It holds nothing until a relay has answered: leave every process alone until then. After
+    /// It holds nothing until a relay has answered or the last life's jobs stand in: leave every process alone until then. After
     /// that, kill and forget all processes of any job that it does not hold.
     pub fn jobs(&self) -> watch::Receiver<Option<Jobs>> {
         self.jobs.clone()
@@ -157,7 +162,7 @@ fn store(file: &File, incarnation: Incarnation, bookmark: &Bookmark) -> io::Resu
 
 async fn follow(
     mesh: Mesh,
-    mut core: membership::Follower,
+    (mut core, mut last_jobs): (membership::Follower, Jobs),
     (file, incarnation): (File, Incarnation),
     (publisher, marker): (watch::Sender<Option<Jobs>>, watch::Sender<Bookmark>),
     mut reports: mpsc::UnboundedReceiver<(JobId, Report)>,
@@ -182,6 +187,9 @@ async fn follow(
                 let cluster = mesh.cluster();
                 aggregators.dial(cluster.domain(mesh.id().domain()).iter().flat_map(|at| at.relay_ids()));
                 core.tick(now);
+                if now >= RELAY_WAIT {
+                    core.recall(std::mem::take(&mut last_jobs));
+                }
             }
         }
         let output = core.poll();

@@ -78,6 +78,11 @@ impl Follower {
         self.replica.jobs()
     }
 
+    /// With no relay to ask, it goes on as its last life would have. Jobs that the bookmark does not mark are passed over.
+    pub fn recall(&mut self, jobs: Jobs) {
+        self.output.is_changed |= self.replica.recall(jobs);
+    }
+
     /// Store this before acting on [`Self::jobs`].
     pub fn bookmark(&self) -> Bookmark {
         self.replica.bookmark()

@@ -111,9 +111,22 @@ pub(crate) struct Replica {
     inherited: Vec<(JobId, Mark)>,
 }
 
+fn marks_of(jobs: &Jobs) -> Vec<(JobId, Mark)> {
+    jobs.iter().map(|(&id, job)| (id, job.mark())).collect()
+}
+
 impl Replica {
     pub fn resume(bookmark: Bookmark) -> Self {
         Self { jobs: None, position: bookmark.position, inherited: bookmark.marks }
+    }
+
+    /// Goes on with the jobs of the life before, if no feed has opened and they are just those that it last held.
+    pub fn recall(&mut self, jobs: Jobs) -> bool {
+        let is_last = !jobs.is_empty() && self.inherited == marks_of(&jobs);
+        if is_last {
+            (self.jobs, self.inherited) = (Some(jobs), Vec::new());
+        }
+        is_last
     }
 
     /// A node with no job has nothing to protect, and so can follow a restored or a new log.
@@ -123,10 +136,7 @@ impl Replica {
     }
 
     fn marks(&self) -> Vec<(JobId, Mark)> {
-        match &self.jobs {
-            Some(jobs) => jobs.iter().map(|(&id, job)| (id, job.mark())).collect(),
-            None => self.inherited.clone(),
-        }
+        self.jobs.as_ref().map_or_else(|| self.inherited.clone(), marks_of)
     }
 
     pub fn jobs(&self) -> Option<&Jobs> {

@@ -1,6 +1,7 @@
 //! What all jobs on this node share.
 
 pub mod images;
+mod memory;
 
 use std::cell::Cell;
 use std::path::PathBuf;
@@ -19,6 +20,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use self::images::Images;
+use self::memory::Memory;
 use crate::starts::Starts;
 use crate::state::{self, State};
 use crate::switch::Switch;
@@ -74,8 +76,13 @@ impl Node {
         let memory_bytes = machine.totalram * u64::from(machine.mem_unit);
         let cpu_features = codec::encode(&(mover.platform(), Account::own()));
         let capacity = Capacity { cores, memory_bytes, cpu_features };
-        let mesh = Mesh::join(&options.cluster, Role::Agent, options.domain, &options.name).await?;
-        let follower = Follower::start(&mesh, capacity, state.directory(), recalled)?;
+        // It is of use only to ranks that still run.
+        let memory = (!recalled.is_empty()).then(|| Memory::load(&state.memory()));
+        let Memory { jobs, addresses } = memory.flatten().unwrap_or_default();
+        let mesh =
+            Mesh::agent(&options.cluster, (options.domain, &options.name), addresses).await?;
+        let follower = Follower::start(&mesh, capacity, state.directory(), recalled, jobs)?;
+        tokio::spawn(Memory::keep(state.memory(), mesh.clone(), follower.jobs()));
         Ok(Self {
             tls: credentials(&options.cluster, options.domain)?,
             starts: Starts::open(state.directory(), follower.incarnation())?,

@@ -63,6 +63,11 @@ impl State {
         &self.directory
     }
 
+    /// What one life of the agent leaves for the next.
+    pub fn memory(&self) -> PathBuf {
+        self.directory.join("memory")
+    }
+
     pub fn rank_socket(&self) -> PathBuf {
         self.directory.join("ranks")
     }

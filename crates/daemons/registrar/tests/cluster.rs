@@ -80,7 +80,9 @@ impl Site {
     async fn job(&self) -> (Client, Follower) {
         let agent = self.loopback.join(Role::Agent, "east", "east-0").await;
         let capacity = Capacity { cores: 1, memory_bytes: 1, cpu_features: Vec::new() };
-        let follower = Follower::start(&agent, capacity, self.state.path(), Vec::new()).unwrap();
+        let follower =
+            Follower::start(&agent, capacity, self.state.path(), Vec::new(), Default::default())
+                .unwrap();
         let client = patiently(|| Client::connect(&self.loopback.cluster)).await;
         let spec = JobSpec {
             snapshots: Default::default(),

@@ -31,5 +31,6 @@ pub use causeway_forward::{DATAGRAM_BYTES_MAX, Full, Header, Kind, Payer, Policy
 pub use loopback::Loopback;
 pub use mesh::{Counters, Mesh, Neighbour, Receiver, Sender};
 pub use messages::{MessageReader, MessageWriter, messages};
+pub use roster::AddressBook;
 pub use statistics::{Carrier, LinkStatistics, RelayReport};
 pub use stream::{Listener, Stream};

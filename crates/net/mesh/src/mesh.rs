@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use crate::carrier::quic;
 use crate::hop_io::HopIo;
 use crate::host::Host;
+use crate::roster::AddressBook;
 use crate::statistics::{self, LinkStatistics, RelayReport};
 use crate::stream::{Listener, Stream};
 use crate::{connect, dial, roster};
@@ -76,9 +77,11 @@ pub struct Counters {
     pub overflowed_packets: u64,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(PartialEq, Eq)]
 enum Manner {
     Usual,
+    /// An agent that goes on from an earlier life.
+    Returning(AddressBook),
     TcpOnly,
     /// Takes no connections.
     Visitor,
@@ -101,6 +104,16 @@ impl Mesh {
     ) -> anyhow::Result<Mesh> {
         Mesh::start(cluster, HostId::new(domain, role, name), name, Manner::Usual, Policy::NODE)
             .await
+    }
+
+    /// Joins as an agent, with the [`Mesh::address_book`] of its last life, or an empty one.
+    pub async fn agent(
+        cluster: &Cluster,
+        (domain, name): (DomainId, &str),
+        book: AddressBook,
+    ) -> anyhow::Result<Mesh> {
+        let id = HostId::new(domain, Role::Agent, name);
+        Mesh::start(cluster, id, name, Manner::Returning(book), Policy::NODE).await
     }
 
     /// Joins as a relay with a policy of its own. `tcp_only` leaves UDP unused, for a network that
@@ -127,8 +140,16 @@ impl Mesh {
         let entry =
             cluster.domain(domain).with_context(|| format!("there is no domain {domain}"))?;
         let tls = Tls::new(Credentials::load(cluster, entry, id.role())?)?;
-        let listeners =
-            if manner == Manner::Visitor { Vec::new() } else { listen(entry, id, name).await? };
+        let listeners = match &manner {
+            Manner::Visitor => Vec::new(),
+            // Another process may have taken the port since.
+            Manner::Returning(book)
+                if let Ok(listeners) = listen(entry, id, name, book.own_port).await =>
+            {
+                listeners
+            }
+            _ => listen(entry, id, name, 0).await?,
+        };
         let port = listeners.first().map(TcpListener::local_addr).transpose()?;
         let greeting = Greeting {
             name: name.to_owned(),
@@ -140,6 +161,9 @@ impl Mesh {
         };
         let host = Host::new((id, greeting), tls, (policy, tcp_only), cluster)?;
         connect::loop_back(&host);
+        if let Manner::Returning(book) = manner {
+            host.learn_addresses(book.neighbours);
+        }
         if host.is_relay() {
             roster::spread(&host);
             host.spawn(statistics::sample(host.clone()));
@@ -278,6 +302,11 @@ impl Mesh {
         self.host.reach.subscribe()
     }
 
+    /// Where this agent listens, and those of `hosts` that are its neighbours.
+    pub fn address_book(&self, hosts: impl Iterator<Item = HostId>) -> AddressBook {
+        self.host.address_book(hosts)
+    }
+
     /// On a relay, the agents, registrars and commands that are connected to it.
     pub fn neighbours(&self) -> Vec<Neighbour> {
         let describe = |hop: Arc<HopIo>| {
@@ -354,7 +383,12 @@ impl Mesh {
     }
 }
 
-async fn listen(domain: &Domain, id: HostId, name: &str) -> anyhow::Result<Vec<TcpListener>> {
+async fn listen(
+    domain: &Domain,
+    id: HostId,
+    name: &str,
+    agents_port: u16,
+) -> anyhow::Result<Vec<TcpListener>> {
     let unlisted = || {
         format!(
             "the cluster file has no {} {name:?} in domain {}",
@@ -370,7 +404,10 @@ async fn listen(domain: &Domain, id: HostId, name: &str) -> anyhow::Result<Vec<T
                 .relays
                 .iter()
                 .map(|relay| Box::pin(causeway_transport::tcp::resolve(&relay.address)));
-            (causeway_transport::tcp::any_port(futures::future::select_ok(relays).await?.0), None)
+            let mut address =
+                causeway_transport::tcp::any_port(futures::future::select_ok(relays).await?.0);
+            address.set_port(agents_port);
+            (address, None)
         }
         Role::Relay => {
             let relay = domain.relay(id).with_context(unlisted)?;

@@ -8,6 +8,7 @@ use causeway_forward::Relation;
 use causeway_wire::{HostId, Role, codec};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
@@ -22,6 +23,13 @@ const ADDRESS_INTERVAL: Duration = Duration::from_millis(200);
 const FILE_INTERVAL: Duration = Duration::from_secs(1);
 const ADDRESSES_A_NOTICE: usize = 1000;
 const ADDRESSES_MAX: usize = 1 << 16;
+
+/// What an agent's next life needs to reach its neighbours, and they to reach it, with no relay.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AddressBook {
+    pub(crate) own_port: u16,
+    pub(crate) neighbours: Vec<(HostId, SocketAddr)>,
+}
 
 /// Where the other agents of the domain listen. An address outlives the relay that gave it.
 #[derive(Default)]
@@ -201,6 +209,12 @@ fn learn(known: &[Domain], news: Vec<Domain>, authoritative: bool) -> Vec<Domain
 }
 
 impl Host {
+    pub fn address_book(&self, hosts: impl Iterator<Item = HostId>) -> AddressBook {
+        let entries = self.directory.entries.lock();
+        let neighbours = hosts.filter_map(|id| Some((id, *entries.get(&id)?))).collect();
+        AddressBook { own_port: self.greeting.port, neighbours }
+    }
+
     pub fn learn_addresses(&self, addresses: Vec<(HostId, SocketAddr)>) {
         for (id, address) in self.directory.learn(addresses) {
             // It has restarted, perhaps on another machine, and the old one may never say so.

@@ -59,3 +59,21 @@ fn a_feed_that_only_names_its_jobs_is_reopened_unless_the_agent_has_them() {
     assert!(asks_again(&mut follower, 6, vec![]));
     assert!(asks_again(&mut restarted, 5, vec![held]));
 }
+
+#[test]
+fn an_agent_recalls_only_the_jobs_that_it_last_held_and_only_until_a_feed_opens() {
+    let mut first = Follower::new(node(0), Bookmark::default());
+    let [older, last] = [&[10][..], &[10, 12]].map(|signals| {
+        read(&mut first, feed(1, signals)).unwrap();
+        first.jobs().unwrap().clone()
+    });
+    let mut restarted = Follower::new(node(0), first.bookmark());
+    restarted.recall(older);
+    assert!(restarted.jobs().is_none());
+    restarted.recall(last.clone());
+    assert!(restarted.poll().is_changed && restarted.jobs() == Some(&last));
+
+    assert_eq!(read(&mut restarted, feed(1, &[10, 12, 10])), Ok(true));
+    restarted.recall(last);
+    assert_eq!(restarted.jobs().unwrap()[&JOB].version(), 4);
+}
