@@ -282,7 +282,7 @@ impl Descriptors {
                 }
             }
             (Kind::Pipe, None) => {
-                let (capacity, copy, length) = peek(number).or_cannot("read a pipe")?;
+                let (capacity, copy, length) = peek(number)?;
                 let content = self.bytes.grow(length)?;
                 sys::fill(copy.as_raw_fd(), &mut self.bytes[content.clone()])
                     .or_cannot("read a pipe")?;
@@ -459,7 +459,7 @@ impl Descriptors {
                 self.unnamed(path, metadata, content, flags)
             }
             Recipe::Pipe { capacity, content } => {
-                let (reader, writer) = new_pipe(capacity).or_cannot("make a pipe")?;
+                let (reader, writer) = new_pipe(capacity)?;
                 write_all(writer.as_fd(), self.stored(content))
                     .and(like(reader))
                     .or_cannot("fill a pipe")
