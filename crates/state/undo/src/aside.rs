@@ -61,22 +61,26 @@ impl Aside<'_> {
     }
 
     /// Takes a file from its name.
-    pub fn take(&self, entry: &Entry, name: &Path) -> io::Result<()> {
+    pub fn take(&self, entry: &Entry, found: &Found, name: &Path) -> io::Result<()> {
         let mut place = self.place(name, "")?;
-        if renameat_with(CWD, &entry.path, CWD, &place, RenameFlags::NOREPLACE).is_ok() {
+        // No record says whether such a link or pipe is older than the snapshot. If so, it must not keep this name.
+        let may_stay = found.kind() != FileType::RegularFile && found.stat.stx_nlink > 1;
+        if !may_stay && renameat_with(CWD, &entry.path, CWD, &place, RenameFlags::NOREPLACE).is_ok()
+        {
             return Ok(());
         }
-        // The place is taken or on another file system, or that cannot rename without replacing.
+        // The place may be taken or on another file system, or that cannot rename without replacing.
         while disk::look(&place)?.is_some() {
             place.as_mut_os_string().push("~");
         }
-        match std::fs::rename(&entry.path, &place) {
-            Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {
-                copy_across(&entry.path, &place)?;
-                std::fs::remove_file(&entry.path)
+        if !may_stay {
+            match std::fs::rename(&entry.path, &place) {
+                Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {}
+                moved => return moved,
             }
-            moved => moved,
         }
+        copy_across(&entry.path, &place)?;
+        std::fs::remove_file(&entry.path)
     }
 }
 

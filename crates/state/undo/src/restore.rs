@@ -205,7 +205,7 @@ impl Restorer<'_> {
             // It stays or comes back under its old name, and must not gain a link.
             std::fs::remove_file(&entry.path)?;
         } else {
-            self.aside.take(&entry, name)?;
+            self.aside.take(&entry, &found, name)?;
         }
         Ok(false)
     }
