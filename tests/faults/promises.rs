@@ -35,6 +35,8 @@ fn hides_a_commit_from_east() -> bool {
     let lab = cluster::lab();
     let job = start(&lab, "--on east:2,west:1 -n 3", "neighbours", "");
     job.wait_for("ready");
+    // The paused agent would hold the first snapshot up too, and the record of its end would void east's vote.
+    cluster::protect(&lab);
     let target = if lab.seats("job")[2].node == "west-0" { "west-1" } else { "west-0" };
     lab.control("set --from home --to west --rtt-ms 800");
     let _command = cluster::resize_until(&lab, &format!("move job 1:home 2:{target}"), "preparing");
