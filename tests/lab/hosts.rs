@@ -42,6 +42,20 @@ fn a_command_gets_its_callers_signals_and_dies_with_it() {
 }
 
 #[test]
+fn a_command_under_nohup_outlives_its_callers_hang_up() {
+    let lab = bare("");
+    let exec = lab.command("home-0", "sh -c 'echo asleep; sleep 1000'");
+    let mut nohup = Command::new("nohup");
+    nohup.arg(exec.get_program()).args(exec.get_args());
+    let sleeper = Process::start(nohup);
+    sleeper.wait_for("asleep");
+    // Signals are passed on in the order of their numbers, and the first to arrive decides.
+    sleeper.signal(Signal::HUP);
+    sleeper.signal(Signal::TERM);
+    sleeper.wait().exited(128 + Signal::TERM.as_raw());
+}
+
+#[test]
 fn a_fault_strikes_all_of_one_host_and_nothing_else() {
     let lab = bare("");
     let [struck, spared] = ["east-0", "east-1"].map(|host| lab.spawn(host, "cat"));

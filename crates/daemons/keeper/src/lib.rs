@@ -29,7 +29,7 @@ pub use protocol::{
     Channel, Chunk, Ending, FromKeeper, INPUT_BYTES_IN_FLIGHT_MAX, Input, Launch, Limits, ToKeeper,
 };
 pub use script::check_line_ends;
-pub use signals::{RANKS_SIGNALS, block_ranks_signals, is_in_signal_set};
+pub use signals::{RANKS_SIGNALS, block_ranks_signals, is_ignored};
 pub use witness::WatchPlan;
 
 /// The descriptor under which a kept process finds the one that [`Keeper::start`] was given.

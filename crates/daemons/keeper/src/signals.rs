@@ -5,6 +5,8 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::time::{Duration, Instant};
 
+use causeway_watch::ProcessStatus;
+
 /// Those that `causeway run` passes on.
 pub const RANKS_SIGNALS: [i32; 6] =
     [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGTERM, libc::SIGUSR1, libc::SIGUSR2];
@@ -25,19 +27,24 @@ pub fn block_ranks_signals() -> libc::sigset_t {
     }
 }
 
-/// Whether a signal is in one of the sets of a process's status, such as `SigBlk`. An ended one has them until it is collected.
-pub fn is_in_signal_set(pid: u32, set: &str, signal: i32) -> bool {
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-    let set = status.lines().find_map(|line| line.strip_prefix(set)?.strip_prefix(':'));
-    let set = set.and_then(|set| u64::from_str_radix(set.trim(), 16).ok());
-    set.and_then(|set| set.checked_shr(signal as u32 - 1)).is_some_and(|set| set & 1 == 1)
+/// Whether whoever started this process wants it to outlive the signal, as `nohup` does. Ask before catching it.
+#[allow(unsafe_code)]
+pub fn is_ignored(signal: i32) -> bool {
+    // SAFETY: a `sigaction` of zeros is valid, and with no new action the call only fills it in.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(signal, std::ptr::null(), &mut action) == 0
+            && action.sa_sigaction == libc::SIG_IGN
+    }
 }
 
 /// The kernel blocks a signal while its handler runs. A process that blocks a fault or `SIGCHLD` too may be
 /// in any handler, or be a wrapper such as `timeout`.
 pub fn is_in_handler(pid: u32, signal: i32) -> bool {
-    ["SigCgt", "SigBlk"].iter().all(|set| is_in_signal_set(pid, set, signal))
-        && ![libc::SIGSEGV, libc::SIGCHLD].iter().any(|&it| is_in_signal_set(pid, "SigBlk", it))
+    ProcessStatus::read(pid).is_ok_and(|status| {
+        ["SigCgt", "SigBlk"].iter().all(|set| status.has_signal(set, signal))
+            && ![libc::SIGSEGV, libc::SIGCHLD].iter().any(|&it| status.has_signal("SigBlk", it))
+    })
 }
 
 /// The signals that the keeper has had, and so its process too.

@@ -18,6 +18,7 @@ use crate::filter::{self, Watched};
 use crate::kept::Stores;
 use crate::listener::{self, Observer};
 use crate::mounted::Mounts;
+use crate::process::ProcessStatus;
 
 /// Added to the byte, by a watcher whose rank has mounts of home's files.
 const HAS_MOUNTS: u8 = 0x80;
@@ -146,10 +147,8 @@ fn descendants() -> Vec<u32> {
 /// Whether a descendant has ended, or has more filters than this process.
 pub fn is_watched(pid: u32) -> bool {
     let filters = |pid: u32| {
-        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-        let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
-        field("State:").filter(|state| !state.starts_with('Z'))?;
-        Some(field("Seccomp_filters:").and_then(|count| count.parse().ok()).unwrap_or(0u32))
+        let status = ProcessStatus::read(pid).ok().filter(|status| !status.is_in_state(&['Z']))?;
+        Some(status.number("Seccomp_filters").unwrap_or(0u32))
     };
     filters(pid).is_none_or(|count| Some(count) > filters(std::process::id()))
 }

@@ -11,6 +11,7 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 
 use crate::call::{is_dead_end, name_of};
 use crate::filter;
+use crate::process::ProcessStatus;
 
 /// The descriptor that stands for the working directory.
 pub const HERE: u64 = libc::AT_FDCWD as u64;
@@ -118,22 +119,15 @@ impl Thread {
 
     /// A descriptor that shares its position with the thread's.
     pub fn duplicate(self, number: u64) -> io::Result<OwnedFd> {
-        let leader = self.status("Tgid:")?.parse().ok();
+        let leader = ProcessStatus::read(self.0)?.number("Tgid");
         let leader = leader.and_then(Pid::from_raw).ok_or(io::ErrorKind::NotFound)?;
         let process = pidfd_open(leader, PidfdFlags::empty())?;
         Ok(pidfd_getfd(process, number as i32, PidfdGetfdFlags::empty())?)
     }
 
-    fn status(self, field: &str) -> io::Result<String> {
-        let status = std::fs::read(format!("/proc/{}/status", self.0))?;
-        let status = String::from_utf8_lossy(&status);
-        let value = status.lines().find_map(|line| line.strip_prefix(field));
-        Ok(value.ok_or(io::ErrorKind::NotFound)?.trim().into())
-    }
-
     /// Whether a signal waits for the call to end. The first one puts the thread into a deeper sleep.
     pub fn is_signalled(self) -> bool {
-        self.status("State:").is_ok_and(|state| state.starts_with('D'))
+        ProcessStatus::read(self.0).is_ok_and(|status| status.is_in_state(&['D']))
     }
 
     pub fn words(self, address: u64, count: usize) -> Result<Vec<u64>, Unread> {

@@ -234,7 +234,7 @@ fn conclude(
 async fn interruption() -> anyhow::Result<Option<Outcome>> {
     let numbers = [libc::SIGINT, libc::SIGTERM, libc::SIGHUP].into_iter();
     let heeded =
-        numbers.filter(|&number| number != libc::SIGHUP || !crate::signals::is_ignored(number));
+        numbers.filter(|&number| number != libc::SIGHUP || !causeway_keeper::is_ignored(number));
     let caught = heeded.map(|number| signal(SignalKind::from_raw(number)));
     let mut caught = caught.collect::<std::io::Result<Vec<_>>>()?;
     futures::future::select_all(caught.iter_mut().map(|signal| Box::pin(signal.recv()))).await;

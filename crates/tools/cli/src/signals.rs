@@ -4,15 +4,7 @@
 
 use std::ffi::c_int;
 
-/// As under `nohup`. Ask before catching the signal.
-pub fn is_ignored(signal: c_int) -> bool {
-    // SAFETY: a `sigaction` of zeros is valid, and with no new action the call only fills it in.
-    unsafe {
-        let mut action: libc::sigaction = std::mem::zeroed();
-        libc::sigaction(signal, std::ptr::null(), &mut action) == 0
-            && action.sa_sigaction == libc::SIG_IGN
-    }
-}
+use causeway_keeper::is_ignored;
 
 /// Makes a write past the limit on file size fail, and not kill. Unlike an ignored signal, a caught
 /// one is back at its default in the programs that this process starts.

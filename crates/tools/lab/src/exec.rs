@@ -45,8 +45,10 @@ pub fn invocation(command: Vec<OsString>) -> anyhow::Result<Invocation> {
 
 /// From now on, signals for this process go to the command on the other end.
 pub fn forward_signals(mut host: UnixStream) -> io::Result<()> {
-    let mut signals =
-        Signals::new([SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGTSTP, SIGCONT])?;
+    // The command starts with the default action, so passing a hang-up on would undo a `nohup`.
+    let hangup = (!causeway_keeper::is_ignored(SIGHUP)).then_some(SIGHUP);
+    let others = [SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGTSTP, SIGCONT];
+    let mut signals = Signals::new(others.into_iter().chain(hangup))?;
     thread::spawn(move || {
         for signal in signals.forever() {
             // The command has no terminal, so only SIGSTOP is sure to stop it.

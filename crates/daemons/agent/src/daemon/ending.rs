@@ -6,7 +6,7 @@
 use std::io;
 use std::time::Duration;
 
-use causeway_keeper::RANKS_SIGNALS;
+use causeway_keeper::{RANKS_SIGNALS, is_ignored};
 use futures::StreamExt;
 use futures::stream::{poll_fn, select_all};
 use tokio::signal::unix::{SignalKind, signal};
@@ -40,17 +40,6 @@ pub fn catch(agent: &Agent) -> io::Result<impl Future<Output = ()>> {
             return die_of(number);
         }
     })
-}
-
-/// Whether whoever started the agent wants it to outlive this signal, as `nohup` does.
-#[allow(unsafe_code)]
-fn is_ignored(number: i32) -> bool {
-    // SAFETY: this only reads the action, into plain data on the stack.
-    unsafe {
-        let mut action: libc::sigaction = std::mem::zeroed();
-        libc::sigaction(number, std::ptr::null(), &mut action);
-        action.sa_sigaction == libc::SIG_IGN
-    }
 }
 
 #[allow(unsafe_code)]

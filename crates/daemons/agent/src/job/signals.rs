@@ -2,8 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use causeway_keeper::{ToKeeper, is_in_signal_set};
+use causeway_keeper::ToKeeper;
 use causeway_membership::Job;
+use causeway_watch::ProcessStatus;
 
 use crate::job::LocalJob;
 use crate::job::process::Process;
@@ -36,7 +37,9 @@ impl Process {
         let rank = tag.holder.map_or(pid, |holder| holder as u32);
         let mut batch = 1;
         if let Some((signal, since)) = self.last_of_backlog {
-            match (since.elapsed(), is_in_signal_set(rank, "ShdPnd", signal)) {
+            let is_pending =
+                ProcessStatus::read(rank).is_ok_and(|status| status.has_signal("ShdPnd", signal));
+            match (since.elapsed(), is_pending) {
                 (waited, true) if waited > PENDING_TIME_MAX => batch = count - passed,
                 (waited, false) if waited > GAP => {}
                 _ => return true,

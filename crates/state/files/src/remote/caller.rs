@@ -8,6 +8,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use causeway_temporary::Ledger;
+use causeway_watch::ProcessStatus;
 use nix::unistd::{Pid, getsid};
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 use rustix::io::Errno;
@@ -87,7 +88,7 @@ fn keeper_of(mut process: u32) -> io::Result<u32> {
     let identity = |link: &str| fs::metadata(link).map(|file| (file.dev(), file.ino()));
     let ours = identity("/proc/self/exe")?;
     loop {
-        process = status(process, "PPid:")?.parse().map_err(io::Error::other)?;
+        process = ProcessStatus::read(process)?.number("PPid").ok_or(io::ErrorKind::InvalidData)?;
         if identity(&format!("/proc/{process}/exe"))? == ours {
             return Ok(process);
         }
@@ -113,8 +114,11 @@ fn any_below(top: u32, test: &impl Fn(u32) -> io::Result<bool>) -> io::Result<bo
 
 /// A process that has ended holds nothing, and `/proc` refuses to say so.
 fn unless_ended<T: Default>(process: u32, answer: io::Result<T>) -> io::Result<T> {
-    answer.or_else(|error| match (status(process, "State:"), status(process, "Threads:")) {
-        (Ok(state), Ok(threads)) if !state.starts_with(['Z', 'X']) || threads != "1" => Err(error),
+    let has_ended = |status: ProcessStatus| {
+        status.is_in_state(&['Z', 'X']) && status.number::<u32>("Threads").is_none_or(|n| n == 1)
+    };
+    answer.or_else(|error| match ProcessStatus::read(process).map(has_ended) {
+        Ok(false) => Err(error),
         _ => Ok(T::default()),
     })
 }
@@ -170,11 +174,4 @@ fn children(process: u32) -> io::Result<Vec<u32>> {
         children.extend(list.split_whitespace().filter_map(|child| child.parse::<u32>().ok()));
     }
     Ok(children)
-}
-
-pub fn status(process: u32, field: &str) -> io::Result<String> {
-    let status = fs::read(format!("/proc/{process}/status"))?;
-    let status = String::from_utf8_lossy(&status);
-    let value = status.lines().find_map(|line| line.strip_prefix(field));
-    Ok(value.ok_or(io::ErrorKind::InvalidData)?.trim().into())
 }

@@ -10,9 +10,8 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use causeway_watch::ProcessStatus;
 use fuser::Request as Caller;
-
-use super::caller::status;
 
 /// A process that cannot finish dying gives no event.
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
@@ -48,11 +47,10 @@ impl LastRequests {
 
 /// Whether its first thread has ended, or cannot act on a `SIGKILL`.
 fn is_dying(process: i32) -> bool {
-    let field = |name| status(process as u32, name).unwrap_or_default();
-    let has_kill = |name| {
-        u64::from_str_radix(&field(name), 16).is_ok_and(|set| set & 1 << (libc::SIGKILL - 1) != 0)
-    };
-    field("State:").starts_with('Z') || has_kill("SigPnd:") || has_kill("ShdPnd:")
+    ProcessStatus::read(process as u32).is_ok_and(|status| {
+        status.is_in_state(&['Z'])
+            || ["SigPnd", "ShdPnd"].iter().any(|set| status.has_signal(set, libc::SIGKILL))
+    })
 }
 
 /// The kernel's `fuse_out_header`: length, error and request.

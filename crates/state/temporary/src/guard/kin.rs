@@ -3,6 +3,8 @@
 use std::fs;
 use std::path::Path;
 
+use causeway_watch::ProcessStatus;
+
 use super::{Guard, Objection};
 use crate::agent::Request;
 
@@ -27,9 +29,8 @@ impl Guard {
     /// A command may get the pid that an absent rank had. Its parent then means the command, also once that has ended.
     pub fn note_command(&mut self, thread: u32) {
         let own_pid = || {
-            let status = fs::read_to_string(format!("/proc/{thread}/status")).ok()?;
-            let pids = status.lines().find_map(|line| line.strip_prefix("NStgid:"))?;
-            pids.split_whitespace().next_back()?.parse().ok()
+            let status = ProcessStatus::read(thread).ok()?;
+            status.field("NStgid")?.split_whitespace().next_back()?.parse().ok()
         };
         if let Some(pid) = self.is_disturbed().then(own_pid).flatten()
             && self.kin_with(pid).is_some()

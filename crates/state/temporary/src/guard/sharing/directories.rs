@@ -9,7 +9,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use causeway_checkpoint::temporary::Deed;
-use causeway_watch::{Amendment, Naming};
+use causeway_watch::{Amendment, Naming, ProcessStatus};
 use rustix::fs::{Access, Mode};
 use rustix::io::Errno;
 
@@ -167,11 +167,8 @@ fn may_change_parent(name: &Path) -> rustix::io::Result<()> {
 /// No other thread of a keeper makes files, so it can borrow the caller's umask.
 fn mkdir_as(thread: u32, name: &Path) -> io::Result<()> {
     may_change_parent(name)?;
-    let status = fs::read(format!("/proc/{thread}/status"))?;
-    let status = String::from_utf8_lossy(&status);
-    let mask = status
-        .lines()
-        .find_map(|line| u32::from_str_radix(line.strip_prefix("Umask:")?.trim(), 8).ok());
+    let status = ProcessStatus::read(thread)?;
+    let mask = status.field("Umask").and_then(|mask| u32::from_str_radix(mask, 8).ok());
     let mode = Naming::mode_asked_by(thread).ok_or(Errno::INTR)?;
     let own = rustix::process::umask(Mode::from_raw_mode(mask.ok_or(Errno::SRCH)?));
     let made = DirBuilder::new().mode(mode).create(name);

@@ -22,13 +22,10 @@ impl Signals {
     pub fn catch(numbers: &[i32]) -> io::Result<Self> {
         // SAFETY: no handler is installed. Reading a terminal from the background then fails, and
         // does not stop the console.
-        let ignored_hangup = unsafe {
-            libc::signal(libc::SIGTTIN, libc::SIG_IGN);
-            libc::signal(libc::SIGHUP, libc::SIG_IGN) == libc::SIG_IGN
-        };
+        unsafe { libc::signal(libc::SIGTTIN, libc::SIG_IGN) };
         // Under `nohup` a job outlives its terminal.
         let caught = (numbers.iter().copied())
-            .filter(|&number| number != libc::SIGHUP || !ignored_hangup)
+            .filter(|&number| number != libc::SIGHUP || !causeway_keeper::is_ignored(number))
             .map(|number| Ok((number, signal(SignalKind::from_raw(number))?)))
             .collect::<io::Result<_>>()?;
         let is_under_slurm = std::env::var_os("SLURM_JOB_ID").is_some();
