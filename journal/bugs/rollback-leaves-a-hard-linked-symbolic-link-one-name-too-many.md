@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Test: `tests/bugs/rollback/rollback-leaves-a-hard-linked-symbolic-link-one-name-too-many`
-- Rank: 3 (model-labelled)
+- Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault (a lost node, after `link`, `ln` or `cp -al` of a symbolic link or pipe that is older than the snapshot)
 - Promise: docs/undo.md: a rollback takes the job's files back to the snapshot
