@@ -142,11 +142,22 @@ All ran on a shared machine of 32 cores, at a load of 60 to 280.
 | Run | Commit | Result |
 |---|---|---|
 | The fault matrix on QUIC | dae125f | 331 of 331. All 227 aimed faults hit their phase, so a miss now fails its test |
-| The fault matrix on TCP | 605ce9c | 330 of 331. `a_movers_old_neighbour_sends_nothing_across_a_cut_that_hides_the_commit` **failed**: none of its five tries hid the commit. No send succeeded across the cut in any. Why it misses there is not traced |
+| The fault matrix on TCP | 605ce9c | 330 of 331. `a_movers_old_neighbour_sends_nothing_across_a_cut_that_hides_the_commit` **failed**: none of its five tries hid the commit. No send succeeded across the cut in any. See below |
 | The soak, seed 1, 12 minutes | 605ce9c | Clean: 14 jobs, 250 faults, 87 resizes, 16 million messages |
-| The soak, seed 0 | 605ce9c | **Failed** in its fourth job, and is not explained |
+| The soak, seed 0 | 605ce9c | **Failed** in its fourth job. See below |
 | The outside suites, whole | f683c38 | All as the manual then said, but for four of `f08`. Two did not link, which the installer now mends. `writeshf90` and `iwriteshf90` were still making progress when a limit of 900 s, half the usual, ended them |
 
 In the failed job, the coupled model had rolled back for a paused cloud node. Within six seconds, and about when `run` was paused and resumed, home's ranks died of `SIGHUP`, and `run` exited with 129.
-Nothing in the product sends that signal, though `run` and `lab exec` pass it on. The first guess was the kernel's hang-up of an orphaned process group with a stopped member, since the soak ran in the background.
-Against that, other processes of the same group lived on. Next: run seed 0 under `setsid`, and record the signal's sender.
+Nothing in the product sends that signal, though `run` and `lab exec` pass it on.
+
+## What those failures were
+
+| Seen | Cause | Cure |
+|---|---|---|
+| The soak's `SIGHUP` | Most likely the way the soak was started. To pause `run`, it stops `lab exec`, which is in the soak's process group. If the shell that put the soak in the background exits just then, the kernel hangs that group up. Under `nohup` the rest of it lives on, but `lab exec` caught the signal all the same and passed it to `run`. Staged by hand, that gave the same signs: a rank at home killed by signal 1, status 129, and living neighbours. The failed run kept no record of the sender | `lab exec` leaves an ignored `SIGHUP` alone, as `run` does: `a_command_under_nohup_outlives_its_callers_hang_up`. The staged case then ends well |
+| The missed aim on TCP | The test's own. The job's first snapshot was still being copied when the test paused an agent, and ended when that was resumed, just after the cut. A vote counts for one version of the job, so that record voided east's, and the move was rightly refused. On QUIC the copy had ended sooner | The test waits for the first snapshot. Its limits and checks are unchanged |
+| "cannot read a pipe: not permitted", once in random moves | [The limit on a user's pipes](bugs/snapshot-is-refused-while-the-users-pipes-are-at-their-limit.md) | Fixed |
+| "a timer that has fired has 1 us left", once in the same | By reading, what 058fc8c mended: the kernel shows that until it has finished sending the signal. A plain program of one thread never saw it in 1.7 million timers | It did not recur below |
+| Rollbacks that differed from stock MPICH | The one that recurred was [a link count](bugs/rollback-leaves-a-hard-linked-symbolic-link-one-name-too-many.md) | Fixed |
+
+By reading, the kernel cannot hang up a living keeper's rank. The rank's group, and a moved rank's warden's, always have a parent in another group of the keeper's session, and orphans go to the keeper or to the namespace's init, which are in that session too.
