@@ -3,7 +3,7 @@
 //! It exists while any copy does. So it is made, copied and removed only under a claim, and removed on all their nodes.
 //! The keeper makes these calls itself, since it would not learn when the kernel had.
 
-use std::fs::{self, DirBuilder};
+use std::fs::DirBuilder;
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
