@@ -93,6 +93,31 @@ fn a_store_to_a_mapping_is_seen_after_a_barrier() {
 }
 
 #[test]
+fn a_mapping_reaches_what_others_add_to_its_file_and_no_further() {
+    holds("grown_mapping");
+}
+
+#[test]
+fn a_mapping_that_was_made_before_a_move_grows_with_its_file() {
+    let lab = lab_with_program();
+    let job = lab.run("--name j --on home:3 -n 3 ./order grown_after_move");
+    job.wait_for("ready");
+    lab.resize("move j 1:east 2:west").done();
+    job.write_input("\n");
+    assert_eq!(job.wait().succeeded().stdout, "ready\ngrown_after_move holds\n");
+}
+
+#[test]
+fn two_nodes_that_add_to_a_mapped_counter_count_right_or_stop_the_job() {
+    let lab = lab_with_program();
+    let finished = lab.run("--on east:1,west:1 -n 2 ./order counted_at_once").wait();
+    // One may be so late that it reads the other's sum.
+    if finished.stdout.matches("counted 2\n").count() < 2 {
+        assert_eq!(finished.failed().said("atomic operation").stdout, "");
+    }
+}
+
+#[test]
 fn an_input_that_all_keep_reopening_can_be_changed_replaced_renamed_and_removed() {
     holds("reopened_input");
 }

@@ -272,6 +272,47 @@ static void watched_mapping(void) {
     }
 }
 
+static int has_page(volatile char *place) {
+    int ends[2];
+    REQUIRE(pipe(ends) == 0);
+    int has = write(ends[1], (char *)place, 1) == 1;
+    return close(ends[0]), close(ends[1]), has;
+}
+
+/* All map far more than an empty file holds. Each in turn adds to it, within a page and past one. */
+static void grow_mapped(int moves) {
+    enum { RECORD = 3000, MAPPED = 1 << 20 };
+    static char record[RECORD];
+    int file = open("grown", O_RDWR | O_CREAT | O_APPEND, 0644), input = open("grown", O_RDONLY);
+    volatile char *bytes = mmap(NULL, MAPPED, PROT_READ, rank % 2 ? MAP_PRIVATE : MAP_SHARED, input, 0);
+    if (moves && rank == 0) pause_for_test();
+    for (int count = 1; count <= 3 * size; count++) {
+        struct stat status;
+        meet();
+        if (rank == count % size) {
+            REQUIRE(write(file, memset(record, count, RECORD), RECORD) == RECORD);
+            REQUIRE(bytes[(count - 1) * RECORD] == count && lseek(file, 0, SEEK_CUR) == count * RECORD);
+        }
+        meet();
+        REQUIRE(bytes[count * RECORD - 1] == count && bytes[(count - 1) * RECORD] == count);
+        if (count % 2) REQUIRE(!has_page(bytes + count * RECORD + 4096) && !has_page(bytes + MAPPED - 1));
+        if (count % 3 == 0) REQUIRE(fstat(input, &status) == 0 && status.st_size == count * RECORD);
+    }
+}
+
+static void grown_mapping(void) { grow_mapped(0); }
+static void grown_after_move(void) { grow_mapped(1); }
+
+/* All see the same value in a mapped counter, and so store the same. */
+static void counted_at_once(void) {
+    if (rank == 0) put("counter", "", 1);
+    meet();
+    char *counter = mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED, open("counter", O_RDWR), 0);
+    __atomic_fetch_add(counter, 1, __ATOMIC_SEQ_CST);
+    meet();
+    printf("counted %d\n", *counter);
+}
+
 /* The last rank stores to a page that it has read, and so need not fault again. The others read the file or map it. */
 static void stores_without_faults(void) {
     if (rank == 0) put("stored", "", 1);
@@ -361,6 +402,7 @@ int main(int argc, char **argv) {
         CASE(in_place), CASE(passed_on), CASE(logs), CASE(names), CASE(mappings), CASE(watched_mapping),
         CASE(long_read), CASE(shared_log), CASE(flag_file), CASE(claims), CASE(taken),
         CASE(renamed_directory), CASE(taken_away), CASE(left_open), CASE(stores_without_faults), CASE(reopened_input),
+        CASE(grown_mapping), CASE(grown_after_move), CASE(counted_at_once),
         CASE(full_disk), CASE(sudden_full_disk), CASE(identity)};
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);

@@ -294,8 +294,8 @@ fn bind(thread: Thread, address: u64, length: u64) -> Calls {
 
 /// A mapping that is made only for reading counts if its descriptor could write: a static program's `mprotect` is not shown.
 fn map(thread: Thread, flags: u64, descriptor: u64, mapping: Edit) -> Calls {
-    let is_anonymous = flags as i32 & libc::MAP_ANONYMOUS != 0;
-    if is_anonymous || !thread.opening(descriptor)?.flags.contains(OFlags::RDWR) {
+    let is_shared = flags as i32 & (libc::MAP_ANONYMOUS | libc::MAP_SHARED) == libc::MAP_SHARED;
+    if !is_shared || !thread.opening(descriptor)?.flags.contains(OFlags::RDWR) {
         return Ok(Vec::new());
     }
     edit(Found::at(thread.descriptor(descriptor))?, mapping)

@@ -162,6 +162,10 @@ fn program(watched: Watched, has_mounts: bool) -> Vec<sock_filter> {
             program.extend([unless(BPF_JEQ, call as u32, 4), load(ARGUMENTS_AT + 8 * 2)]);
             program.extend([unless(BPF_JGE, PIECES_SAFE + 1, 1), show, load(NUMBER_AT)]);
         }
+        // The loader gives the second flag to a library's segments.
+        let is_no_data = libc::MAP_ANONYMOUS | libc::MAP_DENYWRITE;
+        program.extend([unless(BPF_JEQ, libc::SYS_mmap as u32, 4), load(ARGUMENTS_AT + 8 * 3)]);
+        program.extend([step(BPF_JMP | BPF_JSET, is_no_data as u32, 1, 0), show, load(NUMBER_AT)]);
     }
     let on_descriptor = if watched == Watched::Lookups || has_mounts { show } else { allow };
     for (call, place) in BY_EITHER {

@@ -6,6 +6,7 @@
 //! | `rename`, `link` between two mounts | `EXDEV` | Has home make it |
 //! | `lseek` after an append | Counts from the end that it last saw | Asks where the append ended |
 //! | `sendfile`, `splice`, `copy_file_range` | Copies old pages, up to an old size | Renews both first |
+//! | `mmap` past a file's end | Sends `SIGBUS` for what others add later | Tells the mount how far it reaches |
 //! | `writev` of many pieces, to append | Splits it | Joins the pieces |
 //! | `pwritev2` with `RWF_APPEND` or `RWF_NOAPPEND` | Hides the flag | Writes through a descriptor that has it |
 //! | Access lists | `EOPNOTSUPP`, in a user namespace | Asks under another name |
@@ -47,6 +48,8 @@ pub const GROUP: &str = "system.causeway.group";
 /// A file's path at home. It exists only on a mount out of which something was renamed into another, since the
 /// kernel cannot follow that.
 pub const PATH: &str = "system.causeway.path";
+/// With an offset after it. Reading it says that a mapping of the file is about to reach that far.
+pub const MAPPED_TO: &str = "system.causeway.mapped-to.";
 /// Before the name of an access list's attribute.
 pub const ALIAS_PREFIX: &str = "system.causeway.alias.";
 /// `_IOWR('C', 3, uint64_t)`. It turns the position of a descriptor into the true one, and forgets the last append.
@@ -110,13 +113,26 @@ impl Mounts {
 
     /// Does what must come before a call that the kernel then makes.
     pub(crate) fn prepare(&self, thread: Thread, data: &libc::seccomp_data) -> io::Result<()> {
-        let [first, second, third, ..] = data.args;
+        let [first, second, third, _, fifth, sixth] = data.args;
         match data.nr.into() {
             _ if self.is_empty() || data.arch != ARCHITECTURE => Ok(()),
             libc::SYS_sendfile => self.renew_source(thread, second),
             libc::SYS_splice | libc::SYS_copy_file_range => self.renew_source(thread, first),
             libc::SYS_lseek => self.before_seek(thread, first, third as i32),
+            libc::SYS_mmap => {
+                self.announce_mapping(&thread.descriptor(fifth), sixth.saturating_add(second));
+                Ok(())
+            }
             _ => Ok(()),
+        }
+    }
+
+    fn announce_mapping(&self, file: &Path, end: u64) {
+        let known = rustix::fs::statx(CWD, file, AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE);
+        let is_shorter = known.is_ok_and(|it| it.stx_size < end && end <= i64::MAX as u64);
+        if is_shorter && self.device(file, AtFlags::empty()).is_some() {
+            // It never has a value.
+            let _ = rustix::fs::getxattr(file, format!("{MAPPED_TO}{end}"), &mut [0; 0][..]);
         }
     }
 

@@ -1,15 +1,17 @@
 //! What a mount asks of home.
 
 mod stat;
+mod stores;
 
 use std::ffi::OsString;
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
 use causeway_wire::JobId;
 use serde::{Deserialize, Serialize};
 pub use stat::{FileTime, Identity, Stat, inode_number, is_fresh, now_since_1970};
+pub use stores::Stores;
 
 use crate::census::{Census, Family};
 use crate::programs::Cargo;
@@ -423,8 +425,8 @@ pub enum Place {
     At(u64),
     /// Only home knows where a file that several nodes append to ends.
     End,
-    /// As `At`, but only these runs of the bytes are written.
-    Runs(u64, Vec<Range<u32>>),
+    /// As `At`, for the pages of a mapping.
+    Runs(u64, Stores),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

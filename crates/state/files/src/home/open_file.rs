@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, IoSlice};
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use rustix::fs::OFlags;
 use rustix::io::{Errno, ReadWriteFlags};
@@ -13,7 +13,7 @@ use super::nfs::{self, NfsCache};
 use super::pool::Pooled;
 use super::tree::name_of;
 use super::{Home, calls};
-use crate::protocol::{Answer, BLOCK_BYTES, Opened, Place};
+use crate::protocol::{Answer, BLOCK_BYTES, Opened, Place, Stores};
 
 const READ_BYTES_MAX: u64 = 16 * BLOCK_BYTES;
 
@@ -21,8 +21,8 @@ pub struct OpenFile {
     pub file: Arc<File>,
     /// Present while others may be using the same descriptor.
     pooled: Option<Arc<Pooled>>,
-    /// All handles of one file share this.
-    tally: Arc<()>,
+    /// All handles of one file share this. It is locked while stores are checked and written.
+    tally: Arc<Mutex<()>>,
     pub number: u64,
     pub inode: u64,
     readable: bool,
@@ -96,6 +96,10 @@ impl OpenFile {
     }
 
     pub fn read(&self, offset: u64, length: u32) -> io::Result<Answer> {
+        Ok(Answer::Bytes(self.contents(offset, length)?.into()))
+    }
+
+    fn contents(&self, offset: u64, length: u32) -> io::Result<Vec<u8>> {
         let (mut bytes, mut filled) = (vec![0; u64::from(length).min(READ_BYTES_MAX) as usize], 0);
         let mut fill = || {
             while let read @ 1.. =
@@ -112,7 +116,7 @@ impl OpenFile {
             fill()?
         }
         bytes.truncate(filled);
-        Ok(Answer::Bytes(bytes.into()))
+        Ok(bytes)
     }
 
     /// A write that a rank waits for ends as it would have at home: it may be short, or fail.
@@ -147,12 +151,27 @@ impl OpenFile {
         }
     }
 
+    fn merge(&mut self, offset: u64, stores: &Stores, pages: &[u8]) -> io::Result<()> {
+        let tally = self.tally.clone();
+        let _turn = tally.lock().unwrap();
+        let mut present = self.contents(offset, pages.len() as u32)?;
+        present.resize(pages.len(), 0);
+        if !stores.apply_to(&present) {
+            return Err(io::Error::other(
+                "it stored to bytes of a shared mapping that another node had changed meanwhile, so an \
+                 atomic operation may have been lost; keep such ranks on one node, or take a file lock",
+            ));
+        }
+        for run in &stores.runs {
+            let part = pages.get(run.start as usize..run.end as usize).ok_or(Errno::INVAL)?;
+            self.put(&Place::At(offset.saturating_add(run.start.into())), part, &mut 0)?;
+        }
+        Ok(())
+    }
+
     fn put(&mut self, place: &Place, bytes: &[u8], written: &mut usize) -> io::Result<()> {
-        if let Place::Runs(offset, runs) = place {
-            for run in runs {
-                let part = bytes.get(run.start as usize..run.end as usize).ok_or(Errno::INVAL)?;
-                self.put(&Place::At(offset.saturating_add(run.start.into())), part, &mut 0)?;
-            }
+        if let Place::Runs(offset, stores) = place {
+            self.merge(*offset, stores, bytes)?;
             *written = bytes.len();
         }
         while *written < bytes.len() {

@@ -4,7 +4,7 @@ use std::ffi::OsStr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use causeway_watch::mounted::{GROUP, HAS_RENAMED, PATH};
+use causeway_watch::mounted::{GROUP, HAS_RENAMED, MAPPED_TO, PATH};
 use fuser::{INodeNo, SetAttr, TimeOrNow};
 
 use super::following::Reach;
@@ -81,6 +81,9 @@ impl Volume {
         let text = name.and_then(OsStr::to_str).unwrap_or_default();
         if let Some(Ok(first)) = text.strip_prefix(NUMBERS_ATTRIBUTE).map(str::parse) {
             return self.list_numbers(first, room, then);
+        }
+        if let Some(Ok(end)) = text.strip_prefix(MAPPED_TO).map(str::parse) {
+            return self.expect_mapping(number, end, || then(Err(libc::ENODATA)));
         }
         if text == WAITS_ATTRIBUTE {
             let waits = self.describe_waits(thread).ok_or(libc::ENODATA);

@@ -10,14 +10,14 @@ use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use fuser::INodeNo;
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 use tokio::sync::oneshot;
 
 use super::by_number::DIRECTORY_NAME;
 
 enum Errand {
-    /// With the volume's place among the file systems.
-    DropPages(usize, INodeNo, Sender<()>),
+    /// With the volume's place among the file systems, and how far the file's mappings reach.
+    DropPages(usize, INodeNo, u64, Sender<()>),
     Visit(PathBuf, oneshot::Sender<bool>),
     End(io::Result<()>),
 }
@@ -36,9 +36,9 @@ pub fn channel() -> (Errands, Runner) {
 
 impl Errands {
     /// Blocks until the kernel has written back a file's changed pages, and dropped the rest.
-    pub fn drop_pages(&self, volume: usize, file: INodeNo) {
+    pub fn drop_pages(&self, volume: usize, file: INodeNo, mapped_end: u64) {
         let (done, wait) = mpsc::channel();
-        let _ = self.0.send(Errand::DropPages(volume, file, done));
+        let _ = self.0.send(Errand::DropPages(volume, file, mapped_end, done));
         let _ = wait.recv();
     }
 
@@ -64,15 +64,9 @@ impl Runner {
     pub fn run(self, by_number: &[OwnedFd]) -> io::Result<()> {
         for errand in self.0 {
             match errand {
-                // That is what any open does. It fails only if the file has gone, or home serves no more.
-                Errand::DropPages(volume, file, _done) => {
-                    let flags = OFlags::RDONLY | OFlags::CLOEXEC;
-                    let _ = rustix::fs::openat(
-                        &by_number[volume],
-                        file.0.to_string(),
-                        flags,
-                        Mode::empty(),
-                    );
+                // It fails only if the file has gone, or home serves no more.
+                Errand::DropPages(volume, file, mapped_end, _done) => {
+                    let _ = refresh(&by_number[volume], file, mapped_end);
                 }
                 // Its lookups may need pages dropped.
                 Errand::Visit(path, done) => {
@@ -87,4 +81,15 @@ impl Runner {
         }
         Ok(())
     }
+}
+
+fn refresh(by_number: &OwnedFd, file: INodeNo, mapped_end: u64) -> io::Result<()> {
+    // Any open drops the pages.
+    let flags = OFlags::RDONLY | OFlags::CLOEXEC;
+    let file = rustix::fs::openat(by_number, file.0.to_string(), flags, Mode::empty())?;
+    let size = |how| rustix::fs::statx(&file, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE);
+    if size(AtFlags::STATX_DONT_SYNC)?.stx_size < mapped_end {
+        size(AtFlags::STATX_FORCE_SYNC)?;
+    }
+    Ok(())
 }

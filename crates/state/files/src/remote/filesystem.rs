@@ -345,7 +345,16 @@ impl fuser::Filesystem for Filesystem {
     ) {
         let (handle, flags) = (Handle(handle.0), flags.bits() as u32);
         let request = move |_| Request::Allocate { handle, offset, length, flags };
-        self.0.change((ino, Reach::Anyhow), request, self.reply(caller, reply, done));
+        let (volume, reply) = (self.0.clone(), self.reply(caller, reply, done));
+        // The kernel would clear a hole's part of a page that it keeps, which would pass for a store.
+        self.0.change((ino, Reach::Anyhow), request, move |outcome| {
+            let has_twin = volume.state().inodes.get(ino).twin.is_some();
+            if has_twin {
+                volume.after_dropping_pages(ino, || reply(outcome))
+            } else {
+                reply(outcome)
+            }
+        });
     }
 
     fn flush(

@@ -16,6 +16,7 @@ use fuser::{
 use super::by_number::{
     DIRECTORY, OWN_HANDLE, is_first_thread, is_own_name, open_for_first_thread,
 };
+use super::replies::attr;
 use super::stranded::LastRequests;
 use super::volume::Volume;
 
@@ -62,7 +63,8 @@ impl<F: fuser::Filesystem> fuser::Filesystem for Front<F> {
     noted! { self, caller, reply:
         lookup(parent: INodeNo, name: &OsStr, reply: ReplyEntry)
             if is_own_name(caller, parent, name) => self.volume.find_by_number(name, reply);
-        getattr(ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr);
+        getattr(ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr)
+            if is_first_thread(caller) && self.volume.is_mapped(ino) => self.volume.describe_padded(ino, |it| attr(reply, it));
         setattr(ino: INodeNo, changes: SetAttr, handle: Option<FileHandle>, kills: bool, reply: ReplyAttr);
         getxattr(ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr);
         listxattr(ino: INodeNo, room: u32, reply: ReplyXattr);

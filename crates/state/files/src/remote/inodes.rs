@@ -60,6 +60,10 @@ pub struct Inode {
     pub was_batched: bool,
     pub leasing: Leasing,
     pub twin: Option<Twin>,
+    /// How far its mappings may reach.
+    pub mapped_end: u64,
+    /// Whether the kernel may take that for its size.
+    pub is_padded: bool,
     pub has_page_watcher: bool,
     pub names: Names,
     pub families: HashMap<Family, Standing>,

@@ -1,14 +1,16 @@
 //! Shared mappings. The kernel writes their pages back whole, with other nodes' bytes as they once were.
 //!
 //! So each page that the kernel reads has a *twin*, as in TreadMarks (Keleher et al., 1994), and only
-//! the bytes that differ from it go home.
+//! the bytes that differ from it go home. Home stops the job if another has changed one of those meanwhile.
 //!
 //! Loads and stores make no call. So the pages are written back and dropped, *refreshed*, wherever a program
 //! can learn of others or they of it: at a message, a lock or a change of names, and twice a second.
+//!
+//! The kernel answers a fault past the size that it last heard of with `SIGBUS`, and does not ask. So a refresh gives
+//! it a size that covers every mapping. The fault then reads, and a short read tells the kernel where the file ends.
 
 use std::fs::File;
 use std::io;
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -17,8 +19,9 @@ use causeway_fence::Horizon;
 use fuser::INodeNo;
 
 use super::knowledge::{Asked, TRUST_TIME};
+use super::lookup::stat_in;
 use super::volume::{State, Volume};
-use crate::protocol::{Answer, BlobId, Handle, Outcome};
+use crate::protocol::{Answer, BlobId, Handle, Outcome, Stat, Stores};
 
 /// What the kernel's pages of one file held when they were last read or written. It lies on the node's
 /// disk, since a mapping may be larger than memory.
@@ -35,19 +38,12 @@ impl Twin {
         self.0.write_all_at(&vec![0; length - bytes.len()], offset + bytes.len() as u64)
     }
 
-    /// Takes the new bytes, and gives the runs of them that have changed.
-    pub fn update(&self, offset: u64, new: &[u8]) -> io::Result<Vec<Range<u32>>> {
+    /// Takes the new bytes, and gives what has changed.
+    pub fn update(&self, offset: u64, new: &[u8]) -> io::Result<Stores> {
         let mut old = vec![0; new.len()];
         self.0.read_exact_at(&mut old, offset)?;
         self.0.write_all_at(new, offset)?;
-        let mut runs: Vec<Range<u32>> = Vec::new();
-        for (at, _) in (0..).zip(old.iter().zip(new)).filter(|(_, (old, new))| old != new) {
-            match runs.last_mut().filter(|run| run.end == at) {
-                Some(run) => run.end += 1,
-                None => runs.push(at..at + 1),
-            }
-        }
-        Ok(runs)
+        Ok(Stores::between(&old, new))
     }
 }
 
@@ -66,6 +62,10 @@ impl Volume {
             self.read(self.session.fence.horizon(None), number, handle, offset, length).await?;
         let mut state = self.state();
         let is_writable = state.is_open_for_writing(number);
+        // Another node may cut the file and fill it again.
+        let inode = state.inodes.get(number);
+        let size = inode.knowledge.as_ref().map_or(0, |known| known.stat.size);
+        inode.mapped_end = inode.mapped_end.max(size);
         self.count_mappings(&mut state);
         if let Answer::Bytes(bytes) = &answer
             && is_writable
@@ -78,6 +78,64 @@ impl Volume {
             twin.record(offset, bytes, length as usize).map_err(|_| libc::ENOMEM)?;
         }
         Ok(answer)
+    }
+
+    /// For a mapping that is about to reach past the file's end, and may have no page read until that has moved.
+    pub fn expect_mapping(
+        self: &Arc<Self>,
+        number: INodeNo,
+        end: u64,
+        then: impl FnOnce() + Send + 'static,
+    ) {
+        let handle = self.state().inodes.get(number).handles.last().copied();
+        let (Some(handle), volume) = (handle, self.clone()) else { return then() };
+        self.run(async move {
+            volume.note_pages(number, handle).await;
+            let mut state = volume.state();
+            let is_data = state.mapped.contains(&number);
+            let inode = state.inodes.get(number);
+            inode.mapped_end = inode.mapped_end.max(end);
+            drop(state);
+            if is_data { volume.after_dropping_pages(number, then) } else { then() }
+        });
+    }
+
+    pub fn is_mapped(&self, number: INodeNo) -> bool {
+        self.state().mapped.contains(&number)
+    }
+
+    /// What a refresh tells the kernel of a file. No program sees that, since each `stat` asks again.
+    pub fn describe_padded(
+        self: &Arc<Self>,
+        number: INodeNo,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        let volume = self.clone();
+        let pad = move |stat: Stat| {
+            let mut state = volume.state();
+            let inode = state.inodes.get(number);
+            inode.is_padded = stat.size < inode.mapped_end;
+            Answer::Stat(Stat { size: stat.size.max(inode.mapped_end), ..stat })
+        };
+        // However old it is, since a message must not wait for home.
+        let known = self.state().inodes.get(number).knowledge.as_ref().map(|known| known.stat);
+        match known {
+            Some(stat) => then(Ok(pad(stat))),
+            None => self.describe(Horizon::default(), number, |it| then(stat_in(it).map(pad))),
+        }
+    }
+
+    /// Runs `then` once the kernel has dropped the file's pages.
+    pub fn after_dropping_pages(
+        self: &Arc<Self>,
+        number: INodeNo,
+        then: impl FnOnce() + Send + 'static,
+    ) {
+        let volume = self.clone();
+        self.runtime.spawn_blocking(move || {
+            volume.drop_pages(number);
+            then()
+        });
     }
 
     /// The kernel does not say what it wants pages for. Only those of code are taken to stay as they are.
@@ -159,7 +217,15 @@ impl Volume {
     /// Has the kernel write back a file's changed pages, and drop the rest. It calls on the volume for that.
     fn drop_pages(&self, number: INodeNo) {
         let (errands, volume) = &self.errands;
-        errands.drop_pages(*volume, number);
+        let mut state = self.state();
+        let Some(inode) = state.inodes.find(number) else { return };
+        let mapped_end = inode.mapped_end;
+        if inode.knowledge.as_ref().is_some_and(|known| known.stat.size < mapped_end) {
+            // The `stat` of a rank that has not had the news must not bring an older size back.
+            self.session.fence.share(self.session.fence.horizon(None));
+        }
+        drop(state);
+        errands.drop_pages(*volume, number, mapped_end);
     }
 }
 
@@ -196,7 +262,7 @@ mod tests {
     fn only_bytes_that_differ_from_the_last_read_or_write_are_changed() {
         let twin = Twin::new(&std::env::temp_dir()).unwrap();
         twin.record(100, b"abcd", 6).unwrap();
-        assert_eq!(twin.update(100, b"XYcd\0Z").unwrap(), [0..2, 5..6]);
-        assert_eq!(twin.update(100, b"aYcD\0Z").unwrap(), [0..1, 3..4]);
+        assert_eq!(twin.update(100, b"XYcd\0Z").unwrap().runs, [0..2, 5..6]);
+        assert_eq!(twin.update(100, b"aYcD\0Z").unwrap().runs, [0..1, 3..4]);
     }
 }

@@ -168,7 +168,7 @@ impl Volume {
         self.fetch_next_record(inode, handle, read);
         inode.handles.retain(|&open| open != handle);
         if inode.handles.is_empty() {
-            inode.twin = None;
+            (inode.twin, inode.mapped_end, inode.is_padded) = (None, 0, false);
             if state.mapped.remove(&number) {
                 self.count_mappings(&mut state);
             }

@@ -45,7 +45,7 @@ impl Volume {
         let has = |wanted| flags.is_some_and(|flags| flags & wanted == wanted);
         let place = match &self.state().inodes.get(number).twin {
             Some(twin) if flags.is_none() => match twin.update(offset, bytes) {
-                Ok(runs) => Place::Runs(offset, runs),
+                Ok(stores) => Place::Runs(offset, stores),
                 Err(_) => Place::At(offset),
             },
             _ if has(libc::O_APPEND) => Place::End,
@@ -55,6 +55,13 @@ impl Volume {
             file.last_append =
                 Some(Append { believed_end: offset + bytes.len() as u64, end: None });
         }
+        // With a padded size the kernel drops the wrong pages for an append.
+        let is_misplaced = matches!(place, Place::End) && self.state().inodes.get(number).is_padded;
+        let volume = self.clone();
+        let then = move |written| match is_misplaced {
+            true => volume.after_dropping_pages(number, move || then(written)),
+            false => then(written),
+        };
         let write = (place, Bytes::copy_from_slice(bytes));
         if !has(libc::O_DSYNC) {
             let wait = if flags.is_none() { Wait::Never } else { Wait::IfUnsure };
