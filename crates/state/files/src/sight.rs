@@ -10,7 +10,8 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 pub use places::{
-    KERNEL, TEMPORARY, describes_machine, is_fixed, is_system, is_under, temporary_folder,
+    KERNEL, RUN, TEMPORARY, daemon_directories, describes_machine, is_fixed, is_system, is_under,
+    temporary_folder,
 };
 use serde::{Deserialize, Serialize};
 

@@ -9,7 +9,7 @@ use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::fs::{File, Metadata};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime};
@@ -24,7 +24,7 @@ use super::{Home, Server, calls};
 use crate::descriptors::{is_program, link_contents, open_plain, path_of};
 use crate::protocol::{Answer, Entry, Stat};
 use crate::sight::{
-    Finding, KERNEL, NameSet, Query, Sight, describes_machine, is_fixed, is_system, is_under,
+    Finding, KERNEL, NameSet, Query, RUN, Sight, describes_machine, is_fixed, is_system, is_under,
 };
 use code::Code;
 use copies::Fingerprints;
@@ -220,6 +220,10 @@ impl Home {
         }
         if metadata.is_symlink() {
             return self.examine_link(path, &found);
+        }
+        // It belongs to one session on this host, and libraries try it in case there is one.
+        if metadata.file_type().is_socket() && path.starts_with(RUN) {
+            return Err(Errno::NOENT.into());
         }
         if !metadata.is_file() || self.tree.is_secret(path) {
             return Ok(Sight::Withheld);

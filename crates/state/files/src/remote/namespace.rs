@@ -64,13 +64,14 @@ impl Namespace {
         ))?;
         // A served directory covers all that is in it, but for the agent's own.
         let is_covered = |place: &PathBuf| is_under(place, roots);
-        let sockets = own_disk::SERVICES.iter().map(PathBuf::from).filter(|place| place.is_dir());
-        let beside_view =
-            open.into_iter().chain(sockets).filter(|place| has_view && !is_covered(place));
-        let own =
-            beside_view.chain(local.iter().filter(|place| has_view || is_covered(place)).cloned());
+        let is_beside_view = |place: &PathBuf| has_view && !is_covered(place);
+        let local = local.iter().filter(|place| has_view || is_covered(place)).cloned();
+        let own = open.into_iter().filter(is_beside_view).chain(local);
         let mut own: Vec<_> =
             own.map(|path| Ok((path.clone(), copy_tree(&path)?))).collect::<io::Result<_>>()?;
+        // Daemons come and go.
+        let services = own_disk::services().filter(is_beside_view);
+        own.extend(services.filter_map(|path| Some((path.clone(), copy_tree(&path).ok()?))));
         // Slurm makes a job's TMPDIR only on the nodes of its allocation.
         let missing = writable.iter().filter(|place| !place.exists() && !is_covered(place));
         for (index, place) in missing.enumerate() {
@@ -194,7 +195,7 @@ fn is_viewed(path: &Path, windows: &[PathBuf], own: &[PathBuf]) -> bool {
 /// Whether a rank reaches this path through the view, on a node that has one.
 /// The node's `own` places are a `MountPlan`'s local and writable ones.
 pub fn lies_in_view(path: &Path, roots: &[PathBuf], own: &[PathBuf]) -> bool {
-    let fixed = own_disk::TEMPORARY.iter().chain(&own_disk::SERVICES).map(PathBuf::from);
+    let fixed = own_disk::TEMPORARY.map(PathBuf::from).into_iter().chain(own_disk::services());
     let own: Vec<_> = fixed.chain(own.iter().cloned()).collect();
     !is_under(path, roots) && is_viewed(path, &windows(roots, &own), &own)
 }

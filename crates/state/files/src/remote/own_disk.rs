@@ -8,12 +8,15 @@ use std::path::{Path, PathBuf};
 use rustix::fs::CWD;
 
 use super::namespace::{attach, copy_tree};
+use crate::sight::daemon_directories;
 
 /// Nobody expects to find these again, and programs cannot run without them.
 pub const TEMPORARY: [&str; 4] = ["/dev", "/proc", "/tmp", "/var/tmp"];
 
 /// The kernel's description of the node, and the sockets of its daemons. They stay the node's own under a view.
-pub const SERVICES: [&str; 3] = ["/run", "/sys", "/var/lib/sss"];
+pub fn services() -> impl Iterator<Item = PathBuf> {
+    ["/sys", "/var/lib/sss"].map(PathBuf::from).into_iter().chain(daemon_directories())
+}
 
 /// Makes all of this mount namespace read-only, but for the temporary places and those of `writable` that exist,
 /// which it returns.

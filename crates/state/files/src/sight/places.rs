@@ -44,7 +44,17 @@ const MACHINE: Places = &[
     ("/var/cache", "fontconfig ldconfig man nscd"),
     ("/var/db", "nscd passwd* group*"),
     ("/var/lib", "dbus"),
+    // The daemons that libraries look for, whether or not the node runs them.
+    ("/run", "nscd nslcd sssd* systemd dbus avahi-daemon samba setrans gssproxy* rpcbind* munge"),
+    ("/run", "udev mount blkid shm utmp host .* resolvconf NetworkManager netconfig secrets"),
+    ("/run", "nvidia* slurm* pmix* cloud-init causeway*"),
 ];
+
+/// It holds what a machine's daemons keep, beside what is mounted or made for its users.
+pub const RUN: &str = "/run";
+
+/// The directories there that are for users, though any node may have them.
+const RUN_FOR_USERS: Places = &[(RUN, "lock media user")];
 
 /// These describe a running kernel and its daemons, so home's are never shown.
 pub const KERNEL: [&str; 3] = ["/dev", "/proc", "/sys"];
@@ -75,6 +85,13 @@ pub fn is_system(path: &Path) -> bool {
 /// Whether a job keeps it as it first saw it: it is the system's, or on the way there.
 pub fn is_fixed(path: &Path) -> bool {
     is_system(path) || path == "/usr" || path == "/etc"
+}
+
+/// This host's directories in [`RUN`] that are its daemons'.
+pub fn daemon_directories() -> Vec<PathBuf> {
+    let entries = Path::new(RUN).read_dir().into_iter().flatten().flatten();
+    let directories = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir()));
+    directories.map(|entry| entry.path()).filter(|path| !lies_in(path, RUN_FOR_USERS)).collect()
 }
 
 pub fn describes_machine(path: &Path) -> bool {

@@ -10,7 +10,7 @@ use rustix::io::Errno;
 
 use super::{is_cache, is_own};
 use crate::home::{Home, Trouble};
-use crate::sight::Change;
+use crate::sight::{Change, RUN};
 
 /// After so many the user has the idea.
 const NAMED_PATHS_MAX: usize = 20;
@@ -141,7 +141,8 @@ impl Home {
             Some(Err(error)) => return error.into(),
             _ => {}
         }
-        match is_cache(path) {
+        // Each of home's nodes has its own, so this host's rights say nothing of a rank's.
+        match is_cache(path) || path.starts_with(RUN) {
             true => Errno::ROFS.into(),
             false => self.refuse(path, Refusal::ReadOnly),
         }
