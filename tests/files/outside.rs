@@ -227,6 +227,21 @@ fn a_cloud_can_link_to_anything_and_no_copy_of_the_link_opens_it() {
 }
 
 #[test]
+fn a_rank_at_home_sees_no_mark_in_a_clouds_link_and_its_copy_opens_nothing() {
+    let lab = lab_after(LAB, "echo private > outside/secret; chmod 600 outside/secret");
+    in_east(&lab, "", "mkdir a; ln -s ../../outside/secret a/link").succeeded();
+    let copy = "readlink a/link; stat -c %s a/link; cp -r a b; readlink b/link";
+    let finished = lab.run(&format!("--on home:1 --snapshots 3600 -n 1 --wdir job sh -c '{copy}'"));
+    assert_eq!(
+        finished.wait().succeeded().stdout,
+        "../../outside/secret\n20\n../../outside/secret\n"
+    );
+    lab.exec("home-login", "rm -r job/a").succeeded();
+    assert_eq!(lab.read("job/b/link"), "private\n");
+    assert_eq!(in_east(&lab, "", "cat b/link; true").exited(1).stdout, "");
+}
+
+#[test]
 fn a_link_that_a_cloud_makes_or_moves_opens_nothing_in_any_job() {
     let lab = lab_after(
         LAB,

@@ -45,6 +45,8 @@ pub unsafe fn look(
         match outcome {
             _ if is_leased => {}
             Ok(seen) if is_kept(&seen) || permit.hides_links() && seen.group == UNMAPPED => {}
+            // Its text may have a mark, which is no part of its size.
+            Ok(seen) if permit.hides_links() && seen.mode & libc::S_IFMT == libc::S_IFLNK => {}
             Ok(seen) if permit.shows_groups() && seen.block_bytes == REGROUPED_BLOCK_BYTES => {}
             Ok(_) => return 0,
             Err(error) => {

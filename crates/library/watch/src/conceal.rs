@@ -1,5 +1,6 @@
 //! Answers the calls through which a program would notice the undo journal or its user namespace: a listing
-//! that holds a store, the link count of a file that a store keeps, and a file's [group](crate::groups).
+//! that holds a store, the link count of a file that a store keeps, a file's [group](crate::groups),
+//! and the size of a link with a [mark](crate::mounted::link_text).
 //! Also completes a listing with names that lie on other nodes.
 
 use std::ffi::{OsStr, OsString};
@@ -15,6 +16,7 @@ use crate::call::Found;
 use crate::filter::ARCHITECTURE;
 use crate::groups::Groups;
 use crate::kept::{STORE_PREFIX, Stores};
+use crate::mounted::link_text::unmarked_at;
 use crate::status::{Shown, StatCall};
 use crate::thread::Thread;
 
@@ -71,8 +73,16 @@ pub fn answer(
     let call = StatCall::of(thread, data)?;
     let stat = call.peek()?;
     let links = stores.own_links(&Found { path: call.path.clone(), stat });
-    (links.is_some() || groups.is_hidden(stat.stx_gid, thread)).then_some(())?;
-    call.answer(|shown| Some(Shown { links: links.unwrap_or(shown.links), ..shown }))
+    let is_link = FileType::from_raw_mode(stat.stx_mode.into()) == FileType::Symlink;
+    let size = is_link.then(|| unmarked_at(&call.path)).flatten().map(|text| text.len() as u64);
+    (links.is_some() || size.is_some() || groups.is_hidden(stat.stx_gid, thread)).then_some(())?;
+    call.answer(|shown| {
+        Some(Shown {
+            links: links.unwrap_or(shown.links),
+            size: size.unwrap_or(shown.size),
+            ..shown
+        })
+    })
 }
 
 fn list(

@@ -14,6 +14,7 @@ use crate::decode::Decoder;
 use crate::filter::{self, Watched};
 use crate::groups::Groups;
 use crate::kept::Stores;
+use crate::mounted::link_text::UnmarkedTexts;
 use crate::mounted::{DirectoryLock, Mounts};
 use crate::permit::{self, COVERS_PATHS, HIDES_LINKS, QUESTION, SHOWS_GROUPS};
 use crate::thread::Thread;
@@ -122,7 +123,7 @@ pub fn listen(
     mut observer: impl Observer,
 ) -> io::Result<()> {
     let (number, mut decoder) = (listener.as_raw_fd(), Decoder::new(watched));
-    let groups = Groups::of_this_process();
+    let (groups, mut link_texts) = (Groups::of_this_process(), UnmarkedTexts::default());
     // A caller that a signal has taken out of its call may be using its buffer for something else.
     let may_answer = filter::can_hold_callers();
     // SAFETY: this request takes a plain number.
@@ -181,6 +182,7 @@ pub fn listen(
             (None, true, false) if may_differ => {
                 conceal::answer((stores, &groups), thread, &notice.data)
                     .or_else(|| groups.change_owner(thread, &notice.data))
+                    .or_else(|| link_texts.answer(mounts, thread, &notice.data))
             }
             _ => None,
         };

@@ -18,6 +18,7 @@
 mod appends;
 mod attributes;
 mod groups;
+pub mod link_text;
 mod locks;
 mod names;
 
@@ -101,6 +102,10 @@ impl Mounts {
         look(path, flags).map(|it| it.0).filter(|device| self.devices.contains(device))
     }
 
+    fn hold(&self, path: &Path) -> bool {
+        self.device(path, AtFlags::empty()).is_some()
+    }
+
     /// A named pipe there is the kernel's own business.
     fn has_regular_file(&self, thread: Thread, descriptor: u64) -> bool {
         self.has_open(thread, descriptor, FileType::RegularFile)
@@ -130,7 +135,7 @@ impl Mounts {
     fn announce_mapping(&self, file: &Path, end: u64) {
         let known = rustix::fs::statx(CWD, file, AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE);
         let is_shorter = known.is_ok_and(|it| it.stx_size < end && end <= i64::MAX as u64);
-        if is_shorter && self.device(file, AtFlags::empty()).is_some() {
+        if is_shorter && self.hold(file) {
             // It never has a value.
             let _ = rustix::fs::getxattr(file, format!("{MAPPED_TO}{end}"), &mut [0; 0][..]);
         }

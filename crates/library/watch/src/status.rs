@@ -19,6 +19,7 @@ pub struct StatCall {
 pub struct Shown {
     pub inode: u64,
     pub links: u32,
+    pub size: u64,
     pub user: u32,
     pub group: u32,
     pub block_bytes: u32,
@@ -77,6 +78,7 @@ impl StatCall {
             let mut it = rustix::fs::statx(CWD, &self.path, self.flags, wanted).ok()?;
             Shown {
                 links: it.stx_nlink,
+                size: it.stx_size,
                 user: it.stx_uid,
                 group: it.stx_gid,
                 block_bytes: it.stx_blksize,
@@ -84,6 +86,7 @@ impl StatCall {
             } = correct(Shown {
                 inode: it.stx_ino,
                 links: it.stx_nlink,
+                size: it.stx_size,
                 user: it.stx_uid,
                 group: it.stx_gid,
                 block_bytes: it.stx_blksize,
@@ -94,12 +97,13 @@ impl StatCall {
             let shown = correct(Shown {
                 inode: it.st_ino,
                 links: it.st_nlink as u32,
+                size: it.st_size as u64,
                 user: it.st_uid,
                 group: it.st_gid,
                 block_bytes: it.st_blksize as u32,
             })?;
             (it.st_nlink, it.st_blksize) = (shown.links.into(), shown.block_bytes.into());
-            (it.st_uid, it.st_gid) = (shown.user, shown.group);
+            (it.st_uid, it.st_gid, it.st_size) = (shown.user, shown.group, shown.size as i64);
             bytes_of(&it)
         };
         Some(Answer { bytes, address: self.address, result: 0 })

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 pub use foreign::{links_on_the_way, real_path};
 use marks::is_foreign;
-pub use marks::{hide_marks, make_marked, set_link_time, unmarked};
+pub use marks::{hide_marks, make_marked, set_link_time};
 
 use super::outside::Refusal;
 use super::tree::is_public;

@@ -9,6 +9,7 @@ mod sighting;
 use std::collections::{HashSet, VecDeque};
 use std::io;
 
+use causeway_watch::mounted::link_text::unmarked;
 use files::Files;
 use rustix::fs::{Access, AtFlags, CWD, FallocateFlags, OFlags, RenameFlags};
 use rustix::io::Errno;
@@ -93,7 +94,7 @@ impl Session {
             }
             Request::ReadLink(target) => {
                 let contents = link_contents(&*files.find(home, &target)?)?;
-                let contents = links::unmarked(&contents).unwrap_or(contents);
+                let contents = unmarked(&contents).unwrap_or(contents);
                 return Ok(Answer::Bytes(contents.into_encoded_bytes().into()));
             }
             Request::Locate(target) => {

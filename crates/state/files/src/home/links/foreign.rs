@@ -8,10 +8,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
+use causeway_watch::mounted::link_text::{marked_text, unmarked};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
-use super::marks::{is_foreign, mark_at, marked_text, unmarked};
+use super::marks::{is_foreign, mark_at};
 use super::{Walk, is_public_file};
 use crate::descriptors::{link_contents, open_plain, path_of, require_openat2};
 use crate::home::Home;

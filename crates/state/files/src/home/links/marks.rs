@@ -7,10 +7,11 @@ use std::ffi::{OsStr, OsString};
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::fd::OwnedFd;
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use causeway_watch::mounted::link_text::unmarked;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, Timespec, Timestamps};
 use rustix::io::Errno;
 
@@ -27,9 +28,6 @@ const MARK_ACCESS_SECONDS: i64 = 4_000_000_007;
 
 /// A time of modification in 2001, where neither of those holds. Version 0.4 gave it to every link.
 const MARK_SECONDS: i64 = 1_000_000_007;
-
-/// It comes first in a link's text, after any slashes, and does not change where that leads.
-const TEXT_MARK: &[u8] = b".//././/./";
 
 /// A new link has this name until it is marked.
 const UNMARKED_PREFIX: &str = ".causeway-link-";
@@ -91,23 +89,6 @@ fn mark(link: &File, modified: FileTime) -> io::Result<()> {
     Err(Errno::PERM.into())
 }
 
-fn split_slashes(contents: &OsStr) -> (&[u8], &[u8]) {
-    let bytes = contents.as_bytes();
-    bytes.split_at(bytes.iter().take_while(|&&byte| byte == b'/').count())
-}
-
-pub fn marked_text(contents: &OsStr) -> OsString {
-    let (slashes, rest) = split_slashes(contents);
-    OsString::from_vec([slashes, TEXT_MARK, rest].concat())
-}
-
-/// The text that a node gave a link, if home has marked it.
-pub fn unmarked(contents: &OsStr) -> Option<OsString> {
-    let (slashes, rest) = split_slashes(contents);
-    let text = [slashes, rest.strip_prefix(TEXT_MARK)?].concat();
-    (!text.is_empty()).then(|| OsString::from_vec(text))
-}
-
 /// Takes the marks out of what nodes are told of a link.
 pub fn hide_marks(link: &File, stat: &mut Stat) -> io::Result<()> {
     if stat.accessed.seconds == MARK_ACCESS_SECONDS {
@@ -146,15 +127,6 @@ mod tests {
         ] {
             set(access, modified);
             assert!(is_marked(), "{access} {modified:?}");
-        }
-    }
-
-    #[test]
-    fn a_marked_text_leads_to_the_same_place_and_gives_the_first_back() {
-        for text in ["..", "/", "//a/b/", "../a"].map(OsStr::new) {
-            let marked = marked_text(text);
-            assert_eq!(Path::new("/top").join(&marked), Path::new("/top").join(text));
-            assert_eq!((unmarked(&marked).as_deref(), unmarked(text)), (Some(text), None));
         }
     }
 }
