@@ -10,7 +10,7 @@
 //! | `writev` of many pieces, to append | Splits it | Joins the pieces |
 //! | `pwritev2` with `RWF_APPEND` or `RWF_NOAPPEND` | Hides the flag | Writes through a descriptor that has it |
 //! | Access lists | `EOPNOTSUPP`, in a user namespace | Asks under another name |
-//! | `stat`, `chown` | Knows only the rank's own group | Reads and sets home's |
+//! | `stat`, `chown` | Knows only the rank's own user and group | Reads home's, and sets the group |
 //! | `flock` on a directory | Locks it on this node alone | Has home lock it |
 //!
 //! The watcher speaks to the mount by the extended attributes and the requests of `ioctl` that are named here.
@@ -44,8 +44,11 @@ pub const RENAME: &str = "system.causeway.rename";
 pub const LINK: &str = "system.causeway.link";
 /// It exists if the mount has been asked for a rename by this thread, since the thread last read it.
 pub const HAS_RENAMED: &str = "system.causeway.has-renamed";
-/// A file's group at home in four bytes, or none for the rank's own. When it is read, the inode number comes first.
+/// A file's group at home in four bytes, or none for the rank's own. Reading it gives the inode number,
+/// the owner and the group.
 pub const GROUP: &str = "system.causeway.group";
+/// There, it stands for the rank's own.
+pub const OWN_ID: u32 = u32::MAX;
 /// A file's path at home. It exists only on a mount out of which something was renamed into another, since the
 /// kernel cannot follow that.
 pub const PATH: &str = "system.causeway.path";
@@ -61,7 +64,7 @@ pub const LOCK_DIRECTORY: u32 = 0x4004_4304;
 
 /// A file's `st_blksize`. Programs size their buffers by this, and each request costs a trip through the mount.
 pub const BLOCK_BYTES: u32 = 128 << 10;
-/// What the mount gives instead for a file that has a [`GROUP`].
+/// What the mount gives instead for a file whose owner or [`GROUP`] is not the rank's.
 pub const REGROUPED_BLOCK_BYTES: u32 = 2 * BLOCK_BYTES;
 
 /// A `writev` of no more pieces than this is split only if it is nearly too long for one request anyway.

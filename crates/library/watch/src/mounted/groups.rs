@@ -1,10 +1,10 @@
-//! Files' groups. A rank's user namespace has one, and the kernel lets nobody change a file of any other. So the
-//! mount gives every file the rank's own, and marks those that have another at home by their block size.
+//! Files' owners and groups. A rank's user namespace has one, and the kernel lets nobody change a file of any other.
+//! So the mount gives every file the rank's own, and marks those that have another at home by their block size.
 
 use rustix::fs::{AtFlags, XattrFlags};
 use rustix::io::Errno;
 
-use super::{BLOCK_BYTES, GROUP, Mounts, REGROUPED_BLOCK_BYTES};
+use super::{BLOCK_BYTES, GROUP, Mounts, OWN_ID, REGROUPED_BLOCK_BYTES};
 use crate::conceal::Answer;
 use crate::groups::ChownCall;
 use crate::status::{Shown, StatCall};
@@ -23,13 +23,16 @@ impl Mounts {
     pub(super) fn show_group(&self, thread: Thread, call: StatCall) -> Option<Answer> {
         let known = call.peek().filter(|known| known.stx_blksize == REGROUPED_BLOCK_BYTES)?;
         self.devices.contains(&(known.stx_dev_major, known.stx_dev_minor)).then_some(())?;
-        let (user, own_group) = own_id(thread, "uid_map").zip(own_id(thread, "gid_map"))?;
+        let (own_user, own_group) = own_id(thread, "uid_map").zip(own_id(thread, "gid_map"))?;
         let correct = |shown: Shown| {
-            let mut value = [0; 12];
+            let mut value = [0; 16];
             let get = if call.follows() { rustix::fs::getxattr } else { rustix::fs::lgetxattr };
             let length = get(&call.path, GROUP, &mut value[..]).ok()?;
-            let group = value[..length].strip_prefix(&shown.inode.to_ne_bytes())?;
-            let group = group.try_into().map_or(own_group, u32::from_ne_bytes);
+            let ids = value[..length].strip_prefix(&shown.inode.to_ne_bytes())?;
+            let &[user, group] = ids.as_chunks().0 else { return None };
+            let id =
+                |id, own| Some(u32::from_ne_bytes(id)).filter(|&id| id != OWN_ID).unwrap_or(own);
+            let (user, group) = (id(user, own_user), id(group, own_group));
             Some(Shown { user, group, block_bytes: BLOCK_BYTES, ..shown })
         };
         (0..TRIES_MAX).find_map(|_| call.answer(correct))

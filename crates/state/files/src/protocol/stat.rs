@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
-use rustix::process::{Gid, getegid, geteuid, getgroups};
+use rustix::process::{Gid, Uid, getegid, geteuid, getgroups};
 use serde::{Deserialize, Serialize};
 
 /// As the kernel's `timespec`. Models stamp files with dates before 1970.
@@ -61,6 +61,8 @@ pub struct Stat {
     /// As in [`Identity`].
     pub generation: u64,
     pub mode: u32,
+    /// Absent if ranks are to take the file for their own.
+    pub owner: Option<u32>,
     /// Absent if ranks are to take the file's group for their own.
     pub group: Option<u32>,
     pub links: u32,
@@ -79,6 +81,7 @@ impl From<&Metadata> for Stat {
             inode: file.ino(),
             generation: 0,
             mode: file.mode(),
+            owner: shown_owner(file.uid()),
             group: shown_group(file.gid()),
             links: file.nlink() as u32,
             size: file.size(),
@@ -88,6 +91,12 @@ impl From<&Metadata> for Stat {
             changed: Duration::new(file.ctime().max(0) as u64, file.ctime_nsec() as u32),
         }
     }
+}
+
+/// Root's tools stop where they cannot give a copy its owner, so root is shown none.
+fn shown_owner(owner: u32) -> Option<u32> {
+    static USER: LazyLock<Uid> = LazyLock::new(geteuid);
+    (!USER.is_root() && owner != USER.as_raw()).then_some(owner)
 }
 
 /// A rank's own group stands for the user's primary one. Root's tools stop where they cannot give a copy its

@@ -288,6 +288,7 @@ fn new_file(device: u64, number: u64, mode: NewMode, group: Option<u32>) -> Stat
         inode: inode_number(device, number),
         generation: 0,
         mode: libc::S_IFREG | mode.asked & !mode.umask & 0o1777,
+        owner: None,
         group,
         links: 1,
         size: 0,

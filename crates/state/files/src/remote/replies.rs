@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use causeway_watch::mounted::{BLOCK_BYTES, REGROUPED_BLOCK_BYTES};
+use causeway_watch::mounted::{BLOCK_BYTES, OWN_ID, REGROUPED_BLOCK_BYTES};
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, LockType, ReplyAttr,
     ReplyCreate, ReplyData, ReplyEmpty, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
@@ -30,7 +30,7 @@ pub fn kind(mode: u32) -> FileType {
     }
 }
 
-/// Home's user ids mean nothing here. Home checks each access as the user who runs the job. The keeper shows the group.
+/// Home checks each access as the user who runs the job. The keeper shows the owner and the group.
 pub fn attributes(stat: &Stat) -> FileAttr {
     FileAttr {
         ino: INodeNo(stat.number()),
@@ -46,15 +46,15 @@ pub fn attributes(stat: &Stat) -> FileAttr {
         uid: rustix::process::getuid().as_raw(),
         gid: rustix::process::getgid().as_raw(),
         rdev: 0,
-        blksize: stat.group.map_or(BLOCK_BYTES, |_| REGROUPED_BLOCK_BYTES),
+        blksize: stat.owner.or(stat.group).map_or(BLOCK_BYTES, |_| REGROUPED_BLOCK_BYTES),
         flags: 0,
     }
 }
 
 /// The value of [`GROUP`](causeway_watch::mounted::GROUP).
 pub fn group_attribute(stat: &Stat) -> Answer {
-    let group = stat.group.into_iter().flat_map(u32::to_ne_bytes);
-    Answer::Bytes(stat.number().to_ne_bytes().into_iter().chain(group).collect())
+    let ids = [stat.owner, stat.group].map(|id| id.unwrap_or(OWN_ID).to_ne_bytes());
+    Answer::Bytes([&stat.number().to_ne_bytes(), ids.as_flattened()].concat().into())
 }
 
 /// A directory that home may lack, on the way to one of this node's own.
@@ -66,6 +66,7 @@ pub fn waypoint(path: &Path) -> Stat {
         inode,
         generation: 0,
         mode,
+        owner: None,
         group: None,
         links: 2,
         size: 0,

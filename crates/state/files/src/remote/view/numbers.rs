@@ -16,8 +16,10 @@ pub fn stat_of(path: &Path, node: &Node) -> Stat {
             BuildHasherDefault::<DefaultHasher>::default().hash_one((stat.version(), cargo)),
         ),
         Node::Copy(stat, _) => (*stat, number(Some(stat.version()))),
-        // The node's groups mean nothing at home.
-        Node::Own(stat) => (Stat { group: None, ..*stat }, number(Some(stat.version()))),
+        // The node's users and groups mean nothing at home.
+        Node::Own(stat) => {
+            (Stat { owner: None, group: None, ..*stat }, number(Some(stat.version())))
+        }
         Node::Directory(stat) => (*stat, number(None)),
         Node::Link(contents) => {
             let link =
