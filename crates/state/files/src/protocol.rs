@@ -80,6 +80,8 @@ pub struct Delivery {
     /// The leases that the mount must return. They take effect before the reply, which may tell of the cause.
     pub recalled: Vec<Handle>,
     pub reply: Option<Reply>,
+    /// Those of the [system's files](crate::sight::is_fixed) that have changed since a node was told of them.
+    pub changed: Vec<OsString>,
     /// By home's clock, since 1970.
     pub sent: Duration,
     /// How many opens the mount may have on their way, and still not wait for the next.

@@ -229,20 +229,23 @@ impl Server {
         let (leases, run) = (&self.home.leases, runner.run(admitted));
         let bell = leases.bell((node, id));
         let deliver = async {
-            let mut reply = None;
+            let (mut reply, mut changed, mut news) =
+                (None, Vec::new(), self.home.outside.system.news());
             loop {
                 let recalled = leases.recalled((node, id));
                 let spare_descriptors =
                     self.home.budget.spare() / (2 * self.home.rooms.mounts() as u64);
+                let sent = now_since_1970();
                 writer
-                    .send(&Delivery { recalled, reply, sent: now_since_1970(), spare_descriptors })
+                    .send(&Delivery { recalled, reply, changed, sent, spare_descriptors })
                     .await?;
-                reply = tokio::select! {
+                (reply, changed) = tokio::select! {
                     reply = replies.recv() => match reply {
-                        Some(reply) => Some(reply),
+                        Some(reply) => (Some(reply), Vec::new()),
                         None => return Ok(()),
                     },
-                    () = bell.notified() => None,
+                    () = bell.notified() => (None, Vec::new()),
+                    changed = news.next() => (None, changed),
                 };
             }
         };

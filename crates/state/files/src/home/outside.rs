@@ -4,6 +4,7 @@ mod code;
 mod copies;
 mod foresight;
 mod refusals;
+mod system;
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
@@ -11,7 +12,7 @@ use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
 use rustix::fs::Access;
@@ -30,6 +31,7 @@ use code::Code;
 use copies::Fingerprints;
 use refusals::Told;
 pub use refusals::{Refusal, is_exhaustion};
+use system::SystemFiles;
 
 /// The most names in a [`NameSet`], which then takes 48 KiB.
 const NAME_SET_MAX: usize = 16 << 10;
@@ -46,6 +48,7 @@ pub struct Outside {
     pub code: Code,
     /// What the job's programs look at as they start, by any name.
     pub start: Mutex<Vec<PathBuf>>,
+    pub system: Arc<SystemFiles>,
     fingerprints: Fingerprints,
     name_sets: Mutex<HashMap<PathBuf, (Stat, Option<NameSet>)>>,
     told: Told,
@@ -56,6 +59,7 @@ impl Outside {
         Self {
             began: (Instant::now(), SystemTime::now()),
             code: Code::default(),
+            system: SystemFiles::new(),
             fingerprints: Fingerprints::default(),
             start: Mutex::default(),
             name_sets: Mutex::default(),
@@ -199,6 +203,7 @@ impl Home {
     }
 
     fn examine(&self, path: &Path) -> io::Result<Sight> {
+        self.outside.system.note(path);
         let found = match (open_outside(path), path.parent().zip(path.file_name())) {
             // The node has a directory of its own on the way, where home has a link.
             (Err(error), Some((parent, name))) if error.raw_os_error() == Some(libc::ELOOP) => {

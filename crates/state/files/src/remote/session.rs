@@ -2,9 +2,10 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
+use std::ffi::OsString;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use causeway_fence::{Fence, Horizon, Mark};
@@ -30,6 +31,7 @@ const CALL_BYTES: usize = 256;
 const PROVISIONAL_BIT: u64 = 1 << 63;
 
 type Then = Box<dyn FnOnce(Asked, Outcome) + Send>;
+type SystemObserver = Box<dyn Fn(&[OsString]) + Send + Sync>;
 
 pub struct Session {
     id: u64,
@@ -46,6 +48,7 @@ pub struct Session {
     refreshed: Mutex<Horizon>,
     /// What gives each lease back.
     leases: Mutex<HashMap<Handle, Box<dyn FnOnce() + Send>>>,
+    system_observer: OnceLock<SystemObserver>,
 }
 
 #[derive(Default)]
@@ -80,6 +83,7 @@ impl Session {
             mapping_volumes: Mutex::new(0),
             refreshed: Mutex::default(),
             leases: Mutex::default(),
+            system_observer: OnceLock::new(),
         })
     }
 
@@ -126,6 +130,10 @@ impl Session {
 
     pub fn on_recall(&self, handle: Handle, give_back: impl FnOnce() + Send + 'static) {
         self.leases.lock().unwrap().insert(handle, Box::new(give_back));
+    }
+
+    pub fn on_system_change(&self, observe: impl Fn(&[OsString]) + Send + Sync + 'static) {
+        self.system_observer.get_or_init(|| Box::new(observe));
     }
 
     pub fn forget_recall(&self, handle: Handle) {
@@ -224,7 +232,8 @@ impl Session {
         Some(Call { number, answered: calls.answered, request: request.clone() })
     }
 
-    fn take(&self, Delivery { recalled, reply, sent, spare_descriptors }: Delivery) {
+    fn take(&self, Delivery { recalled, reply, changed, sent, spare_descriptors }: Delivery) {
+        self.system_observer.get().into_iter().for_each(|observe| observe(&changed));
         let mut calls = self.calls.lock().unwrap();
         (calls.clocks, calls.spare_descriptors) = ((sent, now_since_1970()), spare_descriptors);
         drop(calls);

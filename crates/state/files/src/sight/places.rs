@@ -82,7 +82,7 @@ pub fn is_system(path: &Path) -> bool {
     lies_in(path, SYSTEM)
 }
 
-/// Whether a job keeps it as it first saw it: it is the system's, or on the way there.
+/// Whether a node keeps it until home tells of a change: it is the system's, or on the way there.
 pub fn is_fixed(path: &Path) -> bool {
     is_system(path) || path == "/usr" || path == "/etc"
 }

@@ -36,6 +36,8 @@ use crate::sight::{Finding, Query, Sight, describes_machine, is_fixed, is_system
 
 /// How long the kernel may pass without asking through a path that no rank can change. It covers one program's start.
 const TRUST_TIME: Duration = Duration::from_millis(100);
+/// The same for the system's files, of whose changes home tells.
+const SYSTEM_TRUST_TIME: Duration = Duration::from_millis(300);
 const FOREVER: Duration = Duration::from_secs(1 << 32);
 
 pub struct View {
@@ -77,7 +79,19 @@ impl View {
         mount_points: Vec<PathBuf>,
     ) -> Arc<Self> {
         let (sights, copies, missed, landings) = Default::default();
-        Arc::new(Self { session, agent, own, mount_points, sights, copies, missed, landings })
+        let view =
+            Arc::new(Self { session, agent, own, mount_points, sights, copies, missed, landings });
+        let observer = view.clone();
+        view.session.on_system_change(move |paths| {
+            for path in paths {
+                observer
+                    .sights
+                    .lock()
+                    .unwrap()
+                    .outdate(path.into(), observer.session.fence.stamp());
+            }
+        });
+        view
     }
 
     fn is_waypoint(&self, path: &Path) -> bool {
@@ -87,7 +101,8 @@ impl View {
     fn trust_time(&self, path: &Path, node: &Node) -> Duration {
         match node {
             Node::Copy(..) => Duration::ZERO,
-            _ if self.is_waypoint(path) || is_fixed(path) => FOREVER,
+            _ if self.is_waypoint(path) => FOREVER,
+            _ if is_fixed(path) => SYSTEM_TRUST_TIME,
             _ if self.sights.lock().unwrap().is_alterable(path) => Duration::ZERO,
             _ => TRUST_TIME,
         }

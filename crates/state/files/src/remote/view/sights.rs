@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use causeway_fence::Horizon;
+use causeway_fence::{Horizon, Stamp};
 use causeway_program_store::is_library;
 
 use crate::remote::knowledge::Asked;
@@ -27,12 +27,18 @@ const LOADER_FOLDERS: [&str; 6] =
     ["avx512_1", "glibc-hwcaps", "haswell", "tls", "x86_64", "xeon_phi"];
 
 #[derive(Default)]
-pub struct Sights(HashMap<PathBuf, Known>);
+pub struct Sights {
+    known: HashMap<PathBuf, Known>,
+    /// When home last said so. An answer that was on its way then may be from before the change.
+    changed: HashMap<PathBuf, Stamp>,
+}
 
 struct Known {
     sight: Sight,
     /// Whether a rank at home could change it, and then tell a rank here.
     is_alterable: bool,
+    /// Home has told of a change to it.
+    is_outdated: bool,
     asked: Asked,
     used: Instant,
     held: Option<(Sight, Instant)>,
@@ -48,12 +54,12 @@ fn is_searched(path: &Path) -> bool {
 
 impl Known {
     fn is_fresh(&self, path: &Path, now: Instant) -> bool {
-        is_fixed(path) || now - self.asked.time < TRUST_TIME
+        !self.is_outdated && (is_fixed(path) || now - self.asked.time < TRUST_TIME)
     }
 
     fn is_current(&self, path: &Path, horizon: Horizon, now: Instant) -> bool {
         let is_doubted = self.is_alterable && !horizon.admits(self.asked.stamp);
-        is_fixed(path) || self.is_fresh(path, now) && !is_doubted
+        self.is_fresh(path, now) && (is_fixed(path) || !is_doubted)
     }
 
     /// Another user's program may make a file that a rank then announces. Nobody waits so for code.
@@ -66,46 +72,52 @@ impl Known {
 impl Sights {
     pub fn learn(&mut self, path: PathBuf, sight: Sight, is_alterable: bool, asked: Asked) {
         let (used, held) =
-            self.0.remove(&path).map_or((asked.time, None), |known| (known.used, known.held));
-        self.0.insert(path, Known { sight, is_alterable, asked, used, held });
+            self.known.remove(&path).map_or((asked.time, None), |known| (known.used, known.held));
+        let is_outdated = self.changed.get(&path).is_some_and(|&told| told > asked.stamp);
+        self.known.insert(path, Known { sight, is_alterable, is_outdated, asked, used, held });
+    }
+
+    pub fn outdate(&mut self, path: PathBuf, told: Stamp) {
+        self.known.get_mut(&path).into_iter().for_each(|known| known.is_outdated = true);
+        self.changed.insert(path, told);
     }
 
     pub fn forget(&mut self, path: &Path) {
-        self.0.remove(path);
+        self.known.remove(path);
     }
 
     pub fn is_alterable(&self, path: &Path) -> bool {
-        self.0.get(path).is_some_and(|known| known.is_alterable)
+        self.known.get(path).is_some_and(|known| known.is_alterable)
     }
 
     /// Keeps what is known of a path, and of the way to it, whatever is learnt later.
     pub fn hold(&mut self, path: &Path) {
         for place in path.ancestors() {
-            if let Some(known) = self.0.get_mut(place) {
+            if let Some(known) = self.known.get_mut(place) {
                 known.held = Some((known.sight.clone(), Instant::now()));
             }
         }
     }
 
     pub fn held(&self, path: &Path) -> Option<Sight> {
-        let (sight, since) = self.0.get(path)?.held.as_ref()?;
+        let (sight, since) = self.known.get(path)?.held.as_ref()?;
         (since.elapsed() < HOLD_TIME).then(|| sight.clone())
     }
 
     pub fn recall(&mut self, path: &Path, horizon: Horizon, now: Instant) -> Option<Sight> {
-        if let Some(known) = self.0.get_mut(path) {
+        if let Some(known) = self.known.get_mut(path) {
             known.used = now;
             let is_good = match known.sight {
                 Sight::Error(libc::ENOENT | libc::EACCES) => {
                     known.shows_absence(path, horizon, now)
                 }
                 Sight::Error(_) => false,
-                Sight::Withheld => is_system(path),
+                Sight::Withheld => is_system(path) && !known.is_outdated,
                 _ => known.is_current(path, horizon, now),
             };
             return is_good.then(|| known.sight.clone());
         }
-        let folder = self.0.get_mut(path.parent()?)?;
+        let folder = self.known.get_mut(path.parent()?)?;
         folder.used = now;
         let Sight::Directory { names: Some(names), .. } = &folder.sight else { return None };
         (folder.shows_absence(path, horizon, now) && !names.may_hold(path.file_name()?))
@@ -114,7 +126,8 @@ impl Sights {
 
     /// What to ask for along with a path that could not be recalled: whatever is likely to be wanted next.
     pub fn companions(&self, path: &Path, horizon: Horizon, now: Instant) -> Vec<PathBuf> {
-        let is_code = self.0.get(path).is_some_and(|known| matches!(known.sight, Sight::Code(..)));
+        let is_code =
+            self.known.get(path).is_some_and(|known| matches!(known.sight, Sight::Code(..)));
         let starts_program = is_code || is_searched(path);
         let is_due = |(place, known): &(&PathBuf, &Known)| {
             let is_related = starts_program || place.starts_with(path);
@@ -122,8 +135,10 @@ impl Sights {
             is_related && !known.is_current(place, horizon, now) && now - known.used < idle_time
         };
         let mut due: Vec<_> =
-            self.0.iter().filter(is_due).map(|(place, _)| place.clone()).collect();
-        due.extend(path.parent().filter(|folder| !self.0.contains_key(*folder)).map(PathBuf::from));
+            self.known.iter().filter(is_due).map(|(place, _)| place.clone()).collect();
+        due.extend(
+            path.parent().filter(|folder| !self.known.contains_key(*folder)).map(PathBuf::from),
+        );
         due
     }
 }
