@@ -30,7 +30,7 @@ A caveat *breaks no promise* if it only costs time, ends the job with its cause,
 |---|---|---|
 | 15 | A baseline with both makers changes last bits, and code beyond a baseline dies | Breaks no promise: the user states the baseline, and a SIGILL ends the job with its cause. Without one the move is refused. One machine cannot try it |
 | 16 | `CAUSEWAY_NEW_IDS=allow` changes ids and the clock | Breaks no promise: the default is a refusal |
-| 17 | Other users' files look like `nobody`'s | Ran. At home a colleague's file kept its owner. In a cloud it is a [known issue](bugs/a-colleagues-file-has-another-owner-in-a-cloud.md) |
+| 17 | Other users' files look like `nobody`'s | Ran. At home a colleague's file kept its owner. In a cloud it is [fixed](bugs/a-colleagues-file-has-another-owner-in-a-cloud.md) |
 | 18 | Host name and pid may collide | Fixed for [jobs that start together](bugs/ranks-of-jobs-that-start-together-get-the-same-pid.md), within the limits in docs/moving.md. `CAUSEWAY_REAL_NODES=1` asks for it. An outside process that gets a moved rank's pid was not tried |
 | 19 | The wall clock is the target's, and some counts of processor time restart | The wall clock may step at home too, and `doctor` reports a skew. The soft limit is [fixed](bugs/move-starts-a-ranks-processor-time-limit-afresh.md). Ran: `/proc` is a [known issue](bugs/processor-time-in-proc-goes-back-in-a-move.md) |
 | 20 | Protection keys, NUMA policies and a rank's own binding are dropped | Ran for the binding. It and the policies name one machine's parts and change only speed, and a batch system may change them too. **Protection keys are unsettled**: the test machine has none, and a move should refuse a rank that uses one |
@@ -47,15 +47,15 @@ A caveat *breaks no promise* if it only costs time, ends the job with its cause,
 |---|---|---|
 | 27 | Unannounced changes may be a second stale | Breaks no promise: that second is the promise |
 | 28 | `write` can succeed for data that never reaches home | Breaks no promise: nothing that follows is seen, the job fails, and `fsync` tells |
-| 29 | Atomics on mappings hold only in a node, and growth needs an `fstat` | Ran. A rank that has such a mapping for writing cannot move. Known issues: [atomics on a later one](bugs/atomic-counter-in-a-mapped-file-loses-counts-after-a-move.md), and [growth](bugs/mapped-file-that-another-node-has-grown-kills-the-rank.md) |
+| 29 | Atomics on mappings hold only in a node, and growth needs an `fstat` | Ran. A rank that has such a mapping for writing cannot move. Fixed: [atomics on a later one](bugs/atomic-counter-in-a-mapped-file-loses-counts-after-a-move.md), and [growth](bugs/mapped-file-that-another-node-has-grown-kills-the-rank.md) |
 | 30 | Deadlocks of record locks are not found, and a `flock` may outlast its mapping | [Fixed](bugs/record-lock-deadlock-is-not-detected-in-a-cloud.md) among remote ranks. Ran: with a home rank it is a [known issue](bugs/record-lock-deadlock-between-home-and-a-cloud-hangs.md). A directory's lock, which goes as late as a mapping's, was free in all of 80 tries after a barrier. A late release lets no two holders in |
 | 31 | Inode numbers change for commands, raw calls and other disks | Fixed for [commands](bugs/a-moved-ranks-commands-and-raw-calls-see-other-inode-numbers.md) and [disks](bugs/closed-file-on-a-second-disk-changes-its-numbers-in-a-move.md). Ran: the rest is a [known issue](bugs/a-static-command-sees-other-inode-numbers-after-a-move.md) |
 | 32 | A fresh file's times are by the node's clock | Ran: a [known issue](bugs/a-written-files-time-changes-with-no-write-in-a-cloud.md) |
 | 33 | On NFS a renamed directory looks removed, and a new file empty | Fixed. On NFS 3 a descriptor fails once its file is removed, as on any client |
 | 34 | A read-only directory is taken for home's by its inode number | [Fixed](bugs/home-node-uses-its-own-read-only-directory-of-the-same-inode.md) |
 | 35 | Large files are compared by samples | [Fixed](bugs/cloud-reads-its-own-older-copy-of-a-large-unserved-file.md) |
-| 36 | `/etc`, `/run`, the kernel's directories and absent paths are the node's own | Fixed for [`/etc`](bugs/cloud-rank-silently-reads-its-nodes-own-etc.md) and [absent paths](bugs/cloud-rank-finds-its-nodes-own-file-where-home-has-none.md). What describes a machine differs among home's nodes too. Ran: data in `/run` is a [known issue](bugs/a-file-in-run-looks-absent-in-a-cloud.md) |
-| 37 | System files stay as first seen, and code is held for 10 minutes | [Fixed](bugs/moved-rank-reloads-its-old-plug-in-long-after-it-was-rebuilt.md) for code. Ran: system files are a [known issue](bugs/a-changed-system-file-stays-old-in-a-cloud.md) |
+| 36 | `/etc`, `/run`, the kernel's directories and absent paths are the node's own | Fixed for [`/etc`](bugs/cloud-rank-silently-reads-its-nodes-own-etc.md) and [absent paths](bugs/cloud-rank-finds-its-nodes-own-file-where-home-has-none.md). What describes a machine differs among home's nodes too. Ran: data in `/run` is [fixed](bugs/a-file-in-run-looks-absent-in-a-cloud.md) |
+| 37 | System files stay as first seen, and code is held for 10 minutes | [Fixed](bugs/moved-rank-reloads-its-old-plug-in-long-after-it-was-rebuilt.md) for code. Ran: system files are [fixed](bugs/a-changed-system-file-stays-old-in-a-cloud.md) |
 | 38 | Home's nodes, and any under `--scratch /`, use their own files | Breaks no promise: the first is so under any MPI, and the second is asked for |
 
 ## Rollback

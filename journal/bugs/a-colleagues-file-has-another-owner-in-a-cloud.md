@@ -1,6 +1,6 @@
 # In a cloud, every file seems to belong to the rank's user
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/a-colleagues-file-has-another-owner-in-a-cloud`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
@@ -10,6 +10,8 @@
 - Cause: an ordinary user can map only one user into the mount's namespace.
 - Found by: a fixer (a model), who tried each of [the manual's caveats](../caveats.md)
 
-## Why it is open
+## The fix
 
-The keeper already puts home's group into each `stat` on a mount, and could do the same for the owner, once the protocol carries that. Rights are not affected, since home decides those. That was not tried.
+- Fix: Home's description of a file has its owner, and the keeper puts that into `stat` with the group. The kernel still takes every file for the rank's, so rights are home's to decide, as before.
+- Cost: A `stat` of a colleague's file in the user's primary group now goes through the keeper.
+- Left: Root's job is shown no owners, since root's `cp -p` and `tar` fail where they cannot give a copy its owner. So it is for the node's own files, for links outside the job's directories, and for the directories on the way to a mount.

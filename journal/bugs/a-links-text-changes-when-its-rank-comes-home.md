@@ -1,6 +1,6 @@
 # A link that a cloud rank made has another text once that rank is at home
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/a-links-text-changes-when-its-rank-comes-home`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -12,11 +12,10 @@ and the job exits with 0. Home's other ranks, and the user's scripts, get that t
 So a test such as `[ "$(readlink next)" = "$wanted" ]` changes its answer with the rank's place. docs/paths.md names the mark, but not that a move shows it.
 It showed in 3 of 3 runs, and the control is right. **It is a regression:** the build before (f683c38) and the last release are right.
 
-## Still open
+## The fix
 
-Both of the tester's ideas give up the guard that the mark is there for, so neither was kept.
-
-- Leaving the text alone where the target does not exist reopens the case of `a_cloud_can_link_to_anything_and_no_copy_of_the_link_opens_it`: a cloud links to a private file that is yet to be made, `cp -r` drops the times, and the next job serves it.
-- If the keeper hid the mark from ranks at home, their own `cp -r` would drop it in the same way.
-
-That hole is worse than a text that leads to the same place, so the mark stays. What is left to try is the reverse: serve a private target only through a link that the user has named.
+- Fix: The mark stays on disk. The keeper of a rank at home takes it out of `readlink` and of the size in `lstat`. It remembers each such text, and puts the mark back into any link that the rank or its commands make with it, so their `cp -r` drops nothing.
+- Cost: A watched rank's `lstat` of a link goes through its keeper.
+- Not kept: Leaving the text alone where the target does not exist. A cloud could link to a private file that is yet to be made, `cp -r` would drop the times, and the next job would serve it.
+- Left: Processes outside the job, and the ranks of a later job that is not watched, see the mark. That is the guard's price. An archive that a rank at home makes has the text without it, as one that a cloud makes always had.
+- Other tests: `a_rank_at_home_sees_no_mark_in_a_clouds_link_and_its_copy_opens_nothing`.

@@ -1,6 +1,6 @@
 # Ranks that were parted lose updates to an atomic counter in a file that they map afterwards
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/atomic-counter-in-a-mapped-file-loses-counts-after-a-move`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
@@ -10,6 +10,10 @@
 - Cause: each node has its own pages, and changed bytes are merged at home.
 - Found by: a fixer (a model), who tried each of [the manual's caveats](../caveats.md)
 
-## Why it is open
+## The fix
 
-Stopping at the second writable mapping would stop programs whose ranks write their own parts of one `numpy.memmap`, which is right today. Home could stop the job when a page's changed bytes were also changed by another node since they were read. That needs the twin's old bytes in each write, and was not tried.
+- Fix: Each write-back carries a digest of the bytes that its stores replaced. Home compares it with the file, one write-back of a file at a time, and stops the job by name if another has changed any of those bytes. No message or output that followed the stores is seen.
+- Cost: Home reads the pages before it writes them. Two nodes that store to the same byte with nothing to order them stop the job even if both store the same value, as when every rank fills a whole array.
+- Not kept: Letting equal values pass, since two ranks that each add one to a counter store the same value. Stopping at the second writable mapping, which would stop ranks that write their own parts of one `numpy.memmap`. Passing pages from node to node, since FUSE does not see a store and ranks at home use no mount.
+- Left: A rank at home can store in the microseconds between home's comparison and its write. An operation that puts the old value back before the next write-back, such as a spin lock's, leaves nothing to compare, but what it guards is compared.
+- Other tests: `two_nodes_that_add_to_a_mapped_counter_count_right_or_stop_the_job`, and a unit test in `protocol/stores.rs`.
