@@ -12,4 +12,17 @@
 
 ## Why it is open
 
-Home could set the node's time after each write, but not the time of change, and a rollback tells other writers by those stamps. Having `stat` wait for home costs a round trip at each `open` of a fresh file, which is what leases are there to save. Neither was tried.
+One fix was built and run: after each write the node had home set the file's time of modification to the one that it had shown. It was undone, since it loses data.
+
+| One run each, over a round trip of 60 ms | As it is | With that fix |
+|---|---|---|
+| The time of modification moved by | 54 ms | 0 |
+| The time of change, which `tar` compares, moved by | 54 ms | 39 ms |
+| Files that an archiver at home took, of 50 written 37 ms apart | 50 | 45 |
+
+The archiver took what was newer than its last pass, every 0.2 s, as `find -newer` does. A file that arrives after a pass with a time from before it is never taken. A cut would widen that gap to its own length.
+
+No call sets a time of change, so a node can know it only by asking home. The other ways were not built:
+
+- Having `stat` wait for home adds a round trip to ordinary opens, since C, Fortran and Python call `fstat` in each, and FUSE does not tell the two apart.
+- Having the node go on showing its own time makes ranks disagree after a barrier, where today they agree, and the time would still change in a move.

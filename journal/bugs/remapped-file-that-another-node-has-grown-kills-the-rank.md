@@ -1,0 +1,15 @@
+# A rank dies with SIGBUS when it reads another node's bytes through what `mremap` added to a mapping
+
+- Status: open
+- Test: `tests/bugs/files/remapped-file-that-another-node-has-grown-kills-the-rank`
+- Rank: 3 (model-labelled)
+- Kind: crash
+- Takes: an unusual case (a mapping that `mremap` stretches past its file's end, before the file grows)
+- Promise: whoever gets a message sees every change that came before it
+- Shows: rank 0 appends 8 KiB, a barrier follows, and the cloud rank is killed as it reads them. At home it gets the bytes.
+- Cause: the mount is told [how far an `mmap` reaches](mapped-file-that-another-node-has-grown-kills-the-rank.md), and not an `mremap`.
+- Found by: a fixer (a model), who fixed it for `mmap`
+
+## Why it is open
+
+Allocators call `mremap` all the time, so the keeper cannot be shown each one. The library could stand in for the program's own calls, which the C library's allocator does not go through, and mark them for the filter as it does `mprotect`. That was not tried.
