@@ -1,6 +1,6 @@
 # A cloud node whose state directory was removed refuses the job's ranks for as long as it has one
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/node-that-lost-its-state-directory-takes-no-more-ranks`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
@@ -12,12 +12,13 @@
 - The tester's idea for a fix: give a new rank the fence's descriptor, as a frozen rank already gets it from the agent.
 - Found by: the known tester (a model)
 
-## Why it is still open
+## The fix
 
-By the code, the fence is not all that a new rank lacks. The agent asks the mount's view for a mover's files through a socket in the removed directory, and the mount's
-namespace was given that same directory as the node's own. So handing over the fence would replace a clear refusal, with the job running on, by a later failure. No fix was
-run. Next to try: pass the fence in the rank's welcome, and ask the view over the mount's own connection to the agent, which outlives the directory.
+The fence was not all that a new rank lacked. The restorer, a mover's files and the file by which keepers learn that a rank has come lie in the new directory too, which the mount's namespace did not show.
 
-A second reading found more. The view's socket has an abstract twin, so that part works. But the restorer, the mapped files that travel with a rank, and the file by which keepers learn that a rank has come
-all lie in the new directory, which the mount's namespace does not show. Without the last, ranks that meet there would go unchecked. A keeper without privileges cannot mount the new directory into that
-namespace, so each would have to be passed as a descriptor. One sibling is mended: a keeper there could not reach its agent to ask about a temporary name, and waited for ever.
+The agent owns the mount's user namespace, so with no privilege a child of it can enter there and mount the new directory in place of the old (`files/src/remote/renewal.rs`). The fence itself has no name any more, and cannot be mounted.
+An empty file takes its place, and a rank that finds that asks the agent for the descriptor. A link to the mount's descriptor in `/proc` worked for root, but a rank with fewer capabilities than the mount may not follow it.
+
+It was also run with an agent that had no `CAP_SYS_ADMIN`, through a second restart, a snapshot and the way home. `agent::an_agent_that_returns_with_an_empty_or_old_disk_keeps_its_ranks` expected the refusal, and now makes the move.
+
+The refusal stays where the lost directory held something that ranks use: the stand-in for a `TMPDIR` or `--scratch` that the node lacks, or the node's own copy of a directory that is mounted because the agent is another user.

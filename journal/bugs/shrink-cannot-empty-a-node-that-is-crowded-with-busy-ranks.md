@@ -18,4 +18,14 @@ The tester's cause is mended: a command waits for a survey until its deadline wh
 
 With 128 the move itself misses the deadline of 120 s. `perf` shows the agent getting 0.47 s of the core in 60 s, which is one share in 128, and a flat profile, so there is no one cost to cut. In one run a second `shrink`, straight
 after the first was refused, still said that the node does not answer; why was not found. The agent needs a larger share. It may not raise its own priority under the packaged unit, and stopping the ranks would stop the threads that
-answer it. Next to try: `Nice=` or a delegated cgroup in the unit, with keepers that give that up for their ranks.
+answer it.
+
+A larger share was then given by hand, once each, on a machine that was loaded seven to twelve times over:
+
+| The agent's share | `shrink --deadline 120` |
+|---|---|
+| As it is | Refused while ranks were being copied |
+| Niceness -15 for all its threads | Refused while ranks were being checked. Each keeper has a session, and so with `sched_autogroup_enabled` a share that no niceness outweighs |
+| Niceness -15 for its autogroup, which the lab's other daemons share | Done in 117 s, of which the job stood still for 66 s |
+
+So `Nice=` in the unit would not do on such a kernel, and even 29 shares leave no margin. Both need a privilege. Next to try: on a crowded node, stop the ranks before staging and not after, and measure on a quiet machine.

@@ -60,8 +60,9 @@ fn an_agent_that_returns_with_an_empty_or_old_disk_keeps_its_ranks() {
         witness.progresses();
     }
     lab.wait_until_ready();
-    lab.causeway("move job 2:east").exited(3).said("lost its state directory");
-    lab.resize("move job 0,3:home-0").done();
+    lab.resize("move job 2:east").done();
+    witness.progresses();
+    lab.resize("move job 0,2,3:home-0").done();
     eventually("the job has left east", || lab.processes("east-0") == 0);
     lab.resize("move job 2:east").done();
     witness.finish();

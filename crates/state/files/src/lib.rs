@@ -22,5 +22,5 @@ pub use home::{
 };
 pub use programs::{Cargo, Landed, Warehouse};
 pub use protocol::{BlockKey, MountRequest, SESSION_SERVICE};
-pub use remote::{MountPlan, UNCOVERED, VIEW_SOCKET, id_maps, lies_in_view, mount};
+pub use remote::{MountPlan, UNCOVERED, VIEW_SOCKET, id_maps, lies_in_view, mount, renew_local};
 pub use watchlist::{GuardPlan, Inquiry, LEASE_SERVICE, LeaseGuard, Survey, Touch, Watchlist};

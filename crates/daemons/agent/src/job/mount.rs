@@ -15,6 +15,7 @@ use causeway_wire::Lane;
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::spawn_blocking;
 
 use crate::job::LocalJob;
 use crate::job::process::Process;
@@ -59,6 +60,16 @@ impl LocalJob {
         if self.mount.borrow().is_some() {
             // It is from the agent's last life, and may have died with the node.
             let found = self.await_mount().await;
+            let is_real =
+                |place: &&Path| place.exists() || roots.iter().any(|it| place.starts_with(it));
+            // Otherwise the lost directory held some of what ranks use.
+            if let Ok(&pid) = found.as_ref()
+                && covered.is_empty()
+                && writable.iter().all(is_real)
+                && let Err(error) = self.mend_stranded(pid).await
+            {
+                tracing::warn!("cannot show job {} the new state directory: {error}", self.id);
+            }
             if found.is_ok() || self.processes.borrow().values().any(|it| it.pid.is_some()) {
                 return found;
             }
@@ -117,9 +128,12 @@ impl LocalJob {
     }
 
     pub fn recover_mount(self: &Rc<Self>) -> anyhow::Result<()> {
-        // If it is missing, a new one stands in until the keeper has named the process.
+        // If it is missing, one that no rank can find stands in until the keeper has named the process.
         let path = self.node.state.fence(self.id);
-        let fence = Fence::open(&path).or_else(|_| Fence::create(&path))?;
+        let fence = Fence::open(&path).or_else(|_| {
+            let path = path.with_extension("stand-in");
+            Fence::create(&path).inspect(|_| _ = std::fs::remove_file(&path))
+        })?;
         self.adopt_mount(fence, |listener| {
             Ok(Keeper::find(self.node.state.keeper_socket(self.id, Kept::Mount), listener))
         })
@@ -166,6 +180,21 @@ impl LocalJob {
             // A restored socket would hide its twin.
             let _ = std::fs::remove_file(self.view_directory().join(causeway_files::VIEW_SOCKET));
         }
+    }
+
+    /// Has a stranded mount show the new state directory, where an empty fence makes ranks ask for the true one.
+    async fn mend_stranded(&self, pid: u32) -> std::io::Result<()> {
+        if self.check_mount().is_ok() {
+            return Ok(());
+        }
+        let (fence, directory) =
+            (self.node.state.fence(self.id), self.node.state.directory().to_owned());
+        // A copy that was set back may still be mapped, so it is not cut short.
+        let _ = std::fs::remove_file(&fence);
+        std::fs::File::create_new(fence)?;
+        spawn_blocking(move || causeway_files::renew_local(pid, &directory)).await??;
+        self.mount.borrow_mut().iter_mut().for_each(|mount| mount.is_stranded = false);
+        Ok(())
     }
 
     /// The fence that the mount holds, once its keeper has answered. Nothing if the mount is gone.

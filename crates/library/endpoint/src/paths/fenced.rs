@@ -77,12 +77,15 @@ impl Fenced {
         Self { fence, member, acquired, held, held_bytes: 0, unannounced: false }
     }
 
-    /// The agent keeps the fence beside its socket.
+    /// The agent keeps the fence beside its socket. If that file was lost it leaves an empty one, and is asked.
     pub fn find(ticket: &Ticket) -> io::Result<Option<Self>> {
         let directory = Path::new(&ticket.socket).parent().unwrap_or(Path::new("/"));
         match Fence::open(&Fence::path(directory, ticket.job)) {
             Ok(fence) => Ok(Some(Self::new(fence, ticket.member))),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                Ok(Some(Self::new(Fence::map(ask_agent(ticket)?)?, ticket.member)))
+            }
             Err(error) => Err(io::Error::other(format!("cannot open the node's fence: {error}"))),
         }
     }
