@@ -32,6 +32,7 @@ pub struct Survey {
     pub first_pid: Option<u32>,
     pub files: Files,
     /// The temporary files that it has used, and that still exist. An image holds those that it has written.
+    /// The named pipes that it has used elsewhere are here too, and those that it has made count as written.
     pub temporary: Vec<OpenFile>,
     /// The members that it must stay on one node with. The caller fills this in.
     pub companions: Vec<u32>,
@@ -134,10 +135,12 @@ impl Survey {
         // These come second, so that they include each that the running process had open above.
         let temporary = TemporaryFiles::list()?;
         self.bytes += temporary.carried_bytes();
-        self.temporary.extend(temporary.files().map(|(path, is_written)| OpenFile {
-            path: OsStr::from_bytes(path).to_owned(),
-            usage: if is_written { Usage::Writes } else { Usage::Reads },
-        }));
+        let mut add = |path: &[u8], is_written| {
+            let usage = if is_written { Usage::Writes } else { Usage::Reads };
+            self.temporary.push(OpenFile { path: OsStr::from_bytes(path).to_owned(), usage });
+        };
+        temporary.files().for_each(|(path, is_written)| add(path, is_written));
+        temporary.each_pipe(add)?;
         let mut inventory =
             Inventory::begin(procfs::directory_place()?.bytes(), our_ranges, &temporary)?;
         for (descriptor, path, lock) in

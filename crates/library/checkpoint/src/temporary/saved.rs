@@ -249,6 +249,22 @@ impl TemporaryFiles {
         used.map(|name| (&self.bytes[name.path.clone()], name.is_written()))
     }
 
+    /// Visits each named pipe elsewhere that the process has used, and says whether that has made it. What such a pipe
+    /// carries stays on one node.
+    pub fn each_pipe(&self, mut visit: impl FnMut(&[u8], bool)) -> Result<(), Failure> {
+        let is_pipe = |path| {
+            let status = causeway_watch::lstat_unwatched(PathText::from_bytes(path).as_c_str());
+            status.is_ok_and(|status| kind(&status) == FileType::Fifo)
+        };
+        let records = self.records.distinct()?;
+        for record in records.iter() {
+            if let Some(path) = Entry::PipeRead.of(record).or(Entry::PipeWritten.of(record)) {
+                visit(path, is_listed(&records, Entry::PipeMade, b"", path) && is_pipe(path));
+            }
+        }
+        Ok(())
+    }
+
     /// Notes in the ledger how the files stand. Call this before the ledger's descriptor is saved.
     pub fn note_versions(&mut self) -> Result<(), Failure> {
         for name in self.names.iter_mut().filter(|name| name.is_carried) {
