@@ -112,7 +112,7 @@ itself written the file that is there. That is sound since it asked when it made
 | A lease on each directory | Neighbours that both make scratch files would take it from each other at every call |
 
 Two that ask at once would both hear "absent". So a keeper first leaves a claim on its own node, and the higher member gives way.
-[Directories](a-directory-of-parted-ranks.md) need more than that. And the first way above came back for one purpose: such a call still asks, but does not wait through a cut.
+[Directories](a-directory-of-parted-ranks.md) need more than that.
 
 ### A name that is looked for at every step
 
@@ -155,4 +155,17 @@ Stopping at a meeting made a job that writes `$TMPDIR/progress` on every node un
 Each image's note lists, by hash, the names that its rank has written, also those that have gone. A node reads all its notes before it restores any rank, so a rank waits for its node's slowest image. Instances go by the site that a
 rank began with, so ranks with a shared scratch disk keep sharing it. To the census and the journal an instance is one more site. Moves make none, since a move can be refused.
 
-Not covered: ranks that began on different nodes with one shared scratch disk are not kin. If one of them leaves, the others do not learn what it writes.
+### Notices
+
+Ranks that began on different nodes with one shared scratch disk are not kin, so they did not learn what a mover wrote.
+
+| Way | Why not |
+|---|---|
+| Serve such a directory, as `--files` would | It would open a site's whole scratch disk to the clouds for writing, unasked, and send each rank's spills over the wide area |
+| Make all those ranks kin | Each `mkstemp` would ask 1,500 nodes |
+| **The disk keeps a notice for each name that a mover writes** | Chosen. A name costs one question to the first node, and one to each node that may have it |
+
+A notice is an empty file in the store, posted by the first node's agent as it answers the mover's question. Those of names that have gone are withdrawn with later ones, unless an image has held the name.
+A directory that the job names counts as shared if its file system is not a local one, or if the node is a container beside the console. The nodes that no rank leaves take no part in a move, so one node tells them all to begin checking.
+
+The same notices on a node's own disk tell a rank that never left which names its kin have, so it can make any other through a cut.

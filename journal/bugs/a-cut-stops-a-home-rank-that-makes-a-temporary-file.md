@@ -15,5 +15,5 @@
 
 Part of the earlier fix is undone. An exclusive `open` with mode 0600, of a name with six letters or digits in a row, still asks, but does without the nodes that are cut off. That is how `mkstemp`, `mktemp` and Python's `tempfile` make files.
 
-- Cost: it is a guess. In a cut, two parted ranks can both win a lock file of that very form.
+- Cost: it was a guess, and [two ranks won one lock](parted-neighbours-both-win-a-private-lock-file-in-a-cut.md). Notices have replaced it.
 - Left: the round trip, the wait until the cut shows, and any other new name, such as `mkdtemp`'s, which waits through the cut.

@@ -26,5 +26,5 @@
 
 ## What remains
 
-A pipe that was not yet used at both ends before the move, that was renamed, or that a statically linked command made, still fails the job by name. If a process at home uses such a pipe too, it waits for a partner that has
-gone, as it does for a pipe that a cloud node has made, or on NFS.
+A pipe that was not yet used at both ends before the move, that was renamed, or that a statically linked command made, still fails the job by name. A neighbour that uses the pipe too [is tied to the rank](a-move-parts-a-rank-from-the-neighbour-that-uses-its-named-pipe.md).
+Any other process [waits for a partner that has gone](a-process-at-home-waits-for-good-at-a-moved-ranks-named-pipe.md).

@@ -1,6 +1,6 @@
 # A file that a moved rank writes in a scratch directory that home's nodes share is absent for the ranks there
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-write-is-unseen-on-the-shared-scratch-disk-that-its-rank-has-left`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -10,6 +10,11 @@
 - Cause: ranks check temporary names only with those that began on the same node (read).
 - Found by: a fixer (a model), who tried each of [the manual's caveats](../caveats.md)
 
-## Why it is open
+## The fix
 
-Ranks should count as neighbours if their first nodes share the directory, which the move already finds out. Each use of a name would then ask all such nodes, which on 512 nodes needs one place that keeps the names. That was not tried. Naming the directory with `--files` serves it instead.
+A rank that has left such a disk [posts a notice there](../temporary-files.md#notices) before it writes a name. Whoever uses the name asks the nodes of those that the notices and records name, and treats them as former
+neighbours. So rank 0 is stopped with the file's name, and locks, listings and removals work as at home. Before the first rank leaves, all nodes that may share the disk begin to check their ranks.
+
+- Other test: [`ranks-that-leave-a-shared-scratch-disk-miss-each-others-names`](ranks-that-leave-a-shared-scratch-disk-miss-each-others-names.md).
+- Cost: a moved rank asks home before each new name there, and waits through a cut. A name that many moved ranks write costs a question to each of their nodes. That was not measured beyond three nodes.
+- Left, by reading: notices are lost while every home node of the job is switched off. A rank that is started later, on a node that had none, is checked from the next move of a rank that has never moved.

@@ -16,5 +16,4 @@ By the same change, a job is now killed if each rank fills a cache with equal by
 
 `unlink` removes the writer's file too, on the writer's node (crates/state/temporary/src/removal.rs). That is what it would do at home, also for a descriptor that is open.
 
-- Left: replacing a former neighbour's file still stops the job, also with equal bytes. Letting it pass would leave two files that each count as their writer's own, which is
-  [a wrong answer](rank-reads-its-old-temporary-file-after-a-former-neighbour-rewrote-it.md) once either changes. `rm` also still stops at a file that is only on the other node, since it looks first.
+- Left: replacing a former neighbour's file still stops the job, unless [the bytes are equal](parted-neighbours-that-fill-one-cache-with-equal-bytes-stop-the-job.md). `rm` also still stops at a file that is only on the other node, since it looks first.

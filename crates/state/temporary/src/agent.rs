@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::census::path_of;
-use crate::{Instances, Journal, Origin, Removal, Topic};
+use crate::{Comparison, Instances, Intention, Journal, Origin, Removal, Topic};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -32,7 +32,7 @@ pub struct AgentPlan {
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     /// The answer is a [`Testimony`](crate::Testimony).
-    Inquire(Box<Inquiry>),
+    Inquire(Box<Inquiry>, Intention),
     /// The rank's message, as [`ACCESS_LIST`](causeway_checkpoint::temporary::ACCESS_LIST) describes that and the answer.
     AccessList(Vec<u8>, Instances),
     /// The answer is `()`, once that node has given up its lease on the name.
@@ -41,6 +41,8 @@ pub enum Request {
     Remove(Box<Removal>),
     /// The answer says whether this member has a process on any node.
     Lives(u32),
+    /// The answer is that of [`Journal::compare`].
+    Compare(Box<Comparison>),
 }
 
 /// Asks what a rank's origin, and the nodes of its kin, have under a name.
@@ -54,7 +56,7 @@ pub struct Inquiry {
     pub needs_origin: bool,
     /// Whether only the name itself matters, and not the way to it or what it holds.
     pub may_lease: bool,
-    /// Whether to do without the nodes that are cut off.
+    /// Whether to do without the nodes that are cut off, if no notice names the path.
     pub is_urgent: bool,
 }
 

@@ -44,6 +44,12 @@ impl Directories {
         self.roots().filter_map(site_of).collect()
     }
 
+    /// Those that the job names, and that other nodes may have too. Containers on one kernel may share any disk.
+    pub fn shared(mut self, is_container: bool) -> Vec<OsString> {
+        self.named.retain(|root| root != "/" && (is_container || !causeway_watch::is_local(root)));
+        self.named
+    }
+
     /// The first name of the job's hidden directory in each of them.
     pub fn stores(&self) -> impl Iterator<Item = PathBuf> {
         self.roots().map(|root| root.join(&self.store))

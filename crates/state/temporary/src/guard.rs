@@ -1,12 +1,15 @@
 //! The keeper's part: looking at each path that a rank or one of its commands is about to use.
 
+mod asking;
 mod claims;
 mod kin;
 mod leftovers;
 mod meetings;
 mod recording;
+mod replicas;
 mod sharing;
 
+use std::cell::RefCell;
 use std::collections::{HashMap, HashSet};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
@@ -91,9 +94,12 @@ pub struct Guard {
     objection: Option<Objection>,
     /// Whether that call would open a file which another rank has just made.
     may_make_file: bool,
+    /// The writer of the file that it would put a replica of in place.
+    replica_of: Option<u32>,
     /// The pids of kin that a command has had since.
     reused_pids: HashSet<u32>,
     claims: Vec<claims::Claim>,
+    posted: RefCell<asking::Posted>,
 }
 
 impl Guard {
@@ -117,8 +123,10 @@ impl Guard {
             unfinished: HashMap::new(),
             objection: None,
             may_make_file: false,
+            replica_of: None,
             reused_pids: HashSet::new(),
             claims: Vec::new(),
+            posted: RefCell::default(),
             origin: None,
             plan,
         }
@@ -173,6 +181,7 @@ impl Guard {
             Intent::Make | Intent::MakeOrChange => Need::Vacancy,
             _ => Need::Content,
         };
+        self.replica_of = None;
         self.check(call, &name, need)?;
         let thread = call.thread;
         self.may_make_file = matches!(call.intent, Intent::MakeOrChange | Intent::Overwrite);
@@ -183,7 +192,9 @@ impl Guard {
                 self.amendment = Some(Amendment::Outcome(Err(rustix::io::Errno::NOENT.into())))
             }
             _ if self.is_refused(&call.intent, &name) => {}
-            Intent::Remove if may_meet => self.before_rmdir(thread, &name),
+            Intent::Remove if may_meet => {
+                self.with_sharers(&name, |this| this.before_rmdir(thread, &name))
+            }
             Intent::Look | Intent::List => {}
             Intent::Change => self.before_change(&name),
             Intent::Make => self.before_making(thread, &name),
@@ -261,6 +272,7 @@ impl Guard {
         }
         self.unused.extend(offered(&bytes, &sites).map(PathHash::of));
         self.carried = paths(Entry::HeldOutput).chain(paths(Entry::HeldInput)).collect();
+        self.posted.get_mut().in_images.extend(&self.carried);
         self.outputs = paths(Entry::HeldOutput).chain(neighbours).collect();
         let is_always_held =
             |hash: &PathHash| self.inputs.as_ref().is_none_or(|it| it.contains(hash));
@@ -302,7 +314,9 @@ impl Guard {
             {
                 self.brought.insert(PathHash::of(name), (identity(&status), version(&status)));
             }
-            let placed = self.journal.author(name, &status).filter(|it| it.deed == Deed::Placed);
+            let placed = self.journal.author(name, &status).filter(|it| {
+                it.deed == Deed::Placed || it.deed == Deed::Replicated && output.is_some()
+            });
             if placed.is_some_and(|it| output.is_some() || it.origin == 0) {
                 let is_written = output.is_some() && !status.is_dir();
                 let deed = if is_written { Deed::Made } else { Deed::Placed };

@@ -19,7 +19,7 @@ use causeway_checkpoint::temporary::{
 use crate::census::{Ledger, path_of, records};
 use crate::counted::PathHash;
 use crate::origin::{site_number, site_of};
-use crate::{Directories, Instances, store};
+use crate::{Directories, Instances, Origin, store};
 
 /// A node may die between a call and its keeper's look at what it made. The name was free when the record was
 /// written, and a keeper lets a call run within this time of that.
@@ -87,7 +87,11 @@ impl Journal {
 
     /// Where the record of a path is, once there is a store for it.
     pub(crate) fn place(&self, path: &Path) -> Option<PathBuf> {
-        Some(record_in(&store::find(&self.holder(path)?, &self.directories.store)?, path))
+        Some(record_in(&self.store_of(path)?, path))
+    }
+
+    pub(crate) fn store_of(&self, path: &Path) -> Option<PathBuf> {
+        store::find(&self.holder(path)?, &self.directories.store)
     }
 
     pub(crate) fn make_store(&self, path: &Path) -> io::Result<PathBuf> {
@@ -233,8 +237,11 @@ impl Journal {
         // A full disk must not keep a rank here. Without a mark, a rollback leaves the file as it finds it.
         offered(&bytes, &sites).for_each(|path| _ = self.mark_used(path));
         let written = |record| Entry::Written.of(record).or(Entry::Tree.of(record));
-        let mut paths = records(&bytes).filter_map(written).map(path_of);
-        let Some(path) = paths.find(|path| self.holder(path).is_some()) else { return Ok(()) };
+        let paths = || records(&bytes).filter_map(written).map(path_of);
+        if let Some(origin) = records(&bytes).find_map(Origin::parse) {
+            self.post_directories(member, &origin, paths());
+        }
+        let Some(path) = paths().find(|path| self.holder(path).is_some()) else { return Ok(()) };
         fs::write(self.make_store(path)?.join(format!("{LEDGER_PREFIX}{member}")), &bytes)
     }
 

@@ -43,6 +43,8 @@ pub struct Origin {
     /// The member that has each pid.
     pub pids: BTreeMap<u32, u32>,
     pub sites: Vec<(OsString, Site)>,
+    /// The directories that ranks which began on other nodes may have too.
+    pub shared: Vec<OsString>,
 }
 
 impl Origin {
@@ -67,6 +69,12 @@ impl Origin {
 
     pub(crate) fn site(&self, root: &Path) -> Option<Site> {
         self.sites.iter().find(|(path, _)| path == root).map(|&(_, site)| site)
+    }
+
+    /// That of the directory which holds this path, if it is shared.
+    pub fn shared_site(&self, path: &Path) -> Option<Site> {
+        let root = self.ticket.directories.root_of(path)?;
+        self.site(root).filter(|_| self.shared.iter().any(|it| it == root))
     }
 
     pub(crate) fn has_site(&self, site: Site) -> bool {

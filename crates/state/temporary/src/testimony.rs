@@ -1,6 +1,6 @@
 //! What other nodes have under a temporary name, and whether a rank would have found that had nobody moved.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ffi::OsString;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::census::list;
 use crate::counted::{PathHash, version};
 use crate::journal::{identity, is_users};
+use crate::notices::Intention;
 use crate::origin::site_of;
 use crate::{Journal, Origin};
 
@@ -63,6 +64,8 @@ pub struct Report {
     claimants: Vec<u32>,
     /// Whether a name that it does not tell of is absent there.
     is_whole: bool,
+    /// Those that its records and notices name. Nothing, if the notices cannot be read or written.
+    writers: Option<BTreeSet<u32>>,
 }
 
 /// An agent's answer to an [`Inquiry`](crate::Inquiry).
@@ -71,9 +74,17 @@ pub struct Testimony {
     /// The node of each of the rank's kin that has one. For one that is being moved, its target follows.
     pub seats: BTreeMap<u32, Vec<NodeId>>,
     pub reports: Vec<(NodeId, Report)>,
+    /// The members that count as its kin for this name, since they began with the same shared directory.
+    pub(crate) sharers: BTreeSet<u32>,
+    /// Whether there may be more of those.
+    pub(crate) lacks_notices: bool,
 }
 
 impl Report {
+    pub fn site(&self) -> Option<Site> {
+        self.site
+    }
+
     /// If so it is about to be out of date, and its claimant may have missed a lease's mark.
     pub fn is_claimed(&self) -> bool {
         !self.claimants.is_empty()
@@ -95,7 +106,7 @@ impl Found {
 
 impl Journal {
     /// Follows no link, so that it tells nothing of any other directory.
-    pub fn report(&self, topic: &Topic) -> Report {
+    pub fn report(&self, topic: &Topic, intention: &Intention) -> Report {
         let (path, lists) = (Path::new(&topic.path), topic.lists);
         let is_plain = path.components().all(|part| part != std::path::Component::ParentDir);
         let Some(root) = self.root_of(path).filter(|root| is_plain && root.parent().is_some())
@@ -111,6 +122,10 @@ impl Journal {
             if record.zip(users).is_some_and(|(it, users)| users.get(it.origin) == Some(false)) {
                 return None;
             }
+            // Only its writer's node can say whether it is still right.
+            if record.is_some_and(|it| it.deed == Deed::Replicated) {
+                return None;
+            }
             let writer = record.map(|it| (it.member, it.deed == Deed::Placed));
             // A file's record goes when the file does.
             if writer.is_none()
@@ -121,9 +136,12 @@ impl Journal {
             let (name, found) = (PathHash::of(path), Found::of(&status));
             Some((Sighting { name, found, is_users: is_users(&status), writer }, status))
         };
+        let posted = intention.notice.iter().try_for_each(|notice| self.post(path, notice));
+        let writers = posted.and_then(|()| self.writers(topic, intention.lacks_way)).ok();
         // A claim ends only after its call has run, so those come first.
         let (site, claimants) = (site_of(&self.reach(root)), self.claimants(path));
-        let mut report = Report { site, claimants, is_whole: site.is_some(), ..Report::default() };
+        let mut report =
+            Report { site, claimants, writers, is_whole: site.is_some(), ..Report::default() };
         for step in way(root, path) {
             let sighting = sight(step).map(|it| it.0);
             report.sightings.extend(sighting);
@@ -169,6 +187,20 @@ pub fn way<'a>(root: &Path, path: &'a Path) -> Vec<&'a Path> {
 }
 
 impl Testimony {
+    pub fn new(seats: BTreeMap<u32, Vec<NodeId>>, reports: Vec<(NodeId, Report)>) -> Self {
+        Self { seats, reports, ..Self::default() }
+    }
+
+    /// None are known if that node is switched off.
+    pub(crate) fn writers_on(&self, node: NodeId) -> Option<BTreeSet<u32>> {
+        let report = self.reports.iter().find(|(other, it)| *other == node && it.site.is_some());
+        report.map_or(Some(BTreeSet::new()), |(_, report)| report.writers.clone())
+    }
+
+    pub(crate) fn is_kin(&self, origin: &Origin, member: u32) -> bool {
+        origin.kin.contains(&member) || self.sharers.contains(&member)
+    }
+
     /// Leaves out the nodes that share this one's directory.
     pub(crate) fn apart_from(mut self, site: Option<Site>) -> Self {
         self.reports.retain(|(_, report)| report.site.is_none() || report.site != site);
@@ -184,7 +216,7 @@ impl Testimony {
                 Some((writer, is_placed)) => {
                     let is_directory = matches!(sighting.found, Found::Directory { .. });
                     let is_there = self.seats.get(&writer).is_none_or(|it| it.contains(node));
-                    origin.kin.contains(&writer)
+                    self.is_kin(origin, writer)
                         && writer != member
                         && is_there
                         && (!is_placed || is_directory)
@@ -232,6 +264,10 @@ impl Testimony {
 }
 
 impl Sighting {
+    pub(crate) fn writer(&self) -> Option<u32> {
+        self.writer.map(|(member, _)| member)
+    }
+
     /// Whether no rank has written it.
     pub(crate) fn is_staged(&self) -> bool {
         self.writer.is_none()
@@ -257,7 +293,10 @@ mod tests {
         let named = vec![root.clone().into()];
         let journal = Journal::new(Directories { named, store: "s".into(), ..Default::default() });
         let list = |path: &Path| {
-            journal.report(&Topic { path: path.into(), lists: true, ..Topic::default() })
+            journal.report(
+                &Topic { path: path.into(), lists: true, ..Topic::default() },
+                &Intention::default(),
+            )
         };
         let sees =
             |path: &Path| list(path).sightings.iter().any(|it| it.name == PathHash::of(path));

@@ -93,7 +93,7 @@ impl Source for Original<'_> {
             companions.extend(moves.iter().filter(|it| it.1 == target).map(|it| it.0));
             // What it makes after the census is then known too. A move does not depend on that.
             let _ = self.job.watch_ranks(&[self.copy]).await;
-            self.job.guard_natives(self.job.setting.get().ok_or_else(ended)?).await?;
+            self.job.guard_for_departure(self.attempt).await.map_err(io::Error::other)?;
         }
         self.job.count_temporary_files(self.copy, self.attempt, companions).await?;
         // Somebody may just have replaced a file that the rank has mapped, or renamed its directory.

@@ -4,6 +4,7 @@ mod gates;
 mod inquiry;
 mod instances;
 mod leases;
+mod sharers;
 
 use std::cell::RefCell;
 use std::ffi::OsString;
@@ -22,7 +23,7 @@ use causeway_wire::{AttemptId, MemberId};
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared, join_all};
 use rustix::fs::{Mode, OFlags};
-use tokio::sync::OnceCell;
+use tokio::sync::{Mutex, OnceCell};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::timeout;
 
@@ -47,6 +48,8 @@ pub struct Temporary {
     companies: gates::Companies,
     silent: inquiry::Silent,
     leases: RefCell<leases::Leases>,
+    /// The last attempt for which this node has had all the others guard their ranks.
+    sharers_guarded: Mutex<Option<AttemptId>>,
 }
 
 impl LocalJob {
@@ -128,10 +131,13 @@ impl LocalJob {
             kin.insert(copy.member.0);
             pids.extend(self.own_pid(copy).map(|pid| (pid, copy.member.0)));
         }
+        let is_other = |job: &Job| job.map().seats().iter().any(|it| !kin.contains(&it.member.0));
+        let has_others = self.replica.borrow().as_ref().is_some_and(|job| is_other(job));
         let key = self.node.state.ticket_key()?;
         Ok(Origin {
             node: self.node.follower.node(),
             ticket: Ticket::issue(self.temporary_directories(setting), &key),
+            shared: if has_others { self.shared_directories(setting)? } else { Vec::new() },
             kin,
             pids,
             sites: self.temporary_journal(setting, &Instances::default()).sites(),

@@ -6,8 +6,10 @@ use std::rc::Rc;
 
 use anyhow::{Context, ensure};
 use causeway_mesh::{MessageReader, Stream};
-use causeway_temporary::{Journal, Removal, Report, Request, Root, Ticket, Topic};
-use causeway_wire::{JobId, NodeId, Role, codec};
+use causeway_temporary::{
+    Comparison, Intention, Journal, Removal, Report, Request, Root, Ticket, Topic,
+};
+use causeway_wire::{AttemptId, JobId, NodeId, Role, codec};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
@@ -29,6 +31,11 @@ pub enum Question {
     Revoke(OsString),
     /// The answer says whether this member has a process on the node.
     Lives(u32),
+    /// The answer is that of [`Journal::compare`].
+    Compare(Box<Comparison>),
+    /// A rank is about to leave a directory that the node may share. With an attempt, the node passes this on to the
+    /// others. The answer is a `Result<(), String>`.
+    Guard(Option<AttemptId>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -38,6 +45,7 @@ pub struct NameQuestion {
     /// Those that the rank began with.
     pub roots: Vec<Root>,
     pub topic: Topic,
+    pub intention: Intention,
     pub wants_lease: bool,
 }
 
@@ -48,10 +56,13 @@ pub async fn keeper(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> 
     let (id, request) = MessageReader::new(reader).expect().await?;
     let job = agent.find(id).context("a keeper asks about a job that is not here")?;
     let answer = match request {
-        Request::Inquire(inquiry) => codec::frame(&job.inquire(*inquiry).await),
+        Request::Inquire(inquiry, intention) => {
+            codec::frame(&job.inquire(*inquiry, intention).await)
+        }
         Request::Revoke(holder, path) => codec::frame(&job.revoke_name(holder, path).await),
         Request::Remove(removal) => codec::frame(&job.remove_elsewhere(*removal).await),
         Request::Lives(member) => codec::frame(&job.lives_anywhere(member).await),
+        Request::Compare(comparison) => codec::frame(&job.compare(*comparison).await),
         Request::AccessList(message, instances) => {
             let directories = job.temporary_directories(job.setting().await?);
             let journal = Journal::new(directories).beside(pid, instances);
@@ -76,10 +87,17 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
             let remove = move || journal.is_some_and(|it| it.remove_for(&removal, &seated));
             codec::encode(&spawn_blocking(remove).await?)
         }
+        Question::Compare(comparison) => {
+            let journal = journal_for(job, NodeId(peer), &comparison.origin.sites).await?;
+            codec::encode(&spawn_blocking(move || journal?.compare(&comparison)).await?)
+        }
         Question::Revoke(path) => {
             codec::encode(&job.iter().for_each(|job| job.give_up_name(&path)))
         }
         Question::Lives(member) => codec::encode(&job.is_some_and(|job| job.lives_here(member))),
+        Question::Guard(all) => {
+            codec::encode(&job.context("the job is not here yet")?.guard_sharers(all).await)
+        }
     };
     Ok(writer.send(&answer).await?)
 }
@@ -102,14 +120,14 @@ async fn report(
     agent: &Agent,
     job: Option<Rc<LocalJob>>,
     asker: NodeId,
-    NameQuestion { ticket, roots, topic, wants_lease }: NameQuestion,
+    NameQuestion { ticket, roots, topic, intention, wants_lease }: NameQuestion,
 ) -> anyhow::Result<(Report, bool)> {
     let (key, may_lease) = (agent.node.state.ticket_key()?, wants_lease && ticket.is_none());
     let journal = journal_for(job, asker, &roots).await?;
     let journal = journal.or_else(|| ticket?.redeem(&key).map(Journal::new));
     let report = move |journal: Journal| {
         let is_leased = may_lease && journal.grant_lease(topic.path.as_ref(), asker);
-        let report = journal.report(&topic);
+        let report = journal.report(&topic, &intention);
         let is_leased = is_leased && !report.is_claimed();
         (report, is_leased)
     };

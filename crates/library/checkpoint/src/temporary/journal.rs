@@ -32,6 +32,8 @@ pub enum Deed {
     Placed,
     /// The file was there before the rank was watched, and the rank has changed or removed it.
     Changed,
+    /// The file stands for an equal one that the record's member has written on another node. No image holds it.
+    Replicated,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,7 +65,8 @@ impl<'a> JournalRecord<'a> {
         let mut words = text.splitn(10, |&byte| byte == b' ');
         let mut next = || number(words.next()?, 10);
         Some(Self {
-            deed: *[Deed::Made, Deed::Placed, Deed::Changed].get(next()? as usize)?,
+            deed: *[Deed::Made, Deed::Placed, Deed::Changed, Deed::Replicated]
+                .get(next()? as usize)?,
             member: next()? as u32,
             origin: next()?,
             timeline: next()? as u32,

@@ -35,7 +35,7 @@ pub(crate) use self::saved::TemporaryFiles;
 pub use self::store::{RECORDS, USES, each_store, find_store};
 use crate::procfs::{self, DELETED};
 use crate::shared::text::PathText;
-pub use version::Stamp;
+pub use version::{Stamp, has_no_writer};
 
 #[used]
 #[unsafe(link_section = ".init_array")]

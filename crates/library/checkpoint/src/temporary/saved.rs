@@ -26,6 +26,7 @@ pub const INPUT_BYTES_MAX: u64 = 64 << 20;
 
 struct Name {
     is_carried: bool,
+    is_replica: bool,
     is_unplaced: Cell<bool>,
     /// These are parts of the byte store.
     path: Range<usize>,
@@ -79,6 +80,7 @@ impl TemporaryFiles {
         this.add_journal()?;
         this.records = Records::read()?;
         this.add_listed(&Records::read()?)?;
+        this.drop_replicas()?;
         this.choose_inputs(working.bytes())?;
         this.find_hard_links()?;
         Ok(this)
@@ -88,12 +90,23 @@ impl TemporaryFiles {
     fn add_journal(&mut self) -> Result<(), Failure> {
         let mut outcome = Ok(());
         journal::each_here(|record, is_own| {
-            if is_own && record.deed != Deed::Placed {
+            if is_own && matches!(record.deed, Deed::Made | Deed::Changed) {
                 outcome = outcome.and_then(|()| self.add_deed(record.deed, record.path));
             }
         })
         .or_cannot("list its temporary directories")?;
         outcome
+    }
+
+    /// On another node one would count as the process's own.
+    fn drop_replicas(&mut self) -> Result<(), Failure> {
+        journal::each_here(|record, is_own| {
+            let is_replica = record.deed == Deed::Replicated && !is_own;
+            let Some(at) = is_replica.then(|| self.place_of(record.path)).flatten() else { return };
+            let name = &mut self.names[at];
+            (name.entry, name.is_carried, name.is_replica) = (Entry::Read, false, true);
+        })
+        .or_cannot("list its temporary directories")
     }
 
     /// The journal stays on its node, so the ledger takes note.
@@ -150,7 +163,7 @@ impl TemporaryFiles {
     /// A private file may be a key, such as a Kerberos ticket, and stays where it is.
     fn choose_inputs(&mut self, working_directory: &[u8]) -> Result<(), Failure> {
         let (mut room, records) = (INPUT_BYTES_MAX, self.records.distinct()?);
-        for name in self.names.iter_mut().filter(|name| !name.is_carried) {
+        for name in self.names.iter_mut().filter(|name| !name.is_carried && !name.is_replica) {
             let is_private = !Mode::from_raw_mode(name.status.st_mode)
                 .intersects(Mode::RGRP | Mode::ROTH)
                 || is_listed(&records, Entry::Withheld, b"", &self.bytes[name.path.clone()]);
@@ -192,6 +205,7 @@ impl TemporaryFiles {
             let path = self.bytes.extend(path)?;
             self.names.push(Name {
                 is_carried: entry <= Entry::Written,
+                is_replica: false,
                 is_unplaced: Cell::new(false),
                 site: None,
                 path,
@@ -234,8 +248,11 @@ impl TemporaryFiles {
     }
 
     fn find(&self, path: &[u8]) -> Option<&Name> {
-        let found = self.names.binary_search_by_key(&path, |name| &self.bytes[name.path.clone()]);
-        found.ok().map(|at| &self.names[at])
+        self.place_of(path).map(|at| &self.names[at])
+    }
+
+    fn place_of(&self, path: &[u8]) -> Option<usize> {
+        self.names.binary_search_by_key(&path, |name| &self.bytes[name.path.clone()]).ok()
     }
 
     pub fn carried_bytes(&self) -> u64 {

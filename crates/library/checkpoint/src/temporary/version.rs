@@ -1,6 +1,7 @@
 //! Tells the versions of a temporary file apart, and the file from every other.
 
 use std::mem::MaybeUninit;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::OnceLock;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -37,6 +38,18 @@ impl Stamp {
     pub fn bytes(&self) -> &[u8] {
         self.0.bytes()
     }
+}
+
+/// Whether no process has the file open for writing. In doubt, one has.
+pub fn has_no_writer(file: BorrowedFd) -> bool {
+    const F_SETSIG: libc::c_int = 10;
+    // SAFETY: these commands take no pointer.
+    let control =
+        |command, value: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), command, value) == 0 };
+    // A writer that comes meanwhile would end this process with `SIGIO`.
+    control(F_SETSIG, libc::SIGURG)
+        && control(libc::F_SETLEASE, libc::F_RDLCK)
+        && control(libc::F_SETLEASE, libc::F_UNLCK)
 }
 
 /// Parts a stamp or an identity from the path that follows it.

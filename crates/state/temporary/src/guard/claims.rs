@@ -87,7 +87,8 @@ impl Guard {
             if is_final(self, &testimony) {
                 return (None, testimony);
             }
-            let is_kin = |other: &u32| self.origin.iter().any(|origin| origin.kin.contains(other));
+            let is_kin =
+                |other: &u32| self.origin.iter().any(|origin| testimony.is_kin(origin, *other));
             let rival =
                 testimony.claimants().chain(near).filter(|it| *it != member && is_kin(it)).min();
             if rival.is_none() && claim.as_ref().is_some_and(|it| !it.has_lapsed()) {

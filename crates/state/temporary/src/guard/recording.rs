@@ -109,8 +109,13 @@ impl Guard {
         {
             return self.objection = Some(sharing::met(name));
         }
+        let is_replica = record.is_some_and(|it| it.deed == Deed::Replicated);
+        if is_replica && self.replica_of.is_some() {
+            return;
+        }
         let is_own = |record: &JournalRecord| record.member == self.plan.member;
-        if !self.holds(name) && !record.is_some_and(|it| is_own(&it) || it.since >= self.since) {
+        let is_held = is_replica || self.holds(name);
+        if !is_held && !record.is_some_and(|it| is_own(&it) || it.since >= self.since) {
             let cause = format!("it changed {name:?}, a temporary file that no snapshot holds");
             self.objection.get_or_insert(Objection::Irreversible(cause));
         }
@@ -153,7 +158,8 @@ impl Guard {
             self.before_change(new);
             self.left_behind.settle(new);
             self.await_outcome(thread, new);
-            self.note(new, self.making(), identity(&status));
+            let deed = self.replica_of.map_or(self.making(), |_| Deed::Replicated);
+            self.note(new, deed, identity(&status));
         }
         if status.is_dir() {
             self.check_census(old, Need::Listing)?;
@@ -165,7 +171,8 @@ impl Guard {
     }
 
     pub(super) fn note(&mut self, name: &Path, deed: Deed, identity: (u64, u64)) {
-        let member = self.plan.member;
+        let member =
+            self.replica_of.filter(|_| deed == Deed::Replicated).unwrap_or(self.plan.member);
         let (timeline, since, may_race) = (self.plan.timeline, self.since, self.may_make_file);
         let (origin, path) = (self.origin_number(name), name.as_os_str().as_bytes());
         // The node may die before the call runs, and a rollback must then still know the file that has the name.

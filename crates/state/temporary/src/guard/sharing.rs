@@ -13,7 +13,7 @@ use rustix::io::Errno;
 
 use super::{Guard, Objection, stayed};
 use crate::Origin;
-use crate::agent::{Inquiry, Request};
+use crate::agent::Inquiry;
 use crate::counted::{Kind, PathHash, version};
 use crate::journal::identity;
 use crate::left_behind::Need;
@@ -93,7 +93,7 @@ impl Guard {
             && need == Need::Content
             && status.is_some_and(|status| status.is_dir())
         {
-            self.before_renaming_directory(name, new);
+            self.with_sharers(name, |this| this.before_renaming_directory(name, new));
         }
         if need == Need::Listing {
             let is_needed = !added.is_empty() || self.has_foreign_names(name);
@@ -107,11 +107,6 @@ impl Guard {
     /// That of the temporary directory which holds this name.
     pub(super) fn site(&self, name: &Path) -> Option<Site> {
         site_of(self.plan.directories.root_of(name)?)
-    }
-
-    pub(super) fn ask(&self, inquiry: Inquiry) -> Testimony {
-        let site = self.site(inquiry.topic.path.as_ref());
-        self.plan.agent.ask::<Testimony>(&Request::Inquire(inquiry.into())).apart_from(site)
     }
 
     /// Whether a stranger's file is still what the rank's own image held. If so, nobody may change it from here on,
@@ -137,16 +132,24 @@ impl Guard {
             && name.symlink_metadata().is_ok_and(|status| status.is_file())
             && self.compared.insert(PathHash::of(name));
         let digest = stands_in.then(|| digest(name).ok()).flatten();
+        let is_rename = matches!(
+            call.intent,
+            Intent::RenameTo(_) | Intent::RenameToFree(_) | Intent::ExchangeWith(_)
+        );
+        let is_tree = is_rename && (is_directory || call.path.is_dir());
+        let writes = !matches!(call.intent, Intent::Look | Intent::List | Intent::Remove);
+        let notice = writes.then(|| self.notice(name, is_tree)).flatten();
+        let topic = Topic { path: name.into(), lists, digest, timeline: self.plan.timeline };
         let has_way = name.parent().is_some_and(Path::is_dir);
         let inquiry = Inquiry {
             origin: origin.clone(),
-            topic: Topic { path: name.into(), lists, digest, timeline: self.plan.timeline },
+            topic,
             writer,
             needs_origin: reads(call, need) || is_directory || !has_way,
             may_lease: !lists && digest.is_none() && has_way,
-            is_urgent: has_way && is_like_mkstemp(call, name),
+            is_urgent: has_way && call.intent == Intent::Make && !call.is_for_directory,
         };
-        let ask = |this: &Self| this.ask(inquiry.clone());
+        let ask = |this: &Self| this.ask_after(notice.clone(), inquiry.clone());
         let makes_file = matches!(need, Need::Way | Need::Vacancy) && !call.is_for_directory;
         let (claim, testimony) = match makes_file && !is_directory {
             true => self.claim(name, false, ask, |_, _| false),
@@ -172,7 +175,12 @@ impl Guard {
         let Some(origin) = self.origin.clone() else { return Ok(Vec::new()) };
         let (lists, testimony) =
             (need == Need::Listing, self.hear(call, name, need, (&origin, writer)));
-        if testimony.is_unlike_on(origin.node) {
+        if testimony.lacks_notices {
+            return Err(Objection::Stop(format!(
+                "it used {name:?}, and the shared disk that it began with cannot record who has \
+                 that name; free space there, or put that in the job's directory"
+            )));
+        } else if testimony.is_unlike_on(origin.node) {
             return Err(stayed(name, need));
         }
         let ours = Found::at(name);
@@ -186,9 +194,18 @@ impl Guard {
             && !call.is_for_directory
             && (theirs.is_some() || testimony.binding(&origin, self.plan.member).any(is_written))
         {
-            if self.remove_elsewhere(name, false) && ours.is_none() {
+            if self.with_sharers(name, |this| this.remove_elsewhere(name, false)) && ours.is_none()
+            {
                 self.amendment = Some(Amendment::Outcome(Ok(())));
             }
+            return Ok(Vec::new());
+        }
+        let is_current = call.intent == Intent::Look && theirs == Some(ours);
+        let other = testimony.binding(&origin, self.plan.member).find(|it| is_written(it));
+        if let Some(writer) = other.and_then(Sighting::writer).filter(|_| !is_current)
+            && name.parent().is_some_and(Path::is_dir)
+            && self.uses_replica(call, (name, need), writer)
+        {
             return Ok(Vec::new());
         } else if let Some(theirs) = theirs {
             let is_harmless = match need {
@@ -266,18 +283,6 @@ impl Guard {
     }
 }
 
-/// Whether the call wants a private file under a name that may well be random. Another rank is so unlikely to have
-/// that name that it is not worth waiting through a cut for.
-fn is_like_mkstemp(call: &Naming, name: &Path) -> bool {
-    const RANDOM_CHARACTERS_MIN: usize = 6;
-    let last = name.file_name().unwrap_or_default().as_encoded_bytes();
-    let mut words = last.split(|byte| !byte.is_ascii_alphanumeric() && *byte != b'_');
-    call.intent == Intent::Make
-        && !call.is_for_directory
-        && words.any(|word| word.len() >= RANDOM_CHARACTERS_MIN)
-        && Naming::mode_asked_by(call.thread) == Some(0o600)
-}
-
 /// Whether the call uses what the name holds, and does not only replace it, remove it or want it free.
 fn reads(call: &Naming, need: Need) -> bool {
     need == Need::Content && call.intent != Intent::Remove || call.intent == Intent::MakeOrChange
@@ -292,7 +297,7 @@ pub fn met(name: &Path) -> Objection {
 
 fn parted(name: &Path) -> Objection {
     Objection::Stop(format!(
-        "it used {name:?}, which a rank that began on its node has written, and that rank is now \
-         on another; put that in the job's directory, or move them together"
+        "it used {name:?}, which a rank that began on its node has written, or one that began with \
+         the same disk, and that rank is now on another; put that in the job's directory, or move them together"
     ))
 }

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{OsStr, OsString};
 use std::pin::pin;
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use causeway_membership::{Job, Phase};
-use causeway_temporary::{Inquiry, Removal, Testimony};
+use causeway_temporary::{Comparison, Inquiry, Intention, Removal, Testimony};
 use causeway_wire::{Change, DomainId, Lane, MemberId, NodeId, codec};
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
@@ -26,10 +26,15 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 pub type Silent = RefCell<BTreeSet<NodeId>>;
 
 impl LocalJob {
-    pub async fn inquire(self: &Rc<Self>, inquiry: Inquiry) -> Testimony {
+    pub async fn inquire(self: &Rc<Self>, inquiry: Inquiry, mut intention: Intention) -> Testimony {
         let Inquiry { origin, topic, writer, needs_origin, may_lease, is_urgent } = inquiry;
         let job = self.replica().await;
         let (own, seats) = (self.node.follower.node(), seats(&job, &origin.kin));
+        let shared = origin.shared_site(topic.path.as_ref());
+        // Only the ranks on the origin read its notices, unless other nodes share it.
+        intention
+            .notice
+            .take_if(|_| shared.is_none() && !seats.values().any(|it| it[0] == origin.node));
         let mut nodes: BTreeSet<_> =
             seats.values().flatten().copied().chain(needs_origin.then_some(origin.node)).collect();
         if writer.and_then(|writer| seats.get(&writer)).is_some_and(|seat| seat[0] == own) {
@@ -46,7 +51,13 @@ impl LocalJob {
             }
             let ticket = (node == origin.node).then(|| origin.ticket.clone());
             let (roots, wants_lease) = (origin.sites.clone(), round.is_some());
-            let question = NameQuestion { ticket, roots, topic: topic.clone(), wants_lease };
+            let question = NameQuestion {
+                ticket,
+                roots,
+                topic: topic.clone(),
+                intention: intention.clone(),
+                wants_lease,
+            };
             let mut reach = self.node.mesh.reach();
             let cut = reach.wait_for(|reach| reach.unreachable.contains(&node.domain()));
             let (report, is_leased) = tokio::select! {
@@ -58,8 +69,19 @@ impl LocalJob {
             }
             Some((node, report))
         };
-        let reports = join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect();
-        Testimony { seats, reports }
+        let mut reports: Vec<_> =
+            join_all(nodes.into_iter().map(&ask)).await.into_iter().flatten().collect();
+        // Any node that shares the origin's directory can answer for one that is switched off.
+        let is_gone = self.temporary.silent.borrow().contains(&origin.node);
+        let others = job.hosts().iter().filter(|it| it.domain() == origin.node.domain());
+        for &node in others.filter(|&&it| is_gone && needs_origin && shared.is_some() && it != own)
+        {
+            if let Some((_, report)) = ask(node).await.filter(|(_, it)| it.site() == shared) {
+                reports.push((origin.node, report));
+                break;
+            }
+        }
+        Testimony::new(seats, reports)
     }
 
     /// Says whether any of the other nodes that run the rank's kin had the name.
@@ -87,6 +109,17 @@ impl LocalJob {
                 return was_there;
             }
         }
+    }
+
+    /// Asks the writer's node, and then its target.
+    pub async fn compare(self: &Rc<Self>, comparison: Comparison) -> Option<SystemTime> {
+        let seats = seats(&*self.replica().await, &[comparison.writer].into());
+        let mut time = None;
+        for &node in seats.values().flatten().filter(|&&it| it != self.node.follower.node()) {
+            let question = Question::Compare(comparison.clone().into());
+            time = self.ask_while_there(node, question).await.flatten().or(time);
+        }
+        time
     }
 
     /// Ends a lease that this node has granted.
@@ -125,7 +158,7 @@ impl LocalJob {
     }
 
     /// Waits through a cut, and for as long as the job counts on the node.
-    async fn ask_while_there<T: DeserializeOwned + 'static>(
+    pub(super) async fn ask_while_there<T: DeserializeOwned + 'static>(
         self: &Rc<Self>,
         node: NodeId,
         question: Question,

@@ -81,7 +81,10 @@ impl Claims<'_> {
         };
         // The journal knows a file that is older than the rank also after the node has restarted.
         let is_recorded = |trace: &Trace| trace.is_own && trace.identity == identity.numbers;
+        let is_replica =
+            |trace: &Trace| trace.deed == Deed::Replicated && trace.identity == identity.numbers;
         self.has_left(path)
+            || self.trace(name).is_some_and(is_replica)
             || self.trace(name).is_some_and(is_recorded)
                 && (self.is_undone(name) || self.has_had(&stamp, path))
             || self.is_undone(name) && self.lists(Entry::Identity, identity.bytes(), path)
@@ -101,6 +104,7 @@ impl TemporaryFiles {
         let (records, traces, used) = (self.records.distinct()?, self.traces()?, self.used()?);
         let claims = Claims { records, traces, used, is_rollback };
         self.remove_deleted(&claims)?;
+        self.remove_replicas_of_deleted()?;
         for name in self.carried() {
             self.put_back(name, &claims)?;
         }
@@ -127,6 +131,22 @@ impl TemporaryFiles {
             let what = format_args!("remove its old temporary file {} on the target", Lossy(path));
             placing::remove(path).or_cannot(what)
         })
+    }
+
+    /// Once the process is here, nobody would ask it about them.
+    fn remove_replicas_of_deleted(&self) -> Result<(), Failure> {
+        let mut outcome = Ok(());
+        journal::each_here(|record, is_own| {
+            if is_own
+                && record.deed == Deed::Replicated
+                && !self.carries(record.path)
+                && Identity::at(record.path).is_some_and(|it| it.numbers == record.identity)
+            {
+                outcome = outcome.and(placing::remove(record.path));
+            }
+        })
+        .or_cannot("list its temporary directories")?;
+        outcome.or_cannot("remove a copy of one of its old temporary files on the target")
     }
 
     fn put_back(&self, name: &Name, claims: &Claims) -> Result<(), Failure> {
