@@ -10,9 +10,9 @@ use std::sync::{Arc, Mutex, mpsc};
 use causeway_checkpoint::temporary::RELEASED;
 use causeway_files::{GuardPlan, LeaseGuard, UNCOVERED};
 use causeway_temporary::{Covered, Guard, Objection};
-use causeway_undo::{Caller, Places, Recorder, Refusal};
+use causeway_undo::{Caller, Claims, Places, Recorder, Refusal, Snag};
 use causeway_watch::mounted::Mounts;
-use causeway_watch::{Amendment, Call, Intent, Naming, Watched, Watcher};
+use causeway_watch::{Amendment, Call, Found, Intent, Locking, Naming, Watched, Watcher};
 use causeway_wire::Timeline;
 use rustix::event::EventfdFlags;
 use serde::{Deserialize, Serialize};
@@ -53,6 +53,7 @@ pub struct Witness {
 struct Shared {
     /// Made for the first call, so that a rank that is never watched costs no look at its directories.
     recorder: Mutex<Option<Recorder>>,
+    claims: Mutex<Option<Claims>>,
     effects: Mutex<Effects>,
     /// The process that was launched. While this is zero, the programs that are tried are the rank's own, and
     /// the main thread is busy.
@@ -70,8 +71,8 @@ struct Effects {
 impl Witness {
     pub fn new() -> io::Result<Self> {
         let bell = rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        let shared =
-            Shared { recorder: Mutex::default(), effects: Mutex::default(), pid: 0.into(), bell };
+        let (recorder, claims, effects) = Default::default();
+        let shared = Shared { recorder, claims, effects, pid: 0.into(), bell };
         Ok(Self { shared: Arc::new(shared), waiting: Vec::new() })
     }
 
@@ -112,6 +113,7 @@ impl Witness {
     /// For when it has ended, with all that it started. This does not wait for a call that is being recorded.
     pub fn finish(&self) {
         self.shared.recorder.try_lock().map(|mut recorder| recorder.take()).ok();
+        self.shared.claims.try_lock().map(|mut claims| claims.take()).ok();
     }
 
     /// Puts new effects among the rank's output, which takes them to the console once and in order.
@@ -180,6 +182,7 @@ impl causeway_watch::Observer for Observer {
 
     fn enter(&mut self, thread: u32) {
         self.shared.recorder.lock().unwrap().iter().for_each(|it| it.after(Caller::Thread(thread)));
+        self.shared.claims.lock().unwrap().iter().for_each(|it| it.after(Caller::Thread(thread)));
     }
 
     fn before(&mut self, thread: u32, call: &Call) {
@@ -209,6 +212,9 @@ impl causeway_watch::Observer for Observer {
             ),
             _ => self.obey(self.with_recorder(|it| it.before(Caller::Thread(thread), call))),
         }
+        if let Call::Lock(file, locking) = call {
+            self.before_locking(thread, file, *locking);
+        }
     }
 }
 
@@ -223,12 +229,24 @@ impl Observer {
         }
     }
 
+    fn before_locking(&self, thread: u32, file: &Found, locking: Locking) {
+        match self.with_claims(|it| it.before(Caller::Thread(thread), file, locking)) {
+            Ok(()) => {}
+            Err(Snag::Unrecorded(cause)) => self.tell(Channel::Irreversible, &cause),
+            Err(Snag::Waits(text)) => self.tell(Channel::Error, &format!("causeway: {text}\n")),
+            Err(Snag::Fails(cause)) => self.stop(&cause),
+        }
+    }
+
     fn before_naming(&mut self, naming: &Naming) {
         // The rank runs on after a snapshot or a move. Its node may next be paused until the job has ended,
         // and only a recorder that has seen the journal knows what it means that it is gone.
         if naming.path.parent().is_some_and(|parent| parent.ends_with(RELEASED)) {
             self.with_recorder(Recorder::pause);
             let _ = self.with_recorder(Recorder::check);
+            if self.plan.watched == Watched::Lookups {
+                self.with_claims(Claims::review);
+            }
         }
         // Nodes may share their temporary directories too.
         if !matches!(naming.intent, Intent::Look | Intent::List) {
@@ -251,6 +269,11 @@ impl Observer {
 
     fn tell(&self, channel: Channel, text: &str) {
         self.shared.note(channel, text).map(|confirmation| confirmation.recv());
+    }
+
+    fn with_claims<T>(&self, work: impl FnOnce(&Claims) -> T) -> T {
+        let new = || Claims::new(self.plan.places.clone(), self.plan.timeline);
+        work(self.shared.claims.lock().unwrap().get_or_insert_with(new))
     }
 
     fn with_recorder<T>(&self, work: impl FnOnce(&Recorder) -> T) -> T {

@@ -7,7 +7,7 @@
 use std::ffi::{c_int, c_long, c_void};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize, Ordering};
 
-use libc::{REG_RAX, REG_RCX, REG_RDI, REG_RIP, REG_RSI, SA_RESTART, SA_SIGINFO, sighandler_t};
+use libc::{REG_RAX, REG_RCX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, SA_RESTART, SA_SIGINFO, sighandler_t};
 
 use crate::next;
 
@@ -191,9 +191,9 @@ unsafe extern "C-unwind" fn wrapper(
             // The instruction has left its return address in rcx, and the kernel has stepped back before it.
             let is_restarting =
                 registers[REG_RCX as usize] == registers[REG_RIP as usize] + SYSCALL_BYTES;
-            let [call, first, second] =
-                [REG_RAX, REG_RDI, REG_RSI].map(|at| registers[at as usize]);
-            if is_restarting && let Some(result) = ending(call, first, second) {
+            let [call, first, second, third] =
+                [REG_RAX, REG_RDI, REG_RSI, REG_RDX].map(|at| registers[at as usize]);
+            if is_restarting && let Some(result) = ending(call, first, second, third) {
                 registers[REG_RAX as usize] = result;
                 registers[REG_RIP as usize] += SYSCALL_BYTES;
             }
@@ -205,21 +205,23 @@ unsafe extern "C-unwind" fn wrapper(
 
 /// What the call must return instead of starting again, if anything.
 #[inline(never)]
-fn ending(call: c_long, first: i64, second: i64) -> Option<i64> {
+fn ending(call: c_long, first: i64, second: i64, third: i64) -> Option<i64> {
     let interrupted = -i64::from(libc::EINTR);
-    if call != libc::SYS_flock {
-        return is_wait(call, first, second).then_some(interrupted);
-    }
+    let without_waiting = match (call, second as c_int) {
+        (libc::SYS_flock, how) if how & (libc::LOCK_NB | libc::LOCK_UN) == 0 => how | libc::LOCK_NB,
+        (libc::SYS_fcntl, libc::F_SETLKW) => libc::F_SETLK,
+        (libc::SYS_fcntl, libc::F_OFD_SETLKW) => libc::F_OFD_SETLK,
+        _ => return is_wait(call, first, second).then_some(interrupted),
+    };
     // Only a lock that another holds can be interrupted, and only trying it shows that.
-    // SAFETY: the call takes no pointer. `errno` is put back.
-    let is_taken = || unsafe {
+    // SAFETY: the arguments are the program's own. `errno` is put back.
+    let is_taken = unsafe {
         let errno = *libc::__errno_location();
-        let result = libc::syscall(libc::SYS_flock, first, second | i64::from(libc::LOCK_NB));
+        let result = libc::syscall(call, first, without_waiting, third);
         *libc::__errno_location() = errno;
         result == 0
     };
-    let may_wait = second as c_int & (libc::LOCK_NB | libc::LOCK_UN) == 0;
-    may_wait.then(|| if is_taken() { 0 } else { interrupted })
+    Some(if is_taken { 0 } else { interrupted })
 }
 
 /// Whether a signal would have ended this call with no watcher.
@@ -245,7 +247,6 @@ fn is_wait(call: c_long, first: i64, second: i64) -> bool {
             second as c_int & libc::FUTEX_CMD_MASK,
             libc::FUTEX_WAIT | libc::FUTEX_WAIT_BITSET
         ),
-        libc::SYS_fcntl => matches!(second as c_int, libc::F_SETLKW | libc::F_OFD_SETLKW),
         libc::SYS_read | libc::SYS_readv => would_block(libc::POLLIN),
         libc::SYS_write | libc::SYS_writev | libc::SYS_sendfile => would_block(libc::POLLOUT),
         _ => WAITS.contains(&call),

@@ -12,6 +12,7 @@ use rustix::fs::{
 use rustix::io::Errno;
 
 use self::contact::Peer;
+use crate::locking::Locking;
 use crate::naming::Naming;
 
 /// One effect of a call, which may yet fail. A name is an absolute path with no link before its last part.
@@ -39,6 +40,7 @@ pub enum Call {
         to: PathBuf,
     },
     Edit(Found, Edit),
+    Lock(Found, Locking),
     /// Runs this command line.
     Execute(String),
     /// Opens a way to another process.

@@ -17,6 +17,7 @@ use crate::inputs;
 use crate::interval::Interval;
 use crate::keeping::Annexes;
 use crate::ledger::Trust;
+use crate::locks;
 use crate::open_files::{self, OpenFile};
 use crate::past;
 use crate::places::Places;
@@ -154,11 +155,18 @@ impl Journal {
             if !doubts.is_empty() {
                 std::fs::create_dir_all(rollback.store.directory.join(KEEP))?;
             }
+            locks::follow_names(&self.stores[0], timeline, &rollback.past)?;
             rollback.run(timeline)?;
         }
         self.mark(timeline, snapshot)?;
         self.stores.iter().try_for_each(|store| make_room(store, timeline))?;
         Ok(Undone { doubts: doubts.into_iter().collect(), repeats })
+    }
+
+    /// After a rollback: the exclusive locks that the job may still hold on lost nodes, in words. The replay must
+    /// not begin until there are none.
+    pub fn locks_in_the_way(&self, timeline: Timeline) -> io::Result<Vec<String>> {
+        self.existing().next().map_or(Ok(Vec::new()), |store| locks::in_the_way(store, timeline))
     }
 
     /// Keeps bytes that the caller is about to take out of a file, with what this timeline's rollback has undone.

@@ -22,6 +22,7 @@ mod journal;
 mod keeping;
 mod ledger;
 mod link_record;
+mod locks;
 mod open_files;
 mod page;
 mod past;
@@ -40,6 +41,7 @@ mod writer;
 
 pub use causeway_watch::{STORE_PREFIX, is_local};
 pub use journal::{Journal, Obstacle, Undone};
+pub use locks::{Claims, Snag};
 pub use open_files::OpenFile;
 pub use places::Places;
 pub use recorder::{Caller, Recorder, Refusal};

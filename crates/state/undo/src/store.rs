@@ -13,6 +13,7 @@ use causeway_wire::{SnapshotId, Timeline};
 use crate::disk::{make_private_directory, tolerate};
 use crate::interval::Interval;
 use crate::keeping::Annexes;
+use crate::locks::LOCKS_PREFIX;
 
 pub fn is_store(name: &OsStr) -> bool {
     name.as_encoded_bytes().starts_with(STORE_PREFIX.as_bytes())
@@ -147,10 +148,12 @@ impl Store {
             prefixes.iter().any(|prefix| name.as_encoded_bytes().starts_with(prefix))
         };
         let names = self.names()?;
-        names
-            .iter()
-            .filter(is_note)
-            .try_for_each(|name| std::fs::remove_file(self.directory.join(name)))
+        for name in names.iter().filter(is_note) {
+            std::fs::remove_file(self.directory.join(name))?;
+        }
+        // With the notice gone, no writer adds a claim.
+        let has_claims = |name: &&OsString| name.as_encoded_bytes().starts_with(LOCKS_PREFIX.as_bytes());
+        names.iter().filter(has_claims).try_for_each(|name| std::fs::remove_dir_all(self.directory.join(name)))
     }
 
     pub fn names(&self) -> io::Result<Vec<OsString>> {

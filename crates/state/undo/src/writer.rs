@@ -152,6 +152,8 @@ impl Writer {
             | Call::Execute(_)
             | Call::Contact(_)
             | Call::Disarm(_) => Ok(()),
+            // An abandoned timeline takes no more locks.
+            Call::Lock(..) => self.read_notices(),
             Call::Read(file) => self.before_reading(file),
             Call::Hidden(cause) => Err(Refusal::Irreversible(cause.clone())),
             Call::Create(name) | Call::Reopen(name) => self.before_making(caller, name, None),

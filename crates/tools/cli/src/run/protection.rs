@@ -115,8 +115,11 @@ impl Protector {
             let (this, job) = (self.clone(), versions.borrow_and_update().clone());
             let id = job.id();
             let step = move || (this.step(&job, &mut progress), progress);
-            let Ok((report, after)) = spawn_blocking(step).await else { return };
+            let Ok((mut report, after)) = spawn_blocking(step).await else { return };
             progress = after;
+            if let Some(ProtectionRequest::Undone(timeline, outcome @ Ok(()))) = &mut report {
+                *outcome = self.outwait_locks(*timeline, &versions).await;
+            }
             while let Some(report) = &report
                 && client.protect(id, report.clone()).await.is_err()
             {
@@ -402,6 +405,28 @@ impl Protector {
         cut.map_err(|error| format!("its output cannot be taken back: {error}"))?;
         self.book.enter(Entry::RollBack(timeline, snapshot));
         Ok(())
+    }
+
+    /// Waits until the replay can have the locks that lost nodes had, or this rollback is over.
+    async fn outwait_locks(
+        &self,
+        timeline: Timeline,
+        versions: &watch::Receiver<Arc<Job>>,
+    ) -> Result<(), String> {
+        let is_due = |job: Arc<Job>| job.timeline() == timeline && !job.is_doomed();
+        let mut told = BTreeSet::new();
+        loop {
+            let journal = self.journal.clone();
+            let look = async { spawn_blocking(move || journal.locks_in_the_way(timeline)).await? };
+            let locks = look.await.map_err(|error| format!("its locks cannot be read: {error}"))?;
+            if locks.is_empty() || !is_due(versions.borrow().clone()) {
+                return Ok(());
+            }
+            for lock in locks.into_iter().filter(|lock| told.insert(lock.clone())) {
+                self.warn(format!("the rollback waits for {lock}; resume that node, or switch it off")).await;
+            }
+            sleep(RETRY_DELAY).await;
+        }
     }
 
     /// Frees old records. That can take seconds, for which a mark must not wait.
