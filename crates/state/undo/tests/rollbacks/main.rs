@@ -5,3 +5,4 @@ mod clashes;
 mod inputs;
 mod job;
 mod keeping;
+mod locks;

@@ -1,0 +1,71 @@
+//! The locks of a writer that has not ended.
+
+use std::fs::File;
+use std::time::{Duration, Instant};
+
+use causeway_undo::{Caller, Claims, Snag};
+use causeway_watch::{Found, LockKind, Locking};
+
+use crate::job::{Job, SETUP};
+
+fn ask(job: &Job, claims: &Claims, name: &str, is_exclusive: bool, waits: bool) -> Result<(), Snag> {
+    let locking = Locking { kind: LockKind { is_record: false, is_exclusive }, waits };
+    claims.before(Caller::Own(0), &Found::at(job.at(name)).unwrap(), locking)
+}
+
+fn lock(job: &Job, claims: &Claims, name: &str, is_exclusive: bool) -> File {
+    let file = File::open(job.at(name)).unwrap();
+    ask(job, claims, name, is_exclusive, true).unwrap();
+    if is_exclusive { file.lock() } else { file.lock_shared() }.unwrap();
+    claims.after(Caller::Own(0));
+    file
+}
+
+fn in_the_way(job: &Job) -> Vec<String> {
+    job.journal.locks_in_the_way(job.timeline).unwrap()
+}
+
+#[test]
+fn an_exclusive_lock_is_in_the_way_under_its_old_name_until_it_goes_and_a_new_files_never() {
+    let mut job = Job::new(SETUP);
+    job.run("mv b renamed; echo 1 > new");
+    let claims = Claims::new(job.places.clone(), job.timeline);
+    let [renamed, _new] = ["renamed", "new"].map(|name| lock(&job, &claims, name, true));
+    job.roll_back(1).unwrap();
+    let locks = in_the_way(&job);
+    assert!(!locks.is_empty() && locks.iter().all(|it| it.contains("/b, which")), "{locks:?}");
+    drop(renamed);
+    assert_eq!(in_the_way(&job), [""; 0]);
+}
+
+#[test]
+fn a_lock_that_was_released_leaves_no_claim() {
+    let job = Job::new(SETUP);
+    let claims = Claims::new(job.places.clone(), job.timeline);
+    let count = || job.at(&job.places.store).join("locks-0").read_dir().unwrap().count();
+    let _kept = lock(&job, &claims, "a", true);
+    (0..100).for_each(|_| drop(lock(&job, &claims, "b", true)));
+    let began = Instant::now();
+    while count() > 1 {
+        assert!(began.elapsed() < Duration::from_secs(120));
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    assert_eq!(count(), 1);
+    job.journal.close(true).unwrap();
+    assert!(!job.at(&job.places.store).exists());
+}
+
+#[test]
+fn a_shared_lock_hinders_only_a_writer() {
+    let mut job = Job::new(SETUP);
+    let lost = Claims::new(job.places.clone(), job.timeline);
+    let file = lock(&job, &lost, "b", false);
+    job.roll_back(1).unwrap();
+    assert_eq!(in_the_way(&job), [""; 0]);
+    let replay = Claims::new(job.places.clone(), job.timeline);
+    assert_eq!(ask(&job, &replay, "b", false, false), Ok(()));
+    assert!(matches!(ask(&job, &replay, "b", true, false), Err(Snag::Fails(_))));
+    assert!(matches!(ask(&job, &replay, "b", true, true), Err(Snag::Waits(_))));
+    drop(file);
+    assert_eq!(ask(&job, &replay, "b", true, false), Ok(()));
+}
