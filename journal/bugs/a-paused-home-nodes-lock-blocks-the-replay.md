@@ -1,6 +1,6 @@
 # After a rollback, a lost home node's lock keeps the replay from the output that it had been appending to
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-paused-home-nodes-lock-blocks-the-replay`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -12,10 +12,11 @@
 
 ## A fix that was undone
 
-A file that the job has changed, and that still has an exclusive `flock` or record lock when all other ranks have ended, gives its name to a copy, as a mapped file does. The old lock then guards nothing.
-It costs a try of the lock for each changed file, and for a locked one a copy and its inode number. In five runs no file of a surviving node, at home or in a cloud, was still locked by then.
+A changed file that still had an exclusive lock when all other ranks had ended gave its name to a copy, as a mapped file does. That took any process's lock for the lost node's, and
+[lost an outsider's writes](a-rollback-takes-a-locked-file-from-under-another-writer.md). Knowing the holder would not have saved a process that waits for the lock.
 
-A reader's shared lock does not count, so a viewer is still named and waited for. A file with several names or another owner is left alone: its copy could fail, and would end a rollback that may never need the lock.
-Waiting for the lock was not taken, since a paused node may never return. [A file that is only locked](a-paused-home-node-keeps-a-lock-file-from-the-replay.md) is still open.
+## The fix
 
-It took any process's lock for the lost node's, and [lost an outsider's writes](a-rollback-takes-a-locked-file-from-under-another-writer.md). What is left to try is to journal the locks that ranks take.
+The journal has each lock that a rank may hold. The rollback [names the file and the node, and waits](../locks-of-lost-nodes.md) until the lock has gone.
+
+The script used to demand success while the node stayed paused, which only the copy could give. It now resumes the node if `run` says that it waits for both of that node's locks, and demands the same files and status.

@@ -14,4 +14,4 @@ It showed in 2 of 2 runs, and the control is right. **It is a regression:** the 
 
 ## The fix
 
-The cause was as read, and the change that brought it is undone. Nothing says whose a lock is, and the bug before it, [a paused node's lock](a-paused-home-nodes-lock-blocks-the-replay.md), ends a job with an error where this one lost data in silence. That bug is open again.
+The cause was as read, and the change that brought it is undone. For the bug before it, [a paused node's lock](a-paused-home-nodes-lock-blocks-the-replay.md), a rollback waits instead.
