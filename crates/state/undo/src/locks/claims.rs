@@ -175,9 +175,7 @@ impl Shared {
         if self.left.get().is_none() {
             let _ = self.left.set(left::read(store, self.timeline)?);
         }
-        let kind = LockKind { is_exclusive: false, ..lock.kind };
-        let is_rival = |it: &&LeftLock| (it.lock.inode, it.lock.kind) == (lock.inode, kind);
-        for left in self.left.get().into_iter().flatten().filter(is_rival) {
+        for left in self.known_rivals(lock) {
             // What the first try meets may be another writer's try, which then withdraws the claim.
             if left.is_held()? {
                 thread::sleep(TICK);
@@ -187,6 +185,13 @@ impl Shared {
             }
         }
         Ok(None)
+    }
+
+    fn known_rivals(&self, lock: &FileLock) -> impl Iterator<Item = &LeftLock> + use<'_> {
+        let kind = LockKind { is_exclusive: false, ..lock.kind };
+        let rival = lock.kind.is_exclusive.then_some((lock.inode, kind));
+        let left = self.left.get().into_iter().flatten();
+        left.filter(move |it| Some((it.lock.inode, it.lock.kind)) == rival)
     }
 
     fn keep_reviewing(&self) {
@@ -215,6 +220,8 @@ impl Shared {
         let asked = self.state().asked();
         let held = held_locks().into_iter().filter_map(|(file, kind)| self.lock_on(&file, kind));
         let held: HashSet<_> = held.collect();
+        // A call that has waited, and got its lock, shows that they have gone.
+        held.iter().flat_map(|lock| self.known_rivals(lock)).for_each(|left| _ = left.withdraw());
         let state = &mut *self.state();
         // If this fails, the claims under a renamed file's old name are better than none.
         if held.iter().chain(&asked).try_for_each(|lock| self.claim(state, lock)).is_err() {

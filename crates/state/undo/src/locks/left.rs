@@ -65,10 +65,11 @@ impl LeftLock {
             return Ok(false);
         }
         let is_held = is_locked(&self.lock);
-        if !is_held {
-            tolerate(io::ErrorKind::NotFound, std::fs::remove_file(&self.record))?;
-        }
-        Ok(is_held)
+        if is_held { Ok(true) } else { self.withdraw().map(|()| false) }
+    }
+
+    pub fn withdraw(&self) -> io::Result<()> {
+        tolerate(io::ErrorKind::NotFound, std::fs::remove_file(&self.record))
     }
 }
 
