@@ -12,7 +12,7 @@ use causeway_files::{GuardPlan, LeaseGuard, UNCOVERED};
 use causeway_temporary::{Covered, Guard, Objection};
 use causeway_undo::{Caller, Claims, Places, Recorder, Refusal, Snag};
 use causeway_watch::mounted::Mounts;
-use causeway_watch::{Amendment, Call, Found, Intent, Locking, Naming, Watched, Watcher};
+use causeway_watch::{Amendment, Call, Intent, Naming, Watched, Watcher};
 use causeway_wire::Timeline;
 use rustix::event::EventfdFlags;
 use serde::{Deserialize, Serialize};
@@ -212,8 +212,8 @@ impl causeway_watch::Observer for Observer {
             ),
             _ => self.obey(self.with_recorder(|it| it.before(Caller::Thread(thread), call))),
         }
-        if let Call::Lock(file, locking) = call {
-            self.before_locking(thread, file, *locking);
+        if matches!(call, Call::Lock { .. }) {
+            self.before_locking(thread, call);
         }
     }
 }
@@ -229,8 +229,8 @@ impl Observer {
         }
     }
 
-    fn before_locking(&self, thread: u32, file: &Found, locking: Locking) {
-        match self.with_claims(|it| it.before(Caller::Thread(thread), file, locking)) {
+    fn before_locking(&self, thread: u32, call: &Call) {
+        match self.with_claims(|it| it.before(Caller::Thread(thread), call)) {
             Ok(()) => {}
             Err(Snag::Unrecorded(cause)) => self.tell(Channel::Irreversible, &cause),
             Err(Snag::Waits(text)) => self.tell(Channel::Error, &format!("causeway: {text}\n")),

@@ -7,7 +7,9 @@
 use std::ffi::{c_int, c_long, c_void};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize, Ordering};
 
-use libc::{REG_RAX, REG_RCX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, SA_RESTART, SA_SIGINFO, sighandler_t};
+use libc::{
+    REG_RAX, REG_RCX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, SA_RESTART, SA_SIGINFO, sighandler_t,
+};
 
 use crate::next;
 

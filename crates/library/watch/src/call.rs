@@ -1,6 +1,7 @@
 //! What a system call is about to do to files.
 
 pub(crate) mod contact;
+pub(crate) mod locking;
 
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -12,7 +13,6 @@ use rustix::fs::{
 use rustix::io::Errno;
 
 use self::contact::Peer;
-use crate::locking::Locking;
 use crate::naming::Naming;
 
 /// One effect of a call, which may yet fail. A name is an absolute path with no link before its last part.
@@ -40,7 +40,13 @@ pub enum Call {
         to: PathBuf,
     },
     Edit(Found, Edit),
-    Lock(Found, Locking),
+    /// Asks for a lock: by `fcntl` if it `is_record`, and otherwise by `flock`.
+    Lock {
+        file: Found,
+        is_record: bool,
+        is_exclusive: bool,
+        waits: bool,
+    },
     /// Runs this command line.
     Execute(String),
     /// Opens a way to another process.

@@ -190,7 +190,7 @@ impl LeaseGuard {
             Call::Name(_)
             | Call::Read(_)
             | Call::Reopen(_)
-            | Call::Lock(..)
+            | Call::Lock { .. }
             | Call::Disarm(_)
             | Call::Execute(_)
             | Call::Contact(_) => Vec::new(),

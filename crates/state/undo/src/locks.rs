@@ -5,12 +5,12 @@
 //! See `journal/locks-of-lost-nodes.md`.
 
 mod claims;
+mod held;
 mod left;
 
 use std::io;
 use std::path::{Path, PathBuf};
 
-use causeway_watch::LockKind;
 use causeway_wire::Timeline;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,12 @@ use crate::store::Store;
 
 /// A timeline's claims are in a directory of the first store, which has this and its number for a name.
 pub const LOCKS_PREFIX: &str = "locks-";
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct LockKind {
+    is_record: bool,
+    is_exclusive: bool,
+}
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct FileLock {

@@ -152,8 +152,12 @@ impl Store {
             std::fs::remove_file(self.directory.join(name))?;
         }
         // With the notice gone, no writer adds a claim.
-        let has_claims = |name: &&OsString| name.as_encoded_bytes().starts_with(LOCKS_PREFIX.as_bytes());
-        names.iter().filter(has_claims).try_for_each(|name| std::fs::remove_dir_all(self.directory.join(name)))
+        let has_claims =
+            |name: &&OsString| name.as_encoded_bytes().starts_with(LOCKS_PREFIX.as_bytes());
+        names
+            .iter()
+            .filter(has_claims)
+            .try_for_each(|name| std::fs::remove_dir_all(self.directory.join(name)))
     }
 
     pub fn names(&self) -> io::Result<Vec<OsString>> {

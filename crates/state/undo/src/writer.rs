@@ -153,7 +153,7 @@ impl Writer {
             | Call::Contact(_)
             | Call::Disarm(_) => Ok(()),
             // An abandoned timeline takes no more locks.
-            Call::Lock(..) => self.read_notices(),
+            Call::Lock { .. } => self.read_notices(),
             Call::Read(file) => self.before_reading(file),
             Call::Hidden(cause) => Err(Refusal::Irreversible(cause.clone())),
             Call::Create(name) | Call::Reopen(name) => self.before_making(caller, name, None),

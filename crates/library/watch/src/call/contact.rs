@@ -147,7 +147,11 @@ impl Pipes {
 }
 
 impl Peer {
-    pub(crate) fn of_datagram(thread: Thread, address: u64, length: u64) -> Result<Option<Self>, Unread> {
+    pub(crate) fn of_datagram(
+        thread: Thread,
+        address: u64,
+        length: u64,
+    ) -> Result<Option<Self>, Unread> {
         Self::named_by(thread, &read_address(thread, address, length)?)
     }
 
@@ -155,7 +159,9 @@ impl Peer {
         if let Some(path) = socket_path(thread, address) {
             return Self::at(Found::at(path)?, FileType::Socket);
         }
-        Ok(host_address(address).filter(|host| !LOOKUP_PORTS.contains(&host.port())).map(Self::Host))
+        Ok(host_address(address)
+            .filter(|host| !LOOKUP_PORTS.contains(&host.port()))
+            .map(Self::Host))
     }
 
     fn at(file: Found, kind: FileType) -> Result<Option<Self>, Unread> {

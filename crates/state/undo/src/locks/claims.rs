@@ -10,11 +10,12 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use causeway_watch::{Found, LockKind, Locking, held_locks};
+use causeway_watch::{Call, Found};
 use causeway_wire::Timeline;
 
+use super::held::held_locks;
 use super::left::{self, LeftLock};
-use super::{FileLock, directory, write_claim};
+use super::{FileLock, LockKind, directory, write_claim};
 use crate::disk::tolerate;
 use crate::places::Places;
 use crate::recorder::{Caller, TICK};
@@ -79,8 +80,11 @@ impl Claims {
         Self(Arc::new(Shared { places, timeline, store, state, wake, left }))
     }
 
-    pub fn before(&self, caller: Caller, file: &Found, locking: Locking) -> Result<(), Snag> {
-        let Some(lock) = self.0.lock_on(file, locking.kind) else { return Ok(()) };
+    pub fn before(&self, caller: Caller, call: &Call) -> Result<(), Snag> {
+        let &Call::Lock { ref file, is_record, is_exclusive, waits } = call else { return Ok(()) };
+        let Some(lock) = self.0.lock_on(file, LockKind { is_record, is_exclusive }) else {
+            return Ok(());
+        };
         let unrecorded = |error| {
             let name = lock.name.display();
             Snag::Unrecorded(format!("its lock on {name} could not be recorded: {error}"))
@@ -93,7 +97,7 @@ impl Claims {
         }
         drop(state);
         match self.0.rival(&lock).map_err(unrecorded)? {
-            Some(left) if !locking.waits => Err(Snag::Fails(format!(
+            Some(left) if !waits => Err(Snag::Fails(format!(
                 "a rank would be refused {left}; switch that node off, and start the job again"
             ))),
             Some(left) if self.0.state().told.insert(lock.clone()) => {
@@ -125,7 +129,8 @@ impl Claims {
         if !state.has_reviewer {
             let shared = self.0.clone();
             // Without it claims only last longer, and the next lock brings another try.
-            state.has_reviewer = thread::Builder::new().spawn(move || shared.keep_reviewing()).is_ok();
+            state.has_reviewer =
+                thread::Builder::new().spawn(move || shared.keep_reviewing()).is_ok();
         }
         self.0.wake.notify_one();
     }
@@ -149,7 +154,8 @@ impl Shared {
     fn lock_on(&self, file: &Found, kind: LockKind) -> Option<FileLock> {
         let name = file.name().ok().filter(|name| name.is_absolute() && file.stat.stx_nlink > 0)?;
         let places = &self.places;
-        let is_apart = places.exempts(&name) || places.is_private(&name) || name.iter().any(is_store);
+        let is_apart =
+            places.exempts(&name) || places.is_private(&name) || name.iter().any(is_store);
         (!is_apart).then_some(FileLock { name, inode: file.stat.stx_ino, kind })
     }
 
@@ -197,12 +203,14 @@ impl Shared {
     fn keep_reviewing(&self) {
         let mut delay = TICK;
         loop {
-            let is_idle = |it: &mut State| it.records.is_empty() && !it.is_review_due && !it.has_ended;
+            let is_idle =
+                |it: &mut State| it.records.is_empty() && !it.is_review_due && !it.has_ended;
             drop(self.wake.wait_while(self.state(), is_idle));
             let is_calm = |it: &mut State| {
                 !it.is_review_due && !it.has_ended && (delay == TICK || it.fresh.is_empty())
             };
-            let (mut state, _) = self.wake.wait_timeout_while(self.state(), delay, is_calm).unwrap();
+            let (mut state, _) =
+                self.wake.wait_timeout_while(self.state(), delay, is_calm).unwrap();
             if state.has_ended {
                 return;
             }

@@ -95,7 +95,9 @@ fn is_locked(&FileLock { ref name, inode, kind }: &FileLock) -> bool {
         Some(Errno::BADF) => is_refused(true),
         _ => Err(error),
     };
-    found.stat.stx_ino == inode && is_lockable && is_refused(false).or_else(as_writer).unwrap_or(false)
+    found.stat.stx_ino == inode
+        && is_lockable
+        && is_refused(false).or_else(as_writer).unwrap_or(false)
 }
 
 /// Claims each lock under the names too that a rollback is about to give back to its file.

@@ -4,13 +4,19 @@ use std::fs::File;
 use std::time::{Duration, Instant};
 
 use causeway_undo::{Caller, Claims, Snag};
-use causeway_watch::{Found, LockKind, Locking};
+use causeway_watch::{Call, Found};
 
 use crate::job::{Job, SETUP};
 
-fn ask(job: &Job, claims: &Claims, name: &str, is_exclusive: bool, waits: bool) -> Result<(), Snag> {
-    let locking = Locking { kind: LockKind { is_record: false, is_exclusive }, waits };
-    claims.before(Caller::Own(0), &Found::at(job.at(name)).unwrap(), locking)
+fn ask(
+    job: &Job,
+    claims: &Claims,
+    name: &str,
+    is_exclusive: bool,
+    waits: bool,
+) -> Result<(), Snag> {
+    let file = Found::at(job.at(name)).unwrap();
+    claims.before(Caller::Own(0), &Call::Lock { file, is_record: false, is_exclusive, waits })
 }
 
 fn lock(job: &Job, claims: &Claims, name: &str, is_exclusive: bool) -> File {
