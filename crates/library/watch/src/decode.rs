@@ -9,8 +9,8 @@ use std::path::PathBuf;
 use rustix::fs::{FileType, OFlags};
 use rustix::io::Errno;
 
-use crate::call::contact::{Connection, Pipes, socket_path};
-use crate::call::{Call, Edit, Found, is_unwritable, reads};
+use crate::call::contact::{Connection, Peer, Pipes, socket_path};
+use crate::call::{Call, Edit, Found, is_unwritable, locking, reads};
 use crate::filter::{
     ARCHITECTURE, COMMANDS, FOREIGN_CALLS, SYS_REMOVEXATTRAT, SYS_SETXATTRAT, Watched,
 };
@@ -54,8 +54,8 @@ impl Decoder {
             return vec![Call::Hidden("it ran a 32-bit program".into())];
         }
         let (thread, number) = (Thread(thread), data.nr.into());
-        // These are shown only for the sake of the rank's mounts.
-        if number == libc::SYS_flock || self.watched == Watched::Names && is_fstat(data) {
+        // This is shown only for the sake of the rank's mounts.
+        if self.watched == Watched::Names && is_fstat(data) {
             return Vec::new();
         }
         let naming = Naming::of(thread, number, data.args);
@@ -76,7 +76,10 @@ impl Decoder {
         if let Some(path) = look {
             calls.extend([Call::Look(path)].into_iter().chain(reading));
             return calls;
-        } else if !looks_at_files && !is_command && number != libc::SYS_connect {
+        } else if !looks_at_files
+            && !is_command
+            && ![libc::SYS_connect, libc::SYS_sendto].contains(&number)
+        {
             return calls;
         }
         match self.effects(thread, number, data.args) {
@@ -135,6 +138,10 @@ impl Decoder {
             libc::SYS_mprotect | libc::SYS_remap_file_pages => {
                 protect(thread, first..first.saturating_add(second))
             }
+            libc::SYS_flock => Ok(Vec::from_iter(locking::of_flock(open_file()?, second as i32))),
+            libc::SYS_fcntl => {
+                Ok(Vec::from_iter(locking::of_fcntl(thread, open_file()?, second as i32, third)?))
+            }
             libc::SYS_ioctl => edit(open_file()?, Edit::Write { offset: 0, length: u64::MAX }),
             libc::SYS_truncate => Ok(Vec::from_iter(cut(file(HERE, first, 0)?, second))),
             libc::SYS_ftruncate => edit(open_file()?, Edit::Resize(second)),
@@ -161,6 +168,9 @@ impl Decoder {
                 let connection = Connection::of(thread, first, second, third)?;
                 self.result = connection.result;
                 Ok(Vec::from_iter(connection.peer.map(Call::Contact)))
+            }
+            libc::SYS_sendto => {
+                Ok(Vec::from_iter(Peer::of_datagram(thread, fifth, sixth)?.map(Call::Contact)))
             }
             libc::SYS_creat => {
                 open(thread.path(HERE, first)?, (libc::O_CREAT | libc::O_TRUNC) as u64)

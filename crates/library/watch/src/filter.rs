@@ -9,6 +9,7 @@ use libc::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::call::locking::LOCK_COMMANDS;
 use crate::mounted::{ATTRIBUTE_CALLS, PIECES_SAFE};
 use crate::unwatched::{PASS, PASSING, SHOW};
 
@@ -151,6 +152,9 @@ fn program(watched: Watched, has_mounts: bool) -> Vec<sock_filter> {
     program.extend(each(&COMMANDS, show));
     program.extend(each(BY_NAME, show));
     program.extend(each(&[libc::SYS_connect], show));
+    // The last argument is the length of the address. Causeway's own sockets are connected, and give none.
+    program.extend([unless(BPF_JEQ, libc::SYS_sendto as u32, 4), load(ARGUMENTS_AT + 8 * 5)]);
+    program.extend([unless(BPF_JEQ, 0, 1), allow, show]);
     let by_flag = |call: c_long, place: u32, bits: i32, [with, without]: [sock_filter; 2]| {
         let flags = load(ARGUMENTS_AT + 8 * place);
         [unless(BPF_JEQ, call as u32, 4), flags, unless(BPF_JSET, bits as u32, 1), with, without]
@@ -177,12 +181,14 @@ fn program(watched: Watched, has_mounts: bool) -> Vec<sock_filter> {
         program.extend(by_flag(libc::SYS_mmap, 3, libc::MAP_SHARED, [show, allow]));
         program.extend([unless(BPF_JEQ, libc::SYS_mprotect as u32, 4), load(ARGUMENTS_AT + 8 * 5)]);
         program.extend([unless(BPF_JEQ, SHOW, 1), show, allow]);
-        let by_request = each(&CLONES.map(|request| request as c_long), show);
-        program.extend([
-            unless(BPF_JEQ, libc::SYS_ioctl as u32, 1 + by_request.len() as u8),
-            load(ARGUMENTS_AT + 8),
-        ]);
-        program.extend(by_request);
+        program.extend(each(&[libc::SYS_flock], show));
+        let mut by_request = |call: c_long, requests: &[c_long]| {
+            let steps = each(requests, show);
+            let other = unless(BPF_JEQ, call as u32, 2 + steps.len() as u8);
+            program.extend([other, load(ARGUMENTS_AT + 8)].into_iter().chain(steps).chain([allow]));
+        };
+        by_request(libc::SYS_ioctl, &CLONES.map(|request| request as c_long));
+        by_request(libc::SYS_fcntl, &LOCK_COMMANDS.map(c_long::from));
     }
     program.push(allow);
     program

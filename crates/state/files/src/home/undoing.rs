@@ -6,7 +6,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard, Weak};
 
-use causeway_undo::{Caller, Places, Recorder, Refusal};
+use causeway_undo::{Caller, Claims, Places, Recorder, Refusal, Snag};
 use causeway_watch::{Call, Edit, Found, Stores, is_unwritable, reads};
 use causeway_wire::Timeline;
 use rustix::fs::OFlags;
@@ -16,7 +16,7 @@ use tokio::sync::{SetOnce, watch};
 use super::session::Session;
 use super::{Home, Server, Trouble};
 use crate::descriptors::path_of;
-use crate::protocol::{Place, Reply, Request, Target};
+use crate::protocol::{Lock, Place, Reply, Request, Target};
 
 /// Those of every job that this process has served. Their names are unique.
 static STORES: RwLock<Stores> = RwLock::new(Stores(Vec::new()));
@@ -49,11 +49,13 @@ struct Recorders {
     /// No other's calls run. A rollback that is in progress has none.
     timeline: Option<Timeline>,
     each: Vec<Recorder>,
+    /// The console holds remote ranks' locks, and may be paused too.
+    claims: Option<Claims>,
 }
 
 impl Default for Recorders {
     fn default() -> Self {
-        Self { timeline: Some(Timeline::default()), each: Vec::new() }
+        Self { timeline: Some(Timeline::default()), each: Vec::new(), claims: None }
     }
 }
 
@@ -101,13 +103,16 @@ impl Server {
         drop(known);
         let recorder = |_| Recorder::new(places.clone(), timeline);
         let each = (0..RECORDERS).map(recorder).collect();
-        *self.home.undo.recorders.write().unwrap() = Recorders { timeline: Some(timeline), each };
+        let claims = Some(Claims::new(places.clone(), timeline));
+        *self.home.undo.recorders.write().unwrap() =
+            Recorders { timeline: Some(timeline), each, claims };
         self.home.undo.opened.send_replace(timeline);
     }
 
     /// Closes the files of the present timeline. None of its calls runs after this returns.
     pub fn fence(&self) {
-        *self.home.undo.recorders.write().unwrap() = Recorders { timeline: None, each: Vec::new() };
+        *self.home.undo.recorders.write().unwrap() =
+            Recorders { timeline: None, ..Recorders::default() };
         self.end_sessions(|_| true);
         for session in
             self.home.undo.retired.lock().unwrap().drain(..).flat_map(|session| session.upgrade())
@@ -125,12 +130,14 @@ impl Server {
     pub fn pause_recording(&self) {
         let recorders = self.home.undo.recorders.read().unwrap();
         recorders.each.iter().for_each(Recorder::pause);
+        recorders.claims.iter().for_each(Claims::review);
     }
 }
 
 /// Notes what has come of a request, when it is dropped.
 pub struct Recording<'a> {
     recorder: &'a Recorder,
+    claims: Option<&'a Claims>,
     caller: Caller,
     /// The request's calls name their file through this.
     _file: Option<Arc<File>>,
@@ -139,6 +146,7 @@ pub struct Recording<'a> {
 impl Drop for Recording<'_> {
     fn drop(&mut self) {
         self.recorder.after(self.caller);
+        self.claims.iter().for_each(|claims| claims.after(self.caller));
     }
 }
 
@@ -166,12 +174,20 @@ impl Admission<'_> {
             // The request will fail for the same reason.
             Err(_) => return Ok(None),
         };
-        let recording = Recording { recorder, caller: Caller::Own(self.session), _file: file };
+        let (claims, caller) = (self.recorders.claims.as_ref(), Caller::Own(self.session));
+        let recording = Recording { recorder, claims, caller, _file: file };
         for call in calls {
             match recorder.before(recording.caller, &call) {
                 Ok(()) => {}
                 Err(Refusal::Irreversible(cause)) => (home.report)(Trouble::Irreversible(cause)),
                 Err(Refusal::Fenced) => return Err(Errno::STALE.into()),
+            }
+            if let Some(Err(snag)) = claims.map(|claims| claims.before(caller, &call)) {
+                (home.report)(match snag {
+                    Snag::Unrecorded(cause) => Trouble::Irreversible(cause),
+                    Snag::Waits(text) => Trouble::Warning(text),
+                    Snag::Fails(cause) => Trouble::Refused(cause),
+                });
             }
         }
         Ok(Some(recording))
@@ -239,6 +255,17 @@ fn changes(
                 find(&Target::Open(handle))?,
                 Edit::of_fallocate(flags, offset, length),
             )]
+        }
+        &Request::Lock { handle, lock, .. }
+        | &Request::Queue { handle, lock }
+        | &Request::AwaitRecords { handle, lock, .. }
+            if !matches!(lock, Lock::None) =>
+        {
+            let is_record =
+                !matches!(request, Request::Lock { records: None, .. } | Request::Queue { .. });
+            let is_exclusive = matches!(lock, Lock::Exclusive);
+            let waits = !matches!(request, Request::Lock { .. });
+            vec![Call::Lock { file: find(&Target::Open(handle))?, is_record, is_exclusive, waits }]
         }
         // A new request that changes files must be added above.
         _ => Vec::new(),
