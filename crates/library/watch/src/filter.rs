@@ -152,7 +152,7 @@ fn program(watched: Watched, has_mounts: bool) -> Vec<sock_filter> {
     program.extend(each(&COMMANDS, show));
     program.extend(each(BY_NAME, show));
     program.extend(each(&[libc::SYS_connect], show));
-    // The last argument is the length of the address. Causeway's own sockets are connected, and give none.
+    // The last argument is the length of the address. Ranks' own datagrams go by `sendmsg`, and must not wait.
     program.extend([unless(BPF_JEQ, libc::SYS_sendto as u32, 4), load(ARGUMENTS_AT + 8 * 5)]);
     program.extend([unless(BPF_JEQ, 0, 1), allow, show]);
     let by_flag = |call: c_long, place: u32, bits: i32, [with, without]: [sock_filter; 2]| {
