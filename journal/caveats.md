@@ -36,7 +36,7 @@ A caveat *breaks no promise* if it only costs time, ends the job with its cause,
 | 20 | Protection keys, NUMA policies and a rank's own binding are dropped | Ran for the binding. It and the policies name one machine's parts and change only speed, and a batch system may change them too. **Protection keys are unsettled**: the test machine has none, and a move should refuse a rank that uses one |
 | 21 | Relative sleeps restart, timers pause, settings follow as far as the target allows | Sleeps are [fixed](bugs/sleep-never-ends-under-periodic-snapshots.md). Ran: timers for a time of day were late, and are [fixed](bugs/a-wall-clock-timer-misses-its-time-after-a-rollback.md). One for a span, as `alarm` sets, pauses with the monotonic clock and is never early. Priorities change only speed |
 | 22 | A thread's stacks need room for the stop signal | Ran with alternate stacks of 2, 4 and 8 KiB: no byte was overwritten, since the library's stack serves for one that is too small. A waiting thread with no room refuses the move |
-| 23 | A temporary file that stayed may look absent | Fixed for [links](bugs/link-to-a-temporary-file-that-stayed-looks-absent.md), [later files](bugs/temporary-file-made-after-a-move-looks-absent.md) and [nodes that cannot watch](bugs/temporary-file-that-stayed-looks-absent-on-a-node-without-seccomp.md). Ran: known issues for [a later file behind a link](bugs/a-link-to-a-temporary-file-made-after-a-move-looks-absent.md) and [a shared scratch disk](bugs/a-write-is-unseen-on-the-shared-scratch-disk-that-its-rank-has-left.md) |
+| 23 | A temporary file that stayed may look absent | Fixed for [links](bugs/link-to-a-temporary-file-that-stayed-looks-absent.md), [later files](bugs/temporary-file-made-after-a-move-looks-absent.md) and [nodes that cannot watch](bugs/temporary-file-that-stayed-looks-absent-on-a-node-without-seccomp.md). Ran: known issues for [a later file behind a link](bugs/a-link-to-a-temporary-file-made-after-a-move-looks-absent.md). Fixed for [a shared scratch disk](bugs/a-write-is-unseen-on-the-shared-scratch-disk-that-its-rank-has-left.md) |
 | 24 | A static command's temporary files count only as staged | Has [a bug of its own](bugs/file-that-a-static-command-wrote-stays-behind.md) |
 | 25 | Another process can take an HDF5 file's lock in a move | [Fixed](bugs/reader-gets-a-locked-hdf5-file-half-written-in-a-move.md) for waiters that a host can see. Ran: a lab's hosts share a kernel, so even a waiter on a third node refuses the move. On separate machines it is a **known issue with no script**: a reader may get a half-written file. A writer ends the job with the cause |
 | 26 | OpenMP's bindings are removed | Breaks no promise: a team keeps its size, so only speed changes |
