@@ -161,3 +161,16 @@ Nothing in the product sends that signal, though `run` and `lab exec` pass it on
 | Rollbacks that differed from stock MPICH | The one that recurred was [a link count](bugs/rollback-leaves-a-hard-linked-symbolic-link-one-name-too-many.md) | Fixed |
 
 By reading, the kernel cannot hang up a living keeper's rank. The rank's group, and a moved rank's warden's, always have a parent in another group of the keeper's session, and orphans go to the keeper or to the namespace's init, which are in that session too.
+
+These runs followed, side by side at a load of 100 to 250. The random checkers are testers' own.
+
+| Run | Build | Result |
+|---|---|---|
+| The soak, seed 0, 12 minutes, in a session of its own | 3256a69 | Clean: 28 jobs, 295 faults, 150 resizes. A watcher in its group got no `SIGHUP` |
+| The aim on TCP, staged by hand | 3256a69 | **Missed** in 4 of 4, and hit in 1 of 1 on QUIC. Four more tries were spoilt by a slow `status` in the staging itself |
+| The mended test on TCP | With the pipe's fix | 2 of 2 |
+| Three self-checking ranks, moved at random, with a snapshot every 2 s | 3256a69 | Clean: 138 commands |
+| Three such jobs, with snapshots every 3, 6 and 9 s | With the pipe's fix | 1,281 ranks moved, by 853 commands, and no check failed. One more move was **refused** wrongly, which is [open](bugs/move-is-refused-for-a-descriptor-that-is-open-for-an-instant.md) |
+| Random file calls through lost nodes, against stock MPICH, seeds 1 to 39 | 3256a69 | 38 of 39. Seed 15 **differed** in a link count |
+| The same, with seeds from 1, 101, 151 and 201 | With that fix | 181 of 181, seed 15 too, with 233 rollbacks. Time ran out before 200 |
+| Random file calls against a model, with directory swaps, hard links and `flock` | 3256a69 for 580,541 steps, and then with the fixes | Clean: 1,083,408 steps in 279 jobs, with 2,560 moves and 150 faults. Those were dead agents, relays and registrars, and cuts and pauses of under 3 s. No node was lost |
