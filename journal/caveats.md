@@ -62,7 +62,7 @@ A caveat *breaks no promise* if it only costs time, ends the job with its cause,
 
 | # | The caveat | Verdict |
 |---|---|---|
-| 39 | Commands run again, their other effects stay, and the wall clock goes on | [Connections](bugs/rollback-submits-the-next-job-twice.md) rule a rollback out, and a command's files are undone. The clock is as after a pause. Ran: so does [`sendto`](bugs/a-rollback-repeats-a-datagram-with-no-word.md), and other datagrams are a [known issue](bugs/a-rollback-repeats-a-connected-sockets-datagram.md) |
+| 39 | Commands run again, their other effects stay, and the wall clock goes on | [Connections](bugs/rollback-submits-the-next-job-twice.md) rule a rollback out, and a command's files are undone. The clock is as after a pause. Ran: datagrams are a [known issue](bugs/a-rollback-repeats-a-datagram-with-no-word.md) |
 | 40 | Another process's write can be undone unnoticed | Fixed for [one writer](bugs/rollback-silently-undoes-an-edit-made-just-after-the-jobs-write.md), and kept with a warning [on a network's disk](bugs/rollback-on-a-network-disk-silently-undoes-the-users-later-edit.md). Ran: [fixed](bugs/an-edit-between-two-ranks-writes-is-undone-with-no-word.md) for several writers on a local disk. On a network's that is a **known issue with no script** |
 | 41 | Directories' times and numbers, and links' owners, are not undone | Owners are fixed. The rest has [a bug of its own](bugs/rollback-leaves-directory-times-inode-numbers-and-link-owners.md) |
 | 42 | A paused home node keeps locks and unsent writes | Ran: locks are [fixed](bugs/a-paused-home-nodes-lock-blocks-the-replay.md). Unsent writes need separate kernels, and are a **known issue with no script**: unless the file was locked or mapped, they may land on the replay's |

@@ -1,6 +1,6 @@
 # A rollback sends a rank's datagrams again, and says nothing of it
 
-- Status: fixed
+- Status: open
 - Test: `tests/bugs/rollback/a-rollback-repeats-a-datagram-with-no-word`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
@@ -10,7 +10,10 @@
 - Cause: the watch sees connections, but not `sendto` or `kill`.
 - Found by: a fixer (a model), who tried each of [the manual's caveats](../caveats.md)
 
-## The fix
+## A fix that was undone
 
-`sendto` with an address counts as [a connection does](rollback-submits-the-next-job-twice.md): a new snapshot follows, and no rollback passes over it. Look-ups of names and the system's log do not count.
-A job that opens a socket for a metric at each step therefore seldom has a rollback. One that keeps its socket open had no snapshots before either. [Other ways to send one](a-rollback-repeats-a-connected-sockets-datagram.md) are still unseen.
+For a while `sendto` with an address counted as [a connection does](rollback-submits-the-next-job-twice.md): a new snapshot followed, and no rollback passed over it. The script was then right.
+But a job that sends a metric at each step had no rollback left, so a lost node ended it. That is worse than a repeated datagram, which any network may deliver too.
+
+It also saw only half of the kind. A filter cannot tell `send` on a connected socket, or `sendmsg`, from the library's own, and counting the `connect` would count those by which the C library learns a route.
+Signals to other processes, and sockets with abstract names, are unseen in the same way. Dropping the replay's datagrams would need their order to repeat, which a replay does not promise.

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use rustix::fs::{FileType, OFlags};
 use rustix::io::Errno;
 
-use crate::call::contact::{Connection, Peer, Pipes, socket_path};
+use crate::call::contact::{Connection, Pipes, socket_path};
 use crate::call::{Call, Edit, Found, is_unwritable, locking, reads};
 use crate::filter::{
     ARCHITECTURE, COMMANDS, FOREIGN_CALLS, SYS_REMOVEXATTRAT, SYS_SETXATTRAT, Watched,
@@ -76,10 +76,7 @@ impl Decoder {
         if let Some(path) = look {
             calls.extend([Call::Look(path)].into_iter().chain(reading));
             return calls;
-        } else if !looks_at_files
-            && !is_command
-            && ![libc::SYS_connect, libc::SYS_sendto].contains(&number)
-        {
+        } else if !looks_at_files && !is_command && number != libc::SYS_connect {
             return calls;
         }
         match self.effects(thread, number, data.args) {
@@ -168,9 +165,6 @@ impl Decoder {
                 let connection = Connection::of(thread, first, second, third)?;
                 self.result = connection.result;
                 Ok(Vec::from_iter(connection.peer.map(Call::Contact)))
-            }
-            libc::SYS_sendto => {
-                Ok(Vec::from_iter(Peer::of_datagram(thread, fifth, sixth)?.map(Call::Contact)))
             }
             libc::SYS_creat => {
                 open(thread.path(HERE, first)?, (libc::O_CREAT | libc::O_TRUNC) as u64)

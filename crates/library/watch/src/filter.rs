@@ -152,9 +152,6 @@ fn program(watched: Watched, has_mounts: bool) -> Vec<sock_filter> {
     program.extend(each(&COMMANDS, show));
     program.extend(each(BY_NAME, show));
     program.extend(each(&[libc::SYS_connect], show));
-    // The last argument is the length of the address. Ranks' own datagrams go by `sendmsg`, and must not wait.
-    program.extend([unless(BPF_JEQ, libc::SYS_sendto as u32, 4), load(ARGUMENTS_AT + 8 * 5)]);
-    program.extend([unless(BPF_JEQ, 0, 1), allow, show]);
     let by_flag = |call: c_long, place: u32, bits: i32, [with, without]: [sock_filter; 2]| {
         let flags = load(ARGUMENTS_AT + 8 * place);
         [unless(BPF_JEQ, call as u32, 4), flags, unless(BPF_JSET, bits as u32, 1), with, without]

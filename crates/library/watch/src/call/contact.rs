@@ -1,4 +1,4 @@
-//! Calls that reach another process by a connection, a datagram or a named pipe, whatever that then does.
+//! Calls that reach another process by a connection or a named pipe, whatever that then does.
 
 use std::collections::{HashMap, VecDeque};
 use std::ffi::OsStr;
@@ -58,11 +58,13 @@ pub(crate) struct Connection {
 impl Connection {
     /// Datagram sockets are connected just to learn a route, and abstract names are Causeway's own.
     pub fn of(thread: Thread, socket: u64, address: u64, length: u64) -> Result<Self, Unread> {
-        let address = read_address(thread, address, length)?;
-        let host = match Peer::named_by(thread, &address)? {
-            Some(Peer::Host(host)) => host,
-            peer => return Ok(Self { peer, result: None }),
-        };
+        let length = (length as u32 as usize).min(size_of::<libc::sockaddr_un>());
+        let address = thread.read(address, length)?;
+        if let Some(path) = socket_path(thread, &address) {
+            return Ok(Self { peer: Peer::at(Found::at(path)?, FileType::Socket)?, result: None });
+        }
+        let host = host_address(&address).filter(|host| !LOOKUP_PORTS.contains(&host.port()));
+        let Some(host) = host else { return Ok(Self::default()) };
         let begun = match thread.duplicate(socket).map(|it| (socket_type(&it), it)) {
             Ok((Ok(SocketType::DGRAM), _)) => return Ok(Self::default()),
             Ok((Ok(SocketType::STREAM), socket)) => Self::begin(&socket, &address, host).ok(),
@@ -147,23 +149,6 @@ impl Pipes {
 }
 
 impl Peer {
-    pub(crate) fn of_datagram(
-        thread: Thread,
-        address: u64,
-        length: u64,
-    ) -> Result<Option<Self>, Unread> {
-        Self::named_by(thread, &read_address(thread, address, length)?)
-    }
-
-    fn named_by(thread: Thread, address: &[u8]) -> Result<Option<Self>, Unread> {
-        if let Some(path) = socket_path(thread, address) {
-            return Self::at(Found::at(path)?, FileType::Socket);
-        }
-        Ok(host_address(address)
-            .filter(|host| !LOOKUP_PORTS.contains(&host.port()))
-            .map(Self::Host))
-    }
-
     fn at(file: Found, kind: FileType) -> Result<Option<Self>, Unread> {
         if file.kind() != kind {
             return Ok(None);
@@ -186,10 +171,6 @@ impl std::fmt::Display for Peer {
             Self::Local(path) => path.display().fmt(f),
         }
     }
-}
-
-fn read_address(thread: Thread, address: u64, length: u64) -> Result<Vec<u8>, Unread> {
-    thread.read(address, (length as u32 as usize).min(size_of::<libc::sockaddr_un>()))
 }
 
 /// The file that a socket's address names, if any.
