@@ -1,6 +1,6 @@
 # A move of a rank that keeps making temporary files is refused for a file that it does not read
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/move-is-refused-for-a-descriptor-that-is-open-for-an-instant`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
@@ -10,9 +10,11 @@
 - Repeats: nearly every run of the script, which makes thousands of files a second. Once in about 1,000 moves of ranks that make a few hundred, there for a file that is only written
 - Found by: a fixer (a model), with a tester's random moves
 
-## Why it is open
+## The fix
 
-There was no time for an attempt. Both causes are read, not proved.
-
-- `locate` in checkpoint/src/temporary/mod.rs opens a name's directory with `O_PATH` for an instant. A survey, or a stop at that instant, takes that descriptor for the program's. It could hold the stop signal off and be left out of surveys.
-- `Survey::add_files` reads a running rank's descriptors, then their paths, then its temporary files. A number that is used again in between pairs one file's flags with another's path, and a file that is renamed in between is not seen to be carried. A survey could leave temporary directories to the list that the stopped rank makes.
+- Cause: The library opens a name's directory with `O_PATH` for an instant, to learn its path, and a survey or a stop took that descriptor for the program's. A survey also reads a running rank's descriptors,
+  their paths and its temporary files at three different times, so it could pair one file's flags with another's path, or miss that a renamed file is carried.
+- Fix: A stop that finds a thread inside that look-up is made again, as one inside a signal handler is. A survey leaves out `O_PATH` directories and the temporary paths that its own list lacks.
+  The stopped rank's list has them if they are real, and the target checks that too.
+- Cost: A refusal for one of those comes during the stop, and not before it.
+- Not kept: Blocking the stop signal around the look-up. It would add two calls to each `rename` and `mkdir` of jobs that never move.

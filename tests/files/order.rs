@@ -98,6 +98,11 @@ fn a_mapping_reaches_what_others_add_to_its_file_and_no_further() {
 }
 
 #[test]
+fn so_does_a_mapping_that_mremap_has_stretched() {
+    holds("stretched_mapping");
+}
+
+#[test]
 fn a_mapping_that_was_made_before_a_move_grows_with_its_file() {
     let lab = lab_with_program();
     let job = lab.run("--name j --on home:3 -n 3 ./order grown_after_move");

@@ -280,11 +280,12 @@ static int has_page(volatile char *place) {
 }
 
 /* All map far more than an empty file holds. Each in turn adds to it, within a page and past one. */
-static void grow_mapped(int moves) {
+static void grow_mapped(int moves, int stretches) {
     enum { RECORD = 3000, MAPPED = 1 << 20 };
     static char record[RECORD];
     int file = open("grown", O_RDWR | O_CREAT | O_APPEND, 0644), input = open("grown", O_RDONLY);
-    volatile char *bytes = mmap(NULL, MAPPED, PROT_READ, rank % 2 ? MAP_PRIVATE : MAP_SHARED, input, 0);
+    volatile char *bytes = mmap(NULL, stretches ? 1 : MAPPED, PROT_READ, rank % 2 ? MAP_PRIVATE : MAP_SHARED, input, 0);
+    if (stretches) bytes = mremap((char *)bytes, 1, MAPPED, MREMAP_MAYMOVE);
     if (moves && rank == 0) pause_for_test();
     for (int count = 1; count <= 3 * size; count++) {
         struct stat status;
@@ -300,8 +301,9 @@ static void grow_mapped(int moves) {
     }
 }
 
-static void grown_mapping(void) { grow_mapped(0); }
-static void grown_after_move(void) { grow_mapped(1); }
+static void grown_mapping(void) { grow_mapped(0, 0); }
+static void stretched_mapping(void) { grow_mapped(0, 1); }
+static void grown_after_move(void) { grow_mapped(1, 0); }
 
 /* All see the same value in a mapped counter, and so store the same. */
 static void counted_at_once(void) {
@@ -402,7 +404,7 @@ int main(int argc, char **argv) {
         CASE(in_place), CASE(passed_on), CASE(logs), CASE(names), CASE(mappings), CASE(watched_mapping),
         CASE(long_read), CASE(shared_log), CASE(flag_file), CASE(claims), CASE(taken),
         CASE(renamed_directory), CASE(taken_away), CASE(left_open), CASE(stores_without_faults), CASE(reopened_input),
-        CASE(grown_mapping), CASE(grown_after_move), CASE(counted_at_once),
+        CASE(grown_mapping), CASE(stretched_mapping), CASE(grown_after_move), CASE(counted_at_once),
         CASE(full_disk), CASE(sudden_full_disk), CASE(identity)};
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);

@@ -202,7 +202,8 @@ fn stop_at_a_good_moment(vdso: Span, stream: RawFd) -> Result<(Parking, bool), F
     loop {
         let parking = Parking::stop_all(vdso)?;
         let in_handler = handlers::any_is_running(parking.threads())?;
-        if tries == STOPS_MAX || !in_handler && descriptors::check(stream).is_ok() {
+        let is_busy = in_handler || crate::temporary::is_locating();
+        if tries == STOPS_MAX || !is_busy && descriptors::check(stream).is_ok() {
             return Ok((parking, in_handler));
         }
         drop(parking);

@@ -3,6 +3,7 @@
 use crate::birth::Inode;
 use crate::procfs::{DELETED, MEMFD};
 use crate::replaced::is_replaced;
+use crate::semaphore::Semaphore;
 use crate::shared::address::RESTORER;
 use crate::shared::image::{self, ADDRESS_END, EXECUTE, Mapping, READ, Span, Vdso, WRITE};
 use crate::shared::sys::{PAGE, each_line};
@@ -63,7 +64,8 @@ pub fn each_with_advice(
     })
 }
 
-fn parse_inode(line: &[u8]) -> Option<Inode> {
+/// The file that a line of /proc/*/maps shows.
+pub fn parse_inode(line: &[u8]) -> Option<Inode> {
     let mut fields = words(line).skip(3);
     let mut device = fields.next()?.split(|&byte| byte == b':').map(|part| number(part, 16));
     let device = rustix::fs::makedev(device.next()?? as u32, device.next()?? as u32);
@@ -80,7 +82,7 @@ pub fn vdso() -> Result<Vdso, Failure> {
 }
 
 impl Region<'_> {
-    fn parse(line: &[u8]) -> Result<Region<'_>, Failure> {
+    pub fn parse(line: &[u8]) -> Result<Region<'_>, Failure> {
         let (span, flags, offset, name) = image::parse_maps_line(line)
             .ok_or_else(|| failure!("cannot understand the mapping {}", Lossy(line)))?;
         let allowed =
@@ -101,7 +103,7 @@ impl Region<'_> {
             Err(failure!("it uses addresses above {ADDRESS_END:#x}, which not every node has"))
         } else if self.span.start < RESTORER.end && RESTORER.start < self.span.end {
             Err(failure!("it uses the addresses from {:#x}, which a move needs", RESTORER.start))
-        } else if self.is_shared && may_change {
+        } else if self.is_shared && may_change && Semaphore::of(self).is_none() {
             Err(failure!("it has shared memory ({shown})"))
         } else if name == b"[vdso]" || name.ends_with(DELETED) || is_replaced(self.inode) {
             Ok(Kind::Copied)

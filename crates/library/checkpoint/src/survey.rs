@@ -143,10 +143,13 @@ impl Survey {
         temporary.each_pipe(add)?;
         let mut inventory =
             Inventory::begin(procfs::directory_place()?.bytes(), our_ranges, &temporary)?;
-        for (descriptor, path, lock) in
-            named.iter().filter(|(_, path, _)| !temporary.carries(path.bytes()))
-        {
-            descriptor.add_to(&mut inventory, path, *lock)?;
+        for (descriptor, path, lock) in &named {
+            // What may have been open for an instant is left to the list that the stopped process makes.
+            let may_have_passed =
+                descriptor.only_marks_directory() || temporary.misses(path.bytes());
+            if !may_have_passed && !temporary.carries(path.bytes()) {
+                descriptor.add_to(&mut inventory, path, *lock)?;
+            }
         }
         self.files = Files::decode(inventory.bytes()).expect("it has just been written");
         Ok(())

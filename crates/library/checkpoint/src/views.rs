@@ -9,8 +9,9 @@ use rustix::mm::{self, MapFlags, ProtFlags};
 use crate::descriptors::{Descriptors, reopen};
 use crate::list::List;
 use crate::mappings::{self, Region};
+use crate::semaphore::{self, Semaphore};
 use crate::shared::image::{Mapping, Span};
-use crate::shared::sys::{Attempt, Errno};
+use crate::shared::sys::{Attempt, Errno, PAGE};
 use crate::shared::text::{Failure, PathText};
 use crate::temporary::TemporaryFiles;
 
@@ -26,6 +27,7 @@ struct View {
 enum Source {
     Temporary(PathText),
     Deleted(RawFd),
+    Semaphore([u8; PAGE]),
 }
 
 pub struct Views(List<View>);
@@ -36,7 +38,10 @@ impl Views {
             true if temporary.carries(region.name) => {
                 Some(Source::Temporary(PathText::from_bytes(region.name)))
             }
-            true => descriptors.deleted(region.inode.1, region.name).map(Source::Deleted),
+            true => descriptors
+                .deleted(region.inode.1, region.name)
+                .map(Source::Deleted)
+                .or_else(|| Some(Source::Semaphore(Semaphore::of(region)?.content()))),
             false => None,
         };
         let (mut views, mut has_any) = (List::new(), false);
@@ -78,6 +83,7 @@ impl View {
                 self.map(own(number))
             }
             Source::Deleted(number) => self.map(reopen(number, access)?),
+            Source::Semaphore(ref content) => self.map(semaphore::new_file(content)?),
             Source::Temporary(ref path) => {
                 self.map(rustix::fs::open(path.as_c_str(), access, Mode::empty())?)
             }

@@ -19,7 +19,7 @@ use crate::manifest::Manifest;
 use crate::pages::{Known, Seed};
 use crate::protocol::{self, Held, Opening, Outcome, Phase, Stopped, Wanted};
 use crate::scan::{self, Scan};
-use crate::{Baggage, Mover, Passage, Refusal, Sent, Source, locks, transfer};
+use crate::{Baggage, Mover, Passage, Refusal, Sent, Source, locks, shared_semaphores, transfer};
 
 /// A program that reads /proc or runs a short command is an obstacle for a moment only.
 const SURVEYS_MAX: u32 = 3;
@@ -246,6 +246,7 @@ pub async fn stop(
     }
     let files = files
         .ok_or_else(|| Refusal::new("it ended, or lost its agent, before it could be stopped"))?;
+    shared_semaphore(source).await.map_or(Ok(()), |obstacle| Err(Refusal::new(obstacle)))?;
     let image = socket.0.try_clone()?;
     Ok((socket, files, image))
 }
@@ -260,7 +261,8 @@ pub fn accept(mut image: UnixStream) -> io::Result<()> {
 async fn clear_survey(source: &impl Source) -> Result<Survey, Refusal> {
     let mut surveys = 0;
     loop {
-        let survey: Survey = codec::decode(&source.survey().await.map_err(unreachable_rank)?)?;
+        let mut survey: Survey = codec::decode(&source.survey().await.map_err(unreachable_rank)?)?;
+        survey.obstacles.extend(shared_semaphore(source).await);
         surveys += 1;
         if survey.first_pid.is_some_and(|pid| pid != source.pid()) {
             return Err(Refusal::new(
@@ -273,6 +275,11 @@ async fn clear_survey(source: &impl Source) -> Result<Survey, Refusal> {
         }
         tokio::time::sleep(SURVEY_PAUSE).await;
     }
+}
+
+async fn shared_semaphore(source: &impl Source) -> Option<String> {
+    let pid = source.pid();
+    transfer::joined(tokio::task::spawn_blocking(move || shared_semaphores(&[pid]))).await.pop()?
 }
 
 fn unreachable_rank(error: io::Error) -> Refusal {

@@ -84,6 +84,11 @@ impl Descriptor {
         self.flags.intersects(OFlags::WRONLY | OFlags::RDWR)
     }
 
+    /// The library itself opens a directory in this way, for an instant, to learn its path.
+    pub fn only_marks_directory(&self) -> bool {
+        self.file_type == FileType::Directory && self.flags.contains(OFlags::PATH)
+    }
+
     /// Lists what it does with the named file at `path`. The lock on an HDF5 file that is only read just
     /// keeps that file as it is.
     pub fn add_to(

@@ -18,7 +18,8 @@ mod store;
 mod version;
 
 use std::ffi::CStr;
-use std::os::fd::{BorrowedFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rustix::fs::{FileType, OFlags};
 
@@ -36,6 +37,9 @@ pub use self::store::{RECORDS, USES, each_store, find_store};
 use crate::procfs::{self, DELETED};
 use crate::shared::text::PathText;
 pub use version::{Stamp, has_no_writer};
+
+/// The threads that may have a descriptor of [`locate`]'s.
+static LOCATING: AtomicUsize = AtomicUsize::new(0);
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -98,6 +102,11 @@ pub fn note_renamed(old: (RawFd, &CStr), directory: RawFd, name: &CStr) {
     ledger::note(if is_tree { Entry::Tree } else { Entry::Written }, path.bytes());
 }
 
+/// Whether a descriptor may be open that is not the program's, and that will be closed in a moment.
+pub(crate) fn is_locating() -> bool {
+    LOCATING.load(Ordering::SeqCst) > 0
+}
+
 /// The whole path of a name, if it is in a temporary directory.
 fn resolve(directory: RawFd, name: &CStr) -> Option<PathText> {
     locate(directory, name).filter(|path| roots::contain(path.bytes()))
@@ -111,8 +120,12 @@ fn locate(directory: RawFd, name: &CStr) -> Option<PathText> {
     let (parent, last) = split(name.to_bytes());
     let parent = PathText::from_bytes(parent);
     let (how, mode) = (OFlags::PATH | OFlags::CLOEXEC, rustix::fs::Mode::empty());
-    let mut path = match rustix::fs::openat(borrow(directory), parent.as_c_str(), how, mode) {
-        Ok(opened) => path_of(std::os::fd::AsRawFd::as_raw_fd(&opened))?,
+    LOCATING.fetch_add(1, Ordering::SeqCst);
+    let found = rustix::fs::openat(borrow(directory), parent.as_c_str(), how, mode)
+        .map(|opened| path_of(opened.as_raw_fd()));
+    LOCATING.fetch_sub(1, Ordering::SeqCst);
+    let mut path = match found {
+        Ok(path) => path?,
         Err(rustix::io::Errno::MFILE) => spell_out(directory, parent.bytes())?,
         Err(_) => return None,
     };

@@ -247,6 +247,11 @@ impl TemporaryFiles {
         self.find(path).is_some_and(|name| name.is_carried && name.entry != Entry::Offered)
     }
 
+    /// Whether a path is temporary, and not in this list. A running process may just have renamed or removed it.
+    pub fn misses(&self, path: &[u8]) -> bool {
+        roots::contain(path) && self.find(path).is_none()
+    }
+
     fn find(&self, path: &[u8]) -> Option<&Name> {
         self.place_of(path).map(|at| &self.names[at])
     }

@@ -90,6 +90,11 @@ async fn unnamed_files_keep_their_seals_times_locks_and_mappings() {
 }
 
 #[tokio::test]
+async fn semaphores_without_names_move_and_are_shared_with_later_children() {
+    survives_moves("semaphores.c").await;
+}
+
+#[tokio::test]
 async fn handlers_timers_and_pending_signals_move() {
     survives_moves("signals.c").await;
 }
@@ -212,6 +217,8 @@ async fn what_cannot_move_is_named_and_runs_on() {
         ("memfd", "it has shared memory"),
         ("seccomp", "a seccomp filter"),
         ("shared", "it has shared memory"),
+        ("semaphore", "a semaphore that another process has too"),
+        ("named", "a semaphore with a name"),
         ("linked", "still has another name"),
         ("proc", "/proc/uptime"),
     ] {

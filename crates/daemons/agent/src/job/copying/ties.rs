@@ -6,7 +6,7 @@ use std::fs;
 use std::time::Duration;
 
 use causeway_membership::CopyId;
-use causeway_mover::{Survey, Usage, children};
+use causeway_mover::{Survey, Usage, children, shared_semaphores};
 use causeway_temporary::Instances;
 use causeway_wire::local::Question;
 use causeway_wire::{MemberId, codec};
@@ -150,11 +150,15 @@ impl LocalJob {
             tie(&mut group);
             surveys.extend(group);
         }
-        for (member, answer) in answers {
+        let pid_of = |member| self.processes.borrow().get(&copy_of(member)?)?.pid;
+        let pids = Vec::from_iter(answers.iter().map(|it| pid_of(it.0).unwrap_or_default()));
+        for ((member, answer), semaphore) in answers.iter_mut().zip(shared_semaphores(&pids)) {
             let Some(mut survey) = surveys.remove(member) else { continue };
             let command = copy_of(*member).and_then(|copy| self.background_command(copy));
             let lasting = command.filter(|command| command.age >= COMMAND_PATIENCE);
-            survey.obstacles.extend(lasting.map(|command| command.obstacle()));
+            survey
+                .obstacles
+                .extend(lasting.map(|command| command.obstacle()).into_iter().chain(semaphore));
             *answer = codec::encode(&survey);
         }
     }

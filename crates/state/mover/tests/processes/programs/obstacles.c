@@ -4,10 +4,12 @@
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <poll.h>
+#include <semaphore.h>
 #include <sys/epoll.h>
 #include <sys/file.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 static pthread_barrier_t started;
@@ -32,9 +34,23 @@ static void start_writer(void) {
     CHECK(wait(NULL) > 0 && close(ends[1]) == 0);
 }
 
+static void make_semaphore(const char *name) { CHECK(sem_open(name, O_CREAT | O_EXCL, 0600, 1) != SEM_FAILED); }
+
+/* Leaves a process that is no child, and that never touches what it has inherited. It lives as long as this one. */
+static void start_heir(void) {
+    int own = syscall(SYS_pidfd_open, getpid(), 0);
+    if (fork() == 0) {
+        if (fork() == 0) poll(&(struct pollfd){own, POLLIN}, 1, -1);
+        _exit(0);
+    }
+    CHECK(wait(NULL) > 0 && close(own) == 0);
+}
+
 int main(int count, char **arguments) {
     const char *obstacle = arguments[1];
     int ends[2];
+    char name[32];
+    sprintf(name, "/causeway-test-%d", getpid());
     if (!strcmp(obstacle, "socket")) CHECK(socket(AF_UNIX, SOCK_STREAM, 0) >= 0);
     if (!strcmp(obstacle, "child") && fork() == 0) _exit(0);
     if (!strcmp(obstacle, "pipe")) CHECK(pipe(ends) == 0 && close(ends[0]) == 0);
@@ -58,8 +74,11 @@ int main(int count, char **arguments) {
     if (!strcmp(obstacle, "listing")) CHECK(getdents64(dup2(open(".", O_RDONLY), 100), (char[64]){0}, 64) > 0);
     if (!strcmp(obstacle, "scratch")) CHECK(dup2(fileno(tmpfile()), 100) == 100);
     if (!strcmp(obstacle, "shared")) mmap(NULL, 1, PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    if (!strcmp(obstacle, "semaphore")) make_semaphore(name), sem_unlink(name), start_heir();
+    if (!strcmp(obstacle, "named")) make_semaphore(name);
     if (!strcmp(obstacle, "linked")) CHECK(creat("old", 0666) >= 0 && !link("old", "new") && !unlink("old"));
     if (!strcmp(obstacle, "proc")) CHECK(open("/proc/uptime", O_RDONLY) >= 0);
     for (say("ready"); running();) usleep(1000);
+    if (!strcmp(obstacle, "named")) CHECK(sem_unlink(name) == 0);
     say("ok");
 }
