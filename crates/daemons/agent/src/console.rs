@@ -67,6 +67,8 @@ pub struct InUse {
     /// Those that a rollback must find in place.
     pub named: BTreeSet<OpenFile>,
     pub all: BTreeSet<OsString>,
+    /// Those from which they can read data at any time, with no call that is seen.
+    pub readable: BTreeSet<OsString>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -28,6 +28,8 @@ pub struct Files {
     /// For a snapshot, the open files that a rollback must find under their names. Each has its inode's
     /// lasting number, unless another file would do.
     pub named: Vec<(OsString, Option<u64>)>,
+    /// For a snapshot, the open files that it can read.
+    pub readable: Vec<OsString>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +65,7 @@ pub enum Usage {
 const DIRECTORY: u8 = 3;
 const LOCKED: u8 = 4;
 const NAMED: u8 = 5;
+const READABLE: u8 = 6;
 const MAPPED: u8 = 8;
 const CODE: u8 = 1;
 const SHARED: u8 = 2;
@@ -110,6 +113,10 @@ impl Inventory {
         self.add(NAMED, inode.unwrap_or(0), path)
     }
 
+    pub fn add_readable(&mut self, path: &[u8]) -> Result<(), Failure> {
+        self.add(READABLE, 0, path)
+    }
+
     fn add(&mut self, kind: u8, inode: u64, path: &[u8]) -> Result<(), Failure> {
         [&[kind][..], &inode.to_le_bytes(), path, &[0]]
             .iter()
@@ -134,6 +141,7 @@ impl Files {
                 DIRECTORY => files.directory = path,
                 LOCKED => files.locked.push(path),
                 NAMED => files.named.push((path, Some(inode).filter(|&inode| inode != 0))),
+                READABLE => files.readable.push(path),
                 MAPPED.. => {
                     let file = mapped.entry((name, inode)).or_insert_with(|| MappedFile {
                         path: OsStr::from_bytes(original_path(name)).to_owned(),

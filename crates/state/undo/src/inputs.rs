@@ -140,7 +140,8 @@ pub fn offer(interval: &Interval, version: Version, name: &Path) -> io::Result<(
 /// are left out, since the rollback takes them back or finds a clash.
 ///
 /// So are the versions that were open or mapped at the snapshot. The images answer for those, and every move
-/// and snapshot opens them again.
+/// and snapshot opens them again. But a descriptor or mapping shows what is written to its file, and reads
+/// are not seen, so such a file must not have been changed in place.
 pub fn changed(rollbacks: &[Rollback]) -> io::Result<Vec<String>> {
     let Some(first) = rollbacks.first() else { return Ok(Vec::new()) };
     let in_use = HashSet::<_>::from_iter(open_files::stamps(first.first_interval())?);
@@ -148,10 +149,11 @@ pub fn changed(rollbacks: &[Rollback]) -> io::Result<Vec<String>> {
     let files = || pasts.iter().flat_map(|past| &past.files);
     let edited_names: HashSet<_> = files().map(|(_, old)| &old.name).collect();
     let edited_inodes: HashSet<_> = files().map(|(id, _)| id.inode).collect();
-    let is_untouched = |(name, _): &(&PathBuf, _)| {
-        !edited_names.contains(name) && !pasts.iter().any(|past| past.names.contains_key(*name))
+    let is_untouched = |name: &PathBuf| {
+        !edited_names.contains(name) && !pasts.iter().any(|past| past.names.contains_key(name))
     };
-    let inputs = Vec::from_iter(pasts.iter().flat_map(|past| &past.inputs).filter(is_untouched));
+    let inputs = pasts.iter().flat_map(|past| &past.inputs);
+    let inputs = Vec::from_iter(inputs.filter(|(name, _)| is_untouched(name)));
     let check = |&(name, versions): &(&PathBuf, &Vec<Version>)| {
         let now = disk::look(name)?;
         let is_found = |version: &Version, now: &Found| {
@@ -169,5 +171,21 @@ pub fn changed(rollbacks: &[Rollback]) -> io::Result<Vec<String>> {
             )
         }))
     };
-    Ok(in_parallel(&inputs, check)?.into_iter().flatten().collect())
+    let readable = open_files::readable(first.first_interval())?;
+    let mut open = HashSet::<(PathBuf, _)>::from_iter(
+        readable.into_iter().map(|(name, stamp)| (name.into(), stamp)),
+    );
+    open.retain(|(name, stamp)| is_untouched(name) && !edited_inodes.contains(&stamp.inode));
+    let check_open = |(name, then): &(PathBuf, Stamp)| {
+        let now = disk::look(name)?.as_ref().map(Stamp::of);
+        Ok(now.is_some_and(|now| now.inode == then.inode && now != *then).then(|| {
+            format!(
+                "{} has been changed by another process while a rank could read it",
+                name.display()
+            )
+        }))
+    };
+    let mut causes = in_parallel(&inputs, check)?;
+    causes.extend(in_parallel(&Vec::from_iter(open), check_open)?);
+    Ok(causes.into_iter().flatten().collect())
 }

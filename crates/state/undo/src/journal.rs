@@ -78,16 +78,18 @@ impl Journal {
     }
 
     /// Comes after the snapshot's mark, so that [`Self::obstacles`] can watch over the `named` files.
-    /// The ranks have `all` open or mapped.
+    /// The ranks have `all` open or mapped, and may take data from the `readable`.
     pub fn note_open(
         &self,
         timeline: Timeline,
         snapshot: SnapshotId,
         named: BTreeSet<OpenFile>,
         all: BTreeSet<OsString>,
+        readable: BTreeSet<OsString>,
     ) -> io::Result<()> {
         let Some(store) = self.stores.first() else { return Ok(()) };
-        open_files::note(&store.interval(timeline, snapshot), &self.places.roots, named, all)
+        let interval = store.interval(timeline, snapshot);
+        open_files::note(&interval, &self.places.roots, named, all, readable)
             .map_err(explain("write in", &store.directory))
     }
 

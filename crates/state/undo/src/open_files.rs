@@ -7,6 +7,7 @@ use std::io::{self, BufReader, Write};
 use std::path::{Path, PathBuf};
 
 use causeway_wire::codec;
+use rustix::fs::FileType;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -18,6 +19,7 @@ use crate::past::Past;
 /// In the snapshot's interval. Each has a list from each node.
 const NAMED: &str = "open";
 const STAMPS: &str = "used";
+const READABLE: &str = "readable";
 
 /// A path, and its inode's number unless any file there will do.
 pub type OpenFile = (OsString, Option<u64>);
@@ -38,15 +40,18 @@ pub fn note(
     roots: &[OsString],
     named: BTreeSet<OpenFile>,
     all: BTreeSet<OsString>,
+    readable: BTreeSet<OsString>,
 ) -> io::Result<()> {
     let is_in_root = |path: &OsString| roots.iter().any(|root| Path::new(path).starts_with(root));
     let is_seen = |file: &OpenFile| is_in_root(&file.0) || is_in_place(file).unwrap_or(false);
     append(interval, NAMED, named.into_iter().filter(is_seen).collect())?;
     let stamp = |path: OsString| {
         let found = disk::look(path.as_ref()).ok()??;
-        Some((path, Stamp::of(&found)))
+        (found.kind() == FileType::RegularFile).then(|| (path, Stamp::of(&found)))
     };
-    append(interval, STAMPS, all.into_iter().filter(is_in_root).filter_map(stamp).collect())
+    [(STAMPS, all), (READABLE, readable)].into_iter().try_for_each(|(list, paths)| {
+        append(interval, list, paths.into_iter().filter(is_in_root).filter_map(stamp).collect())
+    })
 }
 
 fn append<T: Serialize>(interval: &Interval, name: &str, list: Vec<T>) -> io::Result<()> {
@@ -70,6 +75,11 @@ fn read<T: DeserializeOwned>(interval: &Interval, name: &str) -> io::Result<Vec<
 /// How each file was at the snapshot.
 pub fn stamps(interval: &Interval) -> io::Result<Vec<(OsString, Stamp)>> {
     read(interval, STAMPS)
+}
+
+/// The same for those from which the ranks could read data.
+pub fn readable(interval: &Interval) -> io::Result<Vec<(OsString, Stamp)>> {
+    read(interval, READABLE)
 }
 
 /// Those that are no longer in place, but for what the job has changed itself.

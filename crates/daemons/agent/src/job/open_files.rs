@@ -15,7 +15,7 @@ impl LocalJob {
         snapshot: SnapshotId,
         files: InUse,
     ) -> Result<(), String> {
-        if files.all.is_empty() && files.named.is_empty() {
+        if files.all.is_empty() && files.named.is_empty() && files.readable.is_empty() {
             return Ok(());
         }
         let job = self.replica_when(|job| !job.snapshot(snapshot).is_some_and(Snapshot::is_frozen));

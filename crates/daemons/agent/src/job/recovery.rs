@@ -65,6 +65,8 @@ impl Capture {
                 used.named.extend(files.named.iter().cloned());
                 used.all.extend(files.open.iter().map(|file| file.path.clone()));
                 used.all.extend(files.mapped.iter().map(|file| file.path.clone()));
+                let data = files.mapped.iter().filter(|file| !file.is_code).map(|file| &file.path);
+                used.readable.extend(files.readable.iter().chain(data).cloned());
             }
             tie(&mut surveys);
             self.is_tied |= surveys.iter().any(|(_, survey)| !survey.companions.is_empty());

@@ -149,6 +149,9 @@ impl Descriptors {
                         Some((_, content)) => spared_bytes += this.stored(*content).len(),
                         None => descriptor.add_to(inventory, &path, this.locks.of(number))?,
                     }
+                    if purpose == Purpose::Snapshot && descriptor.reads() {
+                        inventory.add_readable(path.bytes())?;
+                    }
                     // This foresees what `choose` will need.
                     if purpose == Purpose::Snapshot && (spare.is_none() || descriptor.writes()) {
                         let needs_itself = descriptor.file_type == FileType::RegularFile

@@ -69,11 +69,31 @@ fn a_version_that_was_read_and_has_gone_again_outlasts_a_merge_in_two_records() 
 fn a_file_that_was_in_use_at_the_snapshot_counts_only_in_later_versions() {
     let mut job = Job::new(INPUTS);
     let in_use = [job.at("day").into()].into();
-    job.journal.note_open(job.timeline, SnapshotId(1), [].into(), in_use).unwrap();
+    job.journal.note_open(job.timeline, SnapshotId(1), [].into(), in_use, [].into()).unwrap();
     job.run("read line < day");
     job.outside("echo tuesday > day");
     job.run("read line < day");
     assert_eq!(job.journal.obstacles(SnapshotId(1)), [].into());
     job.outside("echo friday > day");
     assert!(job.roll_back(1).unwrap_err().contains("/day has been changed"));
+}
+
+#[test]
+fn a_file_that_was_readable_at_the_snapshot_counts_if_another_process_changes_it_in_place() {
+    let cases = [
+        ("true", "echo wednesday > day", true),
+        ("true", "sed -i s/mon/wednes/ day", false),
+        ("true", "cp day copy; ln day link; chmod 600 day; gzip -f day", false),
+        ("echo wednesday > day", "true", false),
+        ("ln day link; echo wednesday > link", "true", false),
+    ];
+    for (script, change, stops) in cases {
+        let mut job = Job::new(INPUTS);
+        let day = || [job.at("day").into()].into();
+        job.journal.note_open(job.timeline, SnapshotId(1), [].into(), day(), day()).unwrap();
+        job.run(script);
+        job.outside(change);
+        assert_eq!(job.journal.obstacles(SnapshotId(1)).len(), stops.into(), "{script}; {change}");
+        assert_eq!(job.roll_back(1).is_err_and(|it| it.contains("/day has been changed")), stops);
+    }
 }

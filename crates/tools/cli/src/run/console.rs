@@ -188,9 +188,10 @@ impl Console {
         let (mut reader, mut writer) = stream.messages();
         let OpenFiles { timeline, snapshot, files } = reader.expect().await?;
         let journal = Journal::new(&self.context.places);
-        let noted =
-            spawn_blocking(move || journal.note_open(timeline, snapshot, files.named, files.all))
-                .await?;
+        let noted = spawn_blocking(move || {
+            journal.note_open(timeline, snapshot, files.named, files.all, files.readable)
+        })
+        .await?;
         writer.send(&noted.map_err(|error| error.to_string())).await?;
         while reader.receive().await?.is_some() {}
         Ok(())
