@@ -187,7 +187,7 @@ impl causeway_watch::Observer for Observer {
 
     fn before(&mut self, thread: u32, call: &Call) {
         if self.shared.pid.load(Ordering::Relaxed) == 0
-            && matches!(call, Call::Execute(_) | Call::Disarm(_) | Call::Hidden(_))
+            && matches!(call, Call::Execute { .. } | Call::Disarm(_) | Call::Hidden(_))
         {
             return;
         }
@@ -201,9 +201,10 @@ impl causeway_watch::Observer for Observer {
                  job has had a snapshot or a move; run that before or after the job",
                 program.display()
             )),
-            Call::Execute(command) => {
+            Call::Execute { line, .. } => {
                 self.temporary.note_command(thread);
-                self.tell(Channel::Command, command)
+                self.obey(self.with_recorder(|it| it.before(Caller::Thread(thread), call)));
+                self.tell(Channel::Command, line)
             }
             Call::Contact(peer) if peer.is_below(&self.plan.state_directory) && !peer.is_below(&self.plan.state_directory.join(UNCOVERED)) => {}
             Call::Contact(peer) => self.tell(

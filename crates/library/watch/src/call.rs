@@ -22,8 +22,10 @@ pub enum Call {
     Name(Naming),
     /// Reads a file or asks about it. The path may hold links, and may begin in `/proc`.
     Look(PathBuf),
-    /// Opens a file in a way that lets it read what is there, or reads a link.
+    /// Opens a file in a way that lets it read what is there, reads a link, or enters or opens a directory.
     Read(Found),
+    /// Reads the names in a directory.
+    List(Found),
     /// Makes something under a name, unless the name is taken.
     Create(PathBuf),
     /// Opens the file of this name, and would make one if that were removed meanwhile.
@@ -47,8 +49,11 @@ pub enum Call {
         is_exclusive: bool,
         waits: bool,
     },
-    /// Runs this command line.
-    Execute(String),
+    /// Runs a command. There is no `program` if it is not found, or the watcher looks at no file.
+    Execute {
+        line: String,
+        program: Option<Found>,
+    },
     /// Opens a way to another process.
     Contact(Peer),
     /// Runs this program, which the filter keeps from the rights of its owner or group.

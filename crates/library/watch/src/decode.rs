@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use rustix::fs::{FileType, OFlags};
 use rustix::io::Errno;
@@ -64,8 +64,8 @@ impl Decoder {
         let look = looked_at.filter(|_| self.watched == Watched::Lookups).map(|it| it.path.clone());
         let looks_at_files = self.watched == Watched::Lookups;
         let flags = open_flags(thread, number, data.args);
-        let input = naming.as_ref().filter(|_| looks_at_files && flags.is_some_and(reads));
-        let reading = input.and_then(|naming| read(naming.path.clone()));
+        let input = naming.as_ref().filter(|_| looks_at_files);
+        let reading = input.and_then(|naming| read(number, flags, &naming.path));
         let may_open_pipe =
             flags.is_some_and(|flags| !flags.intersects(OFlags::PATH | OFlags::DIRECTORY));
         if let Some(naming) = naming.as_ref().filter(|_| may_open_pipe && looks_at_files) {
@@ -197,15 +197,19 @@ impl Decoder {
             libc::SYS_renameat2 => {
                 Ok(Call::of_rename(named(first, second)?, named(third, fourth)?, fifth as u32))
             }
-            libc::SYS_execve => execute(thread, thread.path(HERE, first)?, second),
-            libc::SYS_execveat => execute(thread, thread.path(first, second)?, third),
+            libc::SYS_execve => execute(thread, thread.path(HERE, first)?, second, self.watched),
+            libc::SYS_execveat => execute(thread, thread.path(first, second)?, third, self.watched),
             libc::SYS_stat
             | libc::SYS_lstat
             | libc::SYS_access
             | libc::SYS_readlink
             | libc::SYS_chdir => Ok(vec![Call::Look(thread.path(HERE, first)?)]),
-            // These are shown only so that the watcher can answer them.
-            libc::SYS_fstat | libc::SYS_getdents64 => Ok(Vec::new()),
+            libc::SYS_getdents64 => {
+                let directory = open_file().ok().filter(|it| it.kind() == FileType::Directory);
+                Ok(Vec::from_iter(directory.map(Call::List)))
+            }
+            // This is shown only so that the watcher can answer it.
+            libc::SYS_fstat => Ok(Vec::new()),
             // The other lookups all take a directory and a path.
             _ => Ok(vec![Call::Look(thread.path(first, second)?)]),
         }
@@ -342,21 +346,37 @@ fn open(path: PathBuf, flags: u64) -> Calls {
     Ok([emptying.unwrap_or(Call::Look(path))].into_iter().chain(reopening).collect())
 }
 
-fn read(path: PathBuf) -> Option<Call> {
-    Found::at(path).ok().filter(|file| file.kind() == FileType::RegularFile).map(Call::Read)
+/// What a call takes as input. A directory counts for the links that lead to it, which later calls do not name.
+fn read(number: libc::c_long, flags: Option<OFlags>, path: &Path) -> Option<Call> {
+    let (found, kinds): (_, &[_]) = match (number, flags) {
+        (libc::SYS_readlink | libc::SYS_readlinkat, _) => {
+            (Found::named(path.into()), &[FileType::Symlink])
+        }
+        (_, Some(flags)) if reads(flags) => {
+            (Found::at(path.into()), &[FileType::RegularFile, FileType::Directory])
+        }
+        (_, Some(flags)) if flags.intersects(OFlags::DIRECTORY | OFlags::PATH) => {
+            (Found::at(path.into()), &[FileType::Directory])
+        }
+        (libc::SYS_chdir, _) => (Found::at(path.into()), &[FileType::Directory]),
+        _ => return None,
+    };
+    found.ok().filter(|found| kinds.contains(&found.kind())).map(Call::Read)
 }
 
-fn execute(thread: Thread, program: PathBuf, arguments: u64) -> Calls {
+fn execute(thread: Thread, path: PathBuf, arguments: u64, watched: Watched) -> Calls {
     let argument = |place: u64| {
         let address = thread.words(arguments + 8 * place, 1).ok()?[0];
         Some(thread.text(address).ok()?.to_string_lossy().into_owned())
     };
     let words: Vec<_> = (0..ARGUMENTS_SHOWN_MAX).map_while(argument).collect();
-    let privileged = Found::at(program.clone()).ok().filter(Found::grants_rights);
+    let program = Found::at(path.clone()).ok();
+    let privileged = program.clone().filter(Found::grants_rights);
+    let program = program.filter(|_| watched == Watched::Lookups);
     let disarming = privileged.map(|file| Call::Disarm(file.name().unwrap_or(file.path)));
-    Ok([Call::Look(program)]
+    Ok([Call::Look(path)]
         .into_iter()
         .chain(disarming)
-        .chain([Call::Execute(words.join(" "))])
+        .chain([Call::Execute { line: words.join(" "), program }])
         .collect())
 }

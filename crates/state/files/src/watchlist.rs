@@ -189,10 +189,11 @@ impl LeaseGuard {
             Call::Link { file, .. } | Call::Edit(file, _) => vec![touch(file, true)],
             Call::Name(_)
             | Call::Read(_)
+            | Call::List(_)
             | Call::Reopen(_)
             | Call::Lock { .. }
             | Call::Disarm(_)
-            | Call::Execute(_)
+            | Call::Execute { .. }
             | Call::Contact(_) => Vec::new(),
             Call::Hidden(_) => list.change_of_all(),
         };

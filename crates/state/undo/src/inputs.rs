@@ -17,9 +17,9 @@ use crate::disk::{self, in_parallel};
 use crate::identity::hash;
 use crate::interval::Interval;
 use crate::ledger::stamp_of;
-use crate::open_files;
 use crate::record::{Key, NameId};
 use crate::rollback::Rollback;
+use crate::{listings, open_files};
 
 /// A larger file is known only by its [`Stamp`].
 const HASHED_BYTES_MAX: u64 = 1 << 20;
@@ -114,8 +114,6 @@ pub fn on_the_way_to(file: &Found) -> Vec<Found> {
     if file.kind() == FileType::RegularFile {
         inputs.extend(Found::named(name).ok().filter(has_bytes));
     }
-    // A job's directory may be the root.
-    inputs.retain(|it| !["/proc", "/sys"].iter().any(|top| it.path.starts_with(top)));
     inputs
 }
 
@@ -155,6 +153,10 @@ pub fn changed(rollbacks: &[Rollback]) -> io::Result<Vec<String>> {
     let inputs = pasts.iter().flat_map(|past| &past.inputs);
     let inputs = Vec::from_iter(inputs.filter(|(name, _)| is_untouched(name)));
     let check = |&(name, versions): &(&PathBuf, &Vec<Version>)| {
+        if listings::is_newcomer(name, &pasts) {
+            let cause = "which the job has read, came from another process after it had listed the directory";
+            return Ok(Some(format!("{}, {cause}", name.display())));
+        }
         let now = disk::look(name)?;
         let is_found = |version: &Version, now: &Found| {
             let inode = version.stamp.inode;

@@ -22,6 +22,7 @@ mod journal;
 mod keeping;
 mod ledger;
 mod link_record;
+mod listings;
 mod locks;
 mod open_files;
 mod page;

@@ -12,6 +12,7 @@ use crate::inputs::{self, Version};
 use crate::interval::Interval;
 use crate::keeping::Annexes;
 use crate::ledger::Trust;
+use crate::listings::Listing;
 use crate::present::Present;
 use crate::record::{Key, NameId, Shape, Was};
 
@@ -29,6 +30,8 @@ pub struct Past {
     attributes: HashMap<Key, Attributes>,
     /// What the job has read under each name.
     pub inputs: BTreeMap<PathBuf, Vec<Version>>,
+    /// By directory.
+    pub listings: HashMap<NameId, Listing>,
     pub account: Account,
     pub is_disturbed: bool,
 }
@@ -152,6 +155,13 @@ impl Past {
         for (version, name) in read_inputs(interval, &keys)? {
             self.inputs.entry(name).or_default().push(version);
         }
+        let listed = keys.iter().filter_map(|key| match key {
+            Key::Listing(id) if !self.listings.contains_key(id) => Some(*id),
+            _ => None,
+        });
+        let listing = |&id: &NameId| Ok((id, interval.read(Key::Listing(id))?.0));
+        let listings = in_parallel(&Vec::from_iter(listed), listing)?;
+        self.listings.extend(listings);
         let named = Vec::from_iter(keys.into_iter().filter(|key| matches!(key, Key::Name(_))));
         in_parallel(&named, |&key| interval.read(key))
     }

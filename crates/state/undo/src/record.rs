@@ -43,6 +43,8 @@ pub enum Key {
     Input(NameId),
     /// One that differs from that.
     OtherInput(NameId),
+    /// The first [`Listing`](crate::listings::Listing) of a directory.
+    Listing(NameId),
     /// One writer's [`Ledger`](crate::ledger::Ledger).
     Ledger(u64),
 }
@@ -69,6 +71,7 @@ impl Key {
             ("name", &[hash]) => Self::Name(NameId(hash)),
             ("input", &[hash]) => Self::Input(NameId(hash)),
             ("other", &[hash]) => Self::OtherInput(NameId(hash)),
+            ("listing", &[hash]) => Self::Listing(NameId(hash)),
             ("ledger", &[writer]) => Self::Ledger(writer as u64),
             _ => return None,
         })
@@ -86,6 +89,7 @@ impl fmt::Display for Key {
             Self::Name(NameId(hash)) => write!(f, "name-{hash:x}"),
             Self::Input(NameId(hash)) => write!(f, "input-{hash:x}"),
             Self::OtherInput(NameId(hash)) => write!(f, "other-{hash:x}"),
+            Self::Listing(NameId(hash)) => write!(f, "listing-{hash:x}"),
             Self::Ledger(writer) => write!(f, "ledger-{writer:x}"),
         }
     }

@@ -14,6 +14,7 @@ use crate::disk::{self, Entry};
 use crate::inputs::{self, Noted};
 use crate::interval::Interval;
 use crate::ledger::WriterId;
+use crate::listings;
 use crate::page::{Page, Source};
 use crate::places::Places;
 use crate::recorder::{Caller, Refusal};
@@ -129,7 +130,7 @@ impl Writer {
     }
 
     pub fn before(&mut self, caller: Caller, call: &Call) -> Result<(), Refusal> {
-        if !matches!(call, Call::Name(_) | Call::Look(_) | Call::Read(_)) {
+        if !matches!(call, Call::Name(_) | Call::Look(_) | Call::Read(_) | Call::List(_)) {
             self.pages().for_each(|page| page.settle_ended_namings(caller));
         }
         loop {
@@ -149,12 +150,15 @@ impl Writer {
         match call {
             Call::Name(_)
             | Call::Look(_)
-            | Call::Execute(_)
+            | Call::Execute { program: None, .. }
             | Call::Contact(_)
             | Call::Disarm(_) => Ok(()),
             // An abandoned timeline takes no more locks.
             Call::Lock { .. } => self.read_notices(),
-            Call::Read(file) => self.before_reading(file),
+            Call::Read(file) | Call::Execute { program: Some(file), .. } => {
+                self.before_reading(file)
+            }
+            Call::List(directory) => self.before_listing(directory),
             Call::Hidden(cause) => Err(Refusal::Irreversible(cause.clone())),
             Call::Create(name) | Call::Reopen(name) => self.before_making(caller, name, None),
             Call::Remove(name) => match Holding::of(name)? {
@@ -236,21 +240,36 @@ impl Writer {
         Ok(())
     }
 
-    /// This needs no ledger, so the loss of a writer that only reads takes nothing from the trust in them.
-    fn before_reading(&mut self, file: &Found) -> Result<(), Refusal> {
+    /// Inputs need no ledger, so the loss of a writer that only reads takes nothing from the trust in them.
+    fn interval_for_inputs(&mut self) -> Result<Option<Interval>, Refusal> {
         match self.read_notices() {
             // What an old timeline reads has no effect.
-            Err(Refusal::Fenced) => return Ok(()),
-            outcome => outcome?,
+            Err(Refusal::Fenced) => Ok(None),
+            outcome => outcome.map(|()| self.shelves.iter().find_map(Shelf::interval)),
         }
-        let interval = self.shelves.iter().find_map(Shelf::interval);
+    }
+
+    fn may_be_input(&self, name: &Path) -> bool {
+        let places = &self.places;
+        let is_apart = places.exempts(name) || places.is_private(name) || name.iter().any(is_store);
+        // A job's directory may be the root.
+        let is_kernels = ["/proc", "/sys"].iter().any(|top| name.starts_with(top));
+        places.is_in_root(name) && !is_apart && !is_kernels
+    }
+
+    fn before_listing(&mut self, directory: &Found) -> Result<(), Refusal> {
+        let name = directory.name().ok().filter(|name| self.may_be_input(name));
+        let Some(name) = name else { return Ok(()) };
+        let Some(interval) = self.interval_for_inputs()? else { return Ok(()) };
+        listings::note(&interval, directory, &name).map_err(irreversible(&name))
+    }
+
+    fn before_reading(&mut self, file: &Found) -> Result<(), Refusal> {
+        let interval = self.interval_for_inputs()?;
         let Some(interval) = interval.filter(|_| !self.inputs.has(file)) else { return Ok(()) };
         for input in inputs::on_the_way_to(file) {
-            let (name, places) = (&input.path, &self.places);
-            let is_apart =
-                places.exempts(name) || places.is_private(name) || name.iter().any(is_store);
-            if places.is_in_root(name) && !is_apart {
-                inputs::note(&interval, &input).map_err(irreversible(name))?;
+            if self.may_be_input(&input.path) {
+                inputs::note(&interval, &input).map_err(irreversible(&input.path))?;
             }
         }
         self.inputs.add(file);

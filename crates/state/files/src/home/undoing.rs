@@ -235,6 +235,7 @@ fn changes(
         }
         Request::Open { target, flags, .. } if is_reading(flags) => vec![Call::Read(find(target)?)],
         Request::ReadLink(target) => vec![Call::Read(find(target)?)],
+        Request::List { target, position: 0 } => vec![Call::List(find(target)?)],
         Request::Alter { target, mode, group, size, .. } => {
             let other =
                 if mode.is_some() || group.is_some() { Edit::Attributes } else { Edit::Times };

@@ -5,7 +5,7 @@ use causeway_wire::SnapshotId;
 use crate::job::Job;
 
 const INPUTS: &str = "echo monday > day; seq 400000 > large; mkdir 1 2; echo 1 > 1/f; echo 2 > 2/f; \
-    ln -s 1 current; touch STOP";
+    ln -s 1 current; touch STOP; cp /bin/true tool";
 
 #[test]
 fn an_input_that_another_process_has_changed_stops_a_rollback_across_the_change() {
@@ -16,6 +16,10 @@ fn an_input_that_another_process_has_changed_stops_a_rollback_across_the_change(
         ("head -1 large", "echo 1 >> large", "large"),
         ("cat current/f", "ln -sfT 2 current", "current"),
         ("cat current/../current/f", "rm 1/f", "1/f"),
+        ("cd current; cat f", "ln -sfT 2 current", "current"),
+        ("cat $(realpath current/f)", "ln -sfT 2 current", "current"),
+        ("exec 3<current", "ln -sfT 2 current", "current"),
+        ("./tool", "cp /bin/false tool", "tool"),
     ];
     for (reading, change, name) in cases {
         let mut job = Job::new(INPUTS);
@@ -95,5 +99,28 @@ fn a_file_that_was_readable_at_the_snapshot_counts_if_another_process_changes_it
         job.outside(change);
         assert_eq!(job.journal.obstacles(SnapshotId(1)).len(), stops.into(), "{script}; {change}");
         assert_eq!(job.roll_back(1).is_err_and(|it| it.contains("/day has been changed")), stops);
+    }
+}
+
+#[test]
+fn a_file_that_came_after_a_listing_counts_if_the_job_has_read_it() {
+    let cases = [
+        ("ls 1", "mv day 1/g", "cat 1/g", true),
+        ("ls", "mkdir 3; echo 3 > 3/f", "ls . 3; cat 3/f", true),
+        ("ls . 1", "cp day 1/g; cp -al 1 3; touch GO", "ls . 1; cat 1/f GO", false),
+        ("ls 2", "cp day 1/g", "ls 1; cat 1/g", false),
+        ("ls . 1", "true", "cp day 1/g; mv 2 3; cp day h; cat 1/g 3/f h; rm h", false),
+    ];
+    for (listing, change, reading, stops) in cases {
+        let mut job = Job::new(INPUTS);
+        assert_eq!(job.run(&format!("({listing}) > /dev/null")), []);
+        job.outside(change);
+        job.mark(2);
+        assert_eq!(job.run(&format!("({reading}) > /dev/null")), []);
+        job.mark(3);
+        assert_eq!(job.journal.obstacles(SnapshotId(2)), [].into(), "{reading}");
+        job.journal.keep_only(&[SnapshotId(1), SnapshotId(3)].into()).unwrap();
+        assert_eq!(job.journal.obstacles(SnapshotId(1)).len(), usize::from(stops), "{reading}");
+        assert_eq!(job.roll_back(1).is_err_and(|it| it.contains("had listed")), stops);
     }
 }
