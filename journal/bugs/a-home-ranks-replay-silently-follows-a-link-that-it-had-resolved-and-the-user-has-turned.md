@@ -1,6 +1,6 @@
 # A home rank's replay silently follows a link that it had resolved and the user has turned
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-home-ranks-replay-silently-follows-a-link-that-it-had-resolved-and-the-user-has-turned`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -12,3 +12,8 @@
 - The tester's idea for a fix: note the links on the way for those calls too.
 - Regression: no. The release is wrong too.
 - Found by: the clients tester (a model)
+
+The cause is as read. `readlink`, `chdir` and an open of a directory now note the links on their way, as an open of a file does. Each costs the keeper one more `statx`.
+A `stat` or a write through a link notes nothing at home.
+
+Other test: three cases of `an_input_that_another_process_has_changed_stops_a_rollback_across_the_change`.

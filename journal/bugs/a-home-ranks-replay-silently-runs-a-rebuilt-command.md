@@ -1,6 +1,6 @@
 # A home rank's replay silently runs a rebuilt command
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-home-ranks-replay-silently-runs-a-rebuilt-command`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
@@ -12,3 +12,8 @@
 - The tester's idea for a fix: note the program, and the links to it, as an input.
 - Regression: no. The release is wrong too.
 - Found by: the clients tester (a model)
+
+The cause is as read. A command's program, and the links to it, are now noted as an input. The keeper's own start of a rank is not, so the model may still be rebuilt.
+That was tried with a move home, two rebuilds and two lost nodes.
+
+Other test: a case of `an_input_that_another_process_has_changed_stops_a_rollback_across_the_change`.

@@ -1,6 +1,6 @@
 # A replay silently reads new forcing through a file that was open at the snapshot
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/replay-silently-reads-new-forcing-through-a-file-that-was-open-at-the-snapshot`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
@@ -12,3 +12,20 @@
 - The tester's idea for a fix: `open_files::note` has a stamp for each open or mapped file. Treat a changed stamp on the same inode, where the job did not write, as a changed input. A namelist that is open and never read again would want the offset or a read to count.
 - Regression: no. The release is wrong too.
 - Found by: the clients tester (a model)
+
+The cause is as read, and a small input was on no list at all, since the image holds it. A stopped rank now lists each file that it can read. Its node adds those that are mapped and hold no code,
+and the console stamps them. If the same inode has another size or time and the job has not changed it, that is an obstacle: `run` says so, a new snapshot follows, and a rollback across it stops with the name.
+A file that was replaced, as by `sed -i` or a linker, is not affected.
+
+Other test: `a_file_that_was_readable_at_the_snapshot_counts_if_another_process_changes_it_in_place`.
+
+It costs the console one look for each such file in a snapshot and in an audit. A namelist that is left open and edited in place counts too, so a node that is lost in the seconds before the new snapshot ends the job.
+
+| Option | Verdict |
+|---|---|
+| Give the replay the image's copy | Wrong for the reads that came after the change |
+| Pass over a descriptor that is at the file's end | A guess: `pread` and a rewind read on |
+| Watch reads | Each would wake the keeper, and a mapping has none |
+| Hash small files, so that `touch` does not count | Up to 1 MiB to read for each open output of each rank, at each snapshot |
+
+What is left: a change between the stop and the console's stamp, a moment after the ranks run again. And the lists do not outlast a rollback, so they do not guard a second one to the same snapshot.
