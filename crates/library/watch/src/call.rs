@@ -4,6 +4,7 @@ pub(crate) mod contact;
 pub(crate) mod locking;
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 
@@ -42,10 +43,10 @@ pub enum Call {
         to: PathBuf,
     },
     Edit(Found, Edit),
-    /// Asks for a lock: by `fcntl` if it `is_record`, and otherwise by `flock`.
+    /// Asks for a lock: by `fcntl` if it is for `records`, which are bytes, and otherwise by `flock`.
     Lock {
         file: Found,
-        is_record: bool,
+        records: Option<RangeInclusive<u64>>,
         is_exclusive: bool,
         waits: bool,
     },

@@ -137,7 +137,7 @@ impl Decoder {
             }
             libc::SYS_flock => Ok(Vec::from_iter(locking::of_flock(open_file()?, second as i32))),
             libc::SYS_fcntl => {
-                Ok(Vec::from_iter(locking::of_fcntl(thread, open_file()?, second as i32, third)?))
+                locking::of_fcntl(thread, open_file()?, [first, second, third]).map(Vec::from_iter)
             }
             libc::SYS_ioctl => edit(open_file()?, Edit::Write { offset: 0, length: u64::MAX }),
             libc::SYS_truncate => Ok(Vec::from_iter(cut(file(HERE, first, 0)?, second))),

@@ -4,27 +4,27 @@
 //! under the file's name would cut off whoever else has it open. So the replay waits, or is told why not.
 //! See `journal/locks-of-lost-nodes.md`.
 
+mod claimant;
 mod claims;
 mod held;
 mod left;
+mod probe;
 
-use std::io;
-use std::path::{Path, PathBuf};
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
 
-use causeway_wire::Timeline;
 use serde::{Deserialize, Serialize};
 
 pub use self::claims::{Claims, Snag};
 pub use self::left::{follow_names, in_the_way};
-use crate::link_record;
-use crate::store::Store;
 
 /// A timeline's claims are in a directory of the first store, which has this and its number for a name.
 pub const LOCKS_PREFIX: &str = "locks-";
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct LockKind {
-    is_record: bool,
+    /// The bytes of a lock by `fcntl`. One by `flock` has none.
+    records: Option<RangeInclusive<u64>>,
     is_exclusive: bool,
 }
 
@@ -33,22 +33,24 @@ struct FileLock {
     name: PathBuf,
     inode: u64,
     kind: LockKind,
+    /// Another had it exclusively when it was asked for, so whoever has it now is most likely not the asker.
+    was_taken: bool,
+}
+
+impl FileLock {
+    fn conflicts_with(&self, other: &Self) -> bool {
+        let overlaps = match (&self.kind.records, &other.kind.records) {
+            (Some(one), Some(other)) => one.start() <= other.end() && other.start() <= one.end(),
+            (one, other) => one == other,
+        };
+        self.inode == other.inode && overlaps && (self.kind.is_exclusive || other.kind.is_exclusive)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
 struct Claim {
     inode: u64,
     kind: LockKind,
-    host: String,
-}
-
-fn directory(store: &Store, timeline: Timeline) -> PathBuf {
-    store.directory.join(format!("{LOCKS_PREFIX}{}", timeline.0))
-}
-
-/// Returns the record's path.
-fn write_claim(directory: &Path, lock: &FileLock, host: String) -> io::Result<PathBuf> {
-    let record = directory.join(format!("{:016x}", rand::random::<u64>()));
-    let claim = Claim { inode: lock.inode, kind: lock.kind, host };
-    link_record::write(&record, &claim, &lock.name).map(|()| record)
+    was_taken: bool,
+    by: claimant::Signature,
 }

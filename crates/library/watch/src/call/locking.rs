@@ -1,5 +1,7 @@
 //! Calls that ask for a lock. One that gives a lock up has no effect to show.
 
+use std::ops::RangeInclusive;
+
 use crate::call::{Call, Found};
 use crate::thread::{Thread, Unread};
 
@@ -10,20 +12,37 @@ pub const LOCK_COMMANDS: [i32; 4] =
 pub fn of_flock(file: Found, operation: i32) -> Option<Call> {
     let mode = operation & !libc::LOCK_NB;
     let (is_exclusive, waits) = (mode == libc::LOCK_EX, mode == operation);
-    let call = Call::Lock { file, is_record: false, is_exclusive, waits };
+    let call = Call::Lock { file, records: None, is_exclusive, waits };
     (is_exclusive || mode == libc::LOCK_SH).then_some(call)
 }
 
-/// The `struct flock` at `address` begins with its type.
 pub fn of_fcntl(
     thread: Thread,
     file: Found,
-    command: i32,
-    address: u64,
+    [descriptor, command, address]: [u64; 3],
 ) -> Result<Option<Call>, Unread> {
-    let mode = i32::from(thread.words(address, 1)?[0] as i16);
+    // A `struct flock` has its type and origin in the first word.
+    let words = thread.words(address, 3)?;
+    let mode = i32::from(words[0] as i16);
+    let origin = match i32::from((words[0] >> 16) as i16) {
+        libc::SEEK_CUR => thread.opening(descriptor)?.position,
+        libc::SEEK_END => file.stat.stx_size,
+        _ => 0,
+    };
+    let records = bytes_of(origin as i64, words[1] as i64, words[2] as i64);
     let is_exclusive = mode == libc::F_WRLCK;
-    let waits = matches!(command, libc::F_SETLKW | libc::F_OFD_SETLKW);
-    let call = Call::Lock { file, is_record: true, is_exclusive, waits };
-    Ok((is_exclusive || mode == libc::F_RDLCK).then_some(call))
+    let is_request = records.is_some() && (is_exclusive || mode == libc::F_RDLCK);
+    let waits = matches!(command as i32, libc::F_SETLKW | libc::F_OFD_SETLKW);
+    Ok(is_request.then_some(Call::Lock { file, records, is_exclusive, waits }))
+}
+
+/// Nothing, if the kernel will refuse these numbers.
+fn bytes_of(origin: i64, offset: i64, length: i64) -> Option<RangeInclusive<u64>> {
+    let start = origin.checked_add(offset)?;
+    let (first, last) = match length {
+        0 => (start, i64::MAX),
+        1.. => (start, start.checked_add(length - 1)?),
+        _ => (start.checked_add(length)?, start - 1),
+    };
+    (first >= 0).then_some(first as u64..=last as u64)
 }

@@ -262,11 +262,14 @@ fn changes(
         | &Request::AwaitRecords { handle, lock, .. }
             if !matches!(lock, Lock::None) =>
         {
-            let is_record =
-                !matches!(request, Request::Lock { records: None, .. } | Request::Queue { .. });
+            let records = match request {
+                Request::Lock { records: Some(records), .. }
+                | Request::AwaitRecords { records, .. } => Some(records.bytes.clone()),
+                _ => None,
+            };
             let is_exclusive = matches!(lock, Lock::Exclusive);
             let waits = !matches!(request, Request::Lock { .. });
-            vec![Call::Lock { file: find(&Target::Open(handle))?, is_record, is_exclusive, waits }]
+            vec![Call::Lock { file: find(&Target::Open(handle))?, records, is_exclusive, waits }]
         }
         // A new request that changes files must be added above.
         _ => Vec::new(),

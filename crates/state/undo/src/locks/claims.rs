@@ -13,9 +13,11 @@ use std::time::{Duration, Instant};
 use causeway_watch::{Call, Found};
 use causeway_wire::Timeline;
 
+use super::claimant::Claimant;
 use super::held::held_locks;
 use super::left::{self, LeftLock};
-use super::{FileLock, LockKind, directory, write_claim};
+use super::probe::has_lock;
+use super::{FileLock, LockKind};
 use crate::disk::tolerate;
 use crate::places::Places;
 use crate::recorder::{Caller, TICK};
@@ -31,7 +33,7 @@ const PERIOD_PER_REVIEW: u32 = 100;
 pub enum Snag {
     /// No rollback may pass over it.
     Unrecorded(String),
-    /// It will wait for a lost node.
+    /// It may have to wait for a lost node, in the call or by trying again.
     Waits(String),
     /// It would fail for a lost node's sake, so the job must end.
     Fails(String),
@@ -46,18 +48,19 @@ struct Shared {
     store: Option<Store>,
     state: Mutex<State>,
     wake: Condvar,
-    /// The shared locks that the last rollback has found still held.
+    /// What the last rollback has found still locked, and has not waited for.
     left: OnceLock<Vec<LeftLock>>,
 }
 
 #[derive(Default)]
 struct State {
+    claimant: Option<Claimant>,
     records: HashMap<FileLock, PathBuf>,
     /// Calls that are not known to have returned, each with the descriptor that it names.
     open: HashMap<Caller, (FileLock, PathBuf)>,
     /// What was asked for since the present review began, which may therefore miss it.
     fresh: HashSet<FileLock>,
-    told: HashSet<FileLock>,
+    told: HashSet<PathBuf>,
     is_review_due: bool,
     has_reviewer: bool,
     has_ended: bool,
@@ -81,10 +84,13 @@ impl Claims {
     }
 
     pub fn before(&self, caller: Caller, call: &Call) -> Result<(), Snag> {
-        let &Call::Lock { ref file, is_record, is_exclusive, waits } = call else { return Ok(()) };
-        let Some(lock) = self.0.lock_on(file, LockKind { is_record, is_exclusive }) else {
+        let &Call::Lock { ref file, ref records, is_exclusive, waits } = call else {
             return Ok(());
         };
+        let kind = LockKind { records: records.clone(), is_exclusive };
+        let Some(mut lock) = self.0.lock_on(file, kind) else { return Ok(()) };
+        lock.was_taken =
+            is_exclusive && self.0.open_store().is_some() && has_lock(file, &lock.kind);
         let unrecorded = |error| {
             let name = lock.name.display();
             Snag::Unrecorded(format!("its lock on {name} could not be recorded: {error}"))
@@ -96,15 +102,22 @@ impl Claims {
             self.wake_reviewer(&mut state);
         }
         drop(state);
-        match self.0.rival(&lock).map_err(unrecorded)? {
-            Some(left) if !waits => Err(Snag::Fails(format!(
-                "a rank would be refused {left}; switch that node off, and start the job again"
-            ))),
-            Some(left) if self.0.state().told.insert(lock.clone()) => {
-                Err(Snag::Waits(format!("a rank waits for {left}")))
+        for left in self.0.rivals(&lock).map_err(unrecorded)? {
+            // A program that was refused before the rollback can be refused after it.
+            let fails = !waits && !left.lock.was_taken;
+            let is_news = fails || !self.0.state().told.contains(&lock.name);
+            if !is_news || !stays_held(left).map_err(unrecorded)? {
+                continue;
             }
-            _ => claimed.map_err(unrecorded),
+            if fails {
+                return Err(Snag::Fails(format!(
+                    "a rank would be refused {left}; switch that node off, and start the job again"
+                )));
+            }
+            self.0.state().told.insert(lock.name.clone());
+            return Err(Snag::Waits(format!("a rank waits for {left}")));
         }
+        claimed.map_err(unrecorded)
     }
 
     /// The caller's last call has returned.
@@ -141,8 +154,18 @@ impl Drop for Claims {
         let mut state = self.0.state();
         state.has_ended = true;
         state.records.drain().for_each(|(_, record)| _ = std::fs::remove_file(record));
+        state.claimant = None;
         self.0.wake.notify_one();
     }
+}
+
+/// What the first try meets may be another writer's try, which then withdraws the claim.
+fn stays_held(left: &LeftLock) -> io::Result<bool> {
+    if !left.is_held()? {
+        return Ok(false);
+    }
+    thread::sleep(TICK);
+    left.is_held()
 }
 
 impl Shared {
@@ -156,48 +179,37 @@ impl Shared {
         let places = &self.places;
         let is_apart =
             places.exempts(&name) || places.is_private(&name) || name.iter().any(is_store);
-        (!is_apart).then_some(FileLock { name, inode: file.stat.stx_ino, kind })
+        (!is_apart).then_some(FileLock { name, inode: file.stat.stx_ino, kind, was_taken: false })
+    }
+
+    /// A job has a notice from its first snapshot to its end.
+    fn open_store(&self) -> Option<&Store> {
+        self.store.as_ref().filter(|store| store.notice_path().exists())
     }
 
     fn claim(&self, state: &mut State, lock: &FileLock) -> io::Result<()> {
-        let is_wanted = !state.has_ended && !state.records.contains_key(lock);
-        // A job has a notice from its first snapshot to its end.
-        let has_notice = |store: &&Store| is_wanted && store.notice_path().exists();
-        let Some(store) = self.store.as_ref().filter(has_notice) else { return Ok(()) };
-        let directory = directory(store, self.timeline);
-        let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
-        let record = write_claim(&directory, lock, host.clone()).or_else(|_| {
-            tolerate(io::ErrorKind::AlreadyExists, std::fs::create_dir(&directory))?;
-            write_claim(&directory, lock, host)
-        })?;
-        state.records.insert(lock.clone(), record);
+        if state.has_ended || state.records.contains_key(lock) {
+            return Ok(());
+        }
+        let Some(store) = self.open_store() else { return Ok(()) };
+        let claimant = match &mut state.claimant {
+            Some(claimant) => claimant,
+            none => none.insert(Claimant::new(store, self.timeline)?),
+        };
+        state.records.insert(lock.clone(), claimant.claim(lock)?);
         Ok(())
     }
 
-    /// A shared lock of an earlier timeline's that keeps this one from being taken.
-    fn rival(&self, lock: &FileLock) -> io::Result<Option<&LeftLock>> {
-        let may_have_one = lock.kind.is_exclusive && self.timeline.0 > 0;
-        let Some(store) = self.store.as_ref().filter(|_| may_have_one) else { return Ok(None) };
-        if self.left.get().is_none() {
+    /// The claims of earlier timelines that would keep this lock from being taken.
+    fn rivals(&self, lock: &FileLock) -> io::Result<Vec<&LeftLock>> {
+        if let Some(store) = &self.store
+            && self.timeline.0 > 0
+            && self.left.get().is_none()
+        {
             let _ = self.left.set(left::read(store, self.timeline)?);
         }
-        for left in self.known_rivals(lock) {
-            // What the first try meets may be another writer's try, which then withdraws the claim.
-            if left.is_held()? {
-                thread::sleep(TICK);
-                if left.is_held()? {
-                    return Ok(Some(left));
-                }
-            }
-        }
-        Ok(None)
-    }
-
-    fn known_rivals(&self, lock: &FileLock) -> impl Iterator<Item = &LeftLock> + use<'_> {
-        let kind = LockKind { is_exclusive: false, ..lock.kind };
-        let rival = lock.kind.is_exclusive.then_some((lock.inode, kind));
         let left = self.left.get().into_iter().flatten();
-        left.filter(move |it| Some((it.lock.inode, it.lock.kind)) == rival)
+        Ok(left.filter(|left| left.lock.conflicts_with(lock)).collect())
     }
 
     fn keep_reviewing(&self) {
@@ -229,7 +241,8 @@ impl Shared {
         let held = held_locks().into_iter().filter_map(|(file, kind)| self.lock_on(&file, kind));
         let held: HashSet<_> = held.collect();
         // A call that has waited, and got its lock, shows that they have gone.
-        held.iter().flat_map(|lock| self.known_rivals(lock)).for_each(|left| _ = left.withdraw());
+        let outlived = held.iter().flat_map(|lock| self.rivals(lock).unwrap_or_default());
+        outlived.for_each(|left| _ = left.withdraw());
         let state = &mut *self.state();
         // If this fails, the claims under a renamed file's old name are better than none.
         if held.iter().chain(&asked).try_for_each(|lock| self.claim(state, lock)).is_err() {

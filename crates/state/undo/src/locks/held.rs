@@ -17,10 +17,14 @@ fn text(file: &Path) -> String {
 
 /// Reads a line such as `lock: 1: FLOCK ADVISORY WRITE 7 fe:01:9 0 EOF`.
 fn parse(line: &str) -> Option<LockKind> {
-    let mut words = line.strip_prefix("lock:")?.split_whitespace();
-    let (class, mode) = (words.nth(1)?, words.nth(1)?);
-    let is_record = matches!(class, "POSIX" | "OFDLCK");
-    (is_record || class == "FLOCK").then_some(LockKind { is_record, is_exclusive: mode == "WRITE" })
+    let words: Vec<_> = line.strip_prefix("lock:")?.split_whitespace().collect();
+    let [_, class, _, mode, .., first, last] = words[..] else { return None };
+    let records = match class {
+        "POSIX" | "OFDLCK" => Some(first.parse().ok()?..=last.parse().unwrap_or(i64::MAX as u64)),
+        "FLOCK" => None,
+        _ => return None,
+    };
+    Some(LockKind { records, is_exclusive: mode == "WRITE" })
 }
 
 /// It takes a look at each descriptor, since a lock goes wherever its opening is passed.

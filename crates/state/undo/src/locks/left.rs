@@ -2,16 +2,14 @@
 
 use std::collections::HashMap;
 use std::fmt;
-use std::fs::{File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
 use causeway_wire::Timeline;
-use rustix::fs::FileType;
-use rustix::io::Errno;
-use rustix::process::{FlockType, fcntl_getlk};
 
-use super::{Claim, FileLock, LOCKS_PREFIX, write_claim};
+use super::claimant::{CLAIMANT_PREFIX, Signature};
+use super::probe::has_lock;
+use super::{Claim, FileLock, LOCKS_PREFIX};
 use crate::disk::{self, Entry, tolerate};
 use crate::link_record;
 use crate::past::Past;
@@ -20,14 +18,15 @@ use crate::store::Store;
 
 pub(super) struct LeftLock {
     pub lock: FileLock,
-    host: String,
+    by: Signature,
     record: PathBuf,
 }
 
 impl fmt::Display for LeftLock {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (name, host) = (self.lock.name.display(), &self.host);
-        write!(f, "the lock on {name}, which the job had on {host} before the rollback")
+        let (name, host) = (self.lock.name.display(), &self.by.host);
+        let had = if self.lock.was_taken { "may have got" } else { "had" };
+        write!(f, "the lock on {name}, which the job {had} on {host} before the rollback")
     }
 }
 
@@ -40,10 +39,15 @@ pub(super) fn read(store: &Store, timeline: Timeline) -> io::Result<Vec<LeftLock
             continue;
         }
         for entry in store.directory.join(name).read_dir()? {
-            let record = entry?.path();
+            let entry = entry?;
+            if entry.file_name().as_encoded_bytes().starts_with(CLAIMANT_PREFIX.as_bytes()) {
+                continue;
+            }
+            let record = entry.path();
             match link_record::read(&record) {
-                Ok((Claim { inode, kind, host }, name)) => {
-                    left.push(LeftLock { lock: FileLock { name, inode, kind }, host, record })
+                Ok((Claim { inode, kind, was_taken, by }, name)) => {
+                    let lock = FileLock { name, inode, kind, was_taken };
+                    left.push(LeftLock { lock, by, record })
                 }
                 // It has been withdrawn, or was never finished, and its lock not taken.
                 Err(error) if is_no_record(&error) => {}
@@ -64,40 +68,28 @@ impl LeftLock {
         if disk::look(&self.record)?.is_none() {
             return Ok(false);
         }
-        let is_held = is_locked(&self.lock);
+        let is_held = (self.is_needed() || self.is_claimant_there()?) && self.is_locked();
         if is_held { Ok(true) } else { self.withdraw().map(|()| false) }
     }
 
     pub fn withdraw(&self) -> io::Result<()> {
         tolerate(io::ErrorKind::NotFound, std::fs::remove_file(&self.record))
     }
-}
 
-/// Whether that file is under its name, with a lock that may be this one. What cannot be opened, or locked
-/// at all, is in nobody's way.
-fn is_locked(&FileLock { ref name, inode, kind }: &FileLock) -> bool {
-    let Ok(Some((entry, found))) = Entry::taken(name) else { return false };
-    let is_lockable = matches!(found.kind(), FileType::RegularFile | FileType::Directory);
-    let is_refused = |writes| {
-        let file = File::options().read(true).write(writes).open(&entry.path)?;
-        if kind.is_record {
-            let rival = if kind.is_exclusive { FlockType::ReadLock } else { FlockType::WriteLock };
-            return Ok(fcntl_getlk(&file, &rival.into())?.is_some());
-        }
-        match if kind.is_exclusive { file.try_lock_shared() } else { file.try_lock() } {
-            Ok(()) => Ok(false),
-            Err(TryLockError::WouldBlock) => Ok(true),
-            Err(TryLockError::Error(error)) => Err(error),
-        }
-    };
-    // NFS gives an exclusive lock only to a writer.
-    let as_writer = |error: io::Error| match Errno::from_io_error(&error) {
-        Some(Errno::BADF) => is_refused(true),
-        _ => Err(error),
-    };
-    found.stat.stx_ino == inode
-        && is_lockable
-        && is_refused(false).or_else(as_writer).unwrap_or(false)
+    /// The job had the file to itself, and so must its replay, whoever has the lock now.
+    fn is_needed(&self) -> bool {
+        self.lock.kind.is_exclusive && !self.lock.was_taken
+    }
+
+    fn is_claimant_there(&self) -> io::Result<bool> {
+        self.by.keeps_locks(disk::parent(&self.record))
+    }
+
+    /// Whether that file is under its name, with a lock that may be this one.
+    fn is_locked(&self) -> bool {
+        let Ok(Some((_entry, file))) = Entry::taken(&self.lock.name) else { return false };
+        file.stat.stx_ino == self.lock.inode && has_lock(&file, &self.lock.kind)
+    }
 }
 
 /// Claims each lock under the names too that a rollback is about to give back to its file.
@@ -106,21 +98,24 @@ pub fn follow_names(store: &Store, timeline: Timeline, past: &Past) -> io::Resul
     for (name, was) in past.names.iter().filter(|(_, was)| **was != Was::Absent) {
         names.entry(was.inode().unwrap_or_default()).or_default().push(name);
     }
-    for LeftLock { lock, host, record } in read(store, timeline)? {
+    for LeftLock { lock, by, record } in read(store, timeline)? {
         for &name in names.get(&lock.inode).into_iter().flatten().filter(|it| **it != lock.name) {
-            let renamed = FileLock { name: name.into(), ..lock };
-            write_claim(disk::parent(&record), &renamed, host.clone())?;
+            by.claim(disk::parent(&record), &FileLock { name: name.into(), ..lock.clone() })?;
         }
     }
     Ok(())
 }
 
-/// The exclusive locks that are left, in words. A shared one hinders only a writer, who may never come.
+/// The locks that the replay must wait for, in words, each with what to do. A shared one hinders only a writer, who
+/// may never come.
 pub fn in_the_way(store: &Store, timeline: Timeline) -> io::Result<Vec<String>> {
     let mut held = Vec::new();
     for left in read(store, timeline)? {
-        if left.is_held()? && left.lock.kind.is_exclusive {
-            held.push(left.to_string());
+        if left.is_held()? && left.is_needed() {
+            held.push(match left.is_claimant_there()? {
+                true => format!("{left}; resume that node, or switch it off"),
+                false => format!("{left}; another process seems to have it now"),
+            });
         }
     }
     Ok(held)

@@ -1,6 +1,7 @@
 //! The locks of a writer that has not ended.
 
 use std::fs::File;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use causeway_undo::{Caller, Claims, Snag};
@@ -16,7 +17,7 @@ fn ask(
     waits: bool,
 ) -> Result<(), Snag> {
     let file = Found::at(job.at(name)).unwrap();
-    claims.before(Caller::Own(0), &Call::Lock { file, is_record: false, is_exclusive, waits })
+    claims.before(Caller::Own(0), &Call::Lock { file, records: None, is_exclusive, waits })
 }
 
 fn lock(job: &Job, claims: &Claims, name: &str, is_exclusive: bool) -> File {
@@ -48,7 +49,8 @@ fn an_exclusive_lock_is_in_the_way_under_its_old_name_until_it_goes_and_a_new_fi
 fn a_lock_that_was_released_leaves_no_claim() {
     let job = Job::new(SETUP);
     let claims = Claims::new(job.places.clone(), job.timeline);
-    let count = || job.at(&job.places.store).join("locks-0").read_dir().unwrap().count();
+    let entries = || job.at(&job.places.store).join("locks-0").read_dir().unwrap().flatten();
+    let count = || entries().filter(|entry| entry.path().is_symlink()).count();
     let _kept = lock(&job, &claims, "a", true);
     (0..100).for_each(|_| drop(lock(&job, &claims, "b", true)));
     let began = Instant::now();
@@ -73,5 +75,22 @@ fn a_shared_lock_hinders_only_a_writer() {
     assert!(matches!(ask(&job, &replay, "b", true, false), Err(Snag::Fails(_))));
     assert!(matches!(ask(&job, &replay, "b", true, true), Err(Snag::Waits(_))));
     drop(file);
+    assert_eq!(ask(&job, &replay, "b", true, false), Ok(()));
+}
+
+#[test]
+fn another_readers_lock_is_not_taken_for_that_of_a_writer_that_has_died() {
+    let mut job = Job::new(SETUP);
+    let lost = Claims::new(job.places.clone(), job.timeline);
+    let _reader = lock(&job, &lost, "b", false);
+    // A death leaves the files, and no lock on them.
+    let claims = job.at(&job.places.store).join("locks-0").display().to_string();
+    job.roll_back(1).unwrap();
+    let shell =
+        |line: String| assert!(Command::new("sh").args(["-c", &line]).status().unwrap().success());
+    shell(format!("cp -a {claims} {claims}.left"));
+    drop(lost);
+    shell(format!("mv -T {claims}.left {claims}"));
+    let replay = Claims::new(job.places.clone(), job.timeline);
     assert_eq!(ask(&job, &replay, "b", true, false), Ok(()));
 }

@@ -423,10 +423,7 @@ impl Protector {
                 return Ok(());
             }
             for lock in locks.into_iter().filter(|lock| told.insert(lock.clone())) {
-                self.warn(format!(
-                    "the rollback waits for {lock}; resume that node, or switch it off"
-                ))
-                .await;
+                self.warn(format!("the rollback waits for {lock}")).await;
             }
             sleep(RETRY_DELAY).await;
         }
