@@ -1,6 +1,6 @@
 # Two clouds that reach different relays of home cannot talk through home, and the job stands still
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/two-clouds-on-different-home-relays-cannot-talk-through-home`
 - Rank: 3 (model-labelled)
 - Kind: hang
@@ -12,3 +12,11 @@
 - The tester's idea for a fix: let a home relay offer a cloud that a sibling reaches directly, one step worse than `Indirect`, and count the extra hop as a detour so that nothing can loop.
 - Found by: the core tester (a model)
 - Regression: no. Release 0.4.0 and 3256a69 have it.
+
+## The fix
+
+- Cause: as the tester read. Home's relays also sent each other no adverts, and took from each other only packets for home.
+- Fix: they exchange adverts. One that has no link to a cloud hands its packets to one that has. Such a path ranks below every other, so it carries nothing while a shorter one exists. A relay never offers it back to a sibling, and passes no such packet from sibling to sibling.
+- Not taken: counting the hop as a detour. That would use up the detour which the packet may need among the far cloud's relays.
+- Cost: adverts have one more grade, within protocol version 5. The hop between the two relays has no credit, so a full queue there drops packets, as on any path through home.
+- Tests: also `only_home_passes_traffic_between_domains`.

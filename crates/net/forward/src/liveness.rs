@@ -21,6 +21,8 @@ const LONG_MIN: Duration = Duration::from_millis(150);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Health {
     Down,
+    /// A path to a cloud on which one of home's relays hands over to another, for want of a link.
+    Roundabout,
     /// Late. Used only where there is nothing better.
     Suspect,
     /// A path between two clouds that passes through home.

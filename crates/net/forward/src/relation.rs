@@ -48,6 +48,11 @@ impl Relation {
         self == Relation::Uplink || self == Relation::Wide && peer.domain() == DomainId::HOME
     }
 
+    /// Whether the two ends tell each other which clouds they reach, and carry each other's packets there.
+    pub(crate) fn shares_links(self, own: HostId) -> bool {
+        self == Relation::Sibling && own.domain() == DomainId::HOME
+    }
+
     /// With `idle_ping`, this keeps the time to notice a cut under 5 s.
     pub(crate) fn down_after(self) -> Duration {
         Duration::from_millis(if self == Relation::Wide { 3500 } else { 3000 })
@@ -81,7 +86,7 @@ pub fn may_carry(own: HostId, peer: HostId, relation: Relation, header: &Header)
         Relation::Direct => source == peer && destination == own,
         Relation::Member => source == peer || may_pass_on,
         Relation::Uplink => destination == own,
-        Relation::Sibling => stays,
+        Relation::Sibling => stays || relation.shares_links(own),
         // Home holds the operator and the registrars, and may pass traffic between two clouds.
         Relation::Wide if peer.domain() == DomainId::HOME => {
             stays && source.domain() != own.domain()
@@ -158,5 +163,10 @@ mod tests {
         let (own, to) = (host(1, Role::Relay), host(1, Role::Agent));
         assert!(carries(own, host(0, Role::Relay), host(2, Role::Agent), to));
         assert!(!carries(own, host(2, Role::Relay), host(2, Role::Agent), host(0, Role::Agent)));
+        let takes_from_sibling = |domain| {
+            let sibling = HostId::new(DomainId(domain), Role::Relay, "other");
+            carries(host(domain, Role::Relay), sibling, to, host(2, Role::Agent))
+        };
+        assert!(takes_from_sibling(0) && !takes_from_sibling(1));
     }
 }

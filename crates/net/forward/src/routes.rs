@@ -15,7 +15,7 @@ use crate::relation::Relation;
 /// A link with this much queued is at its limit, and what needs no order spills over to the others.
 const SPILL_BYTES: usize = 4 * CHUNK_BYTES;
 
-/// What a relay can reach. It tells its members, and home's relays tell the clouds'.
+/// What a relay can reach. It tells its members, and home's relays tell all other relays.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Advert {
     /// Counts up, since adverts can pass each other when a link changes carrier.
@@ -164,7 +164,13 @@ fn best<'a>(hops: impl Iterator<Item = (&'a Hop, Health)>) -> Option<NextHops> {
 /// The health of the path to `domain` through the relay at the other end of `hop`.
 fn onward(hop: &Hop, domain: DomainId) -> Health {
     let advertised = hop.advert.domains.get(&domain).copied().unwrap_or(Health::Down);
-    let limit = if hop.relation == Relation::Wide { Health::Indirect } else { Health::Good };
+    let limit = match hop.relation {
+        Relation::Wide => Health::Indirect,
+        // Only its own link counts, or two siblings would keep each other's paths alive.
+        Relation::Sibling if advertised == Health::Roundabout => Health::Down,
+        Relation::Sibling => Health::Roundabout,
+        _ => Health::Good,
+    };
     advertised.min(hop.health).min(limit)
 }
 

@@ -84,7 +84,12 @@ impl Forwarder {
         if next.is_none_or(|next| self.hops[next].peer != header.destination) {
             self.tell_of_absence(from, header.destination, now);
         }
-        let Some(next) = next else {
+        // Until their adverts arrive, two siblings that have lost a cloud each count on the other.
+        let would_circle = |next: HopId| {
+            header.destination.domain() != self.own.domain()
+                && [from, next].iter().all(|&hop| self.hops[hop].relation == Relation::Sibling)
+        };
+        let Some(next) = next.filter(|&next| !would_circle(next)) else {
             self.counters.unroutable_packets += 1;
             return;
         };
@@ -141,7 +146,11 @@ impl Forwarder {
                     self.events.push_back(Event::Room);
                 }
             }
-            Signal::Advert(advert) if hop.relation.leads_up(hop.peer) => self.hear(id, advert),
+            Signal::Advert(advert)
+                if hop.relation.leads_up(hop.peer) || hop.relation.shares_links(self.own) =>
+            {
+                self.hear(id, advert);
+            }
             Signal::Presence { host, is_connected }
                 if matches!(hop.relation, Relation::Uplink | Relation::Wide) =>
             {
@@ -160,9 +169,11 @@ impl Forwarder {
         let is_disrupted = hop.has_advert() && advert.disruptions != hop.advert.disruptions;
         hop.advert = advert;
         // Home's troubles with other domains matter to a cloud only if it sends through home.
+        // Siblings that counted each other's would never stop.
         let relation = hop.relation;
+        let passes_home = |health: &Health| matches!(health, Health::Indirect | Health::Roundabout);
         let relies = relation == Relation::Uplink
-            || self.advert.domains.values().any(|health| *health == Health::Indirect);
+            || relation == Relation::Wide && self.advert.domains.values().any(passes_home);
         self.note_change(relation, is_disrupted && relies);
     }
 }

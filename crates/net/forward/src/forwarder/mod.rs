@@ -156,7 +156,8 @@ impl Forwarder {
 
     /// Tells the other end what this relay can reach, if that relies on it.
     pub fn advertise(&mut self, hop: HopId, now: Duration) {
-        if self.hops.get(hop).is_some_and(|hop| hop.relation.leads_down(self.own)) {
+        let relies = |it: Relation| it.leads_down(self.own) || it.shares_links(self.own);
+        if self.hops.get(hop).is_some_and(|hop| relies(hop.relation)) {
             self.signal(hop, Lane::Control, &Signal::Advert(self.advert.clone()), now);
         }
     }
