@@ -1,6 +1,6 @@
 # A cut of a few seconds fails a spawn into a cloud in which the job has no rank just then, and ends the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-short-cut-fails-a-spawn-into-a-cloud-that-holds-no-rank`
 - Rank: 2 (model-labelled)
 - Kind: crash
@@ -12,3 +12,11 @@
 - The tester's idea for a fix: wait, at least for `SPAWN_DEADLINE`, or without limit for a domain that has answered during the job's life.
 - Found by: the core tester (a model)
 - Regression: no. Release 0.4.0 and 3256a69 have it.
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: the spawn waits until the cloud has been silent for 120 s. The time counts from the cloud's last answer, or from the leader's start, and not from the request. So a cloud that has long been off fails each spawn at once.
+- Not taken: waiting without limit for a cloud that has ever answered. One that is switched off would hang the job.
+- Cost: a spawn into a cloud that has just been switched off fails up to 120 s later. A longer cut still fails it.
+- Tests: also the scenarios in `spawns::` of the membership crate.

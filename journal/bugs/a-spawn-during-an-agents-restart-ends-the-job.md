@@ -1,6 +1,6 @@
 # A spawn that meets an agent's restart is refused at once, and ends the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-spawn-during-an-agents-restart-ends-the-job`
 - Rank: 2 (model-labelled)
 - Kind: crash
@@ -12,3 +12,10 @@
 - The tester's idea for a fix: return `Ok(None)` while there is no candidate and the domain has a silent node, or `lists_all_nodes` is false.
 - Found by: the core tester (a model)
 - Regression: no. Release 0.4.0 and 3256a69 have it.
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: a spawn with no candidate waits while the domain's relays may not list all nodes yet, or an undrained node there has been silent for under 120 s.
+- Cost: a spawn into a cloud whose nodes have just been switched off fails up to 120 s later, and the job's other spawns wait behind it.
+- What remains (read): a new leader does not know which nodes its predecessor saw, so it waits only 4 s for an agent that is down during the change.

@@ -1,6 +1,6 @@
 # A spot notice, or `drain`, makes the next spawn fail, and so ends the job that it was to save
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-spot-notice-fails-a-spawn-and-ends-the-job`
 - Rank: 2 (model-labelled)
 - Kind: crash
@@ -12,3 +12,10 @@
 - The tester's idea for a fix: let a spawn with no `domain` key go home when its parent's domain has no open node (waiting for the move would also do, if the move can be refused without leaving the spawn stuck). Only refuse when no node can come.
 - Found by: the core tester (a model)
 - Regression: no. Release 0.4.0 and 3256a69 have it.
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: if the parent's node is drained and its domain has no other for the job, children with no `domain` key start at home.
+- Not taken: waiting for the move, which may be refused, and would leave the spawn stuck.
+- What remains (read): a spawn that names the drained cloud fails at once, with the cause. So does this one if the job began only in clouds and has no rank at home yet, since it [may not spawn there](cloud-rank-spawns-a-shell-at-home.md).

@@ -63,6 +63,9 @@ pub const CONSOLE_SUSPECT: Duration = Duration::from_secs(3);
 /// How long spawned ranks have to reach `MPI_Init`, not counting cuts.
 pub const SPAWN_DEADLINE: Duration = Duration::from_secs(120);
 
+/// A spawn takes a node, or a domain that the job does not use, for switched off after this much silence.
+pub const SPAWN_PATIENCE: Duration = Duration::from_secs(120);
+
 /// Notices when the process that calls it was paused: what it did not hear then proves nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Vigil {

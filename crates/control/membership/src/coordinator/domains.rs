@@ -213,7 +213,12 @@ impl Domains {
 
     /// A domain is neither live nor cut off while a new leader has not had time to hear it.
     pub fn is_cut_off(&self, domain: DomainId, vigil: &Vigil) -> bool {
-        vigil.watched(self.answered.get(&domain).copied().unwrap_or_default()) > DOMAIN_SILENCE
+        self.silence(domain, vigil) > DOMAIN_SILENCE
+    }
+
+    /// How long the leader has listened in vain for a domain.
+    pub fn silence(&self, domain: DomainId, vigil: &Vigil) -> Duration {
+        vigil.watched(self.answered.get(&domain).copied().unwrap_or_default())
     }
 
     pub fn cut(&self, domains: &BTreeSet<DomainId>, vigil: &Vigil) -> Option<Cut> {
@@ -259,6 +264,17 @@ impl Domains {
         let unlisted =
             self.unlisted.range(span(domain)).map(|(&id, (node, _))| (id, node.name.as_str()));
         listed.map(|node| (node.id, node.name.as_str())).chain(unlisted)
+    }
+
+    /// A domain's nodes that do not answer, but were listed less than `age` ago.
+    pub fn lately_silent(
+        &self,
+        domain: DomainId,
+        age: Duration,
+        now: Duration,
+    ) -> impl Iterator<Item = NodeId> {
+        let lately = self.unlisted.range(span(domain)).filter(move |(_, (_, at))| now < *at + age);
+        lately.map(|(&node, _)| node).filter(move |&node| self.node(node, now).is_none())
     }
 
     pub fn host_names(&self, domain: DomainId) -> BTreeSet<&str> {

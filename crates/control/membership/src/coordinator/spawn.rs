@@ -8,32 +8,47 @@ use causeway_wire::{Change, DomainId, MemberId, NodeId, ProgramId, Seat, codec};
 
 use super::Coordinator;
 use super::ballot::Ballot;
-use crate::timing::SPAWN_DEADLINE;
+use crate::timing::{SPAWN_DEADLINE, SPAWN_PATIENCE};
 use crate::{Event, Finding, Job, Life, MEMBERS_MAX, Misfit, NodeEntry, Resize, Spawn, Token};
 
 impl Coordinator {
     /// Requests wait their turn in the reports, also through a cut.
     pub(super) fn next_spawn(&self, job: &Job, ballot: &Ballot) -> Option<Event> {
-        let (parent, home, request) = ballot.findings().find_map(|(domain, finding)| {
+        let (parent, node, request) = ballot.findings().find_map(|(domain, finding)| {
             let Finding::Spawn(parent, bytes) = finding else { return None };
             let request: SpawnRequest = codec::decode(bytes).ok()?;
-            let is_own = job.map().seat(*parent)?.node.domain() == domain;
-            (is_own && job.spawned(*parent, request.serial).is_none())
-                .then_some((*parent, domain, request))
+            let node = job.map().seat(*parent)?.node;
+            (node.domain() == domain && job.spawned(*parent, request.serial).is_none())
+                .then_some((*parent, node, request))
         })?;
         if job.attempt().is_some() || job.stands_still() || job.life() != Life::Running {
             return None;
         }
         let serial = request.serial;
-        self.begin_spawn(job, parent, home, request)
+        self.begin_spawn(job, parent, self.default_domain(job, node), request)
             .unwrap_or_else(|reason| Some(Event::RefuseSpawn { parent, serial, reason }))
     }
 
+    /// Children start in their parent's domain, unless a drain is about to send the parent home.
+    fn default_domain(&self, job: &Job, parent: NodeId) -> DomainId {
+        let is_closed = self.usable(job, parent.domain()).next().is_none();
+        if is_closed && self.drain_of(parent).is_some() { DomainId::HOME } else { parent.domain() }
+    }
+
+    /// Whether a node that could be offered may be missing only for the moment.
+    fn awaits_node(&self, domain: DomainId) -> bool {
+        let now = self.vigil.now();
+        let is_open = |node| self.drain_of(node).is_none() && !self.has_drained_itself(node);
+        !self.domains.lists_all_nodes(domain, now)
+            || self.domains.lately_silent(domain, SPAWN_PATIENCE, now).any(is_open)
+    }
+
+    /// Gives nothing while the spawn must wait. A refusal ends most programs.
     fn begin_spawn(
         &self,
         job: &Job,
         parent: MemberId,
-        home: DomainId,
+        default: DomainId,
         request: SpawnRequest,
     ) -> Result<Option<Event>, String> {
         let count: usize = request.parts.iter().map(|part| part.count as usize).sum();
@@ -48,7 +63,8 @@ impl Coordinator {
         }
         let (mut seats, mut nodes) = (Vec::new(), BTreeMap::new());
         for (part, program) in request.parts.iter().zip(job.program_count() as u32..) {
-            let domain = part.domain.as_deref().map_or(Ok(home), |name| self.domain_named(name))?;
+            let domain =
+                part.domain.as_deref().map_or(Ok(default), |name| self.domain_named(name))?;
             // A program that names a cloud offers its nodes, as `causeway join` does.
             let candidates = match part.domain.is_some() && domain != DomainId::HOME {
                 true => self.open_nodes(domain),
@@ -56,8 +72,11 @@ impl Coordinator {
             };
             if !self.domains.is_live(domain, self.vigil.now()) {
                 let cut = self.domains.cut(&[domain].into(), &self.vigil);
-                let hopeless = cut.filter(|_| !job.domains().contains(&domain));
+                let is_off = self.domains.silence(domain, &self.vigil) > SPAWN_PATIENCE;
+                let hopeless = cut.filter(|_| is_off && !job.domains().contains(&domain));
                 return hopeless.map_or(Ok(None), |cut| Err(self.describe_cut(cut)));
+            } else if candidates.is_empty() && part.count > 0 && self.awaits_node(domain) {
+                return Ok(None);
             }
             for _ in 0..part.count {
                 let load = |id| loads.get(&id).copied().unwrap_or(0);

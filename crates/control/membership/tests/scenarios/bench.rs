@@ -12,7 +12,7 @@ use causeway_membership::{
     Aggregator, Coordinator, CopyId, Exit, Facts, Incarnation, Job, NodeInfo, Order, Process,
     Record, Registry, Settings, Token, review,
 };
-use causeway_wire::local::{RankState, Stage};
+use causeway_wire::local::{RankState, SpawnRequest, Stage};
 use causeway_wire::{
     AttemptId, DomainId, HostId, JobId, JobSpec, MemberId, NodeId, Program, ProgramId,
     RankSettings, Role, Seat, WorldId,
@@ -75,6 +75,8 @@ pub struct Bench {
     pub replies: BTreeMap<Token, Reply>,
     /// The stage of each node's one rank, if it has called `MPI_Init`, and its exit.
     pub ranks: [(Option<Stage>, Option<Exit>); 2],
+    /// What the rank at home asks for.
+    pub spawns: Vec<SpawnRequest>,
     pub registry: Registry,
     /// What the leader has sent into a cut.
     delayed: Vec<Order>,
@@ -100,6 +102,7 @@ impl Bench {
             console_speaks: true,
             replies: BTreeMap::new(),
             ranks: [0, 1].map(|_| (Some(Stage::Running), None)),
+            spawns: Vec::new(),
             registry,
             delayed: Vec::new(),
         };
@@ -205,7 +208,7 @@ impl Bench {
             stopped_for: None,
             exit: exit.clone(),
             has_input: false,
-            spawns: Vec::new(),
+            spawns: if domain == 0 { self.spawns.clone() } else { Vec::new() },
         };
         let NodeInfo { id: node, incarnation, .. } = node(domain);
         let review = review(

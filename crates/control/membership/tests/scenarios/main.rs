@@ -7,4 +7,5 @@ mod fuzz;
 mod life;
 mod nodes;
 mod requests;
+mod spawns;
 mod switching;
