@@ -458,7 +458,7 @@ impl Job {
 
     /// The holders that the resize in progress lets go: those that it releases, and those outside home
     /// that it has emptied. A cloud's node is never rented for its images alone.
-    pub(crate) fn departing_holders(&self) -> BTreeSet<NodeId> {
+    pub fn departing_holders(&self) -> BTreeSet<NodeId> {
         let released = self.attempt.iter().flat_map(|attempt| &attempt.resize.release);
         let released: BTreeSet<_> = released.collect();
         let mut holders: BTreeSet<_> =

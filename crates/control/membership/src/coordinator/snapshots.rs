@@ -1,6 +1,6 @@
 //! When a job's next snapshot is taken, who holds it, and its steps.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -113,10 +113,21 @@ impl Schedule {
     pub fn is_due(&self, job: &Job, now: Duration) -> bool {
         let period = match job.snapshot_policy() {
             SnapshotPolicy::Every(period) if job.snapshot_trouble().is_none() => period,
+            _ if job.snapshot_trouble().is_none() && holds_vacant_cloud(job) => PERIOD_MIN,
             _ => self.last.1,
         };
         job.takes_snapshots() && (!job.has_tried_snapshot() || now >= self.last.0 + period)
     }
+}
+
+/// Whether the newest snapshot has images in a cloud whose ranks have all finished since.
+fn holds_vacant_cloud(job: &Job) -> bool {
+    let Some(snapshot) = job.safe_snapshot().filter(|at| at.epoch < job.epoch()) else {
+        return false;
+    };
+    let mut clouds = BTreeSet::from_iter(snapshot.holders().map(NodeId::domain));
+    clouds.remove(&DomainId::HOME);
+    clouds.into_iter().any(|cloud| job.map().seats().iter().all(|at| at.node.domain() != cloud))
 }
 
 fn sending(job: &Job) -> Option<&Snapshot> {

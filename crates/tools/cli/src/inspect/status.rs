@@ -8,7 +8,7 @@ use causeway_membership::{
 };
 use causeway_membership_driver::Client;
 use causeway_mesh::{Cluster, LinkStatistics};
-use causeway_wire::HostId;
+use causeway_wire::{DomainId, HostId};
 use serde::Serialize;
 
 use super::waits::{self, RankWait};
@@ -112,6 +112,8 @@ pub struct Snapshots {
     /// The one that the loss of a node would go back to, and the one that outlives a whole cloud.
     pub safe: Option<u32>,
     pub at_home: Option<u32>,
+    /// The cloud nodes that the job holds for them, and that have none of its ranks.
+    pub held_nodes: Vec<String>,
     /// Why the last one failed.
     pub trouble: Option<String>,
     pub rolling_back: bool,
@@ -273,7 +275,10 @@ impl JobStatus {
 impl Snapshots {
     fn of(job: &Job) -> Self {
         let at_home = job.home_copy();
+        let held = job.departing_holders().into_iter().filter(|at| at.domain() != DomainId::HOME);
+        let held = NodeList::new(held.map(|node| (node, job.node_name(node).to_owned())));
         Self {
+            held_nodes: held.names().into_iter().map(String::from).collect(),
             safe: job.safe_snapshot().map(|snapshot| snapshot.id.0),
             at_home: at_home.map(|snapshot| snapshot.id.0),
             trouble: job.snapshot_trouble().map(String::from),

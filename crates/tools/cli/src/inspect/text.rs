@@ -152,8 +152,13 @@ fn protection(snapshots: &Snapshots) -> impl Iterator<Item = String> {
         Some(at_home) => format!("snapshot {safe} is safe, and home has snapshot {at_home}"),
         None => format!("snapshot {safe} is safe, but home has none"),
     });
+    let held = snapshots.held_nodes.split_first().map(|(first, rest)| match rest.len() {
+        0 => format!("it holds {first} for a snapshot; `shrink` releases it"),
+        more => format!("it holds {first} and {more} more for a snapshot; `shrink` releases them"),
+    });
     state
         .into_iter()
+        .chain(held)
         .chain(snapshots.trouble.iter().map(|cause| format!("its last snapshot failed: {cause}")))
 }
 
