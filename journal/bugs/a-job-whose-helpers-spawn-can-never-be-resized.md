@@ -1,6 +1,6 @@
 # If a job's spawned helpers spawn too, every join and leave stops the job until its deadline and is refused
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-job-whose-helpers-spawn-can-never-be-resized`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
@@ -12,3 +12,10 @@
 - The tester's idea for a fix: give way to any member's spawn. The first world must then owe the turn although none of its ranks spawned (`owes_turn` is set only in the caller), so put that in the notice.
 - Found by: the core tester (a model)
 - Regression: no. Release 0.4.0 and 3256a69 have it.
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: a join or leave gives way to any member's spawn that has waited 2 s for the ranks to gather. The notice now names the request that was pushed aside, so every rank of the first world knows that it owes a turn, whoever spawned.
+- Not taken: giving way at once, or while joiners set up. A child that spawns often, and that nobody waits for, would then refuse every try.
+- Cost: such a job stands still for up to 2 s, and then for its joiners' set-up.

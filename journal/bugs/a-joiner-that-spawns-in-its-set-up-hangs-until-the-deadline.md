@@ -1,6 +1,6 @@
 # A joiner that spawns on MPI_COMM_SELF in its set-up hangs, and the join is refused at its deadline with no cause
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-joiner-that-spawns-in-its-set-up-hangs-until-the-deadline`
 - Rank: 3 (model-labelled)
 - Kind: hang
@@ -12,3 +12,9 @@
 - The tester's idea for a fix: fail the spawn of a rank that is not admitted, with the text of `check_admitted`.
 - Found by: the core tester (a model)
 - Regression: no. Release 0.4.0 and 3256a69 have it.
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: the spawn fails at once, and says that the rank must first be admitted. Under the default handler that ends the joiner, and the join is refused.
+- Not taken: letting it spawn. A spawn cannot pass a join that is being staged.

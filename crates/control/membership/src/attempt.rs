@@ -77,6 +77,11 @@ impl Attempt {
         self.spawn.is_none() && !matches!(self.resize.change, Change::Move(_))
     }
 
+    /// Whether it waits only for that.
+    pub(crate) fn is_gathering(&self) -> bool {
+        self.needs_barrier() && matches!(self.phase, Phase::Preparing(_))
+    }
+
     /// A word for messages: move, join, leave or spawn.
     pub fn kind(&self) -> &'static str {
         match self.resize.change {

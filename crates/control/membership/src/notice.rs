@@ -4,7 +4,7 @@ use causeway_wire::local::{MoveWarning, Notice, Offer, Origin, ToRank};
 use causeway_wire::{Change, Epoch, MemberId, RankMap, Seat, WorldId};
 
 use crate::planted::{Bug, planted};
-use crate::{Attempt, Job, Phase};
+use crate::{Attempt, Job, Phase, Token, Verdict};
 
 impl Job {
     /// The messages that take a rank from the epoch that it has to the current one: its first map if
@@ -55,11 +55,18 @@ impl Job {
             sends: Some(self.spec.settings.sends),
             offer,
             is_resizing: self.undecided().is_some_and(Attempt::needs_barrier),
+            pushed_aside: self.pushed_aside().map(|token| token.0),
             moving: self.move_warning(),
             decided: self.decided(),
             drained: self.drained,
             dismissed,
         }
+    }
+
+    fn pushed_aside(&self) -> Option<Token> {
+        let (token, Verdict::Refused(reason)) = self.verdicts().last()? else { return None };
+        let has_had_turn = self.attempt().is_some_and(|it| it.needs_barrier() && it.is_decided());
+        (reason.ends_with(Attempt::GAVE_WAY) && !has_had_turn).then_some(*token)
     }
 
     fn move_warning(&self) -> Option<MoveWarning> {

@@ -382,7 +382,9 @@ impl Reviewer<'_> {
         );
         // One is begun at a time, and all of them together could be too much for a report.
         let has_one = self.findings.iter().any(|finding| matches!(finding, Finding::Spawn(..)));
-        if !has_one && job.attempt().is_none() {
+        // A join or leave may have to give way to one.
+        let is_heard = job.attempt().is_none_or(Attempt::is_gathering);
+        if !has_one && is_heard {
             self.findings.extend(open_spawn(job, process).map(|it| Finding::spawn(member, it)));
         }
     }

@@ -221,6 +221,8 @@ pub struct Notice {
     pub offer: Option<Offer>,
     /// A join or leave is undecided, and may still be staging.
     pub is_resizing: bool,
+    /// Names the job's last request, if a spawn pushed it aside and its next try is not decided.
+    pub pushed_aside: Option<u64>,
     /// A move that may be committed at any moment.
     pub moving: Option<MoveWarning>,
     /// Every attempt up to this one is decided.

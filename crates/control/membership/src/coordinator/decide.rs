@@ -22,6 +22,8 @@ const DIALLING_TIME: Duration = Duration::from_secs(3);
 const SNAPSHOT_WAIT_MAX: Duration = Duration::from_secs(5);
 /// How long spawns wait for a command that is planning a resize.
 const RESERVATION_TIME: Duration = Duration::from_secs(10);
+/// How long a spawned rank's spawn waits for the first world to gather, which may be waiting for it.
+const GATHERING_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// What the leader times for one job.
 #[derive(Debug)]
@@ -43,6 +45,8 @@ pub(super) struct AttemptTimers {
     pub since: Duration,
     /// Since when its next step has waited for a snapshot that cannot begin.
     held_since: Option<Duration>,
+    /// Since when a spawn has waited for the ranks to gather.
+    spawn_since: Option<Duration>,
     /// When each domain said that its ranks stood still, and that they ran again. Both words take
     /// the same path, so its delay cancels.
     stalls: BTreeMap<DomainId, (Duration, Option<Duration>)>,
@@ -64,9 +68,12 @@ impl Timers {
         self.attempt.take_if(|timers| attempt.is_none_or(|attempt| attempt.id != timers.id));
         let Some(attempt) = attempt else { return };
         self.reserved.take_if(|_| attempt.spawn.is_none());
-        let fresh =
-            AttemptTimers { id: attempt.id, since: now, held_since: None, stalls: BTreeMap::new() };
-        let stalls = &mut self.attempt.get_or_insert(fresh).stalls;
+        let (held_since, spawn_since, stalls) = Default::default();
+        let fresh = AttemptTimers { id: attempt.id, since: now, held_since, spawn_since, stalls };
+        let AttemptTimers { spawn_since, stalls, .. } = self.attempt.get_or_insert(fresh);
+        if ballot.findings().any(|(_, finding)| matches!(finding, Finding::Spawn(..))) {
+            spawn_since.get_or_insert(now);
+        }
         for (domain, _) in ballot.findings().filter(|(_, finding)| **finding == Finding::Stalled) {
             stalls.entry(domain).or_insert((now, None));
         }
@@ -222,7 +229,11 @@ impl Coordinator {
             return (!waits).then(|| Event::Abort(self.describe_cut(cut)));
         }
         let is_late = age > deadline;
-        let step = next_of_attempt(job, ballot, timers.stall());
+        let spawn_since = timers.attempt.as_ref().and_then(|at| at.spawn_since);
+        let gives_way = attempt.is_gathering()
+            && spawn_since.is_some_and(|since| self.vigil.watched(since) > GATHERING_WAIT_MAX);
+        let step = next_of_attempt(job, ballot, timers.stall())
+            .or_else(|| gives_way.then(|| Event::Abort(Attempt::GAVE_WAY.into())));
         step.and_then(|step| self.after_snapshot(job, ballot, timers.attempt.as_mut()?, step))
             .or_else(|| {
                 (is_late && !attempt.is_decided()).then(|| {

@@ -70,6 +70,8 @@ pub fn spawn(
 ) -> Result<Arc<Communicator>> {
     link(local, root, |introduce| {
         local.check_whole()?;
+        // A joiner has no seat from which to ask, whichever communicator it uses.
+        runtime::lock()?.parts().0.world.check_admitted()?;
         let parts =
             commands()?.into_iter().enumerate().map(|(number, command)| command.into_part(number));
         let parts = parts.collect::<Result<Vec<_>>>()?;
@@ -78,10 +80,7 @@ pub fn spawn(
         let turn = locked(&SPAWNING);
         let mut library = runtime::lock()?;
         let serial = library.endpoint().spawn(parts, codec::encode(&greeting));
-        let world = library.wait_on_membership(|membership, engine| {
-            membership.owes_turn |= engine.endpoint.notice().is_resizing;
-            engine.endpoint.spawned(serial)
-        });
+        let world = library.wait_on_membership(|_, engine| engine.endpoint.spawned(serial));
         let world = world.map_err(|cause| error!(Spawn, "{cause}"))?;
         let first = library.endpoint().map().and_then(|map| Some(map.world(world).next()?.member));
         drop((library, turn));

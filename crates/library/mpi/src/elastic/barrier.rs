@@ -71,13 +71,15 @@ pub(super) fn poll(
     is_at_head: impl FnOnce() -> bool,
     suits: impl Fn(Option<CallSite>) -> bool,
 ) -> Result<Option<Offer>> {
-    let stays = library.parts().0.owes_turn && library.unlocked(is_at_head);
-    library.parts().0.owes_turn &= !stays;
+    let pushed_aside = library.endpoint().notice().pushed_aside;
+    let owes_turn = pushed_aside.is_some() && pushed_aside != library.parts().0.held_for;
+    let stays = owes_turn && library.unlocked(is_at_head);
     let mut until = stays.then(|| now() + RETRY_WAIT);
     let mut is_held = false;
     loop {
         let notice = library.endpoint().notice();
         let (offer, is_resizing) = (notice.offer.clone(), notice.is_resizing);
+        let pushed_aside = notice.pushed_aside;
         // No spawn comes before this try, so its command makes no other.
         until.take_if(|_| is_held && is_resizing);
         let is_coming = is_resizing || until.is_some_and(|until| now() < until);
@@ -90,6 +92,10 @@ pub(super) fn poll(
         let again = offer.is_ok() && library.parts().0.agreed == VOTE_AGAIN;
         if std::mem::replace(&mut is_held, again) != again {
             library.endpoint().set_stage(if again { Stage::Held } else { Stage::Running });
+        }
+        // A rank that another holds owes no second turn.
+        if stays || again {
+            library.parts().0.held_for = pushed_aside;
         }
         if !again {
             return offer;

@@ -4,8 +4,8 @@
 //! that it sees, if the joiners wait at this call site. When all name the same one, all are inside
 //! this barrier, so each tells its agent and stays until the attempt is decided.
 //!
-//! **Spawns.** A join or leave gives way to a spawn, and is asked for again. So that it gets a turn, the
-//! rank that spawned has the vote repeated at the head of its next step, until that resize is offered.
+//! **Spawns.** A join or leave gives way to a spawn, and is asked for again. So that it gets a turn, a
+//! rank that learns of this has the vote repeated at the head of its next step, until that resize is offered.
 //!
 //! **Failure.** A death can interrupt a barrier that some ranks have already passed. So on each
 //! failure epoch the survivors find out, in the background, how far the furthest of them got. A rank
@@ -43,8 +43,8 @@ const VOTE_AGAIN: AttemptId = AttemptId(u32::MAX);
 pub(crate) struct Membership {
     pub world: Arc<Communicator>,
     pub names: names::Server,
-    /// A spawn of this rank's has pushed a join or leave aside.
-    pub owes_turn: bool,
+    /// The last request for whose next try this rank has held the world.
+    held_for: Option<u64>,
     world_id: WorldId,
     /// In the newest epoch. Ranks of spawned worlds follow it too, as their parents may leave.
     first_world_size: usize,
@@ -147,7 +147,7 @@ impl Membership {
         Self {
             world,
             names: names::Server::default(),
-            owes_turn: false,
+            held_for: None,
             world_id,
             first_world_size: endpoint.map().map_or(0, |map| map.world(FIRST_WORLD).count()),
             elastic: welcome.settings.elastic && world_id == FIRST_WORLD,
