@@ -111,32 +111,30 @@ type Birth = Option<(i64, u32)>;
 pub struct Place(pub RawFd, pub *const libc::c_char, pub libc::c_int);
 
 impl Place {
+    /// This is no look of the program's: a listing gives names that it may never use.
     fn birth(self) -> Birth {
-        let status = self.status().filter(|status| status.stx_mask & libc::STATX_BTIME != 0)?;
+        // SAFETY: `status` gives valid arguments.
+        let call = |it| unsafe { causeway_watch::unwatched(libc::SYS_statx, it) }.is_ok();
+        let status = self.status(call).filter(|status| status.stx_mask & libc::STATX_BTIME != 0)?;
         Some((status.stx_btime.tv_sec, status.stx_btime.tv_nsec))
     }
 
+    /// Only the watcher knows which links are the undo journal's.
     fn has_no_name(self) -> bool {
-        self.status().is_some_and(|file| file.stx_nlink == 0)
+        // SAFETY: `status` gives valid arguments.
+        let call = |[at, path, flags, wanted, into]: [usize; 5]| unsafe {
+            syscall!(libc::SYS_statx, at, path, flags, wanted, into).is_ok()
+        };
+        self.status(call).is_some_and(|file| file.stx_nlink == 0)
     }
 
-    fn status(self) -> Option<libc::statx> {
+    fn status(self, statx: impl FnOnce([usize; 5]) -> bool) -> Option<libc::statx> {
         let mut status = std::mem::MaybeUninit::<libc::statx>::zeroed();
         let flags = self.2 & !libc::AT_STATX_SYNC_TYPE | libc::AT_STATX_DONT_SYNC;
-        // SAFETY: the kernel checks the path, and writes only in `status`, for which zeros are valid too.
-        unsafe {
-            let (path, into) = (self.1, status.as_mut_ptr());
-            syscall!(
-                libc::SYS_statx,
-                self.0,
-                path,
-                flags,
-                libc::STATX_BTIME | libc::STATX_NLINK,
-                into
-            )
-            .ok()?;
-            Some(status.assume_init())
-        }
+        let (wanted, into) = (libc::STATX_BTIME | libc::STATX_NLINK, status.as_mut_ptr());
+        statx([self.0 as usize, self.1 as usize, flags as usize, wanted as usize, into as usize])
+            // SAFETY: the kernel checks the path, and writes only in `status`, for which zeros are valid too.
+            .then(|| unsafe { status.assume_init() })
     }
 
     fn named(path: &CStr) -> Self {

@@ -43,7 +43,10 @@ pub async fn has_let_go(thread: u32, inode: u64) -> bool {
 /// Whether this thread's rank has used a named pipe as its own, on whichever node. In doubt, it has not.
 pub async fn owns_pipe(thread: u32, path: PathBuf) -> bool {
     let lists = move |process| Ledger::of(process).map_or(Ok(false), |it| it.has_own_pipe(&path));
-    let look = move || any_below(keeper_of(thread)?, &lists);
+    // A keeper looks up a pipe that its rank is about to open.
+    let look = move || -> io::Result<_> {
+        Ok(is_ours(thread)? && any_below(thread, &lists)? || any_below(keeper_of(thread)?, &lists)?)
+    };
     matches!(tokio::task::spawn_blocking(look).await, Ok(Ok(true)))
 }
 
@@ -85,14 +88,17 @@ pub fn held_files(rank: u32) -> io::Result<Vec<Touch>> {
 /// The nearest ancestor that runs our own program. It adopts the rank's orphans, so all that could
 /// have inherited a descriptor are below it.
 fn keeper_of(mut process: u32) -> io::Result<u32> {
-    let identity = |link: &str| fs::metadata(link).map(|file| (file.dev(), file.ino()));
-    let ours = identity("/proc/self/exe")?;
     loop {
         process = ProcessStatus::read(process)?.number("PPid").ok_or(io::ErrorKind::InvalidData)?;
-        if identity(&format!("/proc/{process}/exe"))? == ours {
+        if is_ours(process)? {
             return Ok(process);
         }
     }
+}
+
+fn is_ours(process: u32) -> io::Result<bool> {
+    let identity = |link: &str| fs::metadata(link).map(|file| (file.dev(), file.ino()));
+    Ok(identity(&format!("/proc/{process}/exe"))? == identity("/proc/self/exe")?)
 }
 
 /// Asks about each descendant, until a pass meets no new one. A process may fork or be adopted during a pass.

@@ -89,11 +89,12 @@ impl Guard {
             true => self.inquire(call, (&root, name), need, writer)?,
             false => Vec::new(),
         };
-        if let Intent::RenameTo(new) | Intent::RenameToFree(new) = &call.intent
+        if let Intent::RenameTo(new) | Intent::RenameToFree(new) | Intent::ExchangeWith(new) =
+            &call.intent
             && need == Need::Content
-            && status.is_some_and(|status| status.is_dir())
+            && self.status(name).is_some_and(|status| status.is_dir())
         {
-            self.with_sharers(name, |this| this.before_renaming_directory(name, new));
+            self.with_sharers(name, |this| this.before_renaming_directory(name, new))?;
         }
         if need == Need::Listing {
             let is_needed = !added.is_empty() || self.has_foreign_names(name);

@@ -3,22 +3,22 @@
 //! It exists while any copy does. So it is made, copied and removed only under a claim, and removed on all their nodes.
 //! The keeper makes these calls itself, since it would not learn when the kernel had.
 
+use std::collections::HashSet;
 use std::fs::DirBuilder;
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use causeway_checkpoint::temporary::Deed;
 use causeway_watch::{Amendment, Naming, ProcessStatus};
 use rustix::fs::{Access, Mode};
 use rustix::io::Errno;
 
-use crate::Guard;
 use crate::agent::{Inquiry, Request};
 use crate::counted::PathHash;
 use crate::journal::identity;
 use crate::testimony::Sighting;
-use crate::{Removal, Testimony, Topic};
+use crate::{Guard, Objection, Removal, Testimony, Topic};
 
 impl Guard {
     /// What the nodes of the rank's kin have at this name, or in it.
@@ -140,14 +140,42 @@ impl Guard {
     }
 
     /// The copies of a directory that is renamed would keep its old name taken.
-    pub(super) fn before_renaming_directory(&mut self, old: &Path, new: &Path) {
+    pub(super) fn before_renaming_directory(
+        &mut self,
+        old: &Path,
+        new: &Path,
+    ) -> Result<(), Objection> {
+        if !self.ask_kin(old, false).may_have(PathHash::of(old)) {
+            return Ok(());
+        } else if self.has_parts_elsewhere(old) {
+            return Err(Objection::Stop(format!(
+                "it renamed {old:?}, part of which lies on another node since a move; \
+                 put that in the job's directory"
+            )));
+        }
         let (new, roots) = (self.resolve(new, false), &self.plan.directories);
         let may_succeed = roots.root_of(old) == roots.root_of(&new)
             && self.is_free(&new)
             && new.parent().is_some_and(|parent| parent.is_dir() && !parent.starts_with(old));
-        if may_succeed && self.ask_kin(old, false).may_have(PathHash::of(old)) {
+        if may_succeed {
             self.remove_elsewhere(old, true);
         }
+        Ok(())
+    }
+
+    /// Whether the rank's kin have more below the directory than copies of the directories that are here.
+    fn has_parts_elsewhere(&self, directory: &Path) -> bool {
+        let testimony = self.ask_kin(directory, true);
+        self.sweep_in(directory, &testimony);
+        let entries = directory.read_dir().into_iter().flatten().flatten().map(|it| it.path());
+        let mut inner: Vec<_> = entries.collect();
+        inner.retain(|it| self.status(it).is_some_and(|it| it.is_dir()) && self.is_visible(it));
+        let here = directory.ancestors().chain(inner.iter().map(PathBuf::as_path));
+        let here: HashSet<_> = here.map(PathHash::of).collect();
+        self.made_by_kin(&testimony).any(|it| !here.contains(&it.name))
+            || inner
+                .iter()
+                .any(|it| testimony.may_have(PathHash::of(it)) && self.has_parts_elsewhere(it))
     }
 
     /// Says whether any node of the rank's kin had the name.
