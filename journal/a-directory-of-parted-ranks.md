@@ -32,4 +32,4 @@ A removal waits while one of those ranks is being copied, since the image may al
 
 - With a former neighbour elsewhere, `mkdir` takes two round trips, and `rmdir` one, or three if there are copies. A rank on its first node pays none for a name that it reuses and no other has.
 - A removal that crosses a snapshot, or a move of the remover itself, may be missing from another rank's image. The name then comes back with that image.
-- A node that none of those ranks is on keeps its copies. A rank that arrives there, and did not leave them itself, finds them.
+- A node that none of those ranks is on keeps its copies, unless they began there. A rank that arrives there, and did not leave them itself, finds them.

@@ -1,6 +1,6 @@
 # A rank's own named pipe fails the job on a node that shares one of its directories
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/a-ranks-own-named-pipe-fails-the-job-on-a-node-that-shares-one-of-its-directories`
 - Rank: 3 (model-labelled)
 - Kind: a false failure of the job
@@ -12,3 +12,9 @@
 - The tester's idea for a fix: let `owns_pipe` start from the caller if that is a keeper.
 - Regression: no. The release ends with 1 too.
 - Found by: the clients tester (a model)
+
+## The fix
+
+The tester's cause was right. If the caller is a keeper, `owns_pipe` looks for the ledger below that one.
+
+- Cost: none.

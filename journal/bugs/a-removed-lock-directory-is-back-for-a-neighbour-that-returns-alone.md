@@ -1,6 +1,6 @@
 # A removed lock directory is back for a neighbour that returns alone
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-removed-lock-directory-is-back-for-a-neighbour-that-returns-alone`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer, and a hang for a program that waits for the lock
@@ -12,3 +12,12 @@
 - The tester's idea for a fix: sweep a directory as a file is swept, when the rank that left it no longer has it.
 - Regression: no. The release is wrong too.
 - Found by: the clients tester (a model)
+
+## The fix
+
+The tester's cause was right. For a directory that came with an image, the keeper also asks the ranks' first node, and removes the copy there. The rank's ticket admits it if the job has left that node.
+
+Sweeping the copy later, from what a node lacks, is [the design that failed](../a-directory-of-parted-ranks.md#the-first-design-which-failed).
+
+- Cost: removing or renaming such a directory takes up to three round trips to the first node, and waits through a cut.
+- Left: a copy on any other node that all those ranks have left.

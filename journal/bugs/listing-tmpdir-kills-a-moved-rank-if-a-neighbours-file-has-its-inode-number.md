@@ -1,6 +1,6 @@
 # Listing $TMPDIR kills a moved rank if a neighbour's file has the inode number of one of its own
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/listing-tmpdir-kills-a-moved-rank-if-a-neighbours-file-has-its-inode-number`
 - Rank: 1 (model-labelled)
 - Kind: crash of the job, with a false cause
@@ -12,3 +12,9 @@
 - The tester's idea for a fix: make that `statx` unwatched, or give the added entries numbers that no rule has.
 - Regression: no. The release stops the job at any such listing.
 - Found by: the clients tester (a model)
+
+## The fix
+
+The tester's cause was right. The library's look at an entry's time of birth now passes the watch, since the program may never use that name. An entry from another node also has bit 62 set in its number, so it equals no file's here.
+
+- Cost: none.

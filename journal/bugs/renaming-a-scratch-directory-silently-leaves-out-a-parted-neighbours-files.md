@@ -1,6 +1,6 @@
 # Renaming a scratch directory silently leaves out a parted neighbour's files
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/renaming-a-scratch-directory-silently-leaves-out-a-parted-neighbours-files`
 - Rank: 1 (model-labelled)
 - Kind: lost data
@@ -12,3 +12,12 @@
 - The tester's idea for a fix: stop the job by name if a copy is not empty, or rename the copies too.
 - Regression: no. The release is wrong too.
 - Found by: the clients tester (a model)
+
+## The fix
+
+The tester's cause was right. Before a directory is renamed or exchanged, the keeper asks what the rank's former neighbours have below it. If that is more than copies of the directories that are here, the job stops with the name, and nothing is renamed.
+
+Renaming the copies too was weighed. Records, ledgers, notices and censuses all go by path, and each node would have to change its own while its ranks run.
+
+- Cost: a round trip for each directory below it that has a copy elsewhere.
+- Left: `chmod` of such a directory reaches only one copy.

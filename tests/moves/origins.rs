@@ -11,7 +11,9 @@ fn a_name_that_a_rank_keeps_looking_for_is_not_missed_once_a_former_neighbour_ma
         world.obey("true");
         world.lab.write("first-orders", "true");
         world.obey(making);
-        world.lab.write("first-orders", "test -e $TMPDIR/STOP; true");
+        world.lab.write("first-orders", "test -e $TMPDIR/STOP");
+        world.obey("true");
+        world.lab.write("first-orders", "cat $TMPDIR/STOP; true");
         world.order("true");
         world.job.wait().failed().said("STOP\", which a rank that began on its node has written");
     }

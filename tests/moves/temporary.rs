@@ -191,26 +191,30 @@ fn a_rank_that_stays_does_not_miss_what_its_former_neighbour_makes() {
     world.obey("echo 1 > $TMPDIR/table");
     world.lab.write("first-orders", "test ! -e $TMPDIR/absent && echo 1 > $TMPDIR/own");
     world.obey("true");
-    world.lab.write("first-orders", "test -e $TMPDIR/table; true");
+    world.lab.write("first-orders", "cd $TMPDIR; test -f table && [ $(stat -c %s table) = 2 ]");
+    world.obey("true");
+    world.lab.write("first-orders", "cat $TMPDIR/table; true");
     world.order("true");
     world.job.wait().failed().said("table\", which a rank that began on its node has written");
 }
 
 #[test]
 fn a_listing_shows_a_former_neighbours_files_and_their_use_stops_the_job() {
-    for (command, cause) in [
-        ("rm -f $TMPDIR/t*", "table\", which a rank that began on its node has written"),
-        ("echo $TMPDIR/many/*", "many\", part of which"),
+    let world = World::start("home-0:2", 2, "obeys");
+    world.lab.resize("move j 1:east-0").done();
+    let many = "$(seq -f many/%0200g 400)";
+    world.obey(&format!("cd $TMPDIR; echo 1 > table; mkdir many; tee {many} < table"));
+    for command in [
+        "[ \"$(echo *)\" = 'many staged table' ]".into(),
+        format!("[ \"$(echo many/*)\" = \"$(echo {many})\" ]"),
+        "rm -f many/* && [ -z \"$(ls many)\" ]".into(),
     ] {
-        let world = World::start("home-0:2", 2, "obeys");
-        world.lab.resize("move j 1:east-0").done();
-        world.obey("cd $TMPDIR; echo 1 > table; mkdir many; tee $(seq -f many/%0200g 200) < table");
-        world.lab.write("first-orders", "cd $TMPDIR; [ \"$(echo *)\" = 'many staged table' ]");
+        world.lab.write("first-orders", &format!("cd $TMPDIR; {command}"));
         world.obey("true");
-        world.lab.write("first-orders", &format!("{command}; true"));
-        world.order("true");
-        world.job.wait().failed().said(cause);
     }
+    world.lab.write("first-orders", "cat $TMPDIR/t*; true");
+    world.order("true");
+    world.job.wait().failed().said("table\", which a rank that began on its node has written");
 }
 
 #[test]

@@ -3,11 +3,12 @@
 //! and the size of a link with a [mark](crate::mounted::link_text).
 //! Also completes a listing with names that lie on other nodes.
 
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
 use std::mem::{MaybeUninit, offset_of};
 use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
 
 use rustix::fs::{FileType, RawDir};
 use rustix::io::Errno;
@@ -17,6 +18,7 @@ use crate::filter::ARCHITECTURE;
 use crate::groups::Groups;
 use crate::kept::{STORE_PREFIX, Stores};
 use crate::mounted::link_text::unmarked_at;
+use crate::remote::{RemoteEntry, RemoteStatus, is_among_remote, position_at};
 use crate::status::{Shown, StatCall};
 use crate::thread::Thread;
 
@@ -25,18 +27,15 @@ const LISTING_BYTES_MAX: usize = 1 << 20;
 
 const NAME_AT: usize = offset_of!(libc::dirent64, d_name);
 
-/// A name that a listing must show, though the directory lacks it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct RemoteEntry {
-    pub name: OsString,
-    pub inode: u64,
-    pub mode: u32,
-}
+/// An entry with the longest name.
+const ENTRY_BYTES_MAX: usize = size_of::<libc::dirent64>();
 
 /// How a call on a temporary name must differ from what the kernel would make of it.
 pub enum Amendment {
     /// Its observer is asked about each name. Unless it `is_needed`, the kernel's would have done a moment ago.
     Listing { added: Vec<RemoteEntry>, is_needed: bool },
+    /// For a `stat` of a name in this directory.
+    Status { directory: PathBuf, file: RemoteStatus },
     /// The call does not run.
     Outcome(io::Result<()>),
 }
@@ -101,22 +100,38 @@ fn list(
     Some(Answer { result: bytes.len() as i64, bytes, address })
 }
 
-/// Answers `getdents64`, with the remote entries in a listing's first part. It fails if they do not fit there.
+/// Answers `getdents64`, with the remote entries first.
 pub fn list_with(
     (remote, is_shown): (&[RemoteEntry], impl Fn(&OsStr) -> bool),
     thread: Thread,
     [descriptor, address, length, ..]: [u64; 6],
 ) -> io::Result<Answer> {
     let mut directory = File::from(thread.duplicate(descriptor)?);
+    let (position, room) =
+        (directory.stream_position()?, (length as u32 as usize).min(LISTING_BYTES_MAX));
     let mut bytes = Vec::new();
-    if directory.stream_position()? == 0 {
-        for RemoteEntry { name, inode, mode } in remote {
-            let kind = FileType::from_raw_mode(*mode);
-            push_entry(&mut bytes, (*inode, 0), kind, name.as_encoded_bytes());
+    if position == 0 || is_among_remote(position) {
+        let mut rest = Vec::from_iter(remote.iter().filter(|it| it.key() >= position as u32));
+        rest.sort_by_cached_key(|it| it.key());
+        for alike in rest.chunk_by(|one, other| one.key() == other.key()) {
+            if bytes.len() + (alike.len() + 1) * ENTRY_BYTES_MAX > room {
+                let next = position_at(alike[0].key());
+                if bytes.is_empty() || directory.seek(SeekFrom::Start(next))? != next {
+                    return Err(Errno::INVAL.into());
+                }
+                return Ok(Answer { result: bytes.len() as i64, bytes, address });
+            }
+            let next = position_at(alike[0].key() + 1);
+            for RemoteEntry { name, inode, mode } in alike {
+                let kind = FileType::from_raw_mode(*mode);
+                push_entry(&mut bytes, (*inode, next), kind, name.as_encoded_bytes());
+            }
+        }
+        if position != 0 {
+            directory.rewind()?;
         }
     }
-    let room = (length as u32 as usize).min(LISTING_BYTES_MAX).saturating_sub(bytes.len());
-    bytes.extend(visible_entries(&directory, room, is_shown)?);
+    bytes.extend(visible_entries(&directory, room - bytes.len(), is_shown)?);
     Ok(Answer { result: bytes.len() as i64, bytes, address })
 }
 

@@ -17,6 +17,7 @@ use crate::kept::Stores;
 use crate::mounted::link_text::UnmarkedTexts;
 use crate::mounted::{DirectoryLock, Mounts};
 use crate::permit::{self, COVERS_PATHS, HIDES_LINKS, QUESTION, SHOWS_GROUPS};
+use crate::status::StatCall;
 use crate::thread::Thread;
 
 /// `SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP`, of Linux 6.6: the watcher runs on the core that the caller leaves.
@@ -168,6 +169,9 @@ pub fn listen(
             watched == Watched::Lookups || i64::from(notice.data.nr) == libc::SYS_getdents64;
         let own = match (observer.amendment(), may_answer, is_question) {
             (Some(Amendment::Outcome(outcome)), ..) => Some(Answer::of(outcome.map(|()| 0))),
+            (Some(Amendment::Status { directory, file }), ..) => StatCall::of(thread, &notice.data)
+                .map(|call| call.answer_as(&directory, &file))
+                .map(|answer| answer.unwrap_or_else(|error| Answer::of(Err(error)))),
             (Some(Amendment::Listing { added, is_needed }), ..) => {
                 let shows = |name: &OsStr| observer.shows(name);
                 let listing = may_answer

@@ -24,6 +24,8 @@ pub struct Naming {
     pub follows: bool,
     /// Whether it is `mkdir` or `rmdir`.
     pub is_for_directory: bool,
+    /// Whether it is one of the `stat` calls.
+    pub is_for_status: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -124,8 +126,12 @@ impl Naming {
         let is_for_directory =
             matches!(number, libc::SYS_mkdir | libc::SYS_mkdirat | libc::SYS_rmdir)
                 || number == libc::SYS_unlinkat && has(third, AtFlags::REMOVEDIR);
+        let is_for_status = matches!(
+            number,
+            libc::SYS_stat | libc::SYS_lstat | libc::SYS_newfstatat | libc::SYS_statx
+        );
         let path = path(directory, address)?;
-        Some(Self { thread: thread.0, path, intent, follows, is_for_directory })
+        Some(Self { thread: thread.0, path, intent, follows, is_for_directory, is_for_status })
     }
 }
 

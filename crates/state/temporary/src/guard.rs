@@ -338,8 +338,22 @@ impl Guard {
 
     fn check(&mut self, call: &Naming, name: &Path, need: Need) -> Result<(), Objection> {
         let is_completed = need == Need::Listing && self.origin.is_some() && !self.is_common(name);
-        self.check_census(name, if is_completed { Need::StagedNames } else { need })?;
+        let counted_need = match need {
+            _ if is_completed => Need::StagedNames,
+            _ if self.needs_no_copy(call, name) => Need::Way,
+            need => need,
+        };
+        self.check_census(name, counted_need)?;
         self.check_sharing(call, name, need)
+    }
+
+    /// Whether the call only removes or describes a neighbour's file that stayed on the origin. The nodes that may
+    /// have that now can answer it, and the census cannot.
+    fn needs_no_copy(&self, call: &Naming, name: &Path) -> bool {
+        let site = self.left_behind.site_of_written(name);
+        (call.is_for_status || call.intent == Intent::Remove && !call.is_for_directory)
+            && site.zip(self.origin.as_ref()).is_some_and(|(site, origin)| origin.has_site(site))
+            && self.is_free(name)
     }
 
     fn check_census(&mut self, name: &Path, need: Need) -> Result<(), Objection> {

@@ -373,6 +373,7 @@ mod tests {
                     intent,
                     follows: false,
                     is_for_directory: false,
+                    is_for_status: false,
                 })
                 .unwrap()
         };
@@ -406,6 +407,7 @@ mod tests {
                 intent,
                 follows: false,
                 is_for_directory: false,
+                is_for_status: false,
             })
         };
         announce(Intent::Overwrite).unwrap();

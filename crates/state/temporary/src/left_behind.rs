@@ -65,6 +65,12 @@ impl LeftBehind {
         self.names.get(&PathHash::of(path)).map(|it| it.kind)
     }
 
+    /// Where another rank's file has stayed under this name.
+    pub fn site_of_written(&self, path: &Path) -> Option<Site> {
+        let counted = self.names.get(&PathHash::of(path))?;
+        (counted.kind == Kind::NeighboursFile).then_some(counted.site)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.names.is_empty()
     }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::Directories;
 use crate::counted::hash;
 
-/// Lets its bearer ask a node about these directories, also once the job has left that node.
+/// Lets its bearer ask a node about these directories, and remove the job's files there, also once the job has left that node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ticket {
     directories: Directories,

@@ -19,6 +19,8 @@ pub struct Removal {
     pub timeline: u32,
     pub path: OsString,
     pub is_directory: bool,
+    /// Whether the origin has it, which must then be asked even if all those ranks have left.
+    pub is_on_origin: bool,
     /// The remover's own. A node that shares it has nothing to do.
     pub site: Option<Site>,
 }

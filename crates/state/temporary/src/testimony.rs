@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use causeway_checkpoint::temporary::{Deed, Site};
-use causeway_watch::RemoteEntry;
+use causeway_watch::{RemoteEntry, RemoteStatus};
 use causeway_wire::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -56,8 +56,10 @@ pub struct Sighting {
 pub struct Report {
     site: Option<Site>,
     sightings: Vec<Sighting>,
-    /// The name, inode number and mode of each entry that the job has written in a directory that is listed.
-    written: Vec<(OsString, u64, u32)>,
+    /// Each entry that the job has written in a directory that is listed.
+    written: Vec<RemoteEntry>,
+    /// That of the file which has the name, if the job has written it.
+    status: Option<RemoteStatus>,
     /// Whether the file there holds something else than the digest says.
     is_unlike: bool,
     /// The members that are about to make the name there.
@@ -143,7 +145,10 @@ impl Journal {
         let mut report =
             Report { site, claimants, writers, is_whole: site.is_some(), ..Report::default() };
         for step in way(root, path) {
-            let sighting = sight(step).map(|it| it.0);
+            let (sighting, status) = sight(step).unzip();
+            if step == path && sighting.is_some_and(|it| it.is_users && it.is_written_file()) {
+                report.status = status.as_ref().map(RemoteStatus::of);
+            }
             report.sightings.extend(sighting);
             // A claim on a file lasts until its maker's next call.
             if let Some(Sighting { found: Found::File { .. }, writer, .. }) = sighting {
@@ -166,7 +171,7 @@ impl Journal {
             let Some((sighting, status)) = sight(&path) else { continue };
             report.sightings.push(sighting);
             let name = path.file_name().filter(|_| !sighting.is_staged());
-            report.written.extend(name.map(|name| (name.into(), status.ino(), status.mode())));
+            report.written.extend(name.map(|name| RemoteEntry::new(name.into(), &status)));
         }
         report
     }
@@ -228,12 +233,26 @@ impl Testimony {
     /// What the job has written in the directory that is listed, on any node.
     pub(crate) fn written_in(&self, directory: &Path) -> HashMap<PathHash, RemoteEntry> {
         let written = self.reports.iter().flat_map(|(_, report)| &report.written).cloned();
-        let entry = |(name, inode, mode): (OsString, _, _)| {
-            let path = directory.join(&name);
-            (path.file_name() == Some(&name))
-                .then(|| (PathHash::of(&path), RemoteEntry { name, inode, mode }))
+        let entry = |entry: RemoteEntry| {
+            let path = directory.join(&entry.name);
+            (path.file_name() == Some(&entry.name)).then(|| (PathHash::of(&path), entry))
         };
         written.filter_map(entry).collect()
+    }
+
+    /// That of the file which a member has under the name. Nothing, while it is in two places or in none.
+    pub(crate) fn status_with(&self, member: u32) -> Option<&RemoteStatus> {
+        let [node] = self.seats.get(&member)?[..] else { return None };
+        self.reports.iter().find(|(other, _)| *other == node)?.1.status.as_ref()
+    }
+
+    pub(crate) fn has_on(&self, node: NodeId, name: PathHash) -> bool {
+        let has = |report: &Report| report.sightings.iter().any(|it| it.name == name);
+        self.reports.iter().any(|(other, report)| *other == node && has(report))
+    }
+
+    pub(crate) fn is_whole_on(&self, node: NodeId) -> bool {
+        self.reports.iter().any(|(other, report)| *other == node && report.is_whole)
     }
 
     /// Whether any of the nodes has the name, or may be getting it with a mover.
@@ -266,6 +285,10 @@ impl Testimony {
 impl Sighting {
     pub(crate) fn writer(&self) -> Option<u32> {
         self.writer.map(|(member, _)| member)
+    }
+
+    pub(crate) fn is_written_file(&self) -> bool {
+        !self.is_staged() && matches!(self.found, Found::File { .. })
     }
 
     /// Whether no rank has written it.

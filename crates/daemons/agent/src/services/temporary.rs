@@ -84,6 +84,8 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
         }
         Question::Remove(removal, seated) => {
             let journal = journal_for(job, NodeId(peer), &removal.origin.sites).await?;
+            let (key, ticket) = (agent.node.state.ticket_key()?, removal.origin.ticket.clone());
+            let journal = journal.or_else(|| ticket.redeem(&key).map(Journal::new));
             let remove = move || journal.is_some_and(|it| it.remove_for(&removal, &seated));
             codec::encode(&spawn_blocking(remove).await?)
         }

@@ -259,6 +259,7 @@ mod tests {
                 intent,
                 follows: true,
                 is_for_directory: false,
+                is_for_status: false,
             };
             assert!(pipes.before_open(&naming).is_ok());
         }

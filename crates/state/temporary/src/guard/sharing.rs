@@ -8,7 +8,7 @@ use std::fs::Metadata;
 use std::path::Path;
 
 use causeway_checkpoint::temporary::{Deed, JournalRecord, Site};
-use causeway_watch::{Amendment, Intent, Naming, RemoteEntry};
+use causeway_watch::{Amendment, Intent, Naming, RemoteEntry, RemoteStatus, can_hold_callers};
 use rustix::io::Errno;
 
 use super::{Guard, Objection, stayed};
@@ -146,7 +146,10 @@ impl Guard {
             origin: origin.clone(),
             topic,
             writer,
-            needs_origin: reads(call, need) || is_directory || !has_way,
+            needs_origin: reads(call, need)
+                || is_directory
+                || !has_way
+                || self.needs_no_copy(call, name),
             may_lease: !lists && digest.is_none() && has_way,
             is_urgent: has_way && call.intent == Intent::Make && !call.is_for_directory,
         };
@@ -186,31 +189,39 @@ impl Guard {
         }
         let ours = Found::at(name);
         let theirs = ours.and(writer).and_then(|it| testimony.with_member(it, PathHash::of(name)));
-        let is_written = |it: &Sighting| {
-            it.name == PathHash::of(name)
-                && !it.is_staged()
-                && matches!(it.found, Found::File { .. })
-        };
+        let is_written = |it: &&Sighting| it.name == PathHash::of(name) && it.is_written_file();
+        let other = testimony.binding(&origin, self.plan.member).find(is_written);
+        let others_writer = other.and_then(Sighting::writer);
+        // Once its writer has ended, no snapshot holds it.
+        let is_known = others_writer.map_or(testimony.is_whole_on(origin.node), |writer| {
+            testimony.seats.contains_key(&writer)
+        });
+        if !is_known && self.needs_no_copy(call, name) {
+            return Err(stayed(name, need));
+        }
         if call.intent == Intent::Remove
             && !call.is_for_directory
-            && (theirs.is_some() || testimony.binding(&origin, self.plan.member).any(is_written))
+            && (theirs.is_some() || other.is_some())
         {
-            if self.with_sharers(name, |this| this.remove_elsewhere(name, false)) && ours.is_none()
+            if self.with_sharers(name, |this| this.remove_elsewhere(name, false, &testimony))
+                && ours.is_none()
             {
                 self.amendment = Some(Amendment::Outcome(Ok(())));
             }
             return Ok(Vec::new());
         }
         let is_current = call.intent == Intent::Look && theirs == Some(ours);
-        let other = testimony.binding(&origin, self.plan.member).find(|it| is_written(it));
-        if let Some(writer) = other.and_then(Sighting::writer).filter(|_| !is_current)
+        let status = others_writer.and_then(|writer| testimony.status_with(writer));
+        if let Some(writer) = others_writer.filter(|_| !is_current)
             && name.parent().is_some_and(Path::is_dir)
             && self.uses_replica(call, (name, need), writer)
         {
             return Ok(Vec::new());
         } else if let Some(theirs) = theirs {
             let is_harmless = match need {
-                _ if matches!(call.intent, Intent::Look | Intent::List) => theirs == ours,
+                _ if matches!(call.intent, Intent::Look | Intent::List) => {
+                    theirs == ours || self.describes(call, name, status)
+                }
                 Need::Way => theirs.is_none(),
                 Need::Vacancy => theirs.is_some() && !reads(call, need),
                 _ => false,
@@ -243,7 +254,12 @@ impl Guard {
                     }
                     // Its writer would go on with a file that should be gone.
                     _ if step == name && discards => sighting.is_staged(),
-                    (theirs, ours) => ours == Some(theirs),
+                    (theirs, ours) => {
+                        ours == Some(theirs)
+                            || step == name
+                                && sighting.is_written_file()
+                                && self.describes(call, name, status)
+                    }
                 };
                 if !is_alike {
                     return Err(if sighting.is_staged() {
@@ -267,6 +283,16 @@ impl Guard {
         let entries: Option<_> = missing.iter().map(|hash| written.remove(hash)).collect();
         self.listed = name.into();
         entries.ok_or_else(|| Objection::Stop(self.partial_listing()))
+    }
+
+    /// Answers a `stat` with what the file's writer has, as `rm` needs it.
+    fn describes(&mut self, call: &Naming, name: &Path, file: Option<&RemoteStatus>) -> bool {
+        let is_enough = |it: &&RemoteStatus| call.is_for_status && !(call.follows && it.is_link());
+        let directory = name.parent().filter(|it| it.is_dir() && can_hold_callers());
+        let Some((file, directory)) = file.filter(is_enough).zip(directory) else { return false };
+        self.amendment =
+            Some(Amendment::Status { directory: directory.into(), file: file.clone() });
+        true
     }
 
     /// For the call that was just checked.

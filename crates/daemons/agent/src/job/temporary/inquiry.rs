@@ -98,6 +98,7 @@ impl LocalJob {
             let job = self.replica_when(is_calm).await;
             let seated = seats(&job, &removal.origin.kin);
             let mut nodes: BTreeSet<_> = seated.values().flatten().copied().collect();
+            nodes.extend(removal.is_on_origin.then_some(removal.origin.node));
             nodes.remove(&self.node.follower.node());
             let ask = async |node| {
                 let members = seated.iter().filter(|(_, nodes)| nodes.contains(&node));

@@ -25,11 +25,14 @@ impl Guard {
     fn ask_kin(&self, name: &Path, lists: bool) -> Testimony {
         let Some(origin) = self.origin.clone() else { return Testimony::default() };
         let topic = Topic { path: name.into(), lists, digest: None, timeline: self.plan.timeline };
+        // One that was not made on this node may have been left on the origin.
+        let status = self.status(name).filter(|_| self.is_here(name));
+        let record = status.and_then(|status| self.journal.author(name, &status));
         self.ask(Inquiry {
             origin,
             topic,
             writer: None,
-            needs_origin: false,
+            needs_origin: record.is_some_and(|it| it.deed == Deed::Placed),
             may_lease: !lists && name.parent().is_some_and(Path::is_dir),
             is_urgent: false,
         })
@@ -126,7 +129,7 @@ impl Guard {
             return self.amendment = Some(Amendment::Outcome(Err(error.into())));
         }
         if has_copies {
-            self.remove_elsewhere(name, true);
+            self.remove_elsewhere(name, true, &testimony);
         }
         let _turn = self.journal.take_turn(name);
         self.before_removal(thread, name);
@@ -145,7 +148,8 @@ impl Guard {
         old: &Path,
         new: &Path,
     ) -> Result<(), Objection> {
-        if !self.ask_kin(old, false).may_have(PathHash::of(old)) {
+        let testimony = self.ask_kin(old, false);
+        if !testimony.may_have(PathHash::of(old)) {
             return Ok(());
         } else if self.has_parts_elsewhere(old) {
             return Err(Objection::Stop(format!(
@@ -158,7 +162,7 @@ impl Guard {
             && self.is_free(&new)
             && new.parent().is_some_and(|parent| parent.is_dir() && !parent.starts_with(old));
         if may_succeed {
-            self.remove_elsewhere(old, true);
+            self.remove_elsewhere(old, true, &testimony);
         }
         Ok(())
     }
@@ -179,10 +183,16 @@ impl Guard {
     }
 
     /// Says whether any node of the rank's kin had the name.
-    pub(super) fn remove_elsewhere(&self, name: &Path, is_directory: bool) -> bool {
+    pub(super) fn remove_elsewhere(
+        &self,
+        name: &Path,
+        is_directory: bool,
+        testimony: &Testimony,
+    ) -> bool {
         let Some(origin) = self.origin.clone() else { return false };
         let (member, timeline, site) = (self.plan.member, self.plan.timeline, self.site(name));
-        let removal = Removal { origin, member, timeline, path: name.into(), is_directory, site };
+        let (path, is_on_origin) = (name.into(), testimony.has_on(origin.node, PathHash::of(name)));
+        let removal = Removal { origin, member, timeline, path, is_directory, is_on_origin, site };
         self.plan.agent.ask(&Request::Remove(removal.into()))
     }
 }
