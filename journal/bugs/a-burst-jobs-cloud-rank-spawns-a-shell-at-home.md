@@ -10,3 +10,7 @@
 ## Still open
 
 The fixer and the tester agree that no rule for spawns closes this. Home's ranks could be kept from the key, by an account of their own or a mount namespace that hides the credentials and the agent's entries in `/proc`. That is untried. It needs namespaces or privileges on every home node, and leaves the user's own files in reach.
+
+A run confirmed that no spawn is needed. A rank in east could not open a file of mode 600 that only home has. Its node ran `drain --self`, the rank came home, and the same `fopen` succeeded.
+Home cannot tell an honest rank's memory from another's, and an honest one must get at home what it would have got there. Hiding the credentials would not pass the test either, whose copy of the key is among the user's own files.
+What would close it is to confine every rank at home to the paths that a cloud is served. That fails ordinary programs which work at home today, so it was not built.
