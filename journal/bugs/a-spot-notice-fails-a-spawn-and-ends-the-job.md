@@ -18,4 +18,4 @@
 - Cause: as the tester read.
 - Fix: if the parent's node is drained and its domain has no other for the job, children with no `domain` key start at home.
 - Not taken: waiting for the move, which may be refused, and would leave the spawn stuck.
-- What remains (read): a spawn that names the drained cloud fails at once, with the cause. So does this one if the job began only in clouds and has no rank at home yet, since it [may not spawn there](cloud-rank-spawns-a-shell-at-home.md).
+- What remains (read): a spawn that names the drained cloud fails at once, with the cause. A job that began only in clouds [needed more](a-spot-notice-fails-a-spawn-of-a-job-that-began-in-a-cloud.md).

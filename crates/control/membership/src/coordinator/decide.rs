@@ -37,6 +37,8 @@ pub(super) struct Timers {
     terminated: Option<Duration>,
     /// Whether a rollback is due, and waits to hear a node that could take the ranks.
     lacks_nodes: bool,
+    /// Since when spawns have found the job with a drained node and no rank at home.
+    homebound_since: Option<Duration>,
 }
 
 #[derive(Debug)]
@@ -61,6 +63,7 @@ impl Timers {
             snapshots: Schedule::new(now),
             terminated: None,
             lacks_nodes: false,
+            homebound_since: None,
         }
     }
 
@@ -137,7 +140,8 @@ impl Coordinator {
                     && !ballot.is_clear(|_| false);
                 let is_reserved = timers.reserved.is_some_and(|at| now < at + RESERVATION_TIME);
                 due.or_else(|| {
-                    (!is_voting && !is_reserved).then(|| self.next_spawn(job, &ballot))?
+                    (!is_voting && !is_reserved)
+                        .then(|| self.next_spawn(job, &ballot, &mut timers.homebound_since))?
                 })
             })
         });

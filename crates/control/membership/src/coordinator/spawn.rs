@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use causeway_wire::local::SpawnRequest;
 use causeway_wire::{Change, DomainId, MemberId, NodeId, ProgramId, Seat, codec};
@@ -11,9 +12,17 @@ use super::ballot::Ballot;
 use crate::timing::{SPAWN_DEADLINE, SPAWN_PATIENCE};
 use crate::{Event, Finding, Job, Life, MEMBERS_MAX, Misfit, NodeEntry, Resize, Spawn, Token};
 
+/// How long spawns wait for a drain to begin bringing a rank home.
+const HOMECOMING_WAIT_MAX: Duration = Duration::from_secs(30);
+
 impl Coordinator {
     /// Requests wait their turn in the reports, also through a cut.
-    pub(super) fn next_spawn(&self, job: &Job, ballot: &Ballot) -> Option<Event> {
+    pub(super) fn next_spawn(
+        &self,
+        job: &Job,
+        ballot: &Ballot,
+        homebound_since: &mut Option<Duration>,
+    ) -> Option<Event> {
         let (parent, node, request) = ballot.findings().find_map(|(domain, finding)| {
             let Finding::Spawn(parent, bytes) = finding else { return None };
             let request: SpawnRequest = codec::decode(bytes).ok()?;
@@ -24,9 +33,24 @@ impl Coordinator {
         if job.attempt().is_some() || job.stands_still() || job.life() != Life::Running {
             return None;
         }
-        let serial = request.serial;
-        self.begin_spawn(job, parent, self.default_domain(job, node), request)
+        *homebound_since =
+            self.is_homebound(job).then(|| homebound_since.unwrap_or(self.vigil.now()));
+        // Home turns away the children of a job that began in clouds, until it has a rank there.
+        let awaits_home =
+            homebound_since.is_some_and(|since| self.vigil.watched(since) < HOMECOMING_WAIT_MAX);
+        let (serial, default) = (request.serial, self.default_domain(job, node));
+        if awaits_home && default == DomainId::HOME {
+            return None;
+        }
+        self.begin_spawn(job, parent, default, request)
             .unwrap_or_else(|reason| Some(Event::RefuseSpawn { parent, serial, reason }))
+    }
+
+    /// Whether the job has no rank at home, and a drain may soon send it one.
+    fn is_homebound(&self, job: &Job) -> bool {
+        let mut nodes = job.map().seats().iter().map(|seat| seat.node);
+        nodes.clone().all(|node| node.domain() != DomainId::HOME)
+            && nodes.any(|node| self.drain_of(node).is_some())
     }
 
     /// Children start in their parent's domain, unless a drain is about to send the parent home.
