@@ -9,7 +9,7 @@ use fuser::INodeNo;
 
 use super::extents::Extents;
 use super::families::Standing;
-use super::knowledge::{Knowledge, TRUST_TIME};
+use super::knowledge::{Asked, Knowledge, TRUST_TIME};
 use super::leases::Leasing;
 use super::mappings::Twin;
 use super::names::Names;
@@ -54,6 +54,8 @@ pub struct Inode {
     /// When this node last changed it. An answer to an earlier question is not believed.
     pub changed: Stamp,
     pub knowledge: Option<Knowledge>,
+    /// What was known of a directory until this node changed a name in it. Its times and size are out of date.
+    pub outline: Option<(Stat, Asked)>,
     /// Its key among the kept files, and the bytes counted for it.
     keeping: Option<(u64, usize)>,
     /// Home has checked it in a batch, and it has not been looked up since.
@@ -91,7 +93,20 @@ impl Inode {
     /// For a change whose effect only home can tell.
     pub fn change_blindly(&mut self, fence: &Fence) {
         self.changed = fence.stamp();
-        self.knowledge = None;
+        (self.knowledge, self.outline) = (None, None);
+    }
+
+    /// For a change to a name in this directory.
+    pub fn change_entry(&mut self, fence: &Fence) {
+        let outline = self.knowledge.as_ref().map(|it| (it.stat, it.asked)).or(self.outline);
+        self.change_blindly(fence);
+        self.outline = outline;
+    }
+
+    /// The answer to a lookup. An outline does for that, as the kernel asks again before it describes a file.
+    pub fn stat_for_lookup(&mut self, horizon: Horizon) -> Option<Stat> {
+        let outline = self.outline.filter(|(_, asked)| asked.is_current(horizon));
+        self.current(horizon).map(|known| known.stat).or(outline.map(|(stat, _)| stat))
     }
 
     /// Home may have given its number to another file.

@@ -77,7 +77,7 @@ impl Volume {
             Finding::Present(number) => {
                 let inode = state.inodes.find(number);
                 let known = |inode: &mut Inode| {
-                    Some((inode.current(horizon)?.stat, std::mem::take(&mut inode.was_batched)))
+                    Some((inode.stat_for_lookup(horizon)?, std::mem::take(&mut inode.was_batched)))
                 };
                 if let Some((stat, was_batched)) = inode.and_then(known) {
                     state.lookups_saved += usize::from(was_batched);
@@ -342,7 +342,10 @@ impl Volume {
             Some(known) => {
                 known.update(stat, blob, asked) || inode.is_directory || number == INodeNo::ROOT
             }
-            unknown => unknown.replace(Knowledge::new(stat, blob, asked)).is_some(),
+            unknown => {
+                *unknown = Some(Knowledge::new(stat, blob, asked));
+                inode.outline.take().is_some()
+            }
         };
         if !is_as_known && self.is_fresh(&stat) {
             self.session.fence.doubt_before(asked.stamp);

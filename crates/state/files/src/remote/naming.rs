@@ -97,7 +97,7 @@ impl Volume {
         let (fence, directory) = (&self.session.fence, state.inodes.get(parent));
         let before = directory.names.last_known(name).filter(|&before| Some(before) != file);
         directory.names.set(name, file, asked, fence);
-        directory.change_blindly(fence);
+        directory.change_entry(fence);
         // A file that is renamed loses one name and gains another.
         for (number, gain) in [(before, -1), (file, 1)] {
             if let Some(inode) = number.and_then(|number| state.inodes.find(number)) {
