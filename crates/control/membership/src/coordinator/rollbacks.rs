@@ -21,7 +21,7 @@ const FAILURES_MAX: u32 = 3;
 const NODES_NAMED_MAX: usize = 4;
 
 /// What has gone wrong.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Loss {
     pub lost: BTreeSet<NodeId>,
     /// The node that could not do its part in the rollback in progress.
@@ -231,9 +231,19 @@ impl Coordinator {
         let mut survivors = job.hosts().difference(&loss.lost);
         let is_any_unheard =
             survivors.any(|&node| self.domains.node(node, self.vigil.now()).is_none());
-        match plan(job, loss, |domain| self.usable(job, domain).collect()) {
-            Err(Impasse::NoNode(_)) if is_any_unheard => None,
-            plan => Some(plan.map_err(|impasse| impasse.to_string())),
-        }
+        let plan = match plan(job, loss.clone(), |domain| self.usable(job, domain).collect()) {
+            Err(Impasse::NoNode(_)) if is_any_unheard => return None,
+            Err(Impasse::NoNode(_)) => plan(job, loss, |domain| self.occupied(job, domain)),
+            plan => plan,
+        };
+        Some(plan.map_err(|impasse| impasse.to_string()))
+    }
+
+    /// The nodes of a domain that answer and run the job's ranks. Drained or not, none has been called free.
+    fn occupied(&self, job: &Job, domain: DomainId) -> Vec<&NodeInfo> {
+        let seated = BTreeSet::from_iter(job.map().seats().iter().map(|seat| seat.node));
+        let mut nodes = self.domains.nodes(domain, self.vigil.now());
+        nodes.retain(|node| seated.contains(&node.id));
+        nodes
     }
 }

@@ -225,16 +225,22 @@ impl Coordinator {
         schedule: &Schedule,
     ) -> Option<Protect> {
         let now = self.vigil.now();
+        // A holder has lost an image and cannot get it again. After a failure, the clock says when to try next.
+        let is_damaged = |snapshot: Option<&Snapshot>| {
+            job.snapshot_trouble().is_none()
+                && snapshot.is_some_and(|at| spoilt(ballot, at).is_some())
+        };
         if job.attempt().is_some() || self.overflow().is_some() {
             return None;
-        } else if schedule.is_due(job, now) {
+        } else if schedule.is_due(job, now) || is_damaged(job.safe_snapshot()) {
             return self.freeze(job, ballot, None).filter(|_| schedule.has_console);
         }
         let newest = job.safe_snapshot().filter(|snapshot| snapshot.home == HomeCopy::Absent)?;
         let may_repair = schedule.needs_repair(job) && schedule.repair_budget.allows(now);
         let is_urgent =
             || job.snapshot_trouble().is_none() && (may_repair || !self.is_home_covered(job));
-        let is_due = sending(job).is_none() && (schedule.may_refresh(now) || is_urgent());
+        let is_due = sending(job).is_none()
+            && (schedule.may_refresh(now) || is_damaged(job.home_copy()) || is_urgent());
         self.send_home(job, is_due.then_some(newest)?)
     }
 

@@ -99,7 +99,9 @@ impl Reviewer<'_> {
                     let image = ImageId { snapshot: snapshot.id, member };
                     wanted.insert(image);
                     match self.seek(image, may_fetch) {
-                        Progress::Failed(reason) if is_due => self.spoil(snapshot.id, reason),
+                        Progress::Failed(reason) if is_due || snapshot.is_safe() => {
+                            self.spoil(snapshot.id, reason)
+                        }
                         Progress::Working if is_due && !planted(Bug::SavedTooSoon) => {
                             self.findings.insert(Finding::Unsaved(snapshot.id));
                         }

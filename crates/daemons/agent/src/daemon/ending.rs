@@ -1,7 +1,8 @@
 //! Which signals end the agent.
 //!
 //! A service manager signals the agent alone, and wants it gone. A batch system signals every
-//! process, and the ranks then need their agent for a last checkpoint.
+//! process, and the ranks then need their agent for a last checkpoint. So does a shutdown, which
+//! waits for the agent, while a job whose rank it has killed waits for the node to go.
 
 use std::io;
 use std::time::Duration;
@@ -16,6 +17,9 @@ use crate::agent::Agent;
 
 /// How far apart the signals to the agent and to a keeper may be heard of, if they are one.
 const SAME_SIGNAL_GAP_MAX: Duration = Duration::from_secs(1);
+
+/// How long a signal that `run` had too may take to show in the job's log.
+const LOGGING_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// Catches the signals now. The future ends the process, or returns if it cannot.
 pub fn catch(agent: &Agent) -> io::Result<impl Future<Output = ()>> {
@@ -34,12 +38,20 @@ pub fn catch(agent: &Agent) -> io::Result<impl Future<Output = ()>> {
             if agent.has_jobs() {
                 sleep(SAME_SIGNAL_GAP_MAX).await;
             }
-            while agent.has_jobs() && agent.node.keeper_signalled.get() > Some(earliest) {
+            while is_needed(agent, earliest) {
                 sleep(SAME_SIGNAL_GAP_MAX).await;
             }
             return die_of(number);
         }
     })
+}
+
+fn is_needed(agent: &Agent, signalled: Instant) -> bool {
+    // Slurm may signal a step and not `run`. A rollback would then undo the last checkpoint.
+    let may_be_shutdown =
+        signalled.elapsed() > LOGGING_TIME_MAX && std::env::var_os("SLURM_JOB_ID").is_none();
+    agent.node.keeper_signalled.get() > Some(signalled)
+        && agent.all_jobs().iter().any(|job| !(may_be_shutdown && job.awaits_shutdown()))
 }
 
 #[allow(unsafe_code)]

@@ -127,6 +127,13 @@ impl Process {
         self.shutdown.holds_failure
     }
 
+    /// Whether it has failed after a `SIGTERM`, and the job waits to see its node follow.
+    pub fn awaits_shutdown(&self, job: &Job) -> bool {
+        let is_terminated = self.ending == Some(Exit::Signal(libc::SIGTERM));
+        (self.shutdown.is_suspected && self.shutdown.holds_failure)
+            || (is_terminated && job.safe_snapshot().is_some())
+    }
+
     pub fn facts(&self, copy: CopyId) -> causeway_membership::Process {
         let Tag { mut state, stopped_for, .. } = self.tag;
         let is_held = self.shutdown.holds_failure;

@@ -9,6 +9,8 @@ use causeway_membership::timing::SHUTDOWN_TIME_MAX;
 use causeway_membership::{Exit, Job};
 use causeway_wire::local::Stage;
 
+use super::LocalJob;
+
 /// A rank tells of its abort before it exits, and only its exit shows whether it was in the signal's handler.
 const EXIT_TIME_MAX: Duration = Duration::from_secs(1);
 
@@ -40,8 +42,21 @@ impl Shutdown {
         };
         self.holds_failure = has_failed
             && (is_elastic || job.safe_snapshot().is_some())
-            && !job.is_doomed()
-            && job.signals().all(|signal| signal != libc::SIGTERM)
+            && !is_ending(job)
             && self.failed_at.get_or_insert_with(Instant::now).elapsed() < patience;
     }
+}
+
+impl LocalJob {
+    /// Whether the job loses nothing if this node goes now: it has no rank here, or would end if the node stayed.
+    pub fn awaits_shutdown(&self) -> bool {
+        let processes = self.processes.borrow();
+        self.replica.borrow().as_deref().filter(|job| !is_ending(job)).is_some_and(|job| {
+            processes.is_empty() || processes.values().any(|process| process.awaits_shutdown(job))
+        })
+    }
+}
+
+fn is_ending(job: &Job) -> bool {
+    job.is_doomed() || job.signals().any(|signal| signal == libc::SIGTERM)
 }
