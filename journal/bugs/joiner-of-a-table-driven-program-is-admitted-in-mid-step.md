@@ -46,3 +46,7 @@ This was run, with two ranks and one joiner that was admitted at the fifth barri
 
 So the choice is between this wrong answer and refusing every join of a program that has not said where its step begins. The released manual makes that choice: a program that asks for its size after each barrier
 "must be ready for a change at each". The script's program is not, and `causeway_pending` serves it. The script stays as an expected failure.
+
+## A second opinion
+
+A reviewer (a model) who had not written the code agrees. MPI has no notion of a step, each collective call still lies in one epoch, and the only safe rule would refuse every plain join.

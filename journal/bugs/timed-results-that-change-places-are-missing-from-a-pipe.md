@@ -14,3 +14,9 @@
 A pipe cannot be cut back, and such a line cannot be told from the second version of a log's timed line, which must stay off standard output. [Matching replayed output](../matching-replayed-output.md) has the proof.
 The two ways out each break something that is promised: print both versions of every line, or hold all output back until no rollback can reach it, which may be an hour.
 A file that another process writes too is like a pipe. With `2>&1`, or on a terminal, nothing is missing.
+
+## A second opinion
+
+A reviewer (a model) who had not written the code accepts the proof, but not that no fix is possible: it is a choice between a line twice and a line on standard error alone.
+Printing both versions was tried, and failed the independent check, since every timed log then has its replayed steps twice. The reviewer's other idea is untried: print a withheld line late
+if a later one is more like the line whose place it took. That would narrow the loss and not end it.

@@ -1,0 +1,18 @@
+# A second reading of six replaced tests
+
+By a tester (a model) who wrote none of the changes. It read the diffs and pages, and ran none of the tests.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `a-paused-home-nodes-lock-blocks-the-replay` | Yes. It demanded progress while a paused process held the lock. Only replacing the inode gives that, which loses outsiders' writes | On answers, yes: same files, same status, no `BlockingIOError`. On progress it is weaker, of necessity: the script ends the fault, but only once `run` has named the node and its files. A silent wait fails. Accepted |
+| `a-paused-home-node-keeps-a-lock-file-from-the-replay` | Yes, for that reason. It also passed a job that failed in any other way | Stricter on status, and weaker on progress in the same way. Accepted |
+| `one-lossy-relay-stalls-messages-for-seconds-where-udp-is-blocked` | Too lax: it forgave one stall of any length, and one under way at its end | Stricter: it only adds conditions. Accepted |
+| `a_movers_old_neighbour_sends_nothing...` | Its set-up was. If the first snapshot voids east's vote, the move is rightly refused and no commit is hidden | Yes. Assertions, times and the five tries are unchanged, and it still fails if it never hides a commit. Accepted |
+| `a_drain_or_stop_covers_an_agent...` | Yes. It demanded that undraining one id remove another's mark, which is the namesake bug | Stricter: it checks the refusal, that the mark stays, and that naming both removes it. Accepted |
+| `an_agent_that_returns_with_an_empty_or_old_disk...` | Yes. It demanded a refusal that breaks E17 | Stricter: the move must succeed, the job progress, and the rank come back. Accepted |
+
+Gaps, none of which blocks the change:
+
+- In both lock scripts a silent wait ends as "could not try" (2), and should be "wrong" (1). A rollback that waits for an operator is a cost in availability.
+- The lossy script ignores steps that end in the fault's first 5 s, which is when two of the three remedies act. Its limit is 3 s, so it does not show C9's 0.5 s.
+- The refusal "lost its state directory" remains in `agent/src/job/mount.rs`, and no test looks for those words any more.
