@@ -10,6 +10,7 @@ mod census;
 mod descriptors;
 mod home;
 pub mod listener;
+mod lock_waits;
 mod programs;
 mod protocol;
 mod remote;
@@ -20,6 +21,7 @@ pub use blocks::{Fetcher, serve_domain, write_block};
 pub use home::{
     Marker, MountTable, Scope, Server, Share, Trouble, is_key, links_on_the_way, real_path,
 };
+pub use lock_waits::LockWaiter;
 pub use programs::{Cargo, Landed, Warehouse};
 pub use protocol::{BlockKey, MountRequest, SESSION_SERVICE};
 pub use remote::{MountPlan, UNCOVERED, VIEW_SOCKET, id_maps, lies_in_view, mount, renew_local};

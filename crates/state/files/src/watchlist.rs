@@ -40,6 +40,8 @@ pub enum Inquiry {
     /// Home answers `()`. The agent then says `true` if it still has no mount, so that all of its node's
     /// sessions from before that answer are dead. Home confirms that with another `()`.
     Unmounted,
+    /// Home then asks with a `Duration`, and the agent answers with that and its [`LockWaiter`](crate::LockWaiter)s.
+    LockWaits,
 }
 
 /// One use of a file.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
-use causeway_files::{GuardPlan, Inquiry, LEASE_SERVICE, Survey, Touch, Watchlist};
+use causeway_files::{GuardPlan, Inquiry, LEASE_SERVICE, LockWaiter, Survey, Touch, Watchlist};
 use causeway_membership::{CopyId, Job};
 use causeway_wire::{DomainId, HostId, Lane};
 use tokio::sync::watch;
@@ -51,6 +51,7 @@ impl LocalJob {
     pub async fn follow_leases(self: Rc<Self>) {
         self.spawn(self.clone().report_dead_mounts());
         self.replica_when(may_have_leases).await;
+        self.spawn(self.clone().report_lock_waits());
         loop {
             let _ = self.with_console(async |console| self.follow_leases_of(console).await).await;
             tokio::time::sleep(RECONNECT_DELAY).await;
@@ -82,6 +83,30 @@ impl LocalJob {
         reader.expect().await?;
         writer.cast().send(&!(self.has_live_mount() || self.is_disowned())).await?;
         reader.expect().await
+    }
+
+    /// Home needs them to find a deadlock with a remote rank.
+    async fn report_lock_waits(self: Rc<Self>) {
+        let is_direct = || self.setting.get().is_some() && !self.reaches_files_only_through_mount();
+        self.until(|| is_direct().then_some(())).await;
+        loop {
+            let _ =
+                self.with_console(async |console| self.report_lock_waits_to(console).await).await;
+            tokio::time::sleep(RECONNECT_DELAY).await;
+        }
+    }
+
+    async fn report_lock_waits_to(&self, console: HostId) -> io::Result<()> {
+        let stream = self.node.mesh.connect(console, LEASE_SERVICE, Lane::Small);
+        let (mut reader, mut writer) = stream.messages::<Duration, _>();
+        writer.send(&Inquiry::LockWaits).await?;
+        let mut writer = writer.cast();
+        loop {
+            let question = reader.expect().await?;
+            let ranks = self.running_ranks().into_iter().filter_map(|(_, pid)| pid).collect();
+            let waiters = tokio::task::spawn_blocking(|| LockWaiter::among(ranks)).await?;
+            writer.send(&(question, waiters)).await?;
+        }
     }
 
     /// The list stays through an agent's restart, since the ranks do.
@@ -119,16 +144,17 @@ impl LocalJob {
                 .is_some_and(|setting| setting.served.len() == setting.context.shares.len())
     }
 
+    fn running_ranks(&self) -> Vec<(CopyId, Option<u32>)> {
+        let processes = self.processes.borrow();
+        let running = processes.iter().filter(|(_, process)| !process.has_ended());
+        running.map(|(&copy, process)| (copy, process.pid)).collect()
+    }
+
     async fn survey_ranks(&self, list: Watchlist) -> io::Result<Survey> {
-        let running = |job: &Self| -> Vec<(CopyId, Option<u32>)> {
-            let processes = job.processes.borrow();
-            let running = processes.iter().filter(|(_, process)| !process.has_ended());
-            running.map(|(&copy, process)| (copy, process.pid)).collect()
-        };
-        let copies: Vec<_> = running(self).into_iter().map(|(copy, _)| copy).collect();
+        let copies: Vec<_> = self.running_ranks().into_iter().map(|(copy, _)| copy).collect();
         let are_watched = self.watch_ranks(&copies).await.is_ok();
         tokio::time::sleep(SURVEY_DELAY).await;
-        let ranks: Vec<_> = running(self).into_iter().filter_map(|(_, pid)| pid).collect();
+        let ranks: Vec<_> = self.running_ranks().into_iter().filter_map(|(_, pid)| pid).collect();
         Ok(tokio::task::spawn_blocking(move || list.survey(are_watched.then_some(&ranks))).await?)
     }
 

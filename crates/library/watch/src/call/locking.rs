@@ -9,6 +9,18 @@ use crate::thread::{Thread, Unread};
 pub const LOCK_COMMANDS: [i32; 4] =
     [libc::F_SETLK, libc::F_OFD_SETLK, libc::F_SETLKW, libc::F_OFD_SETLKW];
 
+impl Call {
+    /// The `F_SETLKW` in which a thread waits, whether it is watched or not.
+    pub fn lock_awaited_by(thread: u32) -> Option<Self> {
+        let text = std::fs::read_to_string(format!("/proc/{thread}/syscall")).ok()?;
+        let words = text.strip_prefix(&format!("{} ", libc::SYS_fcntl))?.split(' ');
+        let mut arguments = words.map_while(|it| u64::from_str_radix(it.get(2..)?, 16).ok());
+        let arguments = [arguments.next()?, arguments.next()?, arguments.next()?];
+        let thread = (arguments[1] as i32 == libc::F_SETLKW).then_some(Thread(thread))?;
+        of_fcntl(thread, Found::at(thread.descriptor(arguments[0])).ok()?, arguments).ok()?
+    }
+}
+
 pub fn of_flock(file: Found, operation: i32) -> Option<Call> {
     let mode = operation & !libc::LOCK_NB;
     let (is_exclusive, waits) = (mode == libc::LOCK_EX, mode == operation);

@@ -8,18 +8,17 @@ use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver, TryRecvError};
+use std::time::Instant;
 
 use nix::fcntl::{FcntlArg, fcntl};
 use rustix::fs::{FlockOperation, OFlags};
 use rustix::io::Errno;
 
-use super::deadlocks::{Region, Waiter, Waiters};
+use super::deadlocks::{Wait, Waiters};
 use super::open_file::OpenFile;
 use crate::descriptors::reopen;
+use crate::lock_waits::{BYTE_MAX, LockWaiter, LockedFile, Region};
 use crate::protocol::{Answer, Handle, Lock, Records};
-
-/// The last byte of a lock that reaches past any end of the file.
-const BYTE_MAX: u64 = i64::MAX as u64;
 
 /// Past this many, waiters only try again from time to time.
 const WAITING_THREADS_MAX: usize = 1024;
@@ -29,15 +28,15 @@ static WAITING_THREADS: AtomicUsize = AtomicUsize::new(0);
 /// locks conflict with every other's.
 #[derive(Default)]
 pub struct Locks {
-    /// By the file's number and the owner.
-    holders: HashMap<(u64, u64), Holder>,
+    /// By the file and the owner.
+    holders: HashMap<(LockedFile, u64), Holder>,
     /// A thread waits for each of these with an open file of its own. If nobody is left to take
     /// that, it is closed, and the lock goes to the next in line.
     queued: HashMap<Handle, Receiver<File>>,
     /// The open files that have come to hold a handle's `flock` in that way.
     granted: HashMap<Handle, File>,
     /// The owners that wait for a record lock, each with the handle through which it asked.
-    waiting: HashMap<u64, (Handle, Arc<Waiter>)>,
+    waiting: HashMap<u64, (Handle, Arc<Wait>)>,
 }
 
 /// The open file that holds one owner's record locks.
@@ -88,7 +87,7 @@ impl Locks {
             return Ok(rustix::fs::flock(file, operation)?);
         };
         self.waiting.remove(&owner);
-        let key = (open.number, owner);
+        let key = (locked_file(open), owner);
         if !self.holders.contains_key(&key) {
             if lock == Lock::None {
                 return Ok(());
@@ -110,6 +109,11 @@ impl Locks {
         lock: Lock,
         records: Records,
     ) -> io::Result<()> {
+        let (file, bytes) = (locked_file(open), records.bytes.clone());
+        let wanted = Region { file, is_exclusive: lock == Lock::Exclusive, bytes };
+        let last_try =
+            self.waiting.get(&records.owner).filter(|(_, it)| it.waiter.wanted == wanted);
+        let since = last_try.map_or_else(Instant::now, |(_, wait)| wait.since);
         let taken = self.set(handle, open, lock, Some(records.clone()));
         if taken.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
             let mut held = Vec::new();
@@ -117,12 +121,11 @@ impl Locks {
                 self.holders.iter().filter(|(key, _)| key.1 == records.owner)
             {
                 held.extend(
-                    lock_lines(&holder.file)?.lines().filter_map(|line| parse_region(file, line)),
+                    lock_lines(&holder.file)?.lines().filter_map(|line| Region::parse(file, line)),
                 );
             }
-            let wanted = Region { file: open.number, lock, bytes: records.bytes };
-            let waiter = waiters.add(Waiter { wanted, held }).ok_or(Errno::DEADLK)?;
-            self.waiting.insert(records.owner, (handle, waiter));
+            let wait = waiters.add(LockWaiter { wanted, held }, since).ok_or(Errno::DEADLK)?;
+            self.waiting.insert(records.owner, (handle, wait));
         }
         taken
     }
@@ -155,7 +158,7 @@ impl Locks {
         lock: Lock,
         records: Records,
     ) -> io::Result<Answer> {
-        let holder = self.holders.get(&(open.number, records.owner));
+        let holder = self.holders.get(&(locked_file(open), records.owner));
         let mut found = region(lock, &records.bytes)?;
         fcntl(
             holder.map_or(&*open.file, |holder| &holder.file),
@@ -190,7 +193,7 @@ impl Locks {
     }
 
     pub fn drop_owner(&mut self, open: &OpenFile, owner: u64) {
-        self.holders.remove(&(open.number, owner));
+        self.holders.remove(&(locked_file(open), owner));
         self.waiting.remove(&owner);
     }
 
@@ -209,13 +212,8 @@ fn lock_lines(file: &File) -> io::Result<String> {
     Ok(facts.split_inclusive('\n').filter(|line| line.starts_with("lock:")).collect())
 }
 
-/// See proc_locks(5).
-fn parse_region(file: u64, line: &str) -> Option<Region> {
-    let [.., kind, _, _, start, end] = line.split_whitespace().collect::<Vec<_>>()[..] else {
-        return None;
-    };
-    let lock = if kind == "WRITE" { Lock::Exclusive } else { Lock::Shared };
-    Some(Region { file, lock, bytes: start.parse().ok()?..=end.parse().unwrap_or(BYTE_MAX) })
+fn locked_file(open: &OpenFile) -> LockedFile {
+    LockedFile { inode: open.inode, number: Some(open.number) }
 }
 
 fn open_again(open: &OpenFile) -> io::Result<File> {

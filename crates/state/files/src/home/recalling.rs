@@ -68,6 +68,9 @@ impl Server {
                 self.recall(&[touch], None).await;
                 return writer.cast().send(&()).await;
             }
+            Inquiry::LockWaits => {
+                return self.home.lock_waiters.question(reader.cast(), writer.cast()).await;
+            }
             Inquiry::Unmounted => {
                 let earlier = self.sessions_of(node);
                 let mut writer = writer.cast();
