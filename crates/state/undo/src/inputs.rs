@@ -3,26 +3,29 @@
 //! An interval has at most two records for a name, however often it is opened: the first version that was
 //! read, and one that differs from it.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use causeway_watch::Found;
 use rustix::fs::FileType;
 use serde::{Deserialize, Serialize};
 
+use crate::course::Series;
 use crate::disk::{self, in_parallel};
 use crate::identity::hash;
 use crate::interval::Interval;
 use crate::ledger::stamp_of;
 use crate::record::{Key, NameId};
 use crate::rollback::Rollback;
+use crate::samples::{Change, Sample};
 use crate::{listings, open_files};
 
 /// A larger file is known only by its [`Stamp`].
-const HASHED_BYTES_MAX: u64 = 1 << 20;
+pub const HASHED_BYTES_MAX: u64 = 1 << 20;
 
 /// Linux follows no more in one path.
 const LINKS_MAX: usize = 40;
@@ -32,8 +35,8 @@ const REMEMBERED_MAX: usize = 1 << 14;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stamp {
-    inode: u64,
-    size: u64,
+    pub inode: u64,
+    pub size: u64,
     modified: u64,
 }
 
@@ -48,6 +51,8 @@ pub struct Version {
     stamp: Stamp,
     /// The hash of a small file's bytes, or of a link's text.
     contents: Option<u128>,
+    pub is_link: bool,
+    pub read_at: SystemTime,
 }
 
 impl Version {
@@ -63,7 +68,9 @@ impl Version {
             FileType::RegularFile if file.stat.stx_size <= HASHED_BYTES_MAX => read().ok(),
             _ => None,
         };
-        Self { stamp: Stamp::of(file), contents: bytes.map(|bytes| hash(&bytes)) }
+        let contents = bytes.map(|bytes| hash(&bytes));
+        let is_link = file.kind() == FileType::Symlink;
+        Self { stamp: Stamp::of(file), contents, is_link, read_at: SystemTime::now() }
     }
 
     fn equals(&self, other: &Self) -> bool {
@@ -134,14 +141,24 @@ pub fn offer(interval: &Interval, version: Version, name: &Path) -> io::Result<(
     Ok(())
 }
 
-/// What stops a replay, for each input that is not as the job read it. Those that the job has changed itself
-/// are left out, since the rollback takes them back or finds a clash.
+/// How the inputs differ from what the job read.
+#[derive(Default)]
+pub struct Changes {
+    /// What stops a replay, in words.
+    pub causes: BTreeSet<String>,
+    /// Open files that a feed has added to.
+    pub grown: BTreeSet<PathBuf>,
+    pub series: Vec<Series>,
+}
+
+/// Inputs that the job has changed itself are left out, since the rollback takes them back or finds a clash.
 ///
 /// So are the versions that were open or mapped at the snapshot. The images answer for those, and every move
 /// and snapshot opens them again. But a descriptor or mapping shows what is written to its file, and reads
-/// are not seen, so such a file must not have been changed in place.
-pub fn changed(rollbacks: &[Rollback]) -> io::Result<Vec<String>> {
-    let Some(first) = rollbacks.first() else { return Ok(Vec::new()) };
+/// are not seen, so such a file must still have the bytes that it had.
+pub fn changes(rollbacks: &[Rollback]) -> io::Result<Changes> {
+    let mut changes = Changes::default();
+    let Some(first) = rollbacks.first() else { return Ok(changes) };
     let in_use = HashSet::<_>::from_iter(open_files::stamps(first.first_interval())?);
     let pasts = Vec::from_iter(rollbacks.iter().map(|rollback| &rollback.past));
     let files = || pasts.iter().flat_map(|past| &past.files);
@@ -150,44 +167,47 @@ pub fn changed(rollbacks: &[Rollback]) -> io::Result<Vec<String>> {
     let is_untouched = |name: &PathBuf| {
         !edited_names.contains(name) && !pasts.iter().any(|past| past.names.contains_key(name))
     };
-    let inputs = pasts.iter().flat_map(|past| &past.inputs);
-    let inputs = Vec::from_iter(inputs.filter(|(name, _)| is_untouched(name)));
-    let check = |&(name, versions): &(&PathBuf, &Vec<Version>)| {
-        if listings::is_newcomer(name, &pasts) {
-            let cause = "which the job has read, came from another process after it had listed the directory";
-            return Ok(Some(format!("{}, {cause}", name.display())));
+    let readable = open_files::readable(first.first_interval())?.into_iter();
+    let mut open = HashSet::<(PathBuf, _)>::from_iter(readable.map(|(name, it)| (name.into(), it)));
+    open.retain(|(name, it)| is_untouched(name) && !edited_inodes.contains(&it.stamp.inode));
+    let (open, mut grown_inodes) = (Vec::from_iter(open), HashSet::new());
+    let compare = |(name, then): &(PathBuf, Sample)| {
+        Ok(disk::look(name)?.and_then(|now| then.change_to(&now)))
+    };
+    for ((name, then), change) in open.iter().zip(in_parallel(&open, compare)?) {
+        if change == Some(Change::Growth) {
+            changes.grown.insert(name.clone());
+            grown_inodes.insert(then.stamp.inode);
+        } else if change == Some(Change::Other) {
+            let cause = "has been changed by another process while a rank could read it";
+            changes.causes.insert(format!("{} {cause}", name.display()));
         }
+    }
+
+    let inputs = || pasts.iter().flat_map(|past| &past.inputs);
+    let check = |&(name, versions): &(&PathBuf, &Vec<Version>)| {
         let now = disk::look(name)?;
         let is_found = |version: &Version, now: &Found| {
             let inode = version.stamp.inode;
-            now.stat.stx_ino == inode && edited_inodes.contains(&inode) || version.describes(now)
+            let is_explained = edited_inodes.contains(&inode) || grown_inodes.contains(&inode);
+            now.stat.stx_ino == inode && is_explained || version.describes(now)
         };
         let is_fit = versions.iter().all(|version| {
             in_use.contains(&(name.into(), version.stamp))
                 || now.as_ref().is_some_and(|now| is_found(version, now))
         });
-        Ok((!is_fit).then(|| {
-            format!(
-                "{} has been changed, replaced or removed by another process after the job read it",
-                name.display()
-            )
-        }))
+        let cause =
+            "has been changed, replaced or removed by another process after the job read it";
+        Ok((!is_fit).then(|| format!("{} {cause}", name.display())))
     };
-    let readable = open_files::readable(first.first_interval())?;
-    let mut open = HashSet::<(PathBuf, _)>::from_iter(
-        readable.into_iter().map(|(name, stamp)| (name.into(), stamp)),
-    );
-    open.retain(|(name, stamp)| is_untouched(name) && !edited_inodes.contains(&stamp.inode));
-    let check_open = |(name, then): &(PathBuf, Stamp)| {
-        let now = disk::look(name)?.as_ref().map(Stamp::of);
-        Ok(now.is_some_and(|now| now.inode == then.inode && now != *then).then(|| {
-            format!(
-                "{} has been changed by another process while a rank could read it",
-                name.display()
-            )
-        }))
-    };
-    let mut causes = in_parallel(&inputs, check)?;
-    causes.extend(in_parallel(&Vec::from_iter(open), check_open)?);
-    Ok(causes.into_iter().flatten().collect())
+    let untouched = Vec::from_iter(inputs().filter(|(name, _)| is_untouched(name)));
+    changes.causes.extend(in_parallel(&untouched, check)?.into_iter().flatten());
+
+    let used_names = in_use.iter().map(|(name, _)| name.as_ref());
+    let used_names =
+        HashSet::<_>::from_iter(used_names.chain(edited_names.iter().map(|it| it.as_path())));
+    let mut chosen = Vec::from_iter(inputs().map(|(name, it)| (name.as_path(), it[0])));
+    chosen.retain(|(name, _)| !used_names.contains(name) && !listings::is_made(name, &pasts));
+    changes.series = Series::find(&chosen, &pasts);
+    Ok(changes)
 }

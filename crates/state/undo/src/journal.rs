@@ -6,12 +6,13 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use causeway_watch::is_local;
 use causeway_wire::{SnapshotId, Timeline};
 
 use crate::aside::{Aside, PIECE_INFIX, Pending};
+use crate::course::Course;
 use crate::disk::{explain, path_of, tolerate};
 use crate::inputs;
 use crate::interval::Interval;
@@ -40,8 +41,8 @@ pub struct Journal {
 pub struct Undone {
     /// Files that may have held another writer's bytes too.
     pub doubts: Vec<PathBuf>,
-    /// What the replay may repeat, in words.
-    pub repeats: Vec<String>,
+    /// What the replay may repeat, or find too soon, in words.
+    pub warnings: Vec<String>,
 }
 
 /// Two are equal only if their file has not changed between them.
@@ -93,8 +94,11 @@ impl Journal {
             .map_err(explain("write in", &store.directory))
     }
 
-    /// Stops the recording, until the next mark.
+    /// Stops the recording, until the next mark, unless [`Self::departure`] needs it.
     pub fn rest(&self, timeline: Timeline) -> io::Result<()> {
+        if self.existing().any(Course::is_open) {
+            return Ok(());
+        }
         self.existing().try_for_each(|store| store.post(Notice { timeline, snapshot: None }))
     }
 
@@ -102,6 +106,7 @@ impl Journal {
     /// taken in full: only that shows that no writer is left in an earlier interval.
     pub fn keep_only(&self, needed: &BTreeSet<SnapshotId>) -> io::Result<()> {
         for store in self.existing() {
+            Course::follow(store)?;
             let (mut intervals, undone) = store.intervals()?;
             undone.iter().try_for_each(|interval| store.discard(interval))?;
             intervals.retain(|interval| Some(&interval.snapshot) <= needed.last());
@@ -144,15 +149,21 @@ impl Journal {
             doubts.extend(rollback.check(&self.places.stores(), &roots)?);
             rollbacks.push(rollback);
         }
+        let rotations = rollbacks.iter().flat_map(Rollback::rotations);
+        let mut warnings = Vec::from_iter(rotations.map(|rotation| rotation.to_string()));
         // Once a rollback has begun to change the files, the job's own changes can no longer be told.
         if rollbacks.len() == self.stores.len()
             && !rollbacks.iter().any(|rollback| rollback.past.is_disturbed)
-            && let Some(cause) = inputs::changed(&rollbacks)?.into_iter().next()
+            && let Some(store) = self.stores.first()
         {
-            return Err(io::Error::other(cause));
+            let inputs::Changes { causes, grown, series } = inputs::changes(&rollbacks)?;
+            causes.into_iter().try_for_each(|cause| Err(io::Error::other(cause)))?;
+            let growth =
+                |name: &PathBuf| format!("another process has added to {}", name.display());
+            let early = grown.iter().map(growth).chain(series.iter().map(|it| it.describe()));
+            warnings.extend(early.map(|text| format!("{text}; the replay finds that sooner")));
+            Course::expect(store, timeline, series)?;
         }
-        let rotations = rollbacks.iter().flat_map(Rollback::rotations);
-        let repeats = rotations.map(|rotation| rotation.to_string()).collect();
         for rollback in rollbacks {
             if !doubts.is_empty() {
                 std::fs::create_dir_all(rollback.store.directory.join(KEEP))?;
@@ -162,7 +173,13 @@ impl Journal {
         }
         self.mark(timeline, snapshot)?;
         self.stores.iter().try_for_each(|store| make_room(store, timeline))?;
-        Ok(Undone { doubts: doubts.into_iter().collect(), repeats })
+        Ok(Undone { doubts: doubts.into_iter().collect(), warnings })
+    }
+
+    /// Says so if a replay has taken a file that it found too soon, at least so long ago, and passed over another.
+    pub fn departure(&self, patience: Duration) -> io::Result<Option<String>> {
+        let Some(store) = self.existing().next() else { return Ok(None) };
+        Ok(Course::follow(store)?.departure(patience))
     }
 
     /// After a rollback: the exclusive locks that the job may still hold on lost nodes, in words. The replay must
@@ -192,7 +209,11 @@ impl Journal {
             let (rollbacks, mut found) =
                 (surveys.collect::<io::Result<Vec<_>>>()?, BTreeSet::new());
             let pasts = Vec::from_iter(rollbacks.iter().map(|rollback| &rollback.past));
-            found.extend(inputs::changed(&rollbacks)?.into_iter().map(lasting));
+            let inputs::Changes { causes, series, .. } = inputs::changes(&rollbacks)?;
+            found.extend(causes.into_iter().map(lasting));
+            found.extend(
+                series.iter().map(|it| Obstacle { is_certain: false, ..lasting(it.describe()) }),
+            );
             for rollback in &rollbacks {
                 let certain = rollback.clashes()?.into_iter().filter(|clash| clash.is_certain);
                 found.extend(

@@ -10,9 +10,10 @@ use std::path::Path;
 use causeway_watch::{Found, is_dead_end};
 use serde::{Deserialize, Serialize};
 
+use crate::account::History;
 use crate::interval::Interval;
 use crate::past::Past;
-use crate::record::{Key, NameId};
+use crate::record::{Key, NameId, Was};
 
 #[derive(Serialize, Deserialize)]
 pub struct Listing(BTreeSet<NameId>);
@@ -31,14 +32,19 @@ pub fn note(interval: &Interval, directory: &Found, name: &Path) -> io::Result<(
     interval.offer(key, Listing(names.collect::<io::Result<_>>()?), name).map(drop)
 }
 
-/// Whether another process has put this, or a directory above it, where the job had already listed.
-pub fn is_newcomer(input: &Path, pasts: &[&Past]) -> bool {
-    let was_lacking = |name: &Path| {
-        let directory = NameId::of(name.parent()?);
-        let Listing(names) = pasts.iter().find_map(|past| past.listings.get(&directory))?;
-        Some(!names.contains(&NameId::of(name)))
-    };
-    input.ancestors().any(|name| {
-        was_lacking(name) == Some(true) && !pasts.iter().any(|past| past.names.contains_key(name))
+/// Whether the job itself has put something under this name.
+pub fn is_made(name: &Path, pasts: &[&Past]) -> bool {
+    pasts.iter().any(|past| {
+        past.names.get(name) == Some(&Was::Absent)
+            || past.account.names.get(&NameId::of(name)).is_some_and(History::has_arrivals)
+    })
+}
+
+/// The directory that the job had already listed when another process put this there, or a directory above it.
+pub fn listed_without<'a>(input: &'a Path, pasts: &[&Past]) -> Option<&'a Path> {
+    input.ancestors().find_map(|name| {
+        let (directory, id) = name.parent().map(|it| (it, NameId::of(it)))?;
+        let Listing(names) = pasts.iter().find_map(|past| past.listings.get(&id))?;
+        (!names.contains(&NameId::of(name)) && !is_made(name, pasts)).then_some(directory)
     })
 }

@@ -15,6 +15,7 @@ use crate::disk::{self, in_parallel};
 use crate::inputs::Stamp;
 use crate::interval::Interval;
 use crate::past::Past;
+use crate::samples::Sample;
 
 /// In the snapshot's interval. Each has a list from each node.
 const NAMED: &str = "open";
@@ -45,13 +46,14 @@ pub fn note(
     let is_in_root = |path: &OsString| roots.iter().any(|root| Path::new(path).starts_with(root));
     let is_seen = |file: &OpenFile| is_in_root(&file.0) || is_in_place(file).unwrap_or(false);
     append(interval, NAMED, named.into_iter().filter(is_seen).collect())?;
-    let stamp = |path: OsString| {
-        let found = disk::look(path.as_ref()).ok()??;
-        (found.kind() == FileType::RegularFile).then(|| (path, Stamp::of(&found)))
+    let find = |path: OsString| {
+        let found = disk::look(Some(&path).filter(|path| is_in_root(path))?.as_ref()).ok()??;
+        (found.kind() == FileType::RegularFile).then_some((path, found))
     };
-    [(STAMPS, all), (READABLE, readable)].into_iter().try_for_each(|(list, paths)| {
-        append(interval, list, paths.into_iter().filter(is_in_root).filter_map(stamp).collect())
-    })
+    let stamps = all.into_iter().filter_map(find).map(|(path, it)| (path, Stamp::of(&it)));
+    append(interval, STAMPS, stamps.collect())?;
+    let samples = readable.into_iter().filter_map(find).map(|(path, it)| (path, Sample::of(&it)));
+    append(interval, READABLE, samples.collect())
 }
 
 fn append<T: Serialize>(interval: &Interval, name: &str, list: Vec<T>) -> io::Result<()> {
@@ -78,7 +80,7 @@ pub fn stamps(interval: &Interval) -> io::Result<Vec<(OsString, Stamp)>> {
 }
 
 /// The same for those from which the ranks could read data.
-pub fn readable(interval: &Interval) -> io::Result<Vec<(OsString, Stamp)>> {
+pub fn readable(interval: &Interval) -> io::Result<Vec<(OsString, Sample)>> {
     read(interval, READABLE)
 }
 

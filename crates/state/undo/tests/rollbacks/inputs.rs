@@ -1,6 +1,8 @@
 //! A replay reads what the job read.
 
-use causeway_wire::SnapshotId;
+use std::time::Duration;
+
+use causeway_wire::{SnapshotId, Timeline};
 
 use crate::job::Job;
 
@@ -88,6 +90,10 @@ fn a_file_that_was_readable_at_the_snapshot_counts_if_another_process_changes_it
         ("true", "echo wednesday > day", true),
         ("true", "sed -i s/mon/wednes/ day", false),
         ("true", "cp day copy; ln day link; chmod 600 day; gzip -f day", false),
+        ("true", "touch -d tomorrow day", false),
+        ("cat day", "echo tuesday >> day", false),
+        ("true", "echo friday > day", true),
+        ("true", "truncate -s 3 day", true),
         ("echo wednesday > day", "true", false),
         ("ln day link; echo wednesday > link", "true", false),
     ];
@@ -106,13 +112,14 @@ fn a_file_that_was_readable_at_the_snapshot_counts_if_another_process_changes_it
 fn a_file_that_came_after_a_listing_counts_if_the_job_has_read_it() {
     let cases = [
         ("ls 1", "mv day 1/g", "cat 1/g", true),
+        ("ls 1", "mv day 1/g", "cat 1/g; mv 1/g 2", true),
         ("ls", "mkdir 3; echo 3 > 3/f", "ls . 3; cat 3/f", true),
         ("ls . 1", "cp day 1/g; cp -al 1 3; touch GO", "ls . 1; cat 1/f GO", false),
         ("ls 2", "cp day 1/g", "ls 1; cat 1/g", false),
         ("ls . 1", "true", "cp day 1/g; mv 2 3; cp day h; cat 1/g 3/f h; rm h", false),
     ];
-    for (listing, change, reading, stops) in cases {
-        let mut job = Job::new(INPUTS);
+    for (listing, change, reading, counts) in cases {
+        let job = Job::new(INPUTS);
         assert_eq!(job.run(&format!("({listing}) > /dev/null")), []);
         job.outside(change);
         job.mark(2);
@@ -120,7 +127,52 @@ fn a_file_that_came_after_a_listing_counts_if_the_job_has_read_it() {
         job.mark(3);
         assert_eq!(job.journal.obstacles(SnapshotId(2)), [].into(), "{reading}");
         job.journal.keep_only(&[SnapshotId(1), SnapshotId(3)].into()).unwrap();
-        assert_eq!(job.journal.obstacles(SnapshotId(1)).len(), usize::from(stops), "{reading}");
-        assert_eq!(job.roll_back(1).is_err_and(|it| it.contains("had listed")), stops);
+        assert_eq!(job.journal.obstacles(SnapshotId(1)).len(), usize::from(counts), "{reading}");
+        let warnings = job.journal.roll_back(Timeline(1), SnapshotId(1)).unwrap().warnings;
+        assert_eq!(warnings.iter().any(|it| it.contains("had listed")), counts);
+    }
+}
+
+#[test]
+fn a_large_open_file_may_only_grow() {
+    let cases = [
+        ("seq 9 >> large", false),
+        ("seq 2 500000 > large", true),
+        ("echo x | dd of=large bs=1 seek=9000 conv=notrunc", true),
+    ];
+    for (change, stops) in cases {
+        let mut job = Job::new(&format!("{INPUTS}; touch -d yesterday large"));
+        let large = || [job.at("large").into()].into();
+        job.journal.note_open(job.timeline, SnapshotId(1), [].into(), large(), large()).unwrap();
+        job.outside(change);
+        assert_eq!(job.roll_back(1).is_err(), stops, "{change}");
+    }
+}
+
+#[test]
+fn a_replay_departs_if_it_takes_a_newcomer_and_passes_over_an_earlier_file() {
+    let cases = [
+        ("cat 1/f", "cat 1/g 1/h", false),
+        ("cat 1/h 1/g", "cat 1/f", false),
+        ("cat 1/f", "true", false),
+        ("cat 1/h", "true", true),
+        ("cat 1/f", "cat 1/h", true),
+    ];
+    for (first, second, departs) in cases {
+        let mut job = Job::new(INPUTS);
+        job.run("(ls 1; cat day 1/f) > /dev/null");
+        job.outside("cp day 1/g; cp day 1/h");
+        job.run("cat 1/g 1/h > /dev/null");
+        job.roll_back(1).unwrap();
+        job.journal.rest(job.timeline).unwrap();
+        job.run(&format!("{first} > /dev/null"));
+        job.mark(2);
+        job.journal.keep_only(&[SnapshotId(2)].into()).unwrap();
+        job.run(&format!("{second} > /dev/null"));
+        assert_eq!(job.journal.departure(Duration::MAX).unwrap(), None);
+        let departure = job.journal.departure(Duration::ZERO).unwrap();
+        assert_eq!(departure.is_some(), departs, "{first}; {second}");
+        job.journal.close(true).unwrap();
+        assert!(!job.at(&job.places.store).exists());
     }
 }

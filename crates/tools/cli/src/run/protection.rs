@@ -1,5 +1,7 @@
 //! The console's part in snapshots and rollbacks: the job's files and standard streams.
 
+mod departures;
+
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -107,6 +109,7 @@ impl Protector {
         tokio::spawn(
             self.clone().answer_inquiries(client.mesh().listen(OBSTACLE_SERVICE), versions.clone()),
         );
+        tokio::spawn(self.clone().watch_replays(versions.clone()));
         tokio::spawn(self.clone().audit_safe_snapshot(versions.clone()));
         tokio::spawn(self.clone().audit_home_copy(client.clone(), versions.clone()));
         tokio::spawn(self.clone().renew_snapshot(client.clone(), versions.clone()));
@@ -388,7 +391,7 @@ impl Protector {
             .ok_or("it has ended")?;
         drop(is_closed);
         let undone = undone.map_err(|error| format!("its files cannot be taken back: {error}"))?;
-        undone.repeats.iter().for_each(|repeat| self.book.say(format!("warning: {repeat}")));
+        undone.warnings.iter().for_each(|text| self.book.say(format!("warning: {text}")));
         for doubt in undone.doubts {
             let name = doubt.display();
             self.book.say(format!("warning: another process may have written to {name} too; what was undone there is kept"));

@@ -57,6 +57,7 @@ pub async fn until_closed(
         }
     };
     console.take_last_words(&job).await;
+    protector.judge_replays(&job);
     console.book.enter(Entry::Closed(Vec::new()));
     let have_files_failed = console.book.open().have_files_failed;
     protector.close(job.failure().is_none() && !have_files_failed);

@@ -1,0 +1,52 @@
+//! Fails a job whose replay has chosen other inputs than its first course.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_membership::Job;
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+
+use super::Protector;
+use crate::run::transcript::Entry;
+
+/// How far one rank of a replay may be ahead of another that had read first.
+const LEAD_MAX: Duration = Duration::from_secs(2 * 3600);
+
+const LOOK_PERIOD: Duration = Duration::from_secs(60);
+
+impl Protector {
+    pub(super) async fn watch_replays(self: Arc<Self>, versions: watch::Receiver<Arc<Job>>) {
+        loop {
+            tokio::time::sleep(LOOK_PERIOD).await;
+            let (this, job) = (self.clone(), versions.borrow().clone());
+            if let Ok(Ok(Some(cause))) =
+                spawn_blocking(move || this.departure(&job, LEAD_MAX)).await
+            {
+                return self.book.fail_files(cause);
+            }
+        }
+    }
+
+    /// For a job whose ranks have ended, and so will read no more.
+    pub fn judge_replays(&self, job: &Job) {
+        match self.departure(job, Duration::ZERO) {
+            Ok(None) => {}
+            Ok(Some(cause)) => {
+                self.book.enter(Entry::FilesFailed);
+                self.book.say(format!("job {} failed: {cause}", job.spec().name));
+            }
+            Err(error) => {
+                self.book.say(format!("warning: the replay's inputs cannot be checked: {error}"))
+            }
+        }
+    }
+
+    fn departure(&self, job: &Job, patience: Duration) -> std::io::Result<Option<String>> {
+        if job.recoveries().is_empty() || job.failure().is_some() {
+            return Ok(None);
+        }
+        let _no_merge = self.is_closed.lock().unwrap();
+        self.journal.departure(patience)
+    }
+}
