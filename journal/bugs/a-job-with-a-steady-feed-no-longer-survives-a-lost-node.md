@@ -1,5 +1,7 @@
 # A job with a steady feed no longer survives a lost node
 
+- Status: fixed
+- Test: `tests/bugs/rollback/a-job-with-a-steady-feed-no-longer-survives-a-lost-node`
 - Rank: 1 (model-labelled)
 - Kind: the job ends where it could go on, and no snapshot helps
 - Takes: default settings, a feed that appends a record a second to forcing that the model keeps open (or, with `FEED=files`, adds a file that it waits for with `glob`), and a lost node
@@ -10,3 +12,31 @@
 - The tester's idea for a fix: let a rollback go on, with a warning, if an open file has only grown (hash its old bytes, or its head and tail), or if names have only been added. The replay is then a run that was slower than its feed. Or replay the listings in their order
 - Regression: yes: `before` is right (2 of 2 for each feed)
 - Found by: the clients tester (a model)
+
+## The fix
+
+Both causes were as read.
+
+**A file that grows.** At a snapshot the console hashes each file that a rank can read: all of one up to 1 MiB, and 16 pieces of 4 KiB of a larger one, from its first byte to its last. If the file is longer at the rollback and
+has the same hash, the rollback goes on with a warning. Growth brings no new snapshot.
+
+**Files that arrive.** A model that waits for each file makes the same calls as [one that takes the newest](replay-silently-takes-the-newest-forcing-for-an-earlier-step.md): list, read, list, read. So the rollback goes on with a warning, and the replay is checked instead.
+The journal keeps what the first course read beside a newcomer, and in what order. If the replay has read a newcomer, and has not read a file that came before it when it ends or two hours later, the job fails with both names, and what was undone is kept.
+
+Other tests: `a_large_open_file_may_only_grow` and `a_replay_departs_if_it_takes_a_newcomer_and_passes_over_an_earlier_file`.
+
+| Option | Verdict |
+|---|---|
+| Take repeated listings for a wait | A guess: a model that lags behind its feed lists once |
+| Stop the replay at its first read out of order | Two ranks need not read in the same order twice |
+| Hold that open until the earlier files have been read | A mount opens without waiting, and one session serves all ranks of a node |
+| Hide newcomers from the replay's first listings | A mount answers listings from its cache, so nobody has their count |
+| Hash all of a large file | Gigabytes for each open file, at each snapshot |
+
+## Costs
+
+- The console reads up to 1 MiB of each readable file at each snapshot, while the ranks run.
+- A model that takes the newest file is failed late, where it was stopped at the rollback. If that is at its end, `run` exits with 1, but the registrars' record says that the ranks succeeded.
+- A job whose replay is being checked goes on recording at home, though it may have no more snapshots.
+- A large file that has grown, and has also been edited between the pieces, passes with only the warning. A feed that rewrites a header as it appends, as netCDF does, still stops a rollback.
+- Each file that arrives still brings a warning and a snapshot.

@@ -1,5 +1,7 @@
 # A link that a cloud rank never followed makes a lost node end the job
 
+- Status: open
+- Test: `tests/bugs/rollback/a-link-that-a-cloud-rank-never-followed-makes-a-lost-node-end-the-job`
 - Rank: 3 (model-labelled)
 - Kind: the job ends where it could go on
 - Takes: a cloud rank that runs `du` or `lstat`, a link that the user then removes or turns (an Emacs lock, `latest.png`), and a lost node before the next snapshot (some seconds in a lab)
@@ -10,3 +12,5 @@
 - The tester's idea for a fix: have the mount send a deferred `ReadLink` when it answers from its cache, as it does for `Open`
 - Regression: no: `before` is wrong too (1 of 1)
 - Found by: the clients tester (a model)
+
+No fix has been tried.

@@ -1,5 +1,7 @@
 # A Python import makes a later forcing file end the job at a lost node
 
+- Status: fixed
+- Test: `tests/bugs/rollback/a-python-import-makes-a-later-forcing-file-end-the-job-at-a-lost-node`
 - Rank: 2 (model-labelled)
 - Kind: the job ends where it could go on
 - Takes: a Python script in its run directory, any first import since the snapshot, a new file there that the model opens by name, and a lost node before the next snapshot (some seconds in a lab)
@@ -10,3 +12,5 @@
 - The tester's idea for a fix: let the rollback go on and leave the newcomer out of the replay's first listings, or pass over a name that the job had asked for by name; at least pass over `__pycache__`
 - Regression: yes: `before` is right (1 of 1)
 - Found by: the clients tester (a model)
+
+The cause was as read. A newcomer no longer stops a rollback: [the replay is checked instead](a-job-with-a-steady-feed-no-longer-survives-a-lost-node.md), and this one reads what the first course read.

@@ -1,5 +1,7 @@
 # A replay silently applies a watched steering file too early
 
+- Status: open
+- Test: `tests/bugs/rollback/replay-silently-applies-a-watched-steering-file-too-early`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer, status 0
 - Takes: a model that reads its steering file again when its time changes, an edit, and a lost node at any time before the next snapshot by the clock; no warning or extra snapshot comes
@@ -10,3 +12,8 @@
 - The tester's idea for a fix: call an input changed if the first version read is younger than the snapshot (ctime) and the name was there before, or note the stamp at a `stat` and compare it only if the file is read later
 - Regression: no: `before` is wrong too (1 of 1)
 - Found by: the clients tester (a model)
+
+## Why it is open
+
+No fix has been tried. A model that waits until its forcing has a new time makes the same calls, so stopping the rollback would [end jobs with a steady feed](a-job-with-a-steady-feed-no-longer-survives-a-lost-node.md). A home rank's `stat` does not reach its keeper either.
+`snapshot JOB` after the edit closes the gap.

@@ -26,6 +26,6 @@ It costs the console one look for each such file in a snapshot and in an audit. 
 | Give the replay the image's copy | Wrong for the reads that came after the change |
 | Pass over a descriptor that is at the file's end | A guess: `pread` and a rewind read on |
 | Watch reads | Each would wake the keeper, and a mapping has none |
-| Hash small files, so that `touch` does not count | Up to 1 MiB to read for each open output of each rank, at each snapshot |
+| Hash small files, so that `touch` does not count | Up to 1 MiB to read for each open output of each rank, at each snapshot. [Built later](a-job-with-a-steady-feed-no-longer-survives-a-lost-node.md), since an append must not count either |
 
 What is left: a change between the stop and the console's stamp, a moment after the ranks run again. And the lists do not outlast a rollback, so they do not guard a second one to the same snapshot.

@@ -1,5 +1,7 @@
 # A replay silently takes an inbox file at an earlier step
 
+- Status: open
+- Test: `tests/bugs/rollback/replay-silently-takes-an-inbox-file-at-an-earlier-step`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer, status 0
 - Takes: a model that lists an inbox, reads what has come and then moves or removes it, and a lost node before the next snapshot by the clock
@@ -10,3 +12,10 @@
 - The tester's idea for a fix: a name is the job's own only if its first record says that it was absent. One that the listing lacks and whose record is `Was::File` is a newcomer
 - Regression: no: `before` is wrong too (1 of 1)
 - Found by: the clients tester (a model)
+
+## So far
+
+The cause was as read, and such a file now counts as a newcomer. So a new snapshot follows within seconds, and a rollback before that names the file in a warning.
+
+Stopping that rollback was built for other newcomers, and [ended every job with a steady feed](a-job-with-a-steady-feed-no-longer-survives-a-lost-node.md). A model that waits for its inbox makes the same calls as this one, and both replays read the same files.
+Telling them apart needs the step at which each listing was made, which neither a keeper nor a mount knows.

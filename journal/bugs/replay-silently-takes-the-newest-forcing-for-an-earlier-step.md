@@ -16,9 +16,11 @@
 The cause is as read. A directory's first listing in an interval now leaves a record with the hashes of its names, from the filter at home and from the file server for a cloud. It is an obstacle if the job has read a file
 which that listing lacked, or one below a directory which it lacked, and did not make that name itself. Files that the job does not read may come and go.
 
+That first stopped the rollback, which ended every job with a steady feed. Now a new snapshot follows, and after a rollback [the job fails only if its replay passes over a file](a-job-with-a-steady-feed-no-longer-survives-a-lost-node.md).
+
 Other test: `a_file_that_came_after_a_listing_counts_if_the_job_has_read_it`.
 
-It costs one more listing of each listed directory in an interval, and about 40 bytes a name. A job that polls for its next file by listing gets a snapshot after each, and ends if a node is lost before that.
+It costs one more listing of each listed directory in an interval, and about 40 bytes a name. A job that polls for its next file by listing gets a snapshot after each.
 One that polls by `stat` or `INQUIRE` is not affected.
 
 | Option | Verdict |

@@ -163,7 +163,11 @@ pub fn changes(rollbacks: &[Rollback]) -> io::Result<Changes> {
     let pasts = Vec::from_iter(rollbacks.iter().map(|rollback| &rollback.past));
     let files = || pasts.iter().flat_map(|past| &past.files);
     let edited_names: HashSet<_> = files().map(|(_, old)| &old.name).collect();
-    let edited_inodes: HashSet<_> = files().map(|(id, _)| id.inode).collect();
+    // What the console prints is the job's doing too.
+    let logs = ["/proc/self/fd/1", "/proc/self/fd/2"].map(|path| Found::at(path.into()));
+    let logs = logs.into_iter().flatten().filter(|log| log.kind() == FileType::RegularFile);
+    let edited_inodes: HashSet<_> =
+        files().map(|(id, _)| id.inode).chain(logs.map(|log| log.stat.stx_ino)).collect();
     let is_untouched = |name: &PathBuf| {
         !edited_names.contains(name) && !pasts.iter().any(|past| past.names.contains_key(name))
     };
