@@ -3,8 +3,9 @@
 #
 #     sbatch --nodes 512 packaging/slurm.sbatch --name model --ppn 4 -n 2000 ./model
 #
-# The arguments are those of `causeway run`. CAUSEWAY_CLUSTER must be set, and home's relays and
-# registrars must be running. While the job runs, `causeway grow model east` works from anywhere.
+# The arguments are those of `causeway run`, with the allocation in place of --on, --hosts and
+# --hostfile. CAUSEWAY_CLUSTER must be set, and home's relays and registrars must be running. While
+# the job runs, `causeway grow model east` works from anywhere.
 #SBATCH --exclusive
 #SBATCH --no-kill
 set -euo pipefail
@@ -23,29 +24,60 @@ outlast() {
   wait "$1"
 }
 
-# Runs on each node. $1 and $2 are this script's node and process.
+# shellcheck disable=SC2317 # srun calls it.
+make_state() {
+  local parent state
+  for parent in "${TMPDIR:-/tmp}" /tmp; do
+    mkdir -p "$parent" || continue
+    # Another user could make a directory first whose name can be foreseen.
+    state=$(realpath "$parent")/causeway-$SLURM_JOB_ID-$SLURM_NODEID.XXXXXX
+    # It holds Unix sockets, whose paths are short.
+    (($(printf %s "$state" | wc -c) <= 80)) && mktemp -d "$state" && return
+  done
+}
+
+# Runs on each node, until it reads a line. $1 and $2 are this script's node and process.
 # shellcheck disable=SC2317 # srun calls it.
 keep_agent() {
   # Slurm may signal only this step, and ranks outside the allocation must hear of it through `run`.
   if [[ $SLURMD_NODENAME == "$1" ]]; then forward_signals "$2"; else forward_signals ""; fi
-  mkdir -p "${TMPDIR:-/tmp}"
-  # Another user could make a directory first whose name can be foreseen.
-  local state
-  state=$(mktemp -d "${TMPDIR:-/tmp}/causeway-$SLURM_JOB_ID-$SLURM_NODEID.XXXXXX") || return 1
+  state=$(make_state) && [[ $state ]] || return 1
+  trap '{ kill -s KILL $(jobs -p); wait; } 2>/dev/null; rm -rf --one-file-system "$state"; exit 0' ALRM
+  (trap '' HUP INT QUIT TERM USR1 USR2 && read -r && kill -s ALRM $$) <&0 &
+  local reader=$!
   while true; do
     causeway agent --domain "${CAUSEWAY_DOMAIN:-home}" --name "$SLURMD_NODENAME" --state "$state" &
     outlast $!
     # An agent that was refused its options, or told to end, stays down. One that crashed comes back.
-    case $? in 1 | 2 | 127) return 1 ;; 129 | 143) return 0 ;; *) sleep 1 ;; esac
+    case $? in 1 | 2 | 127 | 129 | 143) break ;; *) sleep 1 ;; esac
   done
+  outlast $reader
 }
 
-# srun answers SIGTERM by killing its step, so it stays out of this script's process group.
-setsid srun --no-kill --ntasks-per-node 1 --cpu-bind none --kill-on-bad-exit=0 --wait=0 bash -c \
-  "$(declare -f forward_signals outlast keep_agent); keep_agent '${SLURMD_NODENAME:-}' $$" &
-agents=$!
-trap 'kill "$agents" 2>/dev/null || true' EXIT
+# A node that is lost would keep srun for long.
+# shellcheck disable=SC2317 # A trap calls it.
+end_agents() {
+  (echo >&"$to_agents") || true
+  for _ in {1..50}; do
+    kill -0 "$agents" || return 0
+    sleep 0.1 || true
+  done
+  kill "$agents" || true
+} 2>/dev/null
 
-causeway run --hosts "$(scontrol show hostnames | sed "s|^|${CAUSEWAY_DOMAIN:-home}/|" | paste -sd,)" --wait 120 "$@" <&0 &
+mapfile -t hosts < <(scontrol show hostnames | sed "s|^|${CAUSEWAY_DOMAIN:-home}/|")
+
+# Whatever tasks the allocation was asked for, this step has one on each node, with all of that node.
+# srun answers SIGTERM by killing its step, so it stays out of this script's process group.
+exec {to_agents}> >(
+  unset SLURM_CPUS_PER_TASK SRUN_CPUS_PER_TASK SLURM_TRES_PER_TASK
+  exec setsid srun --nodes ${#hosts[@]} --ntasks ${#hosts[@]} --ntasks-per-node 1 --cpu-bind none \
+    --no-kill --kill-on-bad-exit=0 --wait=0 --input all bash -c \
+    "$(declare -f forward_signals outlast make_state keep_agent); keep_agent '${SLURMD_NODENAME:-}' $$"
+)
+agents=$!
+trap end_agents EXIT
+
+causeway run --hosts "$(IFS=, && echo "${hosts[*]}")" --wait 120 "$@" <&0 {to_agents}>&- &
 forward_signals $!
 outlast $!

@@ -1,6 +1,6 @@
 # A suspended `shrink` says "stopped" and leaves its nodes drained
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/a-suspended-shrink-says-stopped-and-leaves-its-nodes-drained`
 - Rank: 3 (model-labelled)
 - Kind: a false success
@@ -12,3 +12,10 @@
 - The tester's idea for a fix: tell the command that its stop was given up, so that it says which nodes stay drained. Have `grow` name the drained nodes that it could otherwise start.
 - Found by: the operator's-tools tester (a model)
 - Regression: yes. The last release is right. 3256a69 has it.
+
+## The fix
+
+- Fix: the log remembers which nodes are drained only because a stop ended with no word of them. That stop's late word opens them. An operator's drain or another unfinished stop, before or since, keeps the mark.
+- Rejected: having the command undrain them. It cannot tell the mark from an operator's drain during its sleep.
+- Cost: one more map in the unreleased format 6 of the log.
+- Also tested by the two `a_suspended_stop_` scenarios in crates/control/membership/tests/scenarios/switching.rs.

@@ -1,6 +1,6 @@
 # `sbatch` with a task count starts several agents on each node, and the job often fails
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/sbatch-with-a-task-count-starts-several-agents-on-each-node`
 - Rank: 1 (model-labelled)
 - Kind: the main job stops
@@ -12,3 +12,10 @@
 - The tester's idea for a fix: `srun --nodes "$SLURM_JOB_NUM_NODES" --ntasks "$SLURM_JOB_NUM_NODES"`. Check also that the one task gets all the node's cores under `--cpus-per-task`.
 - Found by: the operator's-tools tester (a model)
 - Regression: yes. The last release, with its own script, ran 4 of 4. 3256a69 has it.
+
+## The fix
+
+- Cause: as the tester read it.
+- Fix: `srun` is given as many nodes and tasks as the allocation has hosts, and inherits no count of processors for a task.
+- Test: the script now counts the agents while each job runs, since their state directories are removed afterwards. It also submits `-n 8` and `--cpus-per-task 2`, and checks that the step has every processor.
+- Not changed: a relay checks a name when it is greeted, but lists the agent only after the handshake, so two that greet together both pass. Two relays can also each keep another of them ([the same gap](a-second-machine-with-a-nodes-name-runs-its-rank-twice.md)). Both were read, not proved.

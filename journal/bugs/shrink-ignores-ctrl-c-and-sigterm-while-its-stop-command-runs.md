@@ -1,6 +1,6 @@
 # `shrink` ignores Ctrl-C and SIGTERM while its stop command runs
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/shrink-ignores-ctrl-c-and-sigterm-while-its-stop-command-runs`
 - Rank: 2 (model-labelled)
 - Kind: a hang, of up to `wait_seconds` (300 s)
@@ -12,3 +12,8 @@
 - The tester's idea for a fix: listen during `finish` too, and on a signal drop the command and print `NOT STOPPED`. A `grow` that is cleaning up after one signal should heed a second.
 - Found by: the operator's-tools tester (a model)
 - Regression: no. The last release and 3256a69 have it.
+
+## The fix
+
+- Fix: one set of listeners serves the resize and the stop. A signal during the stop kills its command, and the free nodes are named `NOT STOPPED`, with status 5.
+- A repeat within 2 s counts as the same signal. `timeout` and a closing terminal send theirs twice, which would otherwise keep an interrupted `grow` from stopping its nodes.

@@ -1,6 +1,6 @@
 # The next Slurm job is refused the name of one that Slurm has killed
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/the-next-slurm-job-is-refused-the-name-of-one-that-slurm-has-killed`
 - Rank: 2 (model-labelled)
 - Kind: a job fails to start
@@ -12,3 +12,8 @@
 - The tester's idea for a fix: with `--wait`, try again while the name's holder has a silent console, or for the whole wait.
 - Found by: the operator's-tools tester (a model)
 - Regression: no. The last release and 3256a69 have it.
+
+## The fix
+
+- Fix: `--wait` waits for the name as it does for nodes, before `run` catches signals or hands over to a console. After 10 s it says what it waits for, which it did not for a drained node either.
+- Cost: with `--wait`, the name of a job that stays is refused only when the wait is over.

@@ -41,6 +41,9 @@ pub(crate) struct Power {
     /// The agents that fell silent after a stop. One that is heard again with no start was only
     /// paused or cut off, and its stop may yet take effect.
     pub stopped: BTreeMap<NodeId, Incarnation>,
+    /// The nodes that are drained only because this stop ended with no word of them, and their agents'
+    /// last lives. Its command may have been just suspended, and may yet tell.
+    pub unconfirmed: BTreeMap<NodeId, (Token, Option<Incarnation>)>,
 }
 
 impl Power {
@@ -66,14 +69,34 @@ impl Power {
         self.switchings.entry(token).or_insert(new);
     }
 
-    /// Gives the nodes of a stop that may still be running, with their names.
-    pub fn end(&mut self, token: Token, switched: &Switched) -> Vec<(NodeId, String)> {
+    /// The unconfirmed nodes that a command's late word accounts for.
+    pub fn confirmed_by(&self, token: Token, switched: &Switched) -> Vec<NodeId> {
+        let named = switched.stopped.iter().chain(&switched.untouched).copied();
+        named.filter(|node| self.unconfirmed.get(node).is_some_and(|at| at.0 == token)).collect()
+    }
+
+    /// Leaves among the `drained` those of a stop's nodes that may still be running.
+    pub fn end(
+        &mut self,
+        token: Token,
+        switched: &Switched,
+        drained: &mut BTreeMap<NodeId, String>,
+    ) {
         let ended = self.switchings.remove(&token).filter(|at| at.switch == Switch::Stop);
         let mut nodes = ended.map(|stop| stop.nodes).unwrap_or_default();
+        for node in self.confirmed_by(token, switched) {
+            let life = self.unconfirmed.remove(&node).and_then(|(_, life)| life);
+            nodes.extend(drained.remove(&node).map(|name| (node, (name, life))));
+        }
         switched.untouched.iter().for_each(|node| drop(nodes.remove(node)));
         let lives =
             switched.stopped.iter().filter_map(|&node| Some((node, nodes.remove(&node)?.1?)));
         self.stopped.extend(lives);
-        nodes.into_iter().map(|(node, (name, _))| (node, name)).collect()
+        for (node, (name, life)) in nodes {
+            match drained.insert(node, name) {
+                None => self.unconfirmed.insert(node, (token, life)),
+                Some(_) => self.unconfirmed.remove(&node),
+            };
+        }
     }
 }

@@ -108,12 +108,14 @@ impl Registry {
             }
             Record::Drain(nodes) => {
                 self.drained.extend(nodes.iter().cloned());
+                nodes.iter().for_each(|(node, _)| _ = self.power.unconfirmed.remove(node));
                 return None;
             }
             Record::Undrain(nodes) => {
                 for node in nodes {
                     self.drained.remove(node);
                     self.power.stopped.remove(node);
+                    self.power.unconfirmed.remove(node);
                     self.released.values_mut().for_each(|released| _ = released.remove(node));
                 }
                 return None;
@@ -124,7 +126,7 @@ impl Registry {
                 return None;
             }
             Record::EndSwitching(token, switched) => {
-                self.drained.extend(self.power.end(*token, switched));
+                self.power.end(*token, switched, &mut self.drained);
                 // A node's own drain lasts for one boot.
                 switched.stopped.iter().for_each(|node| _ = self.self_drained.remove(node));
                 return None;

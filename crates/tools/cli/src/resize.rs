@@ -2,6 +2,7 @@
 
 pub mod advice;
 mod drain;
+mod interruptions;
 mod node_list;
 mod plan;
 mod pool;
@@ -19,15 +20,15 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use causeway_history::ResizeOutcome;
 use causeway_membership::{Job, Outcome, Resize};
 use causeway_membership_driver::{Client, NoLeader};
 use causeway_placement::{Leaver, Relocation, Share};
 use causeway_wire::WorldId;
-use tokio::signal::unix::{SignalKind, signal};
 
 pub use self::drain::{drain, heed_warnings};
+use self::interruptions::Interruptions;
 pub use self::node_list::NodeList;
 use self::plan::Plan;
 pub use self::pool::{pool, pool_of_names};
@@ -39,7 +40,7 @@ use self::review::Review;
 use self::scene::Scene;
 pub use self::scene::{ask_agent, inquire};
 use crate::Globals;
-use crate::fleet::{self, Fleets};
+use crate::fleet::{self, Fleets, Stopped};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -210,9 +211,13 @@ fn conclude(
     let began = Instant::now();
     fleet::as_operator(globals, async |client, fleets| {
         let mut report = Report::new(globals.json, began);
+        let mut interruptions =
+            if fleets.can_start() { Interruptions::catch()? } else { Interruptions::default() };
         let performed = tokio::select! {
             performed = request(client, fleets, began, &mut report) => performed,
-            interrupted = interruption(), if fleets.can_start() => interrupted,
+            () = interruptions.next() => {
+                Err(anyhow!("interrupted; `causeway status` tells whether the resize had begun"))
+            }
         };
         report.ended();
         let outcome = refusal_as_outcome(performed);
@@ -226,19 +231,12 @@ fn conclude(
             confirm_vacancies(client, &mut report, is_done).await;
         }
         let status = outcome.and_then(|outcome| report.conclude(outcome));
-        report.stopped = std::mem::take(&mut report.starts).finish(client, fleets, &idle).await;
+        report.stopped = tokio::select! {
+            stopped = std::mem::take(&mut report.starts).finish(client, fleets, &idle) => stopped,
+            () = interruptions.next() => Stopped::interrupted(client, fleets, &idle).await,
+        };
         report.close(status?)
     })
-}
-
-async fn interruption() -> anyhow::Result<Option<Outcome>> {
-    let numbers = [libc::SIGINT, libc::SIGTERM, libc::SIGHUP].into_iter();
-    let heeded =
-        numbers.filter(|&number| number != libc::SIGHUP || !causeway_keeper::is_ignored(number));
-    let caught = heeded.map(|number| signal(SignalKind::from_raw(number)));
-    let mut caught = caught.collect::<std::io::Result<Vec<_>>>()?;
-    futures::future::select_all(caught.iter_mut().map(|signal| Box::pin(signal.recv()))).await;
-    anyhow::bail!("interrupted; `causeway status` tells whether the resize had begun")
 }
 
 fn refusal_as_outcome(result: anyhow::Result<Option<Outcome>>) -> anyhow::Result<Option<Outcome>> {

@@ -48,8 +48,9 @@ impl Coordinator {
     }
 
     pub(super) fn drain(&mut self, nodes: &[(NodeId, String)]) -> Option<Reply> {
-        let drained = self.registry.drained();
-        let new = Vec::from_iter(nodes.iter().filter(|(id, _)| !drained.contains_key(id)).cloned());
+        let (drained, unconfirmed) = (self.registry.drained(), &self.registry.power().unconfirmed);
+        let is_new = |id| !drained.contains_key(id) || unconfirmed.contains_key(id);
+        let new = Vec::from_iter(nodes.iter().filter(|(id, _)| is_new(id)).cloned());
         if drained.len() + new.len() > DRAINED_MAX {
             return Some(Reply::Error(format!(
                 "at most {DRAINED_MAX} nodes can be drained at once"

@@ -44,12 +44,15 @@ impl Coordinator {
     }
 
     pub(super) fn end_switching(&mut self, token: Token, switched: &Switched) -> Option<Reply> {
-        let is_done = !self.registry.power().switchings.contains_key(&token);
+        let power = self.registry.power();
+        let is_done = !power.switchings.contains_key(&token)
+            && power.confirmed_by(token, switched).is_empty();
         self.log_drains(is_done, BTreeSet::new(), Record::EndSwitching(token, switched.clone()))
             .then_some(Reply::Logged)
     }
 
-    /// Ends a start or stop whose command has fallen silent. Such a stop's nodes stay drained.
+    /// Ends a start or stop whose command has fallen silent. Such a stop's nodes stay drained, until
+    /// the command says what came of them.
     pub(super) fn end_orphaned_switchings(&mut self) {
         let (now, switchings) = (self.vigil.now(), &self.registry.power().switchings);
         // A command reaches the leader through home's relays.

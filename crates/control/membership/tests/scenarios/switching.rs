@@ -76,6 +76,46 @@ fn a_stop_whose_command_is_gone_leaves_its_node_drained() {
     assert_eq!(drain_of(&mut bench, spare()), Some(Drain::ByOperator));
 }
 
+/// Begins a stop of the spare node, whose command is then silent for too long.
+fn suspend_a_stop(bench: &mut Bench, token: Token) {
+    assert!(begin(bench, token, Switch::Stop, spare()));
+    bench.console_speaks = false;
+    bench.pass(40);
+    bench.console_speaks = true;
+    assert_eq!(drain_of(bench, spare()), Some(Drain::ByOperator));
+}
+
+#[test]
+fn a_suspended_stop_opens_its_node_when_it_goes_on() {
+    let mut bench = Bench::new(false);
+    suspend_a_stop(&mut bench, Token(1));
+    end(&mut bench, Token(2), &[spare()]);
+    end(&mut bench, Token(1), &[]);
+    assert_eq!(drain_of(&mut bench, spare()), Some(Drain::ByOperator));
+    end(&mut bench, Token(1), &[spare()]);
+    assert_eq!(drain_of(&mut bench, spare()), None);
+}
+
+#[test]
+fn a_suspended_stop_undoes_no_other_drain() {
+    let drain = |bench: &mut Bench| _ = ask(bench, Request::Drain(vec![(spare(), "spare".into())]));
+    let other_stop = |bench: &mut Bench| suspend_a_stop(bench, Token(2));
+    for other in [drain, other_stop] {
+        for is_earlier in [true, false] {
+            let mut bench = Bench::new(false);
+            if is_earlier {
+                other(&mut bench);
+            }
+            suspend_a_stop(&mut bench, Token(1));
+            if !is_earlier {
+                other(&mut bench);
+            }
+            end(&mut bench, Token(1), &[spare()]);
+            assert_eq!(drain_of(&mut bench, spare()), Some(Drain::ByOperator));
+        }
+    }
+}
+
 #[test]
 fn an_agent_that_outlives_its_stop_takes_no_ranks_and_its_successor_does() {
     let mut bench = Bench::new(false);

@@ -26,6 +26,9 @@ const POLL_PERIOD: Duration = Duration::from_millis(500);
 /// What a command has left running in the background may hold its output open.
 const LAST_WORDS_WAIT: Duration = Duration::from_millis(200);
 
+/// How long an interrupted command waits to hear which nodes jobs hold.
+const LAST_LOOK_WAIT: Duration = Duration::from_secs(1);
+
 /// A start command that fails may have started some nodes, as when a cloud runs out. They get this
 /// share of the usual wait.
 const WAIT_SHARE_AFTER_FAILURE: f64 = 0.4;
@@ -38,6 +41,30 @@ pub struct Stopped {
 }
 
 impl Stopped {
+    /// What is known when the stop of `nodes` has been cut short.
+    pub async fn interrupted(client: &Client, fleets: &Fleets, nodes: &NodeList) -> Self {
+        eprintln!("causeway: interrupted");
+        let mut stopped = Self::default();
+        for fleet in fleets.iter().filter(|fleet| fleet.stop.is_some()) {
+            stopped.unstopped_nodes.append(fleet.among(nodes));
+        }
+        if let Ok(Ok(domains)) = timeout(LAST_LOOK_WAIT, client.domains(&[])).await {
+            stopped.unstopped_nodes.keep_free(&domains);
+        }
+        stopped.warn();
+        stopped
+    }
+
+    fn warn(&self) {
+        if !self.unstopped_nodes.is_empty() {
+            eprintln!(
+                "causeway: NOT STOPPED, AND MAY STILL COST MONEY: {}\n\
+             causeway: try `causeway stop`, and then `causeway undrain` those that are kept drained",
+                self.unstopped_nodes.names().join(" ")
+            );
+        }
+    }
+
     /// Names the nodes that were stopped, and those of `free` that have no command to stop them.
     pub fn print(&self, free: &NodeList) {
         let left = free.only(|node| {
@@ -147,13 +174,7 @@ async fn stop_unless_starting(
     }
     all.unstopped_nodes.append(all.stopped_nodes.only(|node| in_doubt.contains(node)));
     all.stopped_nodes.remove(in_doubt);
-    if !all.unstopped_nodes.is_empty() {
-        eprintln!(
-            "causeway: NOT STOPPED, AND MAY STILL COST MONEY: {}\n\
-             causeway: try `causeway stop`, and then `causeway undrain` those that are kept drained",
-            all.unstopped_nodes.names().join(" ")
-        );
-    }
+    all.warn();
     all
 }
 

@@ -34,7 +34,7 @@ use causeway_agent::console::Context;
 use causeway_files::{MountTable, Server, Trouble};
 use causeway_history::command::Run;
 use causeway_keeper::{Limits, Places, RANKS_SIGNALS};
-use causeway_membership::{ConsoleSite, Job};
+use causeway_membership::{ConsoleSite, Job, Life, name_taken};
 use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
 use causeway_wire::{DomainId, JobSpec, NodeId, Program, RankSettings, Seat, SendMode};
@@ -51,6 +51,9 @@ use scope::Served;
 use supervise::Signals;
 use tenure::Tenure;
 use transcript::Entry;
+
+/// After this long, `--wait` says what it waits for.
+const QUIET_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -277,18 +280,37 @@ async fn place(
     let wanted: Vec<_> = named.map(|domain| domain.id).chain([DomainId::HOME]).collect();
     let size = |part: &Part| part.ranks.map_or_else(|| hosts::slots(hosts, options.ppn), Ok);
     let sizes = parts.iter().map(size).collect::<anyhow::Result<Vec<_>>>()?;
-    let began = Instant::now();
+    let (began, mut has_told) = (Instant::now(), false);
     loop {
+        // A job keeps its name for a while after its `run` was killed.
+        let taken = match options.wait.and(options.name.as_ref()) {
+            Some(name) => is_running(client, name).await.then(|| name_taken(name)),
+            None => None,
+        };
         let pool = crate::resize::pool(&client.domains(&wanted).await?, None);
         let seats = match hosts.is_empty() && options.ppn.is_none() {
             true => pool.first_seats(&options.on, &sizes).map_err(Into::into),
             false => hosts::deal(&pool, hosts, options.ppn, &sizes),
         };
-        if seats.is_ok() || options.wait.is_none_or(|wait| began.elapsed() > wait) {
-            return Ok((seats?, hosts::allocation(&pool, hosts)));
+        let obstacle = match (seats, taken) {
+            (Ok(seats), None) => return Ok((seats, hosts::allocation(&pool, hosts))),
+            (_, Some(taken)) => anyhow::anyhow!(taken),
+            (Err(error), None) => error,
+        };
+        let Some(wait) = options.wait.filter(|&wait| began.elapsed() <= wait) else {
+            return Err(obstacle);
+        };
+        if !has_told && began.elapsed() > QUIET_WAIT {
+            eprintln!("causeway: waiting up to {wait:.0?}, since {obstacle:#}");
+            has_told = true;
         }
         tokio::time::sleep(Duration::from_millis(250)).await;
     }
+}
+
+/// If the registrars do not say, [`create`] finds out.
+async fn is_running(client: &Client, name: &str) -> bool {
+    client.job(name).await.is_ok_and(|job| job.spec().name == name && job.life() == Life::Running)
 }
 
 fn default_name(program: &Program) -> String {
@@ -311,9 +333,7 @@ async fn create(
     loop {
         let named = JobSpec { name: name.clone(), ..spec.clone() };
         match client.create(named, seats.clone(), site.clone()).await {
-            Err(error)
-                if may_rename && error.to_string() == causeway_membership::name_taken(&name) =>
-            {
+            Err(error) if may_rename && error.to_string() == name_taken(&name) => {
                 name = format!("{}-{:04x}", spec.name, rand::random::<u16>());
             }
             created => return created,
