@@ -42,7 +42,7 @@ keep_agent() {
   # Slurm may signal only this step, and ranks outside the allocation must hear of it through `run`.
   if [[ $SLURMD_NODENAME == "$1" ]]; then forward_signals "$2"; else forward_signals ""; fi
   state=$(make_state) && [[ $state ]] || return 1
-  trap '{ kill -s KILL $(jobs -p); wait; } 2>/dev/null; rm -rf --one-file-system "$state"; exit 0' ALRM
+  trap 'exec 2>/dev/null; kill -s KILL $(jobs -p); wait; rm -rf --one-file-system "$state"; exit 0' ALRM
   (trap '' HUP INT QUIT TERM USR1 USR2 && read -r && kill -s ALRM $$) <&0 &
   local reader=$!
   while true; do
@@ -77,6 +77,9 @@ exec {to_agents}> >(
 )
 agents=$!
 trap end_agents EXIT
+
+# The last job's agents had the same names, and may count as alive for 4 s yet. A rank that is placed on one is lost.
+sleep 5
 
 causeway run --hosts "$(IFS=, && echo "${hosts[*]}")" --wait 120 "$@" <&0 {to_agents}>&- &
 forward_signals $!
