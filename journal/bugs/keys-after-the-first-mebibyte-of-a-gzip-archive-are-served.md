@@ -15,4 +15,4 @@ It showed in 2 of 2 runs, and the control is right. It is no regression: f683c38
 A compressed stream that is a tar archive is walked like a plain one, through its first 1 GiB (`home/keys/packed.rs`). The verdict is kept for the file's version, and nodes that open it together wait for one search.
 Any other stream still costs 1 MiB of unpacking, now once.
 
-The bound stays because a stream cannot be skipped through: the first `open`, rename or removal of such an archive waits for it to be unpacked, and refusing longer ones would refuse real inputs. `keys::tests` has a case for each format.
+The bound stays because a stream cannot be skipped through: the first [read, write](a-rank-with-a-large-compressed-archive-open-cannot-move.md), rename or removal of such an archive waits for it to be unpacked, and refusing longer ones would refuse real inputs. `keys::tests` has a case for each format.

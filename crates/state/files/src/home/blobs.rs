@@ -5,13 +5,13 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use bytes::Bytes;
 use causeway_wire::codec;
 use rustix::fs::SeekFrom;
 
-use super::nfs;
+use super::{keys, nfs};
 use crate::protocol::{BLOCK_BYTES, BlobId, BlockKey, Stat};
 
 pub struct Blobs {
@@ -25,6 +25,23 @@ pub struct Blob {
     pub id: BlobId,
     file: Arc<File>,
     stat: Stat,
+    hides_key: OnceLock<bool>,
+}
+
+impl Blob {
+    fn new(id: BlobId, file: Arc<File>, stat: Stat) -> Self {
+        Self { id, file, stat, hides_key: OnceLock::new() }
+    }
+
+    /// Makes up for a search that was put off when the file was opened.
+    fn hides_key(&self, block: u64) -> bool {
+        let was_put_off = || keys::is_slow_to_search(&self.file).unwrap_or(true);
+        // A moving rank checks the first page of each file that it has mapped.
+        if block == 0 && self.hides_key.get().is_none() && was_put_off() {
+            return keys::packs_key_before(&self.file, BLOCK_BYTES).unwrap_or(true);
+        }
+        *self.hides_key.get_or_init(|| was_put_off() && keys::is_key(&self.file))
+    }
 }
 
 impl Blobs {
@@ -45,7 +62,7 @@ impl Blobs {
         }
         let file =
             if nfs::holds(file) { nfs::reopen_afresh(file).ok()?.into() } else { file.clone() };
-        Some(self.insert(Blob { id, file, stat }))
+        Some(self.insert(Blob::new(id, file, stat)))
     }
 
     fn find(&self, id: BlobId) -> Option<Arc<Blob>> {
@@ -54,8 +71,8 @@ impl Blobs {
 
     /// Offers a file under a given id, for good.
     pub fn pin(&self, id: BlobId, file: File) -> io::Result<()> {
-        let blob =
-            self.insert(Blob { id, stat: Stat::from(&file.metadata()?), file: Arc::new(file) });
+        let stat = Stat::from(&file.metadata()?);
+        let blob = self.insert(Blob::new(id, Arc::new(file), stat));
         self.pinned.lock().unwrap().push(blob);
         Ok(())
     }
@@ -75,7 +92,7 @@ impl Blobs {
 
     /// A block, if the file still has the contents that were offered.
     pub fn read(&self, key: BlockKey) -> Option<Bytes> {
-        let blob = self.find(key.blob)?;
+        let blob = self.find(key.blob).filter(|blob| !blob.hides_key(key.index))?;
         tracing::debug!("block {} of inode {} leaves home", key.index, blob.stat.inode);
         let offset = key.index.checked_mul(BLOCK_BYTES)?;
         let mut block = vec![0; blob.stat.size.checked_sub(offset)?.min(BLOCK_BYTES) as usize];

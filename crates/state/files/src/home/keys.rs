@@ -8,7 +8,7 @@ use std::fs::File;
 use std::io::{self, Read, Seek};
 
 use crate::descriptors::path_of;
-use packed::packs_key;
+use packed::{Format, packs_key, packs_key_within};
 use readers::{Cursor, Rationed};
 
 /// How much of a file's start is searched. A credential has about 1.3 KB.
@@ -21,6 +21,12 @@ const MEMBER_BYTES_MAX: u64 = 8 << 10;
 /// The tar library keeps a member's long name in memory, however long a cloud has made it.
 const MEMBER_READ_BYTES_MAX: u64 = 1 << 20;
 
+/// A compressed file that is no larger is soon unpacked.
+const SMALL_PACKED_BYTES_MAX: u64 = 1 << 20;
+
+/// A decoder gives a byte's text before it has read this far past it. bzip2's blocks, of 900 KB, are the largest.
+const DECODER_LAG_BYTES_MAX: u64 = 1 << 20;
+
 /// How PEM spells the algorithm and the start of the secret in a PKCS #8 key for Ed25519 (RFC 8410).
 const KEY_START: &[u8] = b"BQYDK2VwBCIEI";
 
@@ -32,6 +38,23 @@ pub fn is_key(file: &File) -> bool {
 pub fn holds_key(file: &File) -> io::Result<bool> {
     search(file, |file, start| {
         Ok(has_key(start) || archives_key(Cursor::new(file))? || packs_key(file, start)?)
+    })
+}
+
+/// Whether [`holds_key`] may have to unpack for a minute. A moving rank opens its files under a deadline, so such
+/// a file is searched when its contents are first used.
+pub fn is_slow_to_search(file: &File) -> io::Result<bool> {
+    Ok(file.metadata()?.len() > SMALL_PACKED_BYTES_MAX
+        && search(file, |_, start| Ok(Format::of(start).is_some()))?)
+}
+
+/// Whether the first so many bytes of a compressed file would give a key away.
+pub fn packs_key_before(file: &File, end: u64) -> io::Result<bool> {
+    let unpack = |file: &File, format| packs_key_within(file, format, end + DECODER_LAG_BYTES_MAX);
+    search(file, |file, start| {
+        Ok(has_key(start)
+            || archives_key(Cursor::new(file))?
+            || Format::of(start).map_or(Ok(true), |format| unpack(file, format))?)
     })
 }
 

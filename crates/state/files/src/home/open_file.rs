@@ -9,6 +9,7 @@ use rustix::fs::OFlags;
 use rustix::io::{Errno, ReadWriteFlags};
 
 use super::blobs::Blob;
+use super::keys::is_slow_to_search;
 use super::nfs::{self, NfsCache};
 use super::pool::Pooled;
 use super::tree::name_of;
@@ -26,6 +27,8 @@ pub struct OpenFile {
     pub number: u64,
     pub inode: u64,
     readable: bool,
+    /// The search for keys has been put off.
+    is_unsearched: bool,
     offered: Option<Arc<Blob>>,
     device: u64,
     /// It has deferred writes that are not flushed.
@@ -46,6 +49,7 @@ impl OpenFile {
         }
         let (nfs, file, number) = (NfsCache::of(&file), Arc::new(file), stat.number());
         Ok(Self {
+            is_unsearched: !readable && is_slow_to_search(&file)?,
             file,
             pooled: None,
             tally: home.pool.tally(number),
@@ -83,7 +87,10 @@ impl OpenFile {
     pub fn look(&mut self, home: &Home) -> io::Result<Answer> {
         let stat = calls::stat(&self.file)?;
         if self.readable {
-            home.keep_key(&self.file)?;
+            self.is_unsearched = true;
+            if !is_slow_to_search(&self.file)? {
+                self.search(home)?;
+            }
         }
         self.offered = self.readable.then(|| home.blobs.offer(&self.file, stat)).flatten();
         let blob = self.offered.as_ref().map(|blob| blob.id);
@@ -93,6 +100,15 @@ impl OpenFile {
             blob,
             room: home.rooms.share(&self.file, self.device, 0),
         }))
+    }
+
+    /// Fails for a key. It must come before the contents are read or changed, since a change could disguise one.
+    pub fn search(&mut self, home: &Home) -> io::Result<&File> {
+        if self.is_unsearched {
+            home.keep_key(&self.file)?;
+            self.is_unsearched = false;
+        }
+        Ok(&self.file)
     }
 
     pub fn read(&self, offset: u64, length: u32) -> io::Result<Answer> {

@@ -39,26 +39,46 @@ type Verdict = Arc<Mutex<Option<bool>>>;
 
 static VERDICTS: LazyLock<Mutex<HashMap<Version, Verdict>>> = LazyLock::new(Mutex::default);
 
+pub enum Format {
+    Gzip,
+    Bzip2,
+    Xz,
+    Zstd,
+    Zip,
+}
+
+impl Format {
+    pub fn of(start: &[u8]) -> Option<Self> {
+        match start {
+            [0x1f, 0x8b, 8, ..] => Some(Self::Gzip),
+            [b'B', b'Z', b'h', ..] => Some(Self::Bzip2),
+            [0xfd, b'7', b'z', b'X', b'Z', ..] => Some(Self::Xz),
+            // The second is a frame to skip, with which `pzstd` begins.
+            [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50, 0x2a, 0x4d, 0x18, ..] => Some(Self::Zstd),
+            [b'P', b'K', 3, 4, ..] => Some(Self::Zip),
+            _ => None,
+        }
+    }
+}
+
 /// Whether a file that begins with `start` is compressed and holds a key.
 pub fn packs_key(file: &File, start: &[u8]) -> io::Result<bool> {
-    let packed = Cursor::new(file).take(ARCHIVE_BYTES_MAX);
-    match start {
-        [0x1f, 0x8b, 8, ..] => {
-            once(file, || unpacks_key(flate2::read::MultiGzDecoder::new(packed)))
-        }
-        [b'B', b'Z', b'h', ..] => {
-            once(file, || unpacks_key(bzip2::read::MultiBzDecoder::new(packed)))
-        }
-        [0xfd, b'7', b'z', b'X', b'Z', ..] => once(file, || {
+    let Some(format) = Format::of(start) else { return Ok(false) };
+    once(file, || packs_key_within(file, format, ARCHIVE_BYTES_MAX))
+}
+
+/// Unpacks only so much of a stream.
+pub fn packs_key_within(file: &File, format: Format, bytes_max: u64) -> io::Result<bool> {
+    let packed = Cursor::new(file).take(bytes_max);
+    match format {
+        Format::Gzip => unpacks_key(flate2::read::MultiGzDecoder::new(packed)),
+        Format::Bzip2 => unpacks_key(bzip2::read::MultiBzDecoder::new(packed)),
+        Format::Xz => {
             let decoder = Stream::new_stream_decoder(DECODER_BYTES_MAX, CONCATENATED)?;
             unpacks_key(liblzma::read::XzDecoder::new_stream(packed, decoder))
-        }),
-        // The second is a frame to skip, with which `pzstd` begins.
-        [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50, 0x2a, 0x4d, 0x18, ..] => {
-            once(file, || unpacks_key(zstd::Decoder::new(packed)?))
         }
-        [b'P', b'K', 3, 4, ..] => once(file, || zips_key(file)),
-        _ => Ok(false),
+        Format::Zstd => unpacks_key(zstd::Decoder::new(packed)?),
+        Format::Zip => zips_key(file),
     }
 }
 

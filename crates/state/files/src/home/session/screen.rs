@@ -10,7 +10,8 @@ use rustix::io::Errno;
 
 use super::Session;
 use crate::descriptors::{link_contents, open_plain, path_of, reopen};
-use crate::home::keys::{SEARCHED_BYTES_MAX, holds_key, starts_with_key};
+use crate::home::keys::{SEARCHED_BYTES_MAX, holds_key, is_slow_to_search, starts_with_key};
+use crate::home::open_file::OpenFile;
 use crate::home::outside::{Refusal, is_exhaustion};
 use crate::home::tree::name_of;
 use crate::home::{Home, calls};
@@ -47,7 +48,10 @@ impl Session {
                     let file = reopen(&found, OFlags::RDONLY)?;
                     return self.files.add(home, *handle, file, OFlags::RDONLY).map(Some);
                 }
-                if flags & (libc::O_ACCMODE | libc::O_TRUNC) as u32 != 0 {
+                let is_put_off = || is_slow_to_search(&*self.files.find(home, target)?);
+                if flags & libc::O_TRUNC as u32 != 0
+                    || flags & libc::O_ACCMODE as u32 != 0 && !is_put_off().unwrap_or(false)
+                {
                     self.guard_change(home, target)?;
                 } else if let Target::Path(path) = target {
                     guard(home, path, false)?;
@@ -73,20 +77,13 @@ impl Session {
             }
             Request::Close(handle) => drop(self.link_targets.remove(handle)),
             Request::Read { handle, .. } | Request::Allocate { handle, .. } => {
-                home.keep_new_key(&self.files.get(*handle)?.file)?
+                home.keep_new_key(self.files.get(*handle)?.search(home)?)?
             }
-            Request::Write {
-                handle,
-                place: Place::At(offset) | Place::Runs(offset, _),
-                deferred,
-                ..
-            } if *offset < SEARCHED_BYTES_MAX => {
-                let file = &self.files.get(*handle)?.file;
-                if *offset < file.metadata()?.len() {
-                    home.keep_new_key(file).inspect_err(|error| {
-                        deferred.then(|| home.lose(&name_of(file), error));
-                    })?
-                }
+            Request::Write { handle, place, deferred, .. } => {
+                let open = self.files.get(*handle)?;
+                guard_write(home, open, place).inspect_err(|error| {
+                    deferred.then(|| home.lose(&name_of(&*open.file), error));
+                })?
             }
             Request::ReadLink(link @ Target::Path(path)) if home.tree.holds(path.as_ref()) => {
                 if let Some(target) = home.examine_served_link(path.as_ref())? {
@@ -146,6 +143,18 @@ impl Home {
     /// Fails if a key has been copied over a file that a node has open.
     fn keep_new_key(&self, file: &File) -> io::Result<()> {
         if starts_with_key(file)? { self.keep_key(file) } else { Ok(()) }
+    }
+}
+
+fn guard_write(home: &Home, open: &mut OpenFile, place: &Place) -> io::Result<()> {
+    let file = open.search(home)?;
+    match *place {
+        Place::At(offset) | Place::Runs(offset, _)
+            if offset < SEARCHED_BYTES_MAX && offset < file.metadata()?.len() =>
+        {
+            home.keep_new_key(file)
+        }
+        _ => Ok(()),
     }
 }
 

@@ -84,6 +84,35 @@ fn a_failed_write_is_reported_once_and_stops_later_ones() {
     assert_eq!((bench.failures.lock().unwrap().len(), path.metadata().unwrap().len()), (1, 0));
 }
 
+#[test]
+fn a_large_compressed_key_opens_but_is_neither_read_nor_changed() {
+    let root = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+    let (path, mut bytes) = (root.path().join("backup"), vec![0; 2 << 20]);
+    StdRng::seed_from_u64(0).fill(&mut bytes[..]);
+    bytes.splice(1 << 19..1 << 19, *b"BQYDK2VwBCIEI");
+    let packed = zstd::encode_all(&bytes[..], 1).unwrap();
+    std::fs::write(&path, &packed).unwrap();
+    while !Stat::from(&path.metadata().unwrap()).has_settled() {
+        std::thread::yield_now();
+    }
+    let punch = (FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE).bits();
+    for (flags, request) in [
+        (libc::O_RDONLY, Request::Read { handle: HANDLE, offset: 0, length: 1 }),
+        (libc::O_RDWR, write(Some(0), "x")),
+        (libc::O_WRONLY, write(Some(1 << 17), "x")),
+        (libc::O_WRONLY, write(None, "x")),
+        (libc::O_WRONLY, Request::Allocate { handle: HANDLE, offset: 0, length: 1, flags: punch }),
+    ] {
+        let (mut bench, target) = (Bench::new(root.path()), Target::Path(path.clone().into()));
+        let answer = bench.call(Request::Open { target, handle: HANDLE, flags: flags as u32 });
+        let Ok(Answer::Opened(Opened { blob, .. })) = answer else { panic!("{answer:?}") };
+        let block = |index| bench.server.home.blobs.read(BlockKey { blob: blob?, index });
+        assert_eq!([0, 1].map(block), [None, None]);
+        assert_eq!(bench.call(request).err(), Some(libc::EACCES));
+    }
+    assert!(std::fs::read(path).unwrap() == packed);
+}
+
 /// Like NFS past its quota: one file, whose writes succeed until a descriptor is closed.
 struct LateFailure;
 
