@@ -13,7 +13,7 @@ It showed in 2 of 2 runs, and the control is right. It is no regression: the bui
 
 ## The fix
 
-Where the cluster file has a start or stop command, every directory that a job serves gets its `.causeway-job-served` before a cloud can write there. Ranks do not see that file. It costs one hidden file in each such directory.
+Where the cluster file has a start or stop command, every directory that a job serves is marked before a cloud can write there. The mark first lay in the directory, [where ranks listed it](a-home-rank-lists-the-served-mark-among-its-inputs.md).
 
 | Tried | Outcome |
 |---|---|

@@ -2,6 +2,8 @@
 //!
 //! `run` hides a command's own files from the clouds, but not what a script finds beside them.
 
+mod marks;
+
 use std::collections::HashMap;
 use std::ffi::OsString;
 use std::io;
@@ -15,11 +17,11 @@ use causeway_files::links_on_the_way;
 use causeway_membership::{Job, Life};
 use causeway_membership_driver::Client;
 use causeway_mesh::Mesh;
-use causeway_undo::STORE_PREFIX;
 use causeway_wire::{Lane, Role};
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+pub use self::marks::{Marks, mark_inside};
 use super::file::Program;
 
 /// An operator sends `()` to a console, and gets the directories that it serves.
@@ -30,18 +32,18 @@ const ANSWER_WAIT: Duration = Duration::from_secs(2);
 /// By then a silent console has been replaced, or its job is ending.
 const CONSOLE_WAIT: Duration = Duration::from_secs(60);
 
-const MARK_TEXT: &str = "Ranks in a cloud could write in this directory, so Causeway's start and \
-                         stop commands use nothing from it.\nCheck what the commands use here, and then remove this file.\n";
-
-/// Names the job that serves each directory. A directory is known by device and inode, under any name.
 #[derive(Default)]
-pub struct Reach(HashMap<(u64, u64), String>);
+pub struct Reach {
+    /// Names the job that serves each directory. A directory is known by device and inode, under any name.
+    served: HashMap<(u64, u64), String>,
+    marks: Marks,
+}
 
 impl Reach {
     pub async fn of_jobs(client: &Client) -> anyhow::Result<Self> {
         let jobs = client.overview().await?.jobs;
         let served = try_join_all(jobs.iter().map(|view| served_by(client, &view.job))).await?;
-        let mut reach = Self::default();
+        let mut reach = Self { marks: Marks::of(&client.mesh().cluster()), ..Self::default() };
         for (view, directories) in jobs.iter().zip(served) {
             directories.iter().for_each(|directory| reach.add(directory, &view.job.spec().name));
         }
@@ -50,7 +52,7 @@ impl Reach {
 
     /// What this host does not have, it cannot run.
     fn add(&mut self, directory: &Path, job: &str) {
-        self.0.extend(identity(directory).map(|identity| (identity, job.into())));
+        self.served.extend(identity(directory).map(|identity| (identity, job.into())));
     }
 
     pub fn admit(&self, program: &Program) -> anyhow::Result<()> {
@@ -65,15 +67,15 @@ impl Reach {
 
     fn objection(&self, path: &Path) -> io::Result<Option<String>> {
         Ok(directories_to(path)?.iter().find_map(|directory| {
-            let (place, mark) = (directory.display(), mark_in(directory));
-            match identity(directory).and_then(|identity| self.0.get(&identity)) {
+            let (place, marks) = (directory.display(), self.marks.find(directory));
+            match identity(directory).and_then(|identity| self.served.get(&identity)) {
                 Some(job) => Some(format!(
                     "{place}, where the clouds can write for job {job:?}; move it elsewhere"
                 )),
-                None => mark.symlink_metadata().is_ok().then(|| {
+                None => (!marks.is_empty()).then(|| {
                     format!(
                         "{place}, where the clouds could write for an earlier job; check what it uses there, and remove {}",
-                        mark.display()
+                        Vec::from_iter(marks.iter().map(|mark| mark.to_string_lossy())).join(" and ")
                     )
                 }),
             }
@@ -157,15 +159,6 @@ pub fn leads_through(path: &Path, directory: &Path) -> io::Result<bool> {
     Ok(directories_to(path)?.iter().any(|step| identity(step) == identity(directory)))
 }
 
-/// What a cloud has written outlasts its job, and so does this. Its name is one that no cloud can reach.
-pub fn mark(directory: &Path) -> io::Result<()> {
-    std::fs::write(mark_in(directory), MARK_TEXT)
-}
-
-fn mark_in(directory: &Path) -> PathBuf {
-    directory.join(format!("{STORE_PREFIX}served"))
-}
-
 /// What a file is under any name: its device and inode.
 pub fn identity(path: &Path) -> Option<(u64, u64)> {
     path.metadata().ok().map(|status| (status.dev(), status.ino()))
@@ -203,7 +196,7 @@ mod tests {
         running.add(&at("job"), "j");
         assert!(admits(&ended, "first", "job/absent"));
 
-        mark(&at("job")).unwrap();
+        mark_inside(&at("job")).unwrap();
 
         for reach in [running, ended] {
             assert!(admits(&reach, "stop", "absent"));

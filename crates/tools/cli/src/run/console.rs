@@ -120,11 +120,15 @@ impl Console {
 
     fn mark_directories(&self) {
         let Some(served) = self.unmarked.lock().unwrap().take() else { return };
+        let marks = reach::Marks::of(&self.client.mesh().cluster());
         for directory in &served.to_mark {
-            // Inputs often lie where the job, and so its clouds, cannot write.
-            if let Err(error) = reach::mark(directory.as_ref())
-                && (served.with_commands.contains(directory)
-                    || rustix::fs::access(directory, Access::WRITE_OK).is_ok())
+            let has_command = served.with_commands.contains(directory);
+            if has_command && reach::mark_inside(directory.as_ref()).is_ok() {
+                continue;
+            }
+            // Inputs and a site's software often lie where the job, and so its clouds, cannot write.
+            if (has_command || rustix::fs::access(directory, Access::WRITE_OK).is_ok())
+                && let Err(error) = marks.add(directory.as_ref())
             {
                 self.book.say(format!(
                     "clouds may change what a start or stop command uses in {}, and no note of that can be left there ({error}); \
