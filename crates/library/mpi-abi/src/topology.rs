@@ -198,7 +198,7 @@ calls! {
         let sources = edges(inward, sources, source_weights)?;
         let destinations = edges(outward, destinations, destination_weights)?;
         let weighted = !is_unweighted(source_weights.address());
-        store(new, || construct::adjacent_graph(&*comm.get()?, sources, destinations, weighted))
+        store(new, || construct::adjacent_graph(&comm.get()?, sources, destinations, weighted))
     }
 
     fn MPI_Dist_graph_create(

@@ -172,8 +172,9 @@ pub fn graph(parent: &Communicator, graph: Graph) -> Made {
     subset(parent, first_ranks(parent, graph.index.len()), Some(Topology::Graph(graph)))
 }
 
+/// It synchronises as MPICH's does, since programs find their neighbours with probes that must not overlap.
 pub fn adjacent_graph(
-    parent: &Communicator,
+    parent: &Arc<Communicator>,
     sources: Edges,
     destinations: Edges,
     weighted: bool,
@@ -183,6 +184,8 @@ pub fn adjacent_graph(
     {
         parent.local.member(rank)?;
     }
+    parent.check_intra()?;
+    collective::barrier(parent)?;
     subset(
         parent,
         parent.local.clone(),

@@ -58,7 +58,7 @@ pub(super) fn next_of_rollback(job: &Job, ballot: &Ballot) -> Option<Protect> {
 }
 
 /// What a rollback could mend, of the lost nodes and the reported deaths. A rank that crashed or was
-/// killed alone is no such thing.
+/// killed alone is no such thing, but one whose node may be shutting down is mended along with a loss.
 pub(super) fn loss(
     job: &Job,
     ballot: &Ballot,
@@ -69,15 +69,16 @@ pub(super) fn loss(
         let is_lost = job.seat_or_joiners(*member).is_some_and(|seat| lost.contains(&seat.node));
         *cause == Cause::Exited(Exit::Vanished) || (is_lost && cause.is_external())
     };
-    if job.snapshots().is_empty() || !deaths.iter().all(went_with_node) {
+    let can_mend = |death| went_with_node(death) || is_stray_sigterm(job, &death.1);
+    if job.snapshots().is_empty() || !deaths.iter().all(can_mend) {
         return None;
     }
     let mut loss = Loss { lost: lost.iter().copied().collect(), ..Loss::default() };
     if needs_rollback(job, &loss.lost) {
         loss.cause = format!("{} stopped answering", list(job, &loss.lost));
-    } else if !deaths.is_empty() {
-        let nodes =
-            deaths.iter().filter_map(|&(member, _)| Some(job.seat_or_joiners(member)?.node));
+    } else if deaths.iter().any(went_with_node) {
+        let vanished = deaths.iter().filter(|death| went_with_node(death));
+        let nodes = vanished.filter_map(|&(member, _)| Some(job.seat_or_joiners(member)?.node));
         loss.cause = format!("{} restarted without the job's ranks", list(job, &nodes.collect()));
     } else {
         let rollback = job.rollback()?;
@@ -110,8 +111,11 @@ pub(super) fn needs_rollback(job: &Job, lost: &BTreeSet<NodeId>) -> bool {
 pub(super) fn may_be_shutdown(job: &Job, deaths: &[(MemberId, Cause)]) -> bool {
     job.safe_snapshot().is_some()
         && !deaths.is_empty()
-        && deaths.iter().all(|(_, cause)| *cause == Cause::Exited(Exit::Signal(SIGTERM)))
-        && job.signals().all(|signal| signal != SIGTERM)
+        && deaths.iter().all(|(_, cause)| is_stray_sigterm(job, cause))
+}
+
+fn is_stray_sigterm(job: &Job, cause: &Cause) -> bool {
+    *cause == Cause::Exited(Exit::Signal(SIGTERM)) && job.signals().all(|signal| signal != SIGTERM)
 }
 
 fn list(job: &Job, nodes: &BTreeSet<NodeId>) -> String {

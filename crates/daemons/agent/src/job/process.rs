@@ -63,7 +63,7 @@ pub struct Process {
     pub pid: Option<u32>,
     ending: Option<Exit>,
     killed: bool,
-    shutdown: Shutdown,
+    pub shutdown: Shutdown,
     has_input: bool,
     /// The rank has ended inside a wrapper that runs on.
     pub is_outlived: bool,
@@ -130,7 +130,7 @@ impl Process {
     /// Whether it has failed after a `SIGTERM`, and the job waits to see its node follow.
     pub fn awaits_shutdown(&self, job: &Job) -> bool {
         let is_terminated = self.ending == Some(Exit::Signal(libc::SIGTERM));
-        (self.shutdown.is_suspected && self.shutdown.holds_failure)
+        (self.shutdown.signalled_at.is_some() && self.shutdown.holds_failure)
             || (is_terminated && job.safe_snapshot().is_some())
     }
 
@@ -269,7 +269,7 @@ impl LocalJob {
                     process.tag.own_pid = pid;
                 }
             }
-            Some(FromKeeper::Terminated) => process.shutdown.is_suspected = true,
+            Some(FromKeeper::Terminated) => process.shutdown.signalled_at = Some(Instant::now()),
             Some(FromKeeper::InputBegun) => process.has_input = true,
             Some(FromKeeper::Flushed { input_offset }) => {
                 process.flushes.pop_front().map(|waiter| waiter.send(input_offset));

@@ -206,6 +206,7 @@ impl LocalJob {
             .await;
         let captured = mover.capture(&source, room).await.map_err(|cause| cause.0)?;
         Note::decode(&captured.note)?;
+        self.check_not_shutting_down(&*self.replica().await, copy)?;
         // Neighbours may pass files to each other that do not exist just now.
         let may_share = ranks > 1 && self.has_temporary_writer();
         let mut used = InUse::default();

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use causeway_membership::timing::SHUTDOWN_TIME_MAX;
-use causeway_membership::{Exit, Job};
+use causeway_membership::{CopyId, Exit, Job};
 use causeway_wire::local::Stage;
 
 use super::LocalJob;
@@ -14,10 +14,13 @@ use super::LocalJob;
 /// A rank tells of its abort before it exits, and only its exit shows whether it was in the signal's handler.
 const EXIT_TIME_MAX: Duration = Duration::from_secs(1);
 
+/// How long a shutdown may wait for a rank that runs on. systemd allows 90 s.
+const LINGER_TIME_MAX: Duration = Duration::from_secs(120);
+
 #[derive(Default)]
 pub struct Shutdown {
-    /// The rank has had a `SIGTERM`.
-    pub is_suspected: bool,
+    /// When the rank had a `SIGTERM`.
+    pub signalled_at: Option<Instant>,
     pub holds_failure: bool,
     failed_at: Option<Instant>,
 }
@@ -35,7 +38,7 @@ impl Shutdown {
             (None | Some(Stage::Finalizing | Stage::Drained), Some(Exit::Code(0))) => false,
             _ => true,
         };
-        let patience = match (self.is_suspected, exit) {
+        let patience = match (self.signalled_at.is_some(), exit) {
             (true, _) => SHUTDOWN_TIME_MAX,
             (false, None) => EXIT_TIME_MAX,
             (false, Some(_)) => Duration::ZERO,
@@ -48,6 +51,16 @@ impl Shutdown {
 }
 
 impl LocalJob {
+    /// A rank's image would keep what its handler has done, and replace one from before the signal.
+    pub(super) fn check_not_shutting_down(&self, job: &Job, copy: CopyId) -> Result<(), String> {
+        let signalled = self.processes.borrow().get(&copy).and_then(|it| it.shutdown.signalled_at);
+        let is_recent = signalled.is_some_and(|at| at.elapsed() < LINGER_TIME_MAX);
+        if is_recent && job.safe_snapshot().is_some() && !is_ending(job) {
+            return Err("it has had a SIGTERM, and its node may be shutting down".into());
+        }
+        Ok(())
+    }
+
     /// Whether the job loses nothing if this node goes now: it has no rank here, or would end if the node stayed.
     pub fn awaits_shutdown(&self) -> bool {
         let processes = self.processes.borrow();
