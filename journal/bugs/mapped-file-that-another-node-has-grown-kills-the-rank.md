@@ -13,8 +13,7 @@
 ## The fix
 
 - Cause: A refresh gave the kernel no size at all: its lookup is made once and kept. The first try, which changed only that lookup, failed the script.
-- Fix: The keeper sees each `mmap` of a file, a restorer's too, and tells the mount of one that reaches past the end. A refresh then gives the kernel a size that covers the mapping, without asking home. A fault reads, and a short read tells the kernel the true end, so `SIGBUS` still comes where it would at home. No `stat` shows that size.
-- Cost: A wake-up of the keeper for each `mmap` of a file but the loader's. An append to a file that its node has so mapped drops the pages, and may wait a round trip.
-- Not kept: Asking home at each refresh, which would put a round trip into every message.
+- Fix: The keeper sees each `mmap` of a file, a restorer's too, and tells the mount how far it reaches. A refresh then gives the kernel the file's size.
+- Not kept: A false size that covered the mapping, which spared a round trip and [gave wrong answers](the-end-of-a-mapped-or-copied-file-is-wrong-in-a-cloud.md). That page has the cost.
 - See also: [`mremap`](remapped-file-that-another-node-has-grown-kills-the-rank.md).
 - Other tests: `a_mapping_reaches_what_others_add_to_its_file_and_no_further`, `a_mapping_that_was_made_before_a_move_grows_with_its_file`.

@@ -103,6 +103,11 @@ fn so_does_a_mapping_that_mremap_has_stretched() {
 }
 
 #[test]
+fn a_mapping_follows_a_file_that_others_cut_and_fill_again() {
+    holds("refilled_mapping");
+}
+
+#[test]
 fn a_mapping_that_was_made_before_a_move_grows_with_its_file() {
     let lab = lab_with_program();
     let job = lab.run("--name j --on home:3 -n 3 ./order grown_after_move");

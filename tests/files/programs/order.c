@@ -305,6 +305,31 @@ static void grown_mapping(void) { grow_mapped(0, 0); }
 static void stretched_mapping(void) { grow_mapped(0, 1); }
 static void grown_after_move(void) { grow_mapped(1, 0); }
 
+/* All map just what a file holds. Each in turn cuts it and fills it again, a little further into its last page, and the
+   next stores to the new last byte. */
+static void refilled_mapping(void) {
+    enum { FIRST_SIZE = 9000 };
+    static char record[3 * 4096];
+    int file = open("refilled", O_RDWR | O_CREAT, 0644);
+    if (rank == 0) REQUIRE(ftruncate(file, FIRST_SIZE) == 0);
+    meet();
+    volatile char *bytes = mmap(NULL, sizeof record, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    REQUIRE(bytes[FIRST_SIZE - 1] == 0);
+    for (int count = 1; count <= 2 * size; count++) {
+        int end = FIRST_SIZE + 10 * count, cuts = count > size;
+        meet();
+        if (cuts && rank == count % size) REQUIRE(ftruncate(file, 0) == 0);
+        meet();
+        if (cuts) REQUIRE(!has_page(bytes + 4096));
+        meet();
+        if (rank == count % size) REQUIRE(pwrite(file, memset(record, count, end), end, 0) == end);
+        meet();
+        if (rank == (count + 1) % size) bytes[end - 1] = 'x';
+        meet();
+        REQUIRE(bytes[0] == count && bytes[end - 2] == count && bytes[end - 1] == 'x');
+    }
+}
+
 /* All see the same value in a mapped counter, and so store the same. */
 static void counted_at_once(void) {
     if (rank == 0) put("counter", "", 1);
@@ -404,7 +429,7 @@ int main(int argc, char **argv) {
         CASE(in_place), CASE(passed_on), CASE(logs), CASE(names), CASE(mappings), CASE(watched_mapping),
         CASE(long_read), CASE(shared_log), CASE(flag_file), CASE(claims), CASE(taken),
         CASE(renamed_directory), CASE(taken_away), CASE(left_open), CASE(stores_without_faults), CASE(reopened_input),
-        CASE(grown_mapping), CASE(stretched_mapping), CASE(grown_after_move), CASE(counted_at_once),
+        CASE(grown_mapping), CASE(stretched_mapping), CASE(grown_after_move), CASE(refilled_mapping), CASE(counted_at_once),
         CASE(full_disk), CASE(sudden_full_disk), CASE(identity)};
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);

@@ -15,11 +15,8 @@ pub fn note_stretched(address: usize) {
                 PathText::from_bytes(region.name),
                 Text::<64>::format(format_args!("{MAPPED_TO}{end}")),
             );
-            let status = causeway_watch::lstat_unwatched(path.as_c_str());
-            if status.is_ok_and(|status| (status.st_size as usize) < end) {
-                // It never has a value, and other file systems do not know it.
-                let _ = rustix::fs::getxattr(path.as_c_str(), name.as_c_str(), &mut [0; 0][..]);
-            }
+            // It never has a value, and other file systems do not know it.
+            let _ = rustix::fs::getxattr(path.as_c_str(), name.as_c_str(), &mut [0; 0][..]);
         }
         Ok(())
     });

@@ -41,10 +41,11 @@ pub struct Survey {
 /// The slow part of a survey, which comes just before the rest.
 pub struct Review(Result<(), Failure>);
 
-/// Looks up the names of the mapped files. That may cross the wide area, so the caller should hold no
+/// Looks up the names of the mapped files, and of the view's open ones. That may cross the wide area, so the caller should hold no
 /// lock that the program needs.
 pub fn review() -> Review {
-    Review(replaced::review().and_then(|()| descriptors::check_mapped_locks()))
+    let looked_up = replaced::review().and_then(|()| descriptors::look_up_viewed());
+    Review(looked_up.and_then(|()| descriptors::check_mapped_locks()))
 }
 
 /// Looks at the calling process, which runs on. The descriptors and address ranges given are the

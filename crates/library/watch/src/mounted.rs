@@ -5,8 +5,9 @@
 //! | `rename` | Succeeds if another node has just made the same one | Makes it, and again if the mount was not asked |
 //! | `rename`, `link` between two mounts | `EXDEV` | Has home make it |
 //! | `lseek` after an append | Counts from the end that it last saw | Asks where the append ended |
+//! | `lseek` to the end | May drop the size that it asks for | Asks first, and seeks if need be |
 //! | `sendfile`, `splice`, `copy_file_range` | Copies old pages, up to an old size | Renews both first |
-//! | `mmap` past a file's end | Sends `SIGBUS` for what others add later | Tells the mount how far it reaches |
+//! | `mmap` | Sends `SIGBUS` for what others add to the file later | Tells the mount how far it reaches |
 //! | `writev` of many pieces, to append | Splits it | Joins the pieces |
 //! | `pwritev2` with `RWF_APPEND` or `RWF_NOAPPEND` | Hides the flag | Writes through a descriptor that has it |
 //! | Access lists | `EOPNOTSUPP`, in a user namespace | Asks under another name |
@@ -21,12 +22,13 @@ mod groups;
 pub mod link_text;
 mod locks;
 mod names;
+mod sizes;
 
 use std::ffi::OsString;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Advice, AtFlags, CWD, FileType, StatxFlags};
+use rustix::fs::{AtFlags, CWD, FileType, StatxFlags};
 
 pub(crate) use self::attributes::ATTRIBUTE_CALLS;
 pub(crate) use self::locks::DirectoryLock;
@@ -136,21 +138,10 @@ impl Mounts {
     }
 
     fn announce_mapping(&self, file: &Path, end: u64) {
-        let known = rustix::fs::statx(CWD, file, AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE);
-        let is_shorter = known.is_ok_and(|it| it.stx_size < end && end <= i64::MAX as u64);
-        if is_shorter && self.hold(file) {
+        if self.hold(file) {
             // It never has a value.
             let _ = rustix::fs::getxattr(file, format!("{MAPPED_TO}{end}"), &mut [0; 0][..]);
         }
-    }
-
-    fn renew_source(&self, thread: Thread, descriptor: u64) -> io::Result<()> {
-        if self.has_regular_file(thread, descriptor) {
-            let file = thread.duplicate(descriptor)?;
-            rustix::fs::fstat(&file)?;
-            rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?;
-        }
-        Ok(())
     }
 
     /// Makes a call in the kernel's place, if it is one of these.
@@ -174,6 +165,7 @@ impl Mounts {
             libc::SYS_linkat => {
                 self.link(&path(first, second)?, &path(third, fourth)?, fifth as i32)
             }
+            libc::SYS_lseek => self.seek_by_size(thread, first, second as i64, third as i32),
             libc::SYS_writev => self.write_pieces(thread, first, (second, third), None, 0),
             libc::SYS_pwritev | libc::SYS_pwritev2 => {
                 let offset = Some(fourth).filter(|&offset| offset != u64::MAX);

@@ -8,6 +8,7 @@ mod saved;
 
 use std::os::fd::{BorrowedFd, RawFd};
 
+use causeway_watch::mounted::GROUP;
 use rustix::event::{PollFd, PollFlags};
 use rustix::fs::{FileType, OFlags, StatFs, Timespec};
 
@@ -15,6 +16,7 @@ pub use self::locks::{Lock, WAITING, check_mapped_locks};
 pub use self::reopening::{reopen, write_all};
 pub use self::saved::{Descriptors, check};
 use crate::birth::{self, Inode};
+use crate::identity::is_in_job;
 use crate::inventory::{Inventory, Usage};
 use crate::list::List;
 use crate::procfs::{self, DELETED};
@@ -66,8 +68,29 @@ pub fn list(ours: &[RawFd]) -> Result<List<Descriptor>, Failure> {
 fn has_name(number: RawFd, path: &[u8]) -> bool {
     let kept =
         |inode| if locks::is_served(number) { 0 } else { causeway_watch::kept_names(path, inode) };
-    rustix::fs::fstat(borrow(number))
-        .is_ok_and(|file| file.st_nlink > 0 && file.st_nlink > kept(file.st_ino))
+    !is_viewed(number)
+        && rustix::fs::fstat(borrow(number))
+            .is_ok_and(|file| file.st_nlink > 0 && file.st_nlink > kept(file.st_ino))
+}
+
+/// Whether it is one of the view's own, such as a system file. No process can change what its descriptors show.
+fn is_viewed(number: RawFd) -> bool {
+    !locks::is_served(number)
+        && rustix::fs::fgetxattr(borrow(number), GROUP, &mut [0; 0][..]).is_ok()
+}
+
+/// The kernel shows that home has replaced or removed an open file of the view only once its name is looked up.
+pub fn look_up_viewed() -> Result<(), Failure> {
+    let mut names = Vec::new();
+    for descriptor in list(&[])?.iter() {
+        if let Some(path) = descriptor.path().filter(|path| !is_in_job(path.bytes()))
+            && rustix::fs::fstatfs(borrow(descriptor.number))
+                .is_ok_and(|system| system.f_type == libc::FUSE_SUPER_MAGIC)
+        {
+            names.extend(path.as_c_str().to_bytes_with_nul());
+        }
+    }
+    crate::replaced::look_up(&names).map(drop)
 }
 
 fn borrow(number: RawFd) -> BorrowedFd<'static> {

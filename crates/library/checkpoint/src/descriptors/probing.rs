@@ -62,6 +62,7 @@ pub fn is_open_elsewhere(descriptor: &Descriptor, path: &PathText, all: &[Descri
     let has_leases = fs::fstatfs(borrow(descriptor.number))
         .is_ok_and(|found| found.f_type != libc::NFS_SUPER_MAGIC);
     has_leases
+        && !super::is_viewed(descriptor.number)
         && !path.bytes().starts_with(MEMFD)
         && others.all(is_same_opening)
         && lease(libc::F_WRLCK).and_then(|_| lease(libc::F_UNLCK)) == Err(Errno(libc::EAGAIN))

@@ -40,6 +40,9 @@ type Trail = HashMap<OsString, Sight>;
 
 const LOCALES: &str = "/usr/lib/locale";
 
+/// It holds each user's `$XDG_RUNTIME_DIR`.
+const SESSIONS: &str = "/run/user";
+
 /// A directory that changed more recently may change again and keep its times.
 const CLOCK_STEP_MAX: Duration = Duration::from_secs(2);
 
@@ -92,6 +95,10 @@ impl Home {
                 // Where home has nothing, the rank has the node's own file, which is read-only.
                 let found = self.open_or(path.as_ref(), Errno::ROFS)?;
                 rustix::fs::access(path_of(&found), Access::WRITE_OK)?;
+                // A write there fails no job, so a program must be able to tell beforehand.
+                if Path::new(&path).starts_with(RUN) && found.metadata()?.is_dir() {
+                    return Err(Errno::ROFS.into());
+                }
                 return Ok(Answer::Done);
             }
         };
@@ -215,8 +222,13 @@ impl Home {
         if metadata.is_dir() {
             // A bind mount or an automounter can give a served directory a second name.
             let root = self.tree.root_like(&metadata).filter(|root| *root != path);
+            let mut stat = Stat::from(&metadata);
+            // Perl and Qt go by the mode, and not by `access`.
+            if path.parent().is_some_and(|parent| parent == SESSIONS) {
+                stat.mode &= !0o222;
+            }
             let directory = Sight::Directory {
-                stat: (&metadata).into(),
+                stat,
                 is_target: self.is_target(path),
                 names: self.name_set(path, &found, &metadata),
                 listing: None,

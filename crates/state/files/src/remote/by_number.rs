@@ -7,7 +7,6 @@ use std::ffi::OsStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_fence::Horizon;
 use fuser::{
     Errno, FileAttr, FileHandle, FopenFlags, Generation, INodeNo, ReplyEntry, ReplyOpen,
     Request as Caller,
@@ -53,7 +52,7 @@ impl Volume {
         drop(state);
         let volume = self.clone();
         // The kernel cuts the file's pages to the size that it is given.
-        self.describe(Horizon::default(), number, move |outcome| match stat_in(outcome) {
+        self.describe_for_pages(number, move |outcome| match stat_in(outcome) {
             Ok(stat) => reply.entry_with_ttls(
                 &Duration::ZERO,
                 &FOREVER,

@@ -15,9 +15,20 @@ use tokio::sync::oneshot;
 
 use super::by_number::DIRECTORY_NAME;
 
+/// The kernel passes over a size if a write or another `stat` ends while it asks, and throughout an `fallocate`.
+const SIZE_TRIES_MAX: usize = 64;
+
+/// What the kernel is to forget of a file.
+pub enum Refresh {
+    /// It writes the changed ones back first.
+    Pages,
+    /// Its size, if that is less.
+    SizeBelow(u64),
+}
+
 enum Errand {
-    /// With the volume's place among the file systems, and how far the file's mappings reach.
-    DropPages(usize, INodeNo, u64, Sender<()>),
+    /// With the volume's place among the file systems.
+    Refresh(usize, INodeNo, Refresh, Sender<()>),
     Visit(PathBuf, oneshot::Sender<bool>),
     End(io::Result<()>),
 }
@@ -35,10 +46,10 @@ pub fn channel() -> (Errands, Runner) {
 }
 
 impl Errands {
-    /// Blocks until the kernel has written back a file's changed pages, and dropped the rest.
-    pub fn drop_pages(&self, volume: usize, file: INodeNo, mapped_end: u64) {
+    /// Blocks until that is done.
+    pub fn refresh(&self, volume: usize, file: INodeNo, what: Refresh) {
         let (done, wait) = mpsc::channel();
-        let _ = self.0.send(Errand::DropPages(volume, file, mapped_end, done));
+        let _ = self.0.send(Errand::Refresh(volume, file, what, done));
         let _ = wait.recv();
     }
 
@@ -65,8 +76,8 @@ impl Runner {
         for errand in self.0 {
             match errand {
                 // It fails only if the file has gone, or home serves no more.
-                Errand::DropPages(volume, file, mapped_end, _done) => {
-                    let _ = refresh(&by_number[volume], file, mapped_end);
+                Errand::Refresh(volume, file, what, _done) => {
+                    let _ = refresh(&by_number[volume], &file.0.to_string(), what);
                 }
                 // Its lookups may need pages dropped.
                 Errand::Visit(path, done) => {
@@ -83,13 +94,22 @@ impl Runner {
     }
 }
 
-fn refresh(by_number: &OwnedFd, file: INodeNo, mapped_end: u64) -> io::Result<()> {
-    // Any open drops the pages.
-    let flags = OFlags::RDONLY | OFlags::CLOEXEC;
-    let file = rustix::fs::openat(by_number, file.0.to_string(), flags, Mode::empty())?;
-    let size = |how| rustix::fs::statx(&file, "", AtFlags::EMPTY_PATH | how, StatxFlags::SIZE);
-    if size(AtFlags::STATX_DONT_SYNC)?.stx_size < mapped_end {
-        size(AtFlags::STATX_FORCE_SYNC)?;
+fn refresh(by_number: &OwnedFd, name: &str, what: Refresh) -> io::Result<()> {
+    let size =
+        |how| rustix::fs::statx(by_number, name, how, StatxFlags::SIZE).map(|it| it.stx_size);
+    match what {
+        // That is what any open does.
+        Refresh::Pages => {
+            rustix::fs::openat(by_number, name, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?;
+        }
+        Refresh::SizeBelow(mut wanted) => {
+            for _ in 0..SIZE_TRIES_MAX {
+                if size(AtFlags::STATX_DONT_SYNC)? >= wanted {
+                    break;
+                }
+                wanted = wanted.min(size(AtFlags::STATX_FORCE_SYNC)?);
+            }
+        }
     }
     Ok(())
 }

@@ -64,8 +64,6 @@ pub struct Inode {
     pub twin: Option<Twin>,
     /// How far its mappings may reach.
     pub mapped_end: u64,
-    /// Whether the kernel may take that for its size.
-    pub is_padded: bool,
     pub has_page_watcher: bool,
     pub names: Names,
     pub families: HashMap<Family, Standing>,

@@ -6,8 +6,9 @@
 //! Loads and stores make no call. So the pages are written back and dropped, *refreshed*, wherever a program
 //! can learn of others or they of it: at a message, a lock or a change of names, and twice a second.
 //!
-//! The kernel answers a fault past the size that it last heard of with `SIGBUS`, and does not ask. So a refresh gives
-//! it a size that covers every mapping. The fault then reads, and a short read tells the kernel where the file ends.
+//! The kernel answers a fault past the size that it last heard of with `SIGBUS`, and does not ask. So a refresh also
+//! gives it the size, for which home is asked if a mapping has pages past the end. It must be the true one: copies and
+//! seeks go by it too.
 
 use std::fs::File;
 use std::io;
@@ -18,10 +19,13 @@ use std::sync::Arc;
 use causeway_fence::Horizon;
 use fuser::INodeNo;
 
+use super::errands::Refresh;
+use super::inodes::Inode;
 use super::knowledge::{Asked, TRUST_TIME};
-use super::lookup::stat_in;
 use super::volume::{State, Volume};
-use crate::protocol::{Answer, BlobId, Handle, Outcome, Stat, Stores};
+use crate::protocol::{Answer, BlobId, Handle, LeaseKind, Outcome, Stat, Stores};
+
+const PAGE_BYTES: u64 = 4096;
 
 /// What the kernel's pages of one file held when they were last read or written. It lies on the node's
 /// disk, since a mapping may be larger than memory.
@@ -62,10 +66,6 @@ impl Volume {
             self.read(self.session.fence.horizon(None), number, handle, offset, length).await?;
         let mut state = self.state();
         let is_writable = state.is_open_for_writing(number);
-        // Another node may cut the file and fill it again.
-        let inode = state.inodes.get(number);
-        let size = inode.knowledge.as_ref().map_or(0, |known| known.stat.size);
-        inode.mapped_end = inode.mapped_end.max(size);
         self.count_mappings(&mut state);
         if let Answer::Bytes(bytes) = &answer
             && is_writable
@@ -80,7 +80,7 @@ impl Volume {
         Ok(answer)
     }
 
-    /// For a mapping that is about to reach past the file's end, and may have no page read until that has moved.
+    /// For a mapping that is about to be made. Runs `then` once the kernel has the file's size.
     pub fn expect_mapping(
         self: &Arc<Self>,
         number: INodeNo,
@@ -89,40 +89,48 @@ impl Volume {
     ) {
         let handle = self.state().inodes.get(number).handles.last().copied();
         let (Some(handle), volume) = (handle, self.clone()) else { return then() };
+        let mut state = self.state();
+        let inode = state.inodes.get(number);
+        inode.mapped_end = inode.mapped_end.max(end);
+        let is_covered = inode.covering_stat().is_some();
+        drop(state);
         self.run(async move {
-            volume.note_pages(number, handle).await;
-            let mut state = volume.state();
-            let is_data = state.mapped.contains(&number);
-            let inode = state.inodes.get(number);
-            inode.mapped_end = inode.mapped_end.max(end);
-            drop(state);
-            if is_data { volume.after_dropping_pages(number, then) } else { then() }
+            // No page of it may be read before another node has moved the end.
+            if !is_covered {
+                volume.note_pages(number, handle).await;
+            }
+            volume.runtime.clone().spawn_blocking(move || {
+                volume.renew_size(number);
+                then()
+            });
         });
     }
 
     pub fn is_mapped(&self, number: INodeNo) -> bool {
-        self.state().mapped.contains(&number)
+        self.state().inodes.find(number).is_some_and(|inode| inode.mapped_end > 0)
     }
 
-    /// What a refresh tells the kernel of a file. No program sees that, since each `stat` asks again.
-    pub fn describe_padded(
+    /// What the mount itself tells the kernel of a file.
+    pub fn describe_for_pages(
         self: &Arc<Self>,
         number: INodeNo,
         then: impl FnOnce(Outcome) + Send + 'static,
     ) {
-        let volume = self.clone();
-        let pad = move |stat: Stat| {
-            let mut state = volume.state();
-            let inode = state.inodes.get(number);
-            inode.is_padded = stat.size < inode.mapped_end;
-            Answer::Stat(Stat { size: stat.size.max(inode.mapped_end), ..stat })
-        };
-        // However old it is, since a message must not wait for home.
-        let known = self.state().inodes.get(number).knowledge.as_ref().map(|known| known.stat);
-        match known {
-            Some(stat) => then(Ok(pad(stat))),
-            None => self.describe(Horizon::default(), number, |it| then(stat_in(it).map(pad))),
+        let mut state = self.state();
+        let inode = state.inodes.get(number);
+        if let Some(stat) = inode.covering_stat() {
+            drop(state);
+            return then(Ok(Answer::Stat(stat)));
         }
+        let is_unchanging = inode.knowledge.as_ref().is_some_and(|known| known.blob.is_some());
+        if let Some(&handle) = inode.handles.first().filter(|_| is_unchanging) {
+            self.seek_lease(&mut state, number, handle, LeaseKind::Shared);
+        }
+        drop(state);
+        // The `stat` of a rank that has not had the news must not bring an older size back.
+        let horizon = self.session.fence.horizon(None);
+        self.session.fence.share(horizon);
+        self.describe(horizon, number, then)
     }
 
     /// Runs `then` once the kernel has dropped the file's pages.
@@ -216,16 +224,27 @@ impl Volume {
 
     /// Has the kernel write back a file's changed pages, and drop the rest. It calls on the volume for that.
     fn drop_pages(&self, number: INodeNo) {
+        // It writes nothing back that lies past its size.
+        self.renew_size(number);
         let (errands, volume) = &self.errands;
-        let mut state = self.state();
+        errands.refresh(*volume, number, Refresh::Pages);
+    }
+
+    /// Gives the kernel a file's size, if its own may hide a part of a mapping.
+    fn renew_size(&self, number: INodeNo) {
+        let ((errands, volume), mut state) = (&self.errands, self.state());
         let Some(inode) = state.inodes.find(number) else { return };
-        let mapped_end = inode.mapped_end;
-        if inode.knowledge.as_ref().is_some_and(|known| known.stat.size < mapped_end) {
-            // The `stat` of a rank that has not had the news must not bring an older size back.
-            self.session.fence.share(self.session.fence.horizon(None));
-        }
+        let wanted = inode.mapped_end.min(inode.covering_stat().map_or(u64::MAX, |stat| stat.size));
         drop(state);
-        errands.drop_pages(*volume, number, mapped_end);
+        errands.refresh(*volume, number, Refresh::SizeBelow(wanted));
+    }
+}
+
+impl Inode {
+    /// What is known of it, however old, if by that it has every page that is mapped. Growth then takes no question.
+    fn covering_stat(&self) -> Option<Stat> {
+        let stat = self.knowledge.as_ref()?.stat;
+        (stat.size.next_multiple_of(PAGE_BYTES) >= self.mapped_end).then_some(stat)
     }
 }
 

@@ -168,7 +168,7 @@ impl Volume {
         self.fetch_next_record(inode, handle, read);
         inode.handles.retain(|&open| open != handle);
         if inode.handles.is_empty() {
-            (inode.twin, inode.mapped_end, inode.is_padded) = (None, 0, false);
+            (inode.twin, inode.mapped_end) = (None, 0);
             if state.mapped.remove(&number) {
                 self.count_mappings(&mut state);
             }

@@ -55,13 +55,6 @@ impl Volume {
             file.last_append =
                 Some(Append { believed_end: offset + bytes.len() as u64, end: None });
         }
-        // With a padded size the kernel drops the wrong pages for an append.
-        let is_misplaced = matches!(place, Place::End) && self.state().inodes.get(number).is_padded;
-        let volume = self.clone();
-        let then = move |written| match is_misplaced {
-            true => volume.after_dropping_pages(number, move || then(written)),
-            false => then(written),
-        };
         let write = (place, Bytes::copy_from_slice(bytes));
         if !has(libc::O_DSYNC) {
             let wait = if flags.is_none() { Wait::Never } else { Wait::IfUnsure };
