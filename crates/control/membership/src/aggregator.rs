@@ -13,8 +13,7 @@ use crate::job::span;
 use crate::messages::{FromAgent, FromAggregator, Link, Post, ToAgent, ToAggregator};
 use crate::replica::Replica;
 use crate::timing::{
-    BEAT, BUSY_TIMEOUTS_MAX, NODE_SUSPECT, NODE_TIMEOUT, PROTECTED_TIMEOUT_PERCENT, Vigil,
-    WITNESS_SILENCE,
+    BUSY_TIMEOUTS_MAX, NODE_SUSPECT, NODE_TIMEOUT, Vigil, WITNESS_SILENCE, node_silence,
 };
 use crate::{Fanout, Feed, Item, Job, NodeInfo, Position, Rejection, Report};
 
@@ -217,12 +216,6 @@ impl Aggregator {
         let jobs = self.replica.jobs();
         let is_host =
             |node| jobs.is_some_and(|all| all.values().any(|at| at.hosts().contains(node)));
-        let timeout = |node| {
-            let mut own =
-                jobs.iter().flat_map(|all| all.values()).filter(|at| at.hosts().contains(node));
-            let is_protected = own.all(|job| job.outlives(*node));
-            self.node_timeout * if is_protected { PROTECTED_TIMEOUT_PERCENT } else { 100 } / 100
-        };
         let (mut suspect, mut silent, mut gone) = (Vec::new(), BTreeSet::new(), Vec::new());
         for (node, agent) in &self.agents {
             let silence = self.vigil.watched(agent.heard);
@@ -230,7 +223,7 @@ impl Aggregator {
                 suspect.push(*node);
             }
             let witnessed = self.vigil.watched(agent.heard.max(self.witness_since));
-            if witnessed > 2 * BEAT && witnessed > timeout(node) && is_host(node) {
+            if witnessed > node_silence(self.node_timeout) && is_host(node) {
                 silent.insert(*node);
             } else if silence > self.node_timeout.max(NODE_SUSPECT) && !is_host(node) {
                 gone.push(*node);

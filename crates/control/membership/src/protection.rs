@@ -182,11 +182,6 @@ impl Job {
         self.snapshots().iter().rfind(|at| at.is_safe() && at.home == HomeCopy::Held)
     }
 
-    /// Whether a rollback would mend the loss of this node.
-    pub(crate) fn outlives(&self, node: NodeId) -> bool {
-        self.snapshots().iter().any(|snapshot| snapshot.survives(|other| other == node))
-    }
-
     /// Why the last snapshot could not be taken, or not sent home.
     pub fn snapshot_trouble(&self) -> Option<&str> {
         self.protection.trouble.as_deref()

@@ -17,8 +17,11 @@ pub const NODE_SUSPECT: Duration = Duration::from_secs(4);
 /// By default, a node that no live relay of its domain has heard for this long is lost.
 pub const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// A wrong guess costs a job with a snapshot only a rollback, so its nodes get this part of the time-out.
-pub const PROTECTED_TIMEOUT_PERCENT: u32 = 35;
+/// After this part of the time-out a relay calls a node silent. The leader waits for the rest, unless a
+/// wrong guess would cost only a rollback to the newest snapshot.
+pub fn node_silence(node_timeout: Duration) -> Duration {
+    (node_timeout * 35 / 100).max(2 * BEAT)
+}
 
 /// How long a job with a snapshot waits to see whether a rank's node follows it, after a stray `SIGTERM`.
 pub const SHUTDOWN_TIME_MAX: Duration = Duration::from_secs(20);

@@ -25,6 +25,8 @@ pub(super) struct Domains {
     answered: BTreeMap<DomainId, Duration>,
     /// Since when every live relay of its domain has called each node silent.
     silent_since: BTreeMap<NodeId, Duration>,
+    /// How much longer those of them are waited for that some job cannot spare.
+    reprieves: BTreeMap<NodeId, Duration>,
     /// The nodes that a relay has stopped listing, and when.
     unlisted: BTreeMap<NodeId, (NodeEntry, Duration)>,
     /// The last that each domain has objected to, until it answers a ping.
@@ -172,13 +174,22 @@ impl Domains {
         self.silent_since = suspects.map(|node| (*node, since(node))).collect();
     }
 
-    /// The nodes that no live relay has heard for the node time-out. A relay must have answered
-    /// after they all agreed, so nobody is evicted on the last word of a domain that is cut off.
+    /// The nodes that every live relay of their domain calls silent.
+    pub fn silent(&self) -> impl Iterator<Item = NodeId> {
+        self.silent_since.keys().copied()
+    }
+
+    pub fn set_reprieves(&mut self, reprieves: BTreeMap<NodeId, Duration>) {
+        self.reprieves = reprieves;
+    }
+
+    /// The silent nodes whose time is up. A relay must have answered after that, so nobody is
+    /// evicted on the last word of a domain that is cut off.
     pub fn lost(&self, vigil: &Vigil) -> impl Iterator<Item = NodeId> {
         let confirmed = |node: &NodeId, since: Duration| {
+            let wait = LOSS_GRACE + self.reprieves.get(node).copied().unwrap_or_default();
             let answered = self.answered.get(&node.domain());
-            vigil.watched(since) >= LOSS_GRACE
-                && answered.is_some_and(|&at| at >= since + LOSS_GRACE)
+            vigil.watched(since) >= wait && answered.is_some_and(|&at| at >= since + wait)
         };
         self.silent_since
             .iter()

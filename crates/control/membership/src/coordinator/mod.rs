@@ -8,6 +8,7 @@ mod decide;
 mod domains;
 mod draining;
 mod home_budget;
+mod losses;
 mod marks;
 #[cfg(test)]
 mod model;
@@ -294,6 +295,9 @@ impl Coordinator {
 
     /// Decides what has become due, and returns all that there is to do.
     pub fn poll(&mut self) -> Vec<Order> {
+        if !self.stale.is_empty() {
+            self.reprieve_needed_nodes();
+        }
         for id in std::mem::take(&mut self.stale) {
             if let Some(job) = self.registry.live().get(&id).cloned()
                 && !self.appending.contains(&id)
