@@ -109,8 +109,8 @@ async fn start_console(
         refusal = format!("{}: {cause}", node.1);
     }
     bail!(
-        "no node at home can be the job's console ({refusal}). With --detach, home's nodes must see \
-         the job's directory, the cluster file and its credentials"
+        "no node at home can be the job's console ({refusal}). With --detach, home's agents must run as you, \
+         and see the job's directory, the cluster file and its credentials"
     )
 }
 

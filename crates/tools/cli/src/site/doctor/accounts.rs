@@ -30,7 +30,8 @@ fn difference(own: &Account, agent: &Account) -> Option<String> {
     if agent.user != own.user {
         return Some(format!(
             "the agent is user {}, and you are {}. Your ranks there mount the job's files, and none can move or be \
-             rolled back there unless that user may write in the job's scratch directories. Run as that user to avoid both",
+             rolled back there unless that user may write in the job's scratch directories. `run --detach` is refused \
+             there unless that user is root. Run as that user to avoid all of this",
             agent.user, own.user
         ));
     }
