@@ -1,6 +1,6 @@
 # A spawned helper cannot leave MPI_Finalize while a join or leave is open, so a parent that waits for its end can never be resized
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/a-helper-cannot-leave-finalize-while-a-join-waits-for-its-parent`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -12,3 +12,10 @@
 - The tester's idea for a fix: let an attempt that has not gathered give way to a finished world, as it does to a spawn; or retire the world beside it.
 - Found by: the core tester (a model)
 - Regression: no. Release 0.4.0 and 3256a69 have it.
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: a spawned world retires beside an undecided join or leave, which changes only the first world. That resize's epoch is then not the one after its base. So the account closes and reopens its phase, and the command restates its request in the job's history.
+- Not taken: giving way to the finished world. Helpers that end without anybody waiting for them would then refuse joins that succeed now.
+- Tests: also `elastic::a_spawned_world_ends_while_a_join_waits_for_its_parent`, which checks the history.

@@ -153,6 +153,20 @@ fn a_job_that_spawns_twice_a_step_is_joined_and_left_from_afar() {
 }
 
 #[test]
+fn a_spawned_world_ends_while_a_join_waits_for_its_parent() {
+    let lab = three_domains();
+    let job = start(&lab, program("awaited.c"));
+    job.wait_for("waiting");
+    let join = lab.spawn_causeway("join j east:1");
+    eventually("the join waits for the ranks", || {
+        lab.causeway("status").stdout.contains("ranks have not gathered")
+    });
+    lab.write("dismiss", "");
+    join.wait().succeeded().said("epoch 3");
+    stop(&lab, job);
+}
+
+#[test]
 fn survivors_stay_in_step_wherever_in_a_barrier_a_death_falls() {
     let lab = three_domains();
     let line = format!(

@@ -185,20 +185,17 @@ impl Account {
     pub(crate) fn enter(&mut self, before: &Job, event: &Event, after: &Job, now: WallTime) {
         self.advance(before, now);
         let now = self.until;
-        match (event, after.attempt()) {
-            (Event::Begin { .. }, Some(attempt)) => {
-                let kind = kind_of(&attempt.resize.change, attempt.spawn.is_some());
-                self.phases.push(AccountPhase::new(kind, now));
+        match event {
+            Event::Begin { .. } => self.enter_undecided(after),
+            Event::Commit => self.current().commit(after, now),
+            _ if after.epoch() > before.epoch() => {
+                self.drop_undecided();
+                self.enter_unplanned(before, after);
+                // A join or leave outlasts a spawned world's end.
+                self.enter_undecided(after);
             }
-            (Event::Commit, _) => self.current().commit(after, now),
-            _ => {
-                if after.undecided().is_none() {
-                    self.drop_undecided();
-                }
-                if after.epoch() > before.epoch() {
-                    self.enter_unplanned(before, after);
-                }
-            }
+            _ if after.undecided().is_none() => self.drop_undecided(),
+            _ => {}
         }
         if let Some((epoch, stall)) = settled(before, after) {
             self.phase_of(epoch).into_iter().for_each(|phase| phase.stall += stall);
@@ -210,6 +207,11 @@ impl Account {
             self.current().snapshots += 1;
         }
         self.snapshots.retain(|&id, _| after.snapshot(id).is_some());
+    }
+
+    fn enter_undecided(&mut self, job: &Job) {
+        let kind = job.undecided().map(|at| kind_of(&at.resize.change, at.spawn.is_some()));
+        self.phases.extend(kind.map(|kind| AccountPhase::new(kind, self.until)));
     }
 
     /// A resize that came to nothing is part of the phase that it interrupted.

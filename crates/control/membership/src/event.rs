@@ -134,7 +134,7 @@ impl Job {
                 self.drained = self.drained.next();
                 self.extend_drained();
             }
-            (Event::Retire(world), None) if running && !self.stands_still() => {
+            (Event::Retire(world), _) if running && self.can_retire(*world) => {
                 let members = self.map().world(*world).map(|seat| seat.member).collect();
                 self.advance(Change::Leave(members))?;
                 self.keep_snapshot_schedule();
@@ -165,6 +165,13 @@ impl Job {
     /// Whether the log holds the request with this token.
     pub(crate) fn knows(&self, token: Token) -> bool {
         self.verdict(token).is_some() || self.attempt.as_ref().is_some_and(|at| at.token == token)
+    }
+
+    /// A join or leave waits for the first world, whose ranks may be waiting for another world's exit.
+    /// It changes only the first world, so the others may go while it is undecided.
+    pub(crate) fn can_retire(&self, world: WorldId) -> bool {
+        let is_apart = |at: &Attempt| at.needs_barrier() && !at.is_decided() && world != WorldId(0);
+        !self.stands_still() && self.attempt.as_ref().is_none_or(is_apart)
     }
 
     fn begin(

@@ -32,7 +32,7 @@ impl Job {
     }
 
     /// An epoch that is not forgotten.
-    pub(crate) fn map_in(&self, epoch: Epoch) -> Option<RankMap> {
+    pub fn map_in(&self, epoch: Epoch) -> Option<RankMap> {
         if epoch == self.epoch() {
             return Some(RankMap::clone(self.map()));
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::{fs, io};
 
-use causeway_wire::RankMap;
+use causeway_wire::{Change, RankMap, WorldId};
 
 use crate::record::EXTENSION;
 use crate::{Event, Fingerprint, Recorder, ResizeOutcome};
@@ -39,23 +39,45 @@ impl Run {
 }
 
 /// The record of one request for a new epoch.
-pub struct Resize(Recorder);
+pub struct Resize {
+    recorder: Recorder,
+    base: RankMap,
+    planned: RankMap,
+}
 
 impl Resize {
     /// Call this before the request is sent, with the present epoch and the one that it asks for.
     pub fn asked(directory: &Path, base: &RankMap, planned: &RankMap) -> io::Result<Self> {
-        let seats = base.seats().iter().chain(planned.seats());
+        let recorder = Recorder::create(directory, "resize")?;
+        let mut resize = Self { recorder, base: base.clone(), planned: planned.clone() };
+        resize.record_request()?;
+        Ok(resize)
+    }
+
+    /// Restates the request without the spawned worlds that ended while it waited, which `made` lacks.
+    pub fn omit_ended_worlds(&mut self, made: &RankMap) -> io::Result<()> {
+        let mut ended = BTreeSet::from_iter(self.base.seats().iter().map(|seat| seat.world));
+        ended.retain(|&world| world != WorldId(0) && made.world(world).next().is_none());
+        for world in ended {
+            let leave = Change::Leave(self.base.world(world).map(|seat| seat.member).collect());
+            for map in [&mut self.base, &mut self.planned] {
+                *map = map.apply(&leave).map_err(io::Error::other)?;
+            }
+        }
+        self.record_request()
+    }
+
+    fn record_request(&mut self) -> io::Result<()> {
+        let seats = self.base.seats().iter().chain(self.planned.seats());
         let domains: BTreeSet<_> = seats.map(|seat| seat.node.domain()).collect();
-        let mut recorder = Recorder::create(directory, "resize")?;
-        recorder.record_now(Event::ResizeAsked {
-            base: base.epoch(),
-            seats: Fingerprint::of_seats(planned),
+        self.recorder.record_now(Event::ResizeAsked {
+            base: self.base.epoch(),
+            seats: Fingerprint::of_seats(&self.planned),
             domains: domains.into_iter().collect(),
-        })?;
-        Ok(Self(recorder))
+        })
     }
 
     pub fn ended(mut self, outcome: ResizeOutcome) -> io::Result<()> {
-        self.0.record_now(Event::ResizeEnded { outcome })
+        self.recorder.record_now(Event::ResizeEnded { outcome })
     }
 }

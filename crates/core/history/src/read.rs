@@ -193,8 +193,8 @@ impl History {
                 }
                 Event::Finished => member.finished = true,
                 Event::ResizeAsked { base, seats, domains } => {
-                    let (outcome, asked_unix_ns, ended_unix_ns) =
-                        (ResizeOutcome::Pending, unix_ns, 0);
+                    let asked_unix_ns = resize.map_or(unix_ns, |first: Resize| first.asked_unix_ns);
+                    let (outcome, ended_unix_ns) = (ResizeOutcome::Pending, 0);
                     resize = Some(Resize {
                         base,
                         seats,

@@ -145,7 +145,7 @@ pub enum Event {
     },
     /// The last record of a member that finalised or left. A file without it was cut short.
     Finished,
-    /// A command is about to ask for the epoch after `base`, with these seats.
+    /// A command is about to ask for the epoch after `base`, with these seats. A second one restates it.
     ResizeAsked {
         base: Epoch,
         seats: Fingerprint,

@@ -349,16 +349,31 @@ async fn submit(
         never = async { progress::show(mesh, &scene.links().await, plan.transfer.wide_area_bytes).await } => match never {},
     };
     report.ended();
-    let recorded = history.map(|history| {
-        history.ended(match outcome {
-            Outcome::Done { epoch, .. } => ResizeOutcome::Done(epoch),
-            Outcome::Refused(_) => ResizeOutcome::Refused,
-            Outcome::Pending { .. } | Outcome::JobEnded(_) => ResizeOutcome::Pending,
-        })
-    });
-    if let Some(Err(error)) = recorded {
+    if let Some(history) = history
+        && let Err(error) = record(history, &outcome, &scene.job, client).await
+    {
         eprintln!("causeway: the outcome is missing from the job's history: {error}");
     }
     report.wide_area_bytes = progress::bytes_since(mesh, &scene.links().await).await;
     Ok(Some(outcome))
+}
+
+/// Adds the outcome of a request that was planned from `base` to the job's history.
+async fn record(
+    mut history: causeway_history::command::Resize,
+    outcome: &Outcome,
+    base: &Job,
+    client: &Client,
+) -> anyhow::Result<()> {
+    if let Outcome::Done { epoch, .. } = *outcome
+        && epoch > base.epoch().next()
+    {
+        let made = client.job_by_id(base.id()).await?.map_in(epoch);
+        history.omit_ended_worlds(&made.context("the registrars have forgotten its epoch")?)?;
+    }
+    Ok(history.ended(match *outcome {
+        Outcome::Done { epoch, .. } => ResizeOutcome::Done(epoch),
+        Outcome::Refused(_) => ResizeOutcome::Refused,
+        Outcome::Pending { .. } | Outcome::JobEnded(_) => ResizeOutcome::Pending,
+    })?)
 }

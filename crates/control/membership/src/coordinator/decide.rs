@@ -327,13 +327,14 @@ pub(super) fn next_of_life(job: &Job, ballot: &Ballot) -> Option<Event> {
         return Some(Event::End(Ending::Finished));
     } else if is_clear(Finding::Residue) && job.has_idle_hosts() {
         return Some(Event::PruneHosts);
-    } else if job.attempt().is_some() || job.greetings.count() == 0 {
+    } else if job.greetings.count() == 0 {
         return None;
     }
     let epochs: BTreeSet<_> = job.leavers().map(|leaver| leaver.epoch).collect();
-    let departed = epochs.into_iter().find(|&epoch| is_clear(Finding::Departing(epoch)));
+    let has_departed = |&epoch: &_| job.attempt().is_none() && is_clear(Finding::Departing(epoch));
+    let departed = epochs.into_iter().find(has_departed);
     let worlds: BTreeSet<_> = job.map().seats().iter().map(|seat| seat.world).collect();
-    let finished =
-        worlds.iter().find(|&&world| worlds.len() > 1 && is_clear(Finding::Active(world)));
+    let mut free = worlds.iter().filter(|&&world| worlds.len() > 1 && job.can_retire(world));
+    let finished = free.find(|&&world| is_clear(Finding::Active(world)));
     departed.map(Event::Departed).or(finished.map(|&world| Event::Retire(world)))
 }
