@@ -14,8 +14,18 @@
 
 ## Still open
 
-No fix has been tried. A mount's session, inode numbers, locks and unconfirmed writes go with the console, so the mount itself must say whether it can begin afresh.
+A mount's session, inode numbers, locks and unconfirmed writes go with the console, so the mount itself must say whether it can begin afresh.
 Refusing `--detach` for such jobs would take away more than the fault does.
 
 A smaller step was weighed: count a node as served only from its first call that leaves something at home, and let a new console adopt any other session. But a look-up leaves a held handle, and a read of a file outside the job's
 directories leaves blocks that only the old console can serve. A rank that had opened nothing could then get `ESTALE` or `EIO`, where today the job ends with a clear cause. The mount must drop all that it knows when its console changes.
+
+Adoption was tried in two steps, each run once, and taken out again.
+
+| Patch | This script | A cloud rank then makes a file | It writes to one that it had open |
+|---|---|---|---|
+| An elastic job's new console asks for no rollback | Right | No progress in 30 s | No progress in 30 s |
+| The agent also drops a mount's connection when the console changes (`job/mount.rs`) | Not run | Right | The write returns, fails at home with `ESTALE`, and ends the job |
+
+So the script passes on a job that would hang, and a fix needs the other two columns as tests. A rank with an open log needs its handles, locks and leases rebuilt at the new console, and
+the old console's replies stored, since an unanswered append or rename may or may not have run. The watch on the system's files and the offers of code go with the console too (read).
