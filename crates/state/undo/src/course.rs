@@ -33,7 +33,7 @@ struct Reading {
 }
 
 impl Reading {
-    /// A mount notes each link that it looks up, and a rank at home does not.
+    /// A mount notes a link that a `stat` follows, and a rank at home does not.
     fn is_missed(&self) -> bool {
         self.again_at.is_none() && !self.is_link
     }

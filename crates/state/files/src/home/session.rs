@@ -35,6 +35,8 @@ pub struct Session {
     files: Files,
     /// The open files that lie behind links, outside the job's directories, or are dot files. They can only be read.
     link_targets: HashSet<Handle>,
+    /// The numbers of the links whose text the mount has, and which it follows without asking.
+    known_links: HashSet<u64>,
     locks: Locks,
     /// Changes that ran while a lease was still in their way.
     pub unsettled: Vec<Touch>,
@@ -77,6 +79,9 @@ impl Session {
         }
         if let Some(answer) = self.read_dot_file(home, &request)? {
             return Ok(answer);
+        }
+        if let Request::ReadLink(link) = &request {
+            self.note_link(home, admission, link)?;
         }
         if let Some(answer) = self.screen(home, &request)? {
             return Ok(answer);
