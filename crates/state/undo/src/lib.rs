@@ -15,6 +15,7 @@ mod aside;
 mod attributes;
 mod clash;
 mod course;
+mod directory_times;
 mod disk;
 mod identity;
 mod inputs;

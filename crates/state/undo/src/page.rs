@@ -8,6 +8,7 @@ use causeway_watch::{Edit, Found, Progress, Stores};
 use rustix::fs::FileType;
 
 use crate::attributes::Attributes;
+use crate::directory_times;
 use crate::disk::{self, Entry};
 use crate::identity::{Birth, Volumes};
 use crate::interval::Interval;
@@ -30,6 +31,8 @@ pub struct Page {
     ledger: Ledger,
     volumes: Volumes,
     names: HashMap<PathBuf, Was>,
+    /// Those whose time is saved.
+    directories: HashSet<PathBuf>,
     /// The inode of the file that this writer has last made under each name.
     made: HashMap<PathBuf, u64>,
     files: HashMap<FileKey, Touched>,
@@ -85,6 +88,7 @@ impl Page {
             is_local,
             volumes: Volumes::new(device),
             names: HashMap::new(),
+            directories: HashSet::new(),
             made: HashMap::new(),
             files: HashMap::new(),
             unstamped: HashSet::new(),
@@ -112,11 +116,19 @@ impl Page {
         self.ledger.add(&Line::Name(NameId::of(name), traffic))
     }
 
+    /// The time is not worth a rollback, as of a directory that the user may not list.
+    fn save_time(&mut self, directory: &Path) {
+        if self.directories.insert(directory.into()) {
+            let _ = directory_times::note(&self.interval, directory);
+        }
+    }
+
     /// Saves what a name stands for, unless somebody has. Returns what it first stood for.
     fn save_name(&mut self, name: &Path, was: Was) -> io::Result<Was> {
         if let Some(&known) = self.names.get(name) {
             return Ok(known);
         }
+        self.save_time(disk::parent(name));
         let key = Key::Name(NameId::of(name));
         self.interval.confirm_open()?;
         let first = self.interval.offer(key, was, name)?;
@@ -138,6 +150,7 @@ impl Page {
         let known = self.names.get(name).copied();
         let is_first = known.is_none() && !self.interval.has(key)?;
         if found.kind() == FileType::Directory {
+            self.save_time(name);
             let attributes = Key::DirectoryAttributes(NameId::of(name));
             // Another writer may have saved the name and removed the directory meanwhile.
             if is_first

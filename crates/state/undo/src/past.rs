@@ -6,12 +6,14 @@ use std::path::{Path, PathBuf};
 
 use crate::account::Account;
 use crate::attributes::Attributes;
+use crate::directory_times::DirectoryTime;
 use crate::disk::{self, Entry, in_parallel, tolerate};
 use crate::identity::FileId;
 use crate::inputs::{self, Version};
 use crate::interval::Interval;
 use crate::keeping::Annexes;
 use crate::ledger::Trust;
+use crate::link_record;
 use crate::listings::Listing;
 use crate::present::Present;
 use crate::record::{Key, NameId, Shape, Was};
@@ -28,6 +30,8 @@ pub struct Past {
     pub files: BTreeMap<FileId, OldFile>,
     /// The records of attributes, by their keys.
     attributes: HashMap<Key, Attributes>,
+    /// The first record of each directory's time.
+    directory_times: HashMap<Key, PathBuf>,
     /// What the job has read under each name.
     pub inputs: BTreeMap<PathBuf, Vec<Version>>,
     /// By directory.
@@ -162,6 +166,9 @@ impl Past {
         let listing = |&id: &NameId| Ok((id, interval.read(Key::Listing(id))?.0));
         let listings = in_parallel(&Vec::from_iter(listed), listing)?;
         self.listings.extend(listings);
+        for &key in keys.iter().filter(|key| matches!(key, Key::DirectoryTime(_))) {
+            self.directory_times.entry(key).or_insert_with(|| interval.path(key));
+        }
         let named = Vec::from_iter(keys.into_iter().filter(|key| matches!(key, Key::Name(_))));
         in_parallel(&named, |&key| interval.read(key))
     }
@@ -204,6 +211,16 @@ impl Past {
             }
         }
         Ok(())
+    }
+
+    /// Only a directory's owner can set its time, and one that the job has made has gone.
+    pub fn restore_directory_times(&self) -> io::Result<()> {
+        let restore = |record: &&PathBuf| {
+            let (time, name) = link_record::read::<DirectoryTime>(record)?;
+            let _ = time.restore(&name, &self.names);
+            Ok(())
+        };
+        in_parallel(&Vec::from_iter(self.directory_times.values()), restore).map(drop)
     }
 
     pub fn locate(&self, id: FileId) -> io::Result<Whereabouts<'_>> {

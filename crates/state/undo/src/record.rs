@@ -47,6 +47,8 @@ pub enum Key {
     Listing(NameId),
     /// One writer's [`Ledger`](crate::ledger::Ledger).
     Ledger(u64),
+    /// A [`DirectoryTime`](crate::directory_times::DirectoryTime).
+    DirectoryTime(NameId),
 }
 
 impl Key {
@@ -73,6 +75,7 @@ impl Key {
             ("other", &[hash]) => Self::OtherInput(NameId(hash)),
             ("listing", &[hash]) => Self::Listing(NameId(hash)),
             ("ledger", &[writer]) => Self::Ledger(writer as u64),
+            ("time", &[hash]) => Self::DirectoryTime(NameId(hash)),
             _ => return None,
         })
     }
@@ -91,6 +94,7 @@ impl fmt::Display for Key {
             Self::OtherInput(NameId(hash)) => write!(f, "other-{hash:x}"),
             Self::Listing(NameId(hash)) => write!(f, "listing-{hash:x}"),
             Self::Ledger(writer) => write!(f, "ledger-{writer:x}"),
+            Self::DirectoryTime(NameId(hash)) => write!(f, "time-{hash:x}"),
         }
     }
 }

@@ -49,6 +49,8 @@ impl Restorer<'_> {
         let opened = self.open_directories()?;
         self.clear_names()?;
         self.fill_names()?;
+        (self.confirm)()?;
+        self.past.restore_directory_times()?;
         let recorded = self.past.names.iter().filter_map(|(name, was)| match *was {
             Was::Directory { mode, .. } => Some((name.as_path(), mode)),
             _ => None,

@@ -159,3 +159,25 @@ fn the_owner_of_a_link_and_the_mode_of_a_pipe_go_back() {
     job.roll_back(1).unwrap();
     assert_eq!(describe(&job), before);
 }
+
+#[test]
+fn a_directorys_time_goes_back_unless_another_process_has_changed_its_names() {
+    let cases = [
+        ("echo 1 > d/new", "true", true),
+        ("rm -r d/e; mv d/a d/b", "true", true),
+        ("rm -r d", "true", true),
+        ("touch d", "true", true),
+        ("echo 1 > d/new", "touch d/other", false),
+        ("echo 1 > d/new", "rm d/a", false),
+        ("echo 1 > d/new", "mv b d/a", false),
+    ];
+    for (script, change, goes_back) in cases {
+        let mut job = Job::new(&format!("{SETUP}; touch -d yesterday d"));
+        let time = |job: &Job| job.at("d").metadata().unwrap().modified().unwrap();
+        let before = time(&job);
+        assert_eq!(job.run(script), []);
+        job.outside(change);
+        job.roll_back(1).unwrap();
+        assert_eq!(time(&job) == before, goes_back, "{script}; {change}");
+    }
+}
