@@ -1,6 +1,6 @@
 # A link that a cloud rank never followed makes a lost node end the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-link-that-a-cloud-rank-never-followed-makes-a-lost-node-end-the-job`
 - Rank: 3 (model-labelled)
 - Kind: the job ends where it could go on
@@ -13,4 +13,6 @@
 - Regression: no: `before` is wrong too (1 of 1)
 - Found by: the clients tester (a model)
 
-No fix has been tried.
+The cause was as read. A mount can follow a link without asking only once it has the text. So a lookup now notes a link only if that session has read it before. It costs the console eight bytes for each such link.
+
+A deferred `ReadLink` was not taken: if the link had been turned since the lookup, it would note a version that the rank did not follow. A link that a node has followed once still counts at each later `lstat` there.

@@ -14,10 +14,14 @@
 
 ## So far
 
-The owners of links, and the attributes of pipes and sockets, are taken back (`the_owner_of_a_link_and_the_mode_of_a_pipe_go_back`). The other two were designed and not built.
+The owners of links, and the attributes of pipes and sockets, are taken back (`the_owner_of_a_link_and_the_mode_of_a_pipe_go_back`).
 
-A directory keeps its inode only if it is never removed, so the keeper would have to park it in the journal and answer the `rmdir` itself, or swap it for a fresh one just before. Either way a process
-that works in it could go on making files there, and a file made in the instant before would vanish where `rmdir` should have failed. That harms runs with no fault, to mend a number after a rollback.
+So is a directory's time (`a_directorys_time_goes_back_unless_another_process_has_changed_its_names`). Before the job's first change in an interval, a writer saves it with a sum over the names and inodes. The rollback
+puts it back if the sum is the same again. Otherwise a cache that goes by that time, such as Python's of its modules, would miss another process's file. It costs one listing of each changed directory in an interval.
+All ranks may make that at once, so a directory of over 4,096 entries keeps its new time.
 
-A directory's old time can be put back only if no other process has added to it, or a cache that goes by that time, such as Python's of its modules, would miss the new name. The next step would be a
-tally for each directory, as files have, at the price of two more looks for each call on a name.
+## Still open: the inode
+
+Linux can neither link a directory nor make one with a given number and birth. So it must never be removed: the keeper would have to park it in the journal and answer the `rmdir` itself. That was tried with `mv` in a shell, and not built.
+A process that works in the parked directory makes its file with no error, where after `rmdir` it gets `ENOENT`, and that file would go with the journal. By reasoning, so would another NFS client that has the directory cached.
+That loses data in runs with no fault, to mend a number after a rollback.

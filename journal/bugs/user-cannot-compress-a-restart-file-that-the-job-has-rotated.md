@@ -12,5 +12,10 @@
 
 ## Still open
 
-No fix has been tried. Without the link, this very `gzip` would take away the only copy of a file that a rollback needs, so the job would have no protection until the next snapshot, and none against the loss of a cloud until home's copy is refreshed.
-A copy in place of the link, shared by reflink where the disk can, would keep both.
+A file outlasts another process's removal only through a second link, a copy or an open descriptor. `gzip -f` compresses it, and the journal keeps the old bytes.
+
+| Option | Outcome |
+|---|---|
+| No link for a rename | Built and undone. The script passed. But a job that rotates its restart file, whose user moves that to an archive, then ended at a lost node with "another process has taken the file". With the link it survives |
+| A copy | Not built. Each rename would wait for it and need its room, and a quota is not foreseen, so the next restart file could be cut short with no fault. Copying only small files would leave the bug for real ones |
+| A descriptor in the console | Not built. It keeps nothing against another NFS client, and goes with the console |
