@@ -1,6 +1,6 @@
 # A file that comes from a cloud node's scratch space or from the system loses the project's group
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/trust/a-copy-from-scratch-or-the-system-loses-the-projects-group`
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
@@ -12,14 +12,10 @@ At home both results are the project's. From a cloud both get the user's own gro
 docs/files.md says that temporary files can have no other group, but not that this spreads to home.
 It showed in 3 of 3 runs, and the control is right. **It is a regression:** on the build before (f683c38) and the last release both keep the group that they inherit. The script needs `site.sh`.
 
-## Still open
+## The fix
 
-The fix that caused it stays, since the bug before was worse: `sed -i` and `gzip` lost the group of any file outside a set-group-id directory.
-
-Ignoring a `chown` that names the rank's own user and group would mend both cases here. It was not taken, because it is a guess: `cp -p` of a file that really has the primary group makes the same call, and its copy would then be open to the project.
-
-The system's files [are mended](a-copy-of-a-system-file-loses-the-projects-group.md), and the script is wrong only for `restart.gz`. Temporary files must remember a group. That was not tried; by reading, it takes:
-
-- A place for it. `cp -a` and `mv` would copy an extended attribute to home, so it belongs in the keeper, and in what a move or a snapshot carries.
-- A way to send `stat` to the keeper. A local file has no block size to mark, and a permit's table of inodes is consulted for paths, not descriptors.
-- The user's groups at home, since a `chown` to any other must fail.
+- Cause: The tester's. A rank's user namespace has one group, so the first `cp -p` could not give the project's to the temporary file. The system's files [were mended apart](a-copy-of-a-system-file-loses-the-projects-group.md).
+- Fix: The keeper takes such a `chown` of one of the node's own files, remembers the group by the file's numbers and time of birth, and shows it in `stat`. It asks home whether the user is in that group, and gives `EPERM` if not.
+- Cost: A round trip for each group that a rank so names, and 20 ms once. From then on each of its `stat` calls wakes its keeper. So does an `fstat` of any rank with mounts whose keeper must see its every `stat` by path.
+- Not kept: Ignoring a `chown` that names the rank's own group. `cp -p` of a file that really has it makes the same call, and its copy would be open to the project. An extended attribute, which `cp -a` and `mv` would copy home.
+- Left: [Only that keeper knows](a-temporary-files-group-is-lost-in-a-move.md). A file system without times of birth refuses the `chown` as before.

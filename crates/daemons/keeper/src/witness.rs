@@ -80,13 +80,12 @@ impl Witness {
     pub fn start(&self, plan: WatchPlan, covered: Covered) -> io::Result<()> {
         let mut hidden = plan.places.stores();
         hidden.0.extend(plan.temporary.directories.stores());
-        let (watcher, watched) = (
-            Watcher::bind(plan.name)?.correcting(Mounts::new(&plan.mounts)).hiding(hidden),
-            plan.watched,
-        );
+        let mounts = Mounts::new(&plan.mounts);
+        let (watcher, watched) =
+            (Watcher::bind(plan.name)?.correcting(mounts.clone()).hiding(hidden), plan.watched);
         let guard = plan.leases.clone().map(LeaseGuard::new);
         let temporary = Guard::new(plan.temporary.clone()).above(covered);
-        let observer = Observer { shared: self.shared.clone(), plan, guard, temporary };
+        let observer = Observer { shared: self.shared.clone(), plan, guard, temporary, mounts };
         let serve = move || watcher.serve(watched, observer);
         std::thread::Builder::new().spawn(serve).map(drop)
     }
@@ -160,12 +159,13 @@ struct Observer {
     plan: WatchPlan,
     guard: Option<LeaseGuard>,
     temporary: Guard,
+    mounts: Mounts,
 }
 
 impl causeway_watch::Observer for Observer {
     fn looks_wanted(&mut self) -> Option<Vec<u64>> {
         let leased = self.guard.as_mut().map_or(Some(Vec::new()), LeaseGuard::barred_looks);
-        leased.filter(|_| !self.temporary.is_disturbed())
+        leased.filter(|_| !self.temporary.is_disturbed() && !self.mounts.has_local_groups())
     }
 
     fn amendment(&mut self) -> Option<Amendment> {

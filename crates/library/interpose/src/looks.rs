@@ -33,7 +33,8 @@ pub unsafe fn look(
 ) -> c_long {
     let may_try = |permit: &Permit| match subject {
         Subject::Path(_, flags) => permit.covers_paths() && flags & libc::AT_EMPTY_PATH == 0,
-        Subject::Descriptor(_) => true,
+        // A keeper that wants every path may know of a group for any of the node's own files.
+        Subject::Descriptor(_) => permit.covers_paths() || !permit.shows_groups(),
     };
     if let Some(permit) = is_shielded().then(Permit::current).flatten().filter(may_try) {
         // SAFETY: the kernel checks the caller's arguments.

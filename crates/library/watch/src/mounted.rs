@@ -20,6 +20,7 @@ mod appends;
 mod attributes;
 mod groups;
 pub mod link_text;
+mod local_groups;
 mod locks;
 mod names;
 mod sizes;
@@ -27,10 +28,12 @@ mod sizes;
 use std::ffi::OsString;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags};
 
 pub(crate) use self::attributes::ATTRIBUTE_CALLS;
+use self::local_groups::LocalGroups;
 pub(crate) use self::locks::DirectoryLock;
 use crate::conceal::Answer;
 use crate::filter::ARCHITECTURE;
@@ -51,6 +54,8 @@ pub const HAS_RENAMED: &str = "system.causeway.has-renamed";
 pub const GROUP: &str = "system.causeway.group";
 /// There, it stands for the rank's own.
 pub const OWN_ID: u32 = u32::MAX;
+/// With a group's number after it. It exists if the user could give a file that group at home.
+pub const MAY_GIVE: &str = "system.causeway.may-give.";
 /// A file's path at home. It exists only on a mount out of which something was renamed into another, since the
 /// kernel cannot follow that.
 pub const PATH: &str = "system.causeway.path";
@@ -78,6 +83,7 @@ pub struct Mounts {
     /// The first is one of the job's directories, if any is mounted.
     points: Vec<PathBuf>,
     devices: Vec<Device>,
+    local_groups: Arc<Mutex<LocalGroups>>,
 }
 
 type Device = (u32, u32);
@@ -96,7 +102,7 @@ impl Mounts {
     pub fn new(points: &[OsString]) -> Self {
         let points = Vec::from_iter(points.iter().map(PathBuf::from));
         let devices = points.iter().filter_map(|it| Some(look(it, AtFlags::empty())?.0)).collect();
-        Self { points, devices }
+        Self { points, devices, local_groups: Arc::default() }
     }
 
     pub(crate) fn is_empty(&self) -> bool {

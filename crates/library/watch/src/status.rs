@@ -73,7 +73,7 @@ impl StatCall {
     /// What the kernel already knows of the file.
     pub fn peek(&self) -> Option<Statx> {
         let flags = (self.flags & AtFlags::SYMLINK_NOFOLLOW) | AtFlags::STATX_DONT_SYNC;
-        rustix::fs::statx(CWD, &self.path, flags, StatxFlags::BASIC_STATS).ok()
+        rustix::fs::statx(CWD, &self.path, flags, StatxFlags::BASIC_STATS | StatxFlags::BTIME).ok()
     }
 
     /// Makes the call. Nothing, if it or `correct` fails.

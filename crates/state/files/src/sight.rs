@@ -41,6 +41,8 @@ pub enum Query {
     Change(OsString, Change),
     /// A rank asks whether it may write to this path, or opens it for writing.
     MayWrite(OsString),
+    /// A rank gives one of its node's own files this group. The answer is no bytes, if it may.
+    MayGive(u32),
 }
 
 /// Each needs other rights.

@@ -21,8 +21,11 @@ fn own_id(thread: Thread, map: &str) -> Option<u32> {
 
 impl Mounts {
     pub(super) fn show_group(&self, thread: Thread, call: StatCall) -> Option<Answer> {
-        let known = call.peek().filter(|known| known.stx_blksize == REGROUPED_BLOCK_BYTES)?;
-        self.devices.contains(&(known.stx_dev_major, known.stx_dev_minor)).then_some(())?;
+        let known = call.peek()?;
+        if !self.devices.contains(&(known.stx_dev_major, known.stx_dev_minor)) {
+            return self.show_local_group(&call, &known);
+        }
+        (known.stx_blksize == REGROUPED_BLOCK_BYTES).then_some(())?;
         let (own_user, own_group) = own_id(thread, "uid_map").zip(own_id(thread, "gid_map"))?;
         let correct = |shown: Shown| {
             let mut value = [0; 16];
@@ -40,11 +43,15 @@ impl Mounts {
 
     pub(super) fn change_group(&self, thread: Thread, call: ChownCall) -> Option<Answer> {
         let (group, unfollowed) = (call.group?, call.flags & AtFlags::SYMLINK_NOFOLLOW);
-        self.device(&call.path, unfollowed)?;
+        let is_mounted = self.device(&call.path, unfollowed).is_some();
         if call.user.is_some() && call.user != own_id(thread, "uid_map") {
-            return Some(Answer::of(Err(Errno::PERM.into())));
+            return is_mounted.then(|| Answer::of(Err(Errno::PERM.into())));
         }
-        let other = (group != own_id(thread, "gid_map")?).then(|| group.to_ne_bytes());
+        let other = (group != own_id(thread, "gid_map")?).then_some(group);
+        if !is_mounted {
+            return self.change_local_group(&call, other);
+        }
+        let other = other.map(u32::to_ne_bytes);
         let set = if unfollowed.is_empty() { rustix::fs::setxattr } else { rustix::fs::lsetxattr };
         let changed = set(&call.path, GROUP, other.as_slice().as_flattened(), XattrFlags::empty());
         Some(Answer::of(changed.map(|()| 0).map_err(Into::into)))

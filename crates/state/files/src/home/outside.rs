@@ -17,6 +17,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use rustix::fs::Access;
 use rustix::io::Errno;
+use rustix::process::{getegid, geteuid, getgroups};
 
 use super::links::Walk;
 use super::open_file::error_number;
@@ -91,6 +92,10 @@ impl Home {
             }
             Query::Lack(path) => return Err(self.refuse(path.as_ref(), Refusal::Unserved)),
             Query::Change(path, change) => return Err(self.refuse_change(path.as_ref(), change)),
+            Query::MayGive(group) if may_give(group) => {
+                return Ok(Answer::Bytes(Default::default()));
+            }
+            Query::MayGive(_) => return Err(Errno::PERM.into()),
             Query::MayWrite(path) => {
                 // Where home has nothing, the rank has the node's own file, which is read-only.
                 let found = self.open_or(path.as_ref(), Errno::ROFS)?;
@@ -351,7 +356,12 @@ fn is_alterable(path: &Path) -> bool {
 }
 
 fn is_own(path: &Path) -> bool {
-    path.metadata().is_ok_and(|found| found.uid() == rustix::process::geteuid().as_raw())
+    path.metadata().is_ok_and(|found| found.uid() == geteuid().as_raw())
+}
+
+fn may_give(group: u32) -> bool {
+    let mut groups = getgroups().into_iter().flatten().chain([getegid()]);
+    geteuid().is_root() || groups.any(|own| own.as_raw() == group)
 }
 
 fn open_outside(path: &Path) -> io::Result<File> {

@@ -4,7 +4,7 @@ use std::ffi::OsStr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use causeway_watch::mounted::{GROUP, HAS_RENAMED, MAPPED_TO, PATH};
+use causeway_watch::mounted::{GROUP, HAS_RENAMED, MAPPED_TO, MAY_GIVE, PATH};
 use fuser::{INodeNo, SetAttr, TimeOrNow};
 
 use super::following::Reach;
@@ -16,6 +16,7 @@ use super::replies::group_attribute;
 use super::volume::Volume;
 use super::waits::WAITS_ATTRIBUTE;
 use crate::protocol::{Answer, Group, Handle, Outcome, Request, Target, Time};
+use crate::sight::Query;
 
 impl Volume {
     pub fn alter(
@@ -84,6 +85,9 @@ impl Volume {
         }
         if let Some(Ok(end)) = text.strip_prefix(MAPPED_TO).map(str::parse) {
             return self.expect_mapping(number, end, || then(Err(libc::ENODATA)));
+        }
+        if let Some(Ok(group)) = text.strip_prefix(MAY_GIVE).map(str::parse) {
+            return self.session.call(Request::Outside(Query::MayGive(group)), then);
         }
         if text == WAITS_ATTRIBUTE {
             let waits = self.describe_waits(thread).ok_or(libc::ENODATA);
