@@ -1,6 +1,6 @@
 # Parted neighbours both hold a flock in $TMPDIR
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/parted-neighbours-both-hold-a-flock-in-tmpdir`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer (two holders of an exclusive lock)
@@ -12,3 +12,21 @@
 - The tester's idea for a fix: while a rank's former neighbours are elsewhere, take a lock on a temporary file that it did not make for a write to it, so that the job stops by name, or settle it on the first node.
 - Regression: no. The release is wrong too.
 - Found by: the clients tester (a model)
+
+## The fix
+
+The tester's cause was right. The keeper now takes the lock itself, through the caller's descriptor, once the nodes of the rank's former neighbours say that their copies are not locked against it.
+An exclusive lock is taken under a claim on the name. The kernel ends a lock as ever, so no state can go stale. A caller that waits has a thread of its own, and a signal or a move restarts its call.
+
+| Way | Why not |
+|---|---|
+| Stop the job at such a lock | `flock $TMPDIR/lock COMMAND` is ordinary, and HDF5 locks each input |
+| Keep the lock on the first node | That node may be switched off, and nobody tells a keeper of a `close` |
+| Claim the name for a shared lock too | All ranks that read one HDF5 file would take turns |
+
+The first version let two ranks of a shared disk lock `$TMPDIR` itself, since that directory took no notice of who had it.
+
+- Other test: `parted_ranks_take_turns_by_a_lock_on_a_temporary_name`.
+- Cost: a round trip for each lock, unless the rank alone has written the file. A waiter asks every 20 ms, and has no place in a queue.
+- Left: such a lock [does not order changes to the job's files](a-flock-in-tmpdir-does-not-order-changes-to-the-jobs-files.md).
+- Left, by reading: record locks, kernels before 5.19, and a call that was already waiting in the kernel when another node first asked. On a shared disk, an exclusive lock misses a shared one of a moved rank that began on another node.

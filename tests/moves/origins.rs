@@ -127,3 +127,38 @@ fn ranks_that_a_rollback_brings_together_keep_their_own_files_of_one_name() {
     both(&format!("{step} && [ $(wc -l < state) = 4 -a $(cat later) = $own ]"));
     world.finish();
 }
+
+#[test]
+fn parted_ranks_take_turns_by_a_lock_on_a_temporary_name() {
+    for hosts in ["home-0:2", "home-0,home-1"] {
+        let world = World::start(hosts, 2, "obeys");
+        world.lab.resize("move j 1:east-0").done();
+        for lock in ["$TMPDIR", "$TMPDIR/staged"] {
+            let turn = "a=$(date +%s%N); sleep 0.2; echo held $a $(date +%s%N)";
+            let turns = format!("for _ in 1 2 3 4 5; do flock {lock} sh -c '{turn}' & done; wait");
+            world.lab.write("first-orders", &turns);
+            world.obey(&turns);
+        }
+        world.finish();
+        let mut turns = world.job.lines_with("held ");
+        turns.sort();
+        assert_eq!(turns.len(), 20);
+        assert!(turns.iter().flat_map(|it| it.split(' ').skip(1)).is_sorted(), "{turns:#?}");
+    }
+}
+
+#[test]
+fn ranks_of_a_shared_disk_do_not_read_a_staged_file_that_another_has_changed() {
+    for change in ["echo 2 > table", "echo 1 >> table", "echo 2 > draft; mv draft table"] {
+        let world = World::start("home-0,home-1", 2, "obeys");
+        world.lab.resize("move j 1:east-0").done();
+        world.lab.write("first-orders", "echo 1 > $TMPDIR/table");
+        world.obey("echo 1 > $TMPDIR/table");
+        world.lab.write("first-orders", &format!("cd $TMPDIR; {change}"));
+        world.obey("true");
+        world.lab.resize("move j 1:east-1").done();
+        world.lab.write("first-orders", "true");
+        world.order("cat $TMPDIR/table; true");
+        world.job.wait().failed().said("table\", which a rank that began on its node has written");
+    }
+}

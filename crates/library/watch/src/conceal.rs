@@ -30,12 +30,16 @@ const NAME_AT: usize = offset_of!(libc::dirent64, d_name);
 /// An entry with the longest name.
 const ENTRY_BYTES_MAX: usize = size_of::<libc::dirent64>();
 
+pub type LockAttempt = Box<dyn FnMut(&File) -> io::Result<()> + Send>;
+
 /// How a call on a temporary name must differ from what the kernel would make of it.
 pub enum Amendment {
     /// Its observer is asked about each name. Unless it `is_needed`, the kernel's would have done a moment ago.
     Listing { added: Vec<RemoteEntry>, is_needed: bool },
     /// For a `stat` of a name in this directory.
     Status { directory: PathBuf, file: RemoteStatus },
+    /// For `flock`: tries to lock the caller's open file, and does not wait for a holder.
+    Lock(LockAttempt),
     /// The call does not run.
     Outcome(io::Result<()>),
 }

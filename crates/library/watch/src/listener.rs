@@ -1,6 +1,7 @@
 //! The watcher's end of a filter.
 
 use std::ffi::OsStr;
+use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use crate::decode::Decoder;
 use crate::filter::{self, Watched};
 use crate::groups::Groups;
 use crate::kept::Stores;
+use crate::lock_waiter::LockWaiter;
 use crate::mounted::link_text::UnmarkedTexts;
 use crate::mounted::{DirectoryLock, Mounts};
 use crate::permit::{self, COVERS_PATHS, HIDES_LINKS, QUESTION, SHOWS_GROUPS};
@@ -102,12 +104,19 @@ impl HeldCall {
     }
 
     /// Answers it on another thread, since the rank's other calls must go on meanwhile.
-    fn lock_apart(&self, lock: io::Result<DirectoryLock>) {
-        let call = self.clone();
-        let waiter = lock.and_then(|lock| {
-            std::thread::Builder::new()
-                .spawn(move || call.release(Some(lock.take(|| call.is_waiting()))))
-        });
+    fn lock_apart<T: Send + 'static>(
+        &self,
+        (file, operation): (io::Result<T>, u64),
+        take: impl FnOnce(T, &LockWaiter) -> io::Result<()> + Send + 'static,
+    ) {
+        let (call, asked) = (self.clone(), self.clone());
+        let answer = move |file| {
+            let is_waiting = Box::new(move || asked.is_waiting());
+            let waiter =
+                LockWaiter { thread: call.thread, operation: operation as i32, is_waiting };
+            call.release(Some(Answer::of(take(file, &waiter).map(|()| 0))))
+        };
+        let waiter = file.and_then(|file| std::thread::Builder::new().spawn(|| answer(file)));
         if waiter.is_err() {
             self.release(Some(Answer::of(Err(rustix::io::Errno::NOLCK.into()))));
         }
@@ -161,7 +170,7 @@ pub fn listen(
         let thread = Thread(notice.pid);
         let held = HeldCall { listener: listener.clone(), id: notice.id, thread };
         if let Some(lock) = mounts.directory_lock(thread, &notice.data).filter(|_| may_answer) {
-            held.lock_apart(lock);
+            held.lock_apart((lock, notice.data.args[1]), DirectoryLock::take);
             continue;
         }
         // A store that keeps files is only where they are changed directly.
@@ -169,6 +178,14 @@ pub fn listen(
             watched == Watched::Lookups || i64::from(notice.data.nr) == libc::SYS_getdents64;
         let own = match (observer.amendment(), may_answer, is_question) {
             (Some(Amendment::Outcome(outcome)), ..) => Some(Answer::of(outcome.map(|()| 0))),
+            (Some(Amendment::Lock(mut attempt)), ..) => {
+                let [descriptor, operation, ..] = notice.data.args;
+                let file = thread.duplicate(descriptor).map(File::from);
+                held.lock_apart((file, operation), move |file, waiter| {
+                    waiter.take(|| attempt(&file))
+                });
+                continue;
+            }
             (Some(Amendment::Status { directory, file }), ..) => StatCall::of(thread, &notice.data)
                 .map(|call| call.answer_as(&directory, &file))
                 .map(|answer| answer.unwrap_or_else(|error| Answer::of(Err(error)))),

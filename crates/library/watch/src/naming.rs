@@ -24,8 +24,25 @@ pub struct Naming {
     pub follows: bool,
     /// Whether it is `mkdir` or `rmdir`.
     pub is_for_directory: bool,
-    /// Whether it is one of the `stat` calls.
-    pub is_for_status: bool,
+    pub kind: CallKind,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum CallKind {
+    /// One of the `stat` calls.
+    Status,
+    /// An `open` for a file's content.
+    Open,
+    /// One that empties the file.
+    Truncation,
+    #[default]
+    Other,
+}
+
+impl CallKind {
+    pub fn opens(self) -> bool {
+        matches!(self, Self::Open | Self::Truncation)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,6 +62,10 @@ pub enum Intent {
     RenameToFree(PathBuf),
     ExchangeWith(PathBuf),
     LinkAs(PathBuf),
+    /// Asks for a lock with `flock`.
+    Lock {
+        is_exclusive: bool,
+    },
 }
 
 impl Naming {
@@ -73,11 +94,17 @@ impl Naming {
         let path = |directory, address| thread.path(directory, address).ok();
         let has = |bits: u64, flag| AtFlags::from_bits_retain(bits as u32).contains(flag);
         let follows = |bits| !has(bits, AtFlags::SYMLINK_NOFOLLOW);
-        let open = || open_flags(thread, number, arguments).map(of_open);
+        let flags = open_flags(thread, number, arguments);
+        let open = || flags.map(of_open);
         let (plain, at) = ((HERE, first), (first, second));
         let ((directory, address), (intent, follows)) = match number {
             libc::SYS_open | libc::SYS_creat => (plain, open()?),
             libc::SYS_openat | libc::SYS_openat2 => (at, open()?),
+            libc::SYS_flock => match second as i32 & !libc::LOCK_NB {
+                libc::LOCK_SH => ((first, 0), (Intent::Lock { is_exclusive: false }, true)),
+                libc::LOCK_EX => ((first, 0), (Intent::Lock { is_exclusive: true }, true)),
+                _ => return None,
+            },
             libc::SYS_getdents64 => ((first, 0), (Intent::List, true)),
             libc::SYS_stat | libc::SYS_access | libc::SYS_chdir | libc::SYS_execve => {
                 (plain, (Intent::Look, true))
@@ -126,12 +153,18 @@ impl Naming {
         let is_for_directory =
             matches!(number, libc::SYS_mkdir | libc::SYS_mkdirat | libc::SYS_rmdir)
                 || number == libc::SYS_unlinkat && has(third, AtFlags::REMOVEDIR);
-        let is_for_status = matches!(
-            number,
-            libc::SYS_stat | libc::SYS_lstat | libc::SYS_newfstatat | libc::SYS_statx
-        );
+        let kind = match (number, flags) {
+            (libc::SYS_stat | libc::SYS_lstat | libc::SYS_newfstatat | libc::SYS_statx, _) => {
+                CallKind::Status
+            }
+            (_, Some(flags)) if flags.contains(OFlags::TRUNC) => CallKind::Truncation,
+            (_, Some(flags)) if !flags.intersects(OFlags::PATH | OFlags::DIRECTORY) => {
+                CallKind::Open
+            }
+            _ => CallKind::Other,
+        };
         let path = path(directory, address)?;
-        Some(Self { thread: thread.0, path, intent, follows, is_for_directory, is_for_status })
+        Some(Self { thread: thread.0, path, intent, follows, is_for_directory, kind })
     }
 }
 

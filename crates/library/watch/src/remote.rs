@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::fs::Metadata;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::os::unix::fs::MetadataExt;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +63,15 @@ impl RemoteStatus {
                 (status.ctime(), status.ctime_nsec()),
             ],
         }
+    }
+
+    pub fn with_inode(self, inode: u64) -> Self {
+        Self { inode, ..self }
+    }
+
+    pub fn modified(&self) -> SystemTime {
+        let (seconds, nanoseconds) = self.times[1];
+        UNIX_EPOCH + Duration::new(seconds.max(0) as u64, nanoseconds as u32)
     }
 
     pub fn is_link(&self) -> bool {

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::census::path_of;
-use crate::{Comparison, Instances, Intention, Journal, Origin, Removal, Topic};
+use crate::{Comparison, Instances, Intention, Journal, Origin, Reading, Removal, Topic};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -43,6 +43,8 @@ pub enum Request {
     Lives(u32),
     /// The answer is that of [`Journal::compare`].
     Compare(Box<Comparison>),
+    /// The answer is that of [`Journal::excerpt`].
+    Read(Box<Reading>),
 }
 
 /// Asks what a rank's origin, and the nodes of its kin, have under a name.

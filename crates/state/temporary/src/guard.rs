@@ -4,10 +4,12 @@ mod asking;
 mod claims;
 mod kin;
 mod leftovers;
+mod locking;
 mod meetings;
 mod recording;
 mod replicas;
 mod sharing;
+mod twins;
 
 use std::cell::RefCell;
 use std::collections::{HashMap, HashSet};
@@ -18,14 +20,16 @@ use std::path::{Path, PathBuf};
 use causeway_checkpoint::temporary::{
     ACCESS_LIST, ARRIVING, Deed, Entry, FOR_IMAGE, RELEASED, Stamp, UNSEEN_PID,
 };
-use causeway_watch::{Amendment, Intent, Naming};
+use causeway_watch::{Amendment, CallKind, Intent, Naming};
 use serde::{Deserialize, Serialize};
 
 use crate::agent::Request;
 use crate::census::{path_of, records};
 use crate::counted::{Counted, Kind, PathHash, version};
+use crate::holders::Hold;
 use crate::journal::{identity, offered};
 use crate::left_behind::{LeftBehind, Need};
+use crate::marks::Mark;
 use crate::resolver::Resolver;
 use crate::testimony::Found;
 use crate::{AgentPlan, Covered, Directories, Instances, Journal, Origin};
@@ -163,6 +167,13 @@ impl Guard {
             let cause = |error| format!("its list of temporary files cannot be read: {error}");
             return self.release(records, token).map_err(|error| Objection::Stop(cause(error)));
         }
+        if let Intent::Lock { is_exclusive } = call.intent {
+            // The path is a descriptor's, so its link has the whole name.
+            if let Some(Ok(name)) = self.is_disturbed().then(|| call.path.read_link()) {
+                self.before_lock(&name, if is_exclusive { Hold::Exclusive } else { Hold::Shared });
+            }
+            return Ok(());
+        }
         let is_unchecked =
             matches!(call.intent, Intent::Look | Intent::List) && !self.is_disturbed();
         if is_unchecked && self.unused.is_empty() {
@@ -195,7 +206,7 @@ impl Guard {
             Intent::Remove if may_meet => {
                 self.with_sharers(&name, |this| this.before_rmdir(thread, &name))
             }
-            Intent::Look | Intent::List => {}
+            Intent::Look | Intent::List | Intent::Lock { .. } => {}
             Intent::Change => self.before_change(&name),
             Intent::Make => self.before_making(thread, &name),
             Intent::MakeOrChange | Intent::Overwrite => {
@@ -314,6 +325,10 @@ impl Guard {
             {
                 self.brought.insert(PathHash::of(name), (identity(&status), version(&status)));
             }
+            if output.is_some() && status.is_file() && self.is_on_shared_disk(name) {
+                // Without a store no other node can mark the name here either, and its rank is then stopped.
+                let _ = self.journal.set_mark(Mark::Arrived, name);
+            }
             let placed = self.journal.author(name, &status).filter(|it| {
                 it.deed == Deed::Placed || it.deed == Deed::Replicated && output.is_some()
             });
@@ -340,20 +355,21 @@ impl Guard {
         let is_completed = need == Need::Listing && self.origin.is_some() && !self.is_common(name);
         let counted_need = match need {
             _ if is_completed => Need::StagedNames,
-            _ if self.needs_no_copy(call, name) => Need::Way,
+            _ if self.is_left_to_writer(call, name) => Need::Way,
             need => need,
         };
         self.check_census(name, counted_need)?;
         self.check_sharing(call, name, need)
     }
 
-    /// Whether the call only removes or describes a neighbour's file that stayed on the origin. The nodes that may
-    /// have that now can answer it, and the census cannot.
-    fn needs_no_copy(&self, call: &Naming, name: &Path) -> bool {
+    /// Whether the name is that of a neighbour's file that stayed, and the nodes that may have that now can serve the call.
+    fn is_left_to_writer(&self, call: &Naming, name: &Path) -> bool {
+        let needs_no_copy = call.kind == CallKind::Status
+            || call.intent == Intent::Remove && !call.is_for_directory;
         let site = self.left_behind.site_of_written(name);
-        (call.is_for_status || call.intent == Intent::Remove && !call.is_for_directory)
-            && site.zip(self.origin.as_ref()).is_some_and(|(site, origin)| origin.has_site(site))
-            && self.is_free(name)
+        site.zip(self.origin.as_ref()).is_some_and(|(site, origin)| {
+            needs_no_copy && origin.has_site(site) || self.is_on_shared_disk(name)
+        }) && self.is_free(name)
     }
 
     fn check_census(&mut self, name: &Path, need: Need) -> Result<(), Objection> {

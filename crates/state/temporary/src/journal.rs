@@ -373,7 +373,7 @@ mod tests {
                     intent,
                     follows: false,
                     is_for_directory: false,
-                    is_for_status: false,
+                    kind: Default::default(),
                 })
                 .unwrap()
         };
@@ -407,7 +407,7 @@ mod tests {
                 intent,
                 follows: false,
                 is_for_directory: false,
-                is_for_status: false,
+                kind: Default::default(),
             })
         };
         announce(Intent::Overwrite).unwrap();

@@ -12,6 +12,7 @@ use causeway_wire::{NodeId, codec};
 
 use crate::Journal;
 use crate::counted::PathHash;
+use crate::marks::Mark;
 
 impl Journal {
     fn lease_mark(&self, path: &Path, holder: NodeId) -> Option<PathBuf> {
@@ -25,6 +26,7 @@ impl Journal {
             let is_input = |record: JournalRecord| record.deed == Deed::Placed;
             self.read(path).is_none_or(|text| JournalRecord::parse(&text).is_some_and(is_input))
                 && !self.reach(path).is_dir()
+                && !self.has_mark(Mark::Locked, path)
         };
         let mark = |mark: PathBuf| fs::File::create(mark).is_ok();
         self.root_of(path).is_some()

@@ -8,9 +8,9 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use causeway_checkpoint::temporary::{Deed, has_no_writer};
-use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
+use crate::holders::{Hold, open_plainly};
 use crate::{Journal, Origin};
 
 /// The digest and the mode.
@@ -30,10 +30,12 @@ pub struct Comparison {
 /// Nothing, unless it is a regular file that can change only through a new use of this name.
 pub fn open_settled(path: &Path) -> Option<(File, Likeness)> {
     path.symlink_metadata().ok().filter(|status| status.is_file())?;
-    let how = OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-    let file = File::from(rustix::fs::open(path, how, Mode::empty()).ok()?);
-    let status =
-        file.metadata().ok().filter(|it| it.nlink() == 1 && has_no_writer(file.as_fd()))?;
+    let file = open_plainly(path)?;
+    let is_closed = || match causeway_watch::is_local(path) {
+        true => has_no_writer(file.as_fd()),
+        false => Hold::by_descriptors(path) != Some(Hold::Exclusive),
+    };
+    let status = file.metadata().ok().filter(|it| it.nlink() == 1 && is_closed())?;
     let digest = blake3::Hasher::new().update_reader(&file).ok()?.finalize().into();
     Some((file, (digest, status.mode())))
 }

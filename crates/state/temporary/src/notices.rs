@@ -32,6 +32,12 @@ pub struct Notice {
     pub withdrawn: Vec<OsString>,
 }
 
+impl Notice {
+    pub(crate) fn of(member: u32, site: Site) -> Self {
+        Self { site, member, is_tree: false, withdrawn: Vec::new() }
+    }
+}
+
 /// What an asker's origin needs to know besides the [`Topic`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Intention {
@@ -55,7 +61,7 @@ fn board(store: &Path, scope: Scope, path: &Path) -> PathBuf {
 
 impl Journal {
     pub(crate) fn post(&self, path: &Path, notice: &Notice) -> io::Result<()> {
-        let Some(root) = self.root_of(path).filter(|&root| root != path) else { return Ok(()) };
+        let Some(root) = self.root_of(path) else { return Ok(()) };
         if site_of(&self.reach(root)) != Some(notice.site) {
             return Ok(());
         }
@@ -92,8 +98,7 @@ impl Journal {
     ) {
         let directories: BTreeSet<_> = written.flat_map(|path| path.ancestors().skip(1)).collect();
         for path in directories {
-            let notice = |site| Notice { site, member, is_tree: false, withdrawn: Vec::new() };
-            let _ = origin.shared_site(path).map(|site| self.post(path, &notice(site)));
+            let _ = origin.shared_site(path).map(|site| self.post(path, &Notice::of(member, site)));
         }
     }
 

@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::census::list;
 use crate::counted::{PathHash, version};
+use crate::holders::Hold;
 use crate::journal::{identity, is_users};
+use crate::marks::Mark;
 use crate::notices::Intention;
 use crate::origin::site_of;
 use crate::{Journal, Origin};
@@ -29,6 +31,16 @@ pub struct Topic {
     /// What the asker's own file of that name holds, if the origin is to compare that.
     pub digest: Option<[u8; 32]>,
     pub timeline: u32,
+    pub interest: Option<Interest>,
+}
+
+/// Why an asker needs to know who holds the file.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Interest {
+    /// It uses a twin, so descriptors count.
+    Twin,
+    /// It wants this lock.
+    Lock(Hold),
 }
 
 pub fn digest(path: &Path) -> std::io::Result<[u8; 32]> {
@@ -60,6 +72,9 @@ pub struct Report {
     written: Vec<RemoteEntry>,
     /// That of the file which has the name, if the job has written it.
     status: Option<RemoteStatus>,
+    /// How the file there is held, in the sense of the topic's interest.
+    hold: Option<Hold>,
+    is_twinned: bool,
     /// Whether the file there holds something else than the digest says.
     is_unlike: bool,
     /// The members that are about to make the name there.
@@ -139,19 +154,32 @@ impl Journal {
             Some((Sighting { name, found, is_users: is_users(&status), writer }, status))
         };
         let posted = intention.notice.iter().try_for_each(|notice| self.post(path, notice));
-        let writers = posted.and_then(|()| self.writers(topic, intention.lacks_way)).ok();
+        let marked = match topic.interest {
+            Some(Interest::Twin) => self.set_mark(Mark::Twinned, path),
+            Some(Interest::Lock(Hold::Exclusive)) => self.set_mark(Mark::Locked, path),
+            _ => Ok(()),
+        };
+        let writers =
+            posted.and(marked).and_then(|()| self.writers(topic, intention.lacks_way)).ok();
         // A claim ends only after its call has run, so those come first.
         let (site, claimants) = (site_of(&self.reach(root)), self.claimants(path));
         let mut report =
             Report { site, claimants, writers, is_whole: site.is_some(), ..Report::default() };
+        report.is_twinned = self.has_mark(Mark::Twinned, path);
+        let is_directory =
+            |step: &Path| self.reach(step).symlink_metadata().is_ok_and(|it| it.is_dir());
+        let has_way = || way(root, path).into_iter().all(|step| step == path || is_directory(step));
+        report.hold = topic.interest.filter(|_| has_way()).and_then(|it| self.hold(path, it));
         for step in way(root, path) {
             let (sighting, status) = sight(step).unzip();
             if step == path && sighting.is_some_and(|it| it.is_users && it.is_written_file()) {
                 report.status = status.as_ref().map(RemoteStatus::of);
             }
             report.sightings.extend(sighting);
-            // A claim on a file lasts until its maker's next call.
-            if let Some(Sighting { found: Found::File { .. }, writer, .. }) = sighting {
+            // A claim to make a file lasts until its maker's next call.
+            if let Some(Sighting { found: Found::File { .. }, writer, .. }) = sighting
+                && topic.interest.is_none()
+            {
                 report.claimants.retain(|&it| writer != Some((it, false)));
             }
             if step == path
@@ -174,6 +202,16 @@ impl Journal {
             report.written.extend(name.map(|name| RemoteEntry::new(name.into(), &status)));
         }
         report
+    }
+
+    fn hold(&self, path: &Path, interest: Interest) -> Option<Hold> {
+        match interest {
+            Interest::Twin => Hold::by_descriptors(&self.reach(path)),
+            Interest::Lock(_) => {
+                let _turn = self.take_turn(path);
+                Hold::by_locks(&self.reach(path))
+            }
+        }
     }
 }
 
@@ -267,6 +305,15 @@ impl Testimony {
 
     pub(crate) fn claimants(&self) -> impl Iterator<Item = u32> {
         self.reports.iter().flat_map(|(_, report)| report.claimants.iter().copied())
+    }
+
+    /// The strongest on any of the nodes.
+    pub(crate) fn hold(&self) -> Option<Hold> {
+        self.reports.iter().filter_map(|(_, report)| report.hold).max()
+    }
+
+    pub(crate) fn is_twinned(&self) -> bool {
+        self.reports.iter().any(|(_, report)| report.is_twinned)
     }
 
     pub(crate) fn is_unlike_on(&self, node: NodeId) -> bool {

@@ -52,6 +52,15 @@ pub struct Temporary {
     sharers_guarded: Mutex<Option<AttemptId>>,
 }
 
+impl Setting {
+    /// Tells the temporary files that must stay on their node. See [`Census::take`].
+    pub fn secrecy(&self) -> impl Fn(&Path, &Path) -> bool + use<> {
+        let home = self.context.environment.iter().rfind(|(name, _)| name == "HOME");
+        let home = home.and_then(|(_, path)| PathBuf::from(path).canonicalize().ok());
+        move |path, reached| is_secret(home.as_deref(), path, reached)
+    }
+}
+
 impl LocalJob {
     pub fn temporary_directories(&self, setting: &Setting) -> Directories {
         let real =
@@ -214,10 +223,7 @@ impl LocalJob {
     fn take_census(&self, setting: &Setting, instances: &Instances) -> Counting {
         let (journal, pids) =
             (self.temporary_journal(setting, instances), self.ranks_with(instances));
-        let home = setting.context.environment.iter().rfind(|(name, _)| name == "HOME");
-        let home = home.and_then(|(_, path)| PathBuf::from(path).canonicalize().ok());
-        let is_secret =
-            move |path: &Path, reached: &Path| is_secret(home.as_deref(), path, reached);
+        let is_secret = setting.secrecy();
         let take = move || Census::take(&journal, ledgers(&pids), is_secret).map(Arc::new);
         let adopted = self.adopt_temporary_files(setting);
         let counted = async {

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use anyhow::{Context, ensure};
 use causeway_mesh::{MessageReader, Stream};
 use causeway_temporary::{
-    Comparison, Intention, Journal, Removal, Report, Request, Root, Ticket, Topic,
+    Comparison, Intention, Journal, Reading, Removal, Report, Request, Root, Ticket, Topic,
 };
 use causeway_wire::{AttemptId, JobId, NodeId, Role, codec};
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,8 @@ pub enum Question {
     Lives(u32),
     /// The answer is that of [`Journal::compare`].
     Compare(Box<Comparison>),
+    /// The answer is that of [`Journal::excerpt`].
+    Read(Box<Reading>),
     /// A rank is about to leave a directory that the node may share. With an attempt, the node passes this on to the
     /// others. The answer is a `Result<(), String>`.
     Guard(Option<AttemptId>),
@@ -63,6 +65,7 @@ pub async fn keeper(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> 
         Request::Remove(removal) => codec::frame(&job.remove_elsewhere(*removal).await),
         Request::Lives(member) => codec::frame(&job.lives_anywhere(member).await),
         Request::Compare(comparison) => codec::frame(&job.compare(*comparison).await),
+        Request::Read(reading) => codec::frame(&job.read_excerpt(*reading).await),
         Request::AccessList(message, instances) => {
             let directories = job.temporary_directories(job.setting().await?);
             let journal = Journal::new(directories).beside(pid, instances);
@@ -92,6 +95,14 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
         Question::Compare(comparison) => {
             let journal = journal_for(job, NodeId(peer), &comparison.origin.sites).await?;
             codec::encode(&spawn_blocking(move || journal?.compare(&comparison)).await?)
+        }
+        Question::Read(reading) => {
+            let journal = journal_for(job.clone(), NodeId(peer), &reading.origin.sites).await?;
+            let is_secret = match job.filter(|_| journal.is_some()) {
+                Some(job) => Some(job.setting().await?.secrecy()),
+                None => None,
+            };
+            codec::encode(&spawn_blocking(move || journal?.excerpt(&reading, is_secret?)).await?)
         }
         Question::Revoke(path) => {
             codec::encode(&job.iter().for_each(|job| job.give_up_name(&path)))

@@ -259,7 +259,7 @@ mod tests {
                 intent,
                 follows: true,
                 is_for_directory: false,
-                is_for_status: false,
+                kind: Default::default(),
             };
             assert!(pipes.before_open(&naming).is_ok());
         }

@@ -20,6 +20,10 @@ pub struct Posted {
 }
 
 impl Guard {
+    pub(super) fn topic(&self, name: &Path, lists: bool) -> Topic {
+        Topic { path: name.into(), lists, timeline: self.plan.timeline, ..Topic::default() }
+    }
+
     /// For a name that the rank may be about to write. Nothing, while it has the directory that it began with.
     pub(super) fn notice(&self, name: &Path, is_tree: bool) -> Option<Notice> {
         let root = self.plan.directories.root_of(name)?;
@@ -42,7 +46,7 @@ impl Guard {
         Some(Notice { site, member: self.plan.member, is_tree, withdrawn })
     }
 
-    /// For a directory that the rank makes, copies or removes, or for what that holds.
+    /// For a lock, for a directory that the rank makes, copies or removes, or for what that holds.
     pub(super) fn ask(&self, inquiry: Inquiry) -> Testimony {
         let Topic { path, lists, .. } = &inquiry.topic;
         let notice = (!lists).then(|| self.notice(path.as_ref(), false)).flatten();
@@ -87,11 +91,9 @@ impl Guard {
         let Some(origin) = self.origin.clone().filter(|it| it.shared_site(name).is_some()) else {
             return remove(self);
         };
-        let topic =
-            Topic { path: name.into(), lists: true, digest: None, timeline: self.plan.timeline };
         let inquiry = Inquiry {
             origin: origin.clone(),
-            topic,
+            topic: self.topic(name, true),
             writer: None,
             needs_origin: false,
             may_lease: false,

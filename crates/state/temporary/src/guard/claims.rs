@@ -12,7 +12,7 @@ use super::{Guard, Objection};
 use crate::counted::PathHash;
 use crate::{Journal, Testimony};
 
-const RETRY_DELAY: Duration = Duration::from_millis(10);
+pub const RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// A keeper lets a call run within this time of its claim, or looks at the call again.
 const CLAIM_AGE_MAX: Duration = Duration::from_secs(2);

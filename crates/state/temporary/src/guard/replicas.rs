@@ -25,12 +25,14 @@ impl Guard {
             Intent::RenameTo(_) if need == Need::Way => {
                 let (draft, roots) = (self.resolve(&call.path, false), &self.plan.directories);
                 let is_alike = roots.root_of(&draft) == roots.root_of(name)
-                    && self.compare(&draft, name, writer).is_some();
+                    && self.compare(&draft, name, (&[writer], modified(&draft))).is_some();
                 self.replica_of = is_alike.then_some(writer);
                 is_alike
             }
             // The writer, or another replica's maker, may have given it a later time.
-            Intent::Look => self.is_replica(name) && self.compare(name, name, writer).is_some(),
+            Intent::Look => {
+                self.is_replica(name) && self.compare(name, name, (&[writer], None)).is_some()
+            }
             _ => false,
         }
     }
@@ -40,12 +42,24 @@ impl Guard {
         record.is_some_and(|it| it.deed == Deed::Replicated)
     }
 
-    /// If they are alike, a draft gives the writer's file its time, and a replica takes that file's.
-    fn compare(&self, own: &Path, name: &Path, writer: u32) -> Option<()> {
-        let (origin, (file, likeness)) = (self.origin.clone()?, open_settled(own)?);
-        let modified = Some(file.metadata().ok()?.modified().ok()?).filter(|_| own != name);
-        let comparison = Comparison { origin, writer, path: name.into(), likeness, modified };
-        let time: Option<SystemTime> = self.plan.agent.ask(&Request::Compare(comparison.into()));
+    /// Each writer's file that is like `own` is given the time, if there is one. `own` then takes theirs.
+    pub(super) fn compare(
+        &self,
+        own: &Path,
+        name: &Path,
+        (writers, modified): (&[u32], Option<SystemTime>),
+    ) -> Option<()> {
+        let (file, likeness) = open_settled(own)?;
+        let mut time = None;
+        for &writer in writers {
+            let origin = self.origin.clone()?;
+            let comparison = Comparison { origin, writer, path: name.into(), likeness, modified };
+            time = Some(self.plan.agent.ask::<Option<_>>(&Request::Compare(comparison.into()))?);
+        }
         file.set_modified(time?).ok()
     }
+}
+
+pub fn modified(name: &Path) -> Option<SystemTime> {
+    name.symlink_metadata().ok()?.modified().ok()
 }

@@ -8,17 +8,21 @@ use std::fs::Metadata;
 use std::path::Path;
 
 use causeway_checkpoint::temporary::{Deed, JournalRecord, Site};
-use causeway_watch::{Amendment, Intent, Naming, RemoteEntry, RemoteStatus, can_hold_callers};
+use causeway_watch::{
+    Amendment, CallKind, Intent, Naming, RemoteEntry, RemoteStatus, can_hold_callers,
+};
 use rustix::io::Errno;
 
+use super::twins::is_written_here;
 use super::{Guard, Objection, stayed};
 use crate::Origin;
 use crate::agent::Inquiry;
 use crate::counted::{Kind, PathHash, version};
 use crate::journal::identity;
 use crate::left_behind::Need;
+use crate::marks::Mark;
 use crate::origin::{site_number, site_of};
-use crate::testimony::{Found, Sighting, Testimony, Topic, digest, way};
+use crate::testimony::{Found, Interest, Sighting, Testimony, Topic, digest, way};
 
 /// The names of the library's own thread, which looks at a rank's files for its image.
 const LIBRARY_THREAD: [&[u8]; 2] = [b"causeway\n", b"causeway-frozen\n"];
@@ -77,11 +81,13 @@ impl Guard {
             // It stands for the rank's own copy, which only its kin can outdate.
             writer = None;
         }
+        self.check_arrival(name).map_err(|_| parted(name))?;
         // Its kin are stopped before they make a name that the rank has written, so its own files need no question.
         let is_in_doubt = match &status {
             Some(status) if status.is_dir() => {
                 need == Need::Listing && !self.is_common(name) || self.is_foreign_directory(name)
             }
+            Some(_) if self.is_twinned(name) => true,
             Some(_) if writer.is_none() => need != Need::Vacancy || reads(call, need),
             _ => writer != Some(self.plan.member),
         };
@@ -139,23 +145,29 @@ impl Guard {
         );
         let is_tree = is_rename && (is_directory || call.path.is_dir());
         let writes = !matches!(call.intent, Intent::Look | Intent::List | Intent::Remove);
-        let notice = writes.then(|| self.notice(name, is_tree)).flatten();
-        let topic = Topic { path: name.into(), lists, digest, timeline: self.plan.timeline };
+        let is_twinned = !is_directory && self.is_twinned(name);
+        let notice = (writes || is_twinned).then(|| self.notice(name, is_tree)).flatten();
+        let topic = Topic {
+            digest,
+            interest: is_twinned.then_some(Interest::Twin),
+            ..self.topic(name, lists)
+        };
         let has_way = name.parent().is_some_and(Path::is_dir);
         let inquiry = Inquiry {
             origin: origin.clone(),
             topic,
-            writer,
+            writer: writer.filter(|_| !is_twinned),
             needs_origin: reads(call, need)
                 || is_directory
                 || !has_way
-                || self.needs_no_copy(call, name),
-            may_lease: !lists && digest.is_none() && has_way,
+                || self.is_left_to_writer(call, name),
+            may_lease: !lists && digest.is_none() && has_way && !is_twinned,
             is_urgent: has_way && call.intent == Intent::Make && !call.is_for_directory,
         };
         let ask = |this: &Self| this.ask_after(notice.clone(), inquiry.clone());
         let makes_file = matches!(need, Need::Way | Need::Vacancy) && !call.is_for_directory;
-        let (claim, testimony) = match makes_file && !is_directory {
+        let takes_turn = is_twinned && writes && call.kind.opens();
+        let (claim, testimony) = match makes_file && !is_directory || takes_turn {
             true => self.claim(name, false, ask, |_, _| false),
             false => (None, ask(self)),
         };
@@ -177,15 +189,20 @@ impl Guard {
         writer: Option<u32>,
     ) -> Result<Vec<RemoteEntry>, Objection> {
         let Some(origin) = self.origin.clone() else { return Ok(Vec::new()) };
-        let (lists, testimony) =
-            (need == Need::Listing, self.hear(call, name, need, (&origin, writer)));
+        let hear = |this: &mut Self| this.hear(call, name, need, (&origin, writer));
+        let (lists, mut testimony) = (need == Need::Listing, hear(self));
+        if testimony.is_unlike_on(origin.node) {
+            return Err(stayed(name, need));
+        } else if self.begins_twinning(call, (name, need), writer, &testimony) {
+            self.withdraw_claims(call.thread);
+            testimony = hear(self);
+        }
+        let testimony = self.await_turn(call, name, testimony, hear).ok_or_else(|| parted(name))?;
         if testimony.lacks_notices {
             return Err(Objection::Stop(format!(
                 "it used {name:?}, and the shared disk that it began with cannot record who has \
                  that name; free space there, or put that in the job's directory"
             )));
-        } else if testimony.is_unlike_on(origin.node) {
-            return Err(stayed(name, need));
         }
         let ours = Found::at(name);
         let theirs = ours.and(writer).and_then(|it| testimony.with_member(it, PathHash::of(name)));
@@ -193,10 +210,11 @@ impl Guard {
         let other = testimony.binding(&origin, self.plan.member).find(is_written);
         let others_writer = other.and_then(Sighting::writer);
         // Once its writer has ended, no snapshot holds it.
-        let is_known = others_writer.map_or(testimony.is_whole_on(origin.node), |writer| {
-            testimony.seats.contains_key(&writer)
-        });
-        if !is_known && self.needs_no_copy(call, name) {
+        let has_gone = testimony.is_whole_on(origin.node)
+            && self.left_behind.site_of_written(name).is_some_and(|site| origin.has_site(site));
+        let is_known =
+            others_writer.map_or(has_gone, |writer| testimony.seats.contains_key(&writer));
+        if !is_known && need != Need::Way && self.is_left_to_writer(call, name) {
             return Err(stayed(name, need));
         }
         if call.intent == Intent::Remove
@@ -208,6 +226,20 @@ impl Guard {
             {
                 self.amendment = Some(Amendment::Outcome(Ok(())));
             }
+            return Ok(Vec::new());
+        }
+        let mut binding: Vec<_> = testimony.binding(&origin, self.plan.member).collect();
+        // What the census has counted, it has judged.
+        binding.retain(|it| !it.is_staged() || !self.left_behind.has_counted(it.name, it.found));
+        let only_describes = call.kind == CallKind::Status
+            && self.is_on_shared_disk(name)
+            && !is_written_here(name, writer, &testimony);
+        if other.is_some() && (only_describes || self.is_twinned(name)) {
+            binding.retain(|it| it.name != PathHash::of(name));
+            self.check_way(call, (root, name), need, &mut binding, None)?;
+            let is_served = self.uses_twin(call, (name, need), &testimony);
+            return if is_served { Ok(Vec::new()) } else { Err(parted(name)) };
+        } else if writer == Some(self.plan.member) {
             return Ok(Vec::new());
         }
         let is_current = call.intent == Intent::Look && theirs == Some(ours);
@@ -228,10 +260,39 @@ impl Guard {
             };
             return if is_harmless { Ok(Vec::new()) } else { Err(parted(name)) };
         }
+        self.check_way(call, (root, name), need, &mut binding, status)?;
+        // Others may open their equal copies for writing too, as they would a lock file, and take those for their own.
+        if ours.is_some() && call.kind.opens() && call.intent != Intent::Look {
+            let marked = self.journal.set_mark(Mark::Locked, name);
+            if marked.is_err() && other.is_some() {
+                return Err(parted(name));
+            }
+        }
+        // The rest lie in the directory that is being listed.
+        let entries = lists.then(|| name.read_dir().ok()).flatten().into_iter().flatten().flatten();
+        let shown = entries.filter(|entry| self.is_visible(&entry.path()));
+        let here: HashSet<_> = shown.map(|entry| PathHash::of(&entry.path())).collect();
+        let missing = binding.iter().filter(|it| it.is_users && !here.contains(&it.name));
+        let missing: HashSet<_> = missing.map(|it| it.name).collect();
+        if missing.is_empty() || !lists {
+            return Ok(Vec::new());
+        }
+        let mut written = testimony.written_in(name);
+        let entries: Option<_> = missing.iter().map(|hash| written.remove(hash)).collect();
+        self.listed = name.into();
+        entries.ok_or_else(|| Objection::Stop(self.partial_listing()))
+    }
+
+    /// Takes the sightings of the name and its directories out of `binding`, and copies the directories that are not here.
+    fn check_way(
+        &mut self,
+        call: &Naming,
+        (root, name): (&Path, &Path),
+        need: Need,
+        binding: &mut Vec<&Sighting>,
+        status: Option<&RemoteStatus>,
+    ) -> Result<(), Objection> {
         let discards = need == Need::Way || call.intent == Intent::Remove;
-        let mut binding: Vec<_> = testimony.binding(&origin, self.plan.member).collect();
-        // What the census has counted, it has judged.
-        binding.retain(|it| !it.is_staged() || !self.left_behind.has_counted(it.name, it.found));
         for step in way(root, name) {
             let hash = PathHash::of(step);
             for sighting in binding.extract_if(.., |it| it.name == hash) {
@@ -270,24 +331,18 @@ impl Guard {
                 }
             }
         }
-        // The rest lie in the directory that is being listed.
-        let entries = lists.then(|| name.read_dir().ok()).flatten().into_iter().flatten().flatten();
-        let shown = entries.filter(|entry| self.is_visible(&entry.path()));
-        let here: HashSet<_> = shown.map(|entry| PathHash::of(&entry.path())).collect();
-        let missing = binding.iter().filter(|it| it.is_users && !here.contains(&it.name));
-        let missing: HashSet<_> = missing.map(|it| it.name).collect();
-        if missing.is_empty() || !lists {
-            return Ok(Vec::new());
-        }
-        let mut written = testimony.written_in(name);
-        let entries: Option<_> = missing.iter().map(|hash| written.remove(hash)).collect();
-        self.listed = name.into();
-        entries.ok_or_else(|| Objection::Stop(self.partial_listing()))
+        Ok(())
     }
 
     /// Answers a `stat` with what the file's writer has, as `rm` needs it.
-    fn describes(&mut self, call: &Naming, name: &Path, file: Option<&RemoteStatus>) -> bool {
-        let is_enough = |it: &&RemoteStatus| call.is_for_status && !(call.follows && it.is_link());
+    pub(super) fn describes(
+        &mut self,
+        call: &Naming,
+        name: &Path,
+        file: Option<&RemoteStatus>,
+    ) -> bool {
+        let is_enough =
+            |it: &&RemoteStatus| call.kind == CallKind::Status && !(call.follows && it.is_link());
         let directory = name.parent().filter(|it| it.is_dir() && can_hold_callers());
         let Some((file, directory)) = file.filter(is_enough).zip(directory) else { return false };
         self.amendment =

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::{Duration, SystemTime};
 
 use causeway_membership::{Job, Phase};
-use causeway_temporary::{Comparison, Inquiry, Intention, Removal, Testimony};
+use causeway_temporary::{Comparison, Excerpt, Inquiry, Intention, Reading, Removal, Testimony};
 use causeway_wire::{Change, DomainId, Lane, MemberId, NodeId, codec};
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
@@ -121,6 +121,18 @@ impl LocalJob {
             time = self.ask_while_there(node, question).await.flatten().or(time);
         }
         time
+    }
+
+    /// Asks the writer's target, and then its node.
+    pub async fn read_excerpt(self: &Rc<Self>, reading: Reading) -> Option<Excerpt> {
+        let seats = seats(&*self.replica().await, &[reading.writer].into());
+        for &node in seats.values().flatten().rev().filter(|&&it| it != self.node.follower.node()) {
+            let question = Question::Read(reading.clone().into());
+            if let Some(excerpt) = self.ask_while_there(node, question).await.flatten() {
+                return Some(excerpt);
+            }
+        }
+        None
     }
 
     /// Ends a lease that this node has granted.

@@ -18,13 +18,13 @@ use crate::agent::{Inquiry, Request};
 use crate::counted::PathHash;
 use crate::journal::identity;
 use crate::testimony::Sighting;
-use crate::{Guard, Objection, Removal, Testimony, Topic};
+use crate::{Guard, Objection, Removal, Testimony};
 
 impl Guard {
     /// What the nodes of the rank's kin have at this name, or in it.
     fn ask_kin(&self, name: &Path, lists: bool) -> Testimony {
         let Some(origin) = self.origin.clone() else { return Testimony::default() };
-        let topic = Topic { path: name.into(), lists, digest: None, timeline: self.plan.timeline };
+        let topic = self.topic(name, lists);
         // One that was not made on this node may have been left on the origin.
         let status = self.status(name).filter(|_| self.is_here(name));
         let record = status.and_then(|status| self.journal.author(name, &status));
@@ -39,7 +39,10 @@ impl Guard {
     }
 
     /// What the rank's kin have made, of the names that the testimony tells of.
-    fn made_by_kin<'a>(&'a self, testimony: &'a Testimony) -> impl Iterator<Item = &'a Sighting> {
+    pub(in crate::guard) fn made_by_kin<'a>(
+        &'a self,
+        testimony: &'a Testimony,
+    ) -> impl Iterator<Item = &'a Sighting> {
         let binding =
             self.origin.iter().flat_map(|origin| testimony.binding(origin, self.plan.member));
         binding.filter(|sighting| !sighting.is_staged())
