@@ -52,8 +52,9 @@ impl LocalJob {
             fence.doubt_at_version(BuildHasherDefault::<DefaultHasher>::default().hash_one(news));
         }
         let session_of = |(copy, process): (&CopyId, &Process)| {
-            let holder =
-                process.tag().holder.filter(|_| !process.has_ended()).and_then(Pid::from_raw)?;
+            // A start script has no use for its neighbours' messages either.
+            let holder = process.tag().holder.or(process.pid.map(|pid| pid as i32));
+            let holder = holder.filter(|_| !process.has_ended()).and_then(Pid::from_raw)?;
             Some((copy.member, rustix::process::getsid(Some(holder)).ok()?.as_raw_pid() as u32))
         };
         fence.seat(&processes.iter().filter_map(session_of).collect::<Vec<_>>());
