@@ -54,3 +54,22 @@ So where the stream can be taken back, it is, and nothing is matched. The two ob
 
 For pipes the guess was narrowed. A place means something only while its member keeps in step: each line is either the old one in that place, or like no spare one. At the first spare line out of place, the member's withheld lines
 are printed and no more are withheld. That errs by adding: a bare `0.5 s` that happens to equal another step's gives the rest of that replay's timed lines in both versions.
+
+## Refuting a second version
+
+A reviewer (a model) saw that the proof forbids only an exact rule. A guess that can only add lines is safe, and its cost can be counted. The reviewer's rule prints a withheld line once a later one shares as many words with the old line.
+
+The chosen rule drops the words that look like measurements: fractions, clocks, and numbers with a unit. A new line whose other words are an old line's is its second version. Any other is printed once the old line's words come
+at another position, or once the words with which both begin go on in several ways, as `result of task` does and `step 5 took` does not.
+
+`run/output/comparison.rs` rolls back 200 seeded jobs for each form of line, a quarter of them twice. The rule was developed on these forms, so they flatter it. The cells are lines lost / doubled.
+
+| Rule | 20 farms | 12 timed logs | Those logs' lines out of order | A log whose iteration counts differ | 4 farms as `alpha 0.ID took TOOK s` or `ID,WHO,TOOK` |
+|---|---|---|---|---|---|
+| By place alone | 2,844 / 19,273 | 0 / 3,327 | 147 | 0 / 0 | 824 / 1,204 |
+| As many words | 217 / 51,531 | 0 / 36,880 | 14,334 | 0 / 2,419 | 47 / 12,307 |
+| More words | 2,139 / 32,845 | 0 / 4,959 | 1,159 | 0 / 1,632 | 582 / 6,200 |
+| Chosen | 0 / 28,238 | 0 / 0 | 0 | 0 / 785 | 714 / 1,741 |
+
+The first row's doubled logs were [a bug of their own](bugs/a-second-rollback-doubles-a-coarsely-timed-log.md), which the next two rows have too. The last column [stays open](bugs/timed-results-named-by-a-fraction-are-missing-from-a-pipe.md).
+`iterations 31 in 0.3 s` cannot be told from `task 31 in 0.3 s`, so such a line comes in both versions if its count differs.

@@ -1,22 +1,16 @@
 # Timed results that change places in a replay are missing from a pipe
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/timed-results-that-change-places-are-missing-from-a-pipe`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault
 - Promise: R1, R15
 - Shows: [the same loss](results-with-a-time-in-them-are-still-lost-from-the-output.md) with `run | cat`. One result is there twice. The other is only on standard error, after a note, and the status is 0.
+- Cause: any new line in an old one's place was taken for its second version.
+- Fix: it is printed after all when other lines show that it is none. [Matching replayed output](../matching-replayed-output.md#refuting-a-second-version) has the rule, the options and the counts, which `run/output/comparison.rs` gives.
+  The rule reads text by its looks, so [some farms still lose](timed-results-named-by-a-fraction-are-missing-from-a-pipe.md).
+- Wrong guess: that the proof on that page left nothing to try. A reviewer (a model) pointed out that it rules out only "exactly once".
+- Cost: a result that names its worker is there twice if another worker redoes it. So is a log's line with no step number, if a whole number with no unit differs in the replay, and one such line may come late.
+  `run` keeps 24 bytes for each line since the snapshot, and kept 8.
 - Found by: a fixer (a model), as a sibling
-
-## Why it is open
-
-A pipe cannot be cut back, and such a line cannot be told from the second version of a log's timed line, which must stay off standard output. [Matching replayed output](../matching-replayed-output.md) has the proof.
-The two ways out each break something that is promised: print both versions of every line, or hold all output back until no rollback can reach it, which may be an hour.
-A file that another process writes too is like a pipe. With `2>&1`, or on a terminal, nothing is missing.
-
-## A second opinion
-
-A reviewer (a model) who had not written the code accepts the proof, but not that no fix is possible: it is a choice between a line twice and a line on standard error alone.
-Printing both versions was tried, and failed the independent check, since every timed log then has its replayed steps twice. The reviewer's other idea is untried: print a withheld line late
-if a later one is more like the line whose place it took. That would narrow the loss and not end it.

@@ -1,7 +1,7 @@
 /* Each worker finishes its task when a file tells it to. The manager prints each result once, in order of arrival. */
 #include "case.h"
 
-int main(void) {
+int main(int count, char **words) {
     begin();
     int task = rank;
     char name[20];
@@ -10,7 +10,7 @@ int main(void) {
         puts("started");
         for (int left = size - 1; left; left--) {
             MPI_Recv(&task, 1, MPI_INT, MPI_ANY_SOURCE, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-            printf("result of task %d after %.6f s\n", task, MPI_Wtime() - began);
+            printf("result of task %s%d after %.6f s\n", count > 1 ? words[1] : "", task, MPI_Wtime() - began);
         }
     } else {
         sprintf(name, "task.%d", rank);

@@ -1,10 +1,13 @@
 //! Printing the ranks' output: each chunk once, in whole lines, and in each rank's order.
 
+#[cfg(test)]
+mod comparison;
 mod file;
 mod replay;
 mod sink;
 #[cfg(test)]
 mod tests;
+mod versions;
 
 use std::collections::HashMap;
 use std::fs::File;

@@ -6,15 +6,17 @@
 //!
 //! A new line in the place of a spare one is usually its second version, with another time in it, so it is
 //! withheld. If the spare ones are then written after all, or its member turns out to be out of step with
-//! its old course, it was none, and is printed late.
+//! its old course, or [other lines refute it](super::versions), it was none, and is printed late.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::mem::take;
 
 use causeway_wire::MemberId;
 
-/// A stream keeps so many hashes, which take 64 MB.
+use super::versions::{Evidence, Outline};
+
+/// A stream keeps so many hashes, which take 192 MB with their outlines.
 const HASHES_MAX: usize = 8 << 20;
 
 /// A member's doubtful lines are decided once there are this many bytes of them.
@@ -25,8 +27,11 @@ const WITHHELD_BYTES_MAX: usize = 16 << 20;
 
 pub struct Line {
     pub hash: u64,
+    pub outline: Outline,
     pub text: Vec<u8>,
 }
+
+type Hashes = VecDeque<(u64, Outline)>;
 
 /// The lines to print, in order.
 pub type Due = Vec<(MemberId, Vec<u8>)>;
@@ -38,6 +43,7 @@ pub struct Replay {
     expected: Bag,
     spare: Bag,
     withheld: Withheld,
+    evidence: Evidence,
     /// The withheld lines that standard error has yet to show.
     pub differing: Due,
     /// Standard error is this very stream, so that a line which it has shown is not printed again.
@@ -54,12 +60,14 @@ struct Course {
     /// How many it has written on the present timeline.
     count: u64,
     /// The last of those, as far back as a rollback may go.
-    recent: VecDeque<u64>,
+    recent: Hashes,
     /// What it wrote next before a rollback: so many lines whose hashes are forgotten, and then these.
     forgotten_ahead: u64,
-    ahead: VecDeque<u64>,
+    ahead: Hashes,
     /// The lines that it had printed beyond those and its present ones, while it keeps in step with them.
-    places: VecDeque<u64>,
+    places: Hashes,
+    /// The numbers and hashes of lines that have had a second version. A later replay may give the first again.
+    superseded: HashSet<(u64, u64)>,
     /// Lines that begin with one that another member is expected to repeat. Either both write it, or
     /// this member has taken the other's work, and only the other can show which.
     doubtful: VecDeque<Line>,
@@ -68,7 +76,7 @@ struct Course {
 
 impl Course {
     /// Returns how many lines have gone, and the hashes of the last of them.
-    fn shorten(&mut self, count: u64) -> (u64, VecDeque<u64>) {
+    fn shorten(&mut self, count: u64) -> (u64, Hashes) {
         let undone = self.count.saturating_sub(count);
         self.count -= undone;
         (undone, self.recent.split_off(self.recent.len().saturating_sub(undone as usize)))
@@ -79,32 +87,35 @@ impl Course {
 #[derive(Default)]
 struct Withheld {
     count: usize,
-    /// The latest of them.
-    lines: VecDeque<(MemberId, Vec<u8>)>,
+    /// The latest of them, by ticket.
+    lines: BTreeMap<u64, (MemberId, Vec<u8>)>,
+    next_ticket: u64,
     bytes: usize,
 }
 
 impl Withheld {
     fn keep(&mut self, member: MemberId, text: Vec<u8>) {
         self.bytes += text.len();
-        self.lines.push_back((member, text));
+        self.lines.insert(self.next_ticket, (member, text));
+        self.next_ticket += 1;
         while self.bytes > WITHHELD_BYTES_MAX {
             self.pop();
         }
     }
 
     fn pop(&mut self) -> Option<(MemberId, Vec<u8>)> {
-        self.lines.pop_front().inspect(|(_, text)| self.bytes -= text.len())
+        self.lines.pop_first().map(|(_, line)| line).inspect(|(_, text)| self.bytes -= text.len())
     }
 
-    fn release(&mut self, member: MemberId, due: &mut Due) {
-        self.lines.retain_mut(|(writer, text)| {
-            if *writer == member {
-                (self.count, self.bytes) = (self.count - 1, self.bytes - text.len());
-                due.push((member, take(text)));
-            }
-            *writer != member
-        });
+    fn release(&mut self, tickets: Vec<u64>, due: &mut Due) {
+        for (member, text) in tickets.iter().filter_map(|ticket| self.lines.remove(ticket)) {
+            (self.count, self.bytes) = (self.count - 1, self.bytes - text.len());
+            due.push((member, text));
+        }
+    }
+
+    fn tickets_of(&self, member: MemberId) -> Vec<u64> {
+        self.lines.iter().filter(|(_, line)| line.0 == member).map(|(&ticket, _)| ticket).collect()
     }
 }
 
@@ -140,14 +151,16 @@ impl Replay {
     pub fn add(&mut self, member: MemberId, line: Line, may_repeat: bool, due: &mut Due) {
         let course = self.courses.entry(member).or_default();
         course.count += 1;
-        course.recent.extend(may_repeat.then_some(line.hash));
+        course.recent.extend(may_repeat.then_some((line.hash, line.outline)));
         self.recent_count += usize::from(may_repeat);
         let was_behind = !course.ahead.is_empty();
         if course.forgotten_ahead > 0 {
             course.forgotten_ahead -= 1;
             self.uncompared += 1;
-        } else if course.ahead.pop_front_if(|next| *next == line.hash).is_some() {
+        } else if course.ahead.pop_front_if(|next| next.0 == line.hash).is_some() {
             self.expected.take(line.hash);
+            let refuted = self.evidence.add_new((member, course.count), line.outline, &line.text);
+            self.withheld.release(refuted, due);
         } else {
             self.give_up_course(member);
             self.add_unexpected(member, line, due);
@@ -172,8 +185,8 @@ impl Replay {
 
     fn give_up_course(&mut self, member: MemberId) {
         let course = self.courses.entry(member).or_default();
-        for hash in take(&mut course.ahead).into_iter().rev() {
-            course.places.push_front(hash);
+        for (hash, outline) in take(&mut course.ahead).into_iter().rev() {
+            course.places.push_front((hash, outline));
             self.expected.take(hash);
             self.spare.put(hash);
         }
@@ -181,6 +194,7 @@ impl Replay {
 
     /// Skips or prints a member's doubtful lines. Unless it `must`, it stops at one that is still in doubt.
     pub fn decide(&mut self, member: MemberId, must: bool, due: &mut Due) {
+        let is_replay = self.has_old_lines();
         let Some(course) = self.courses.get_mut(&member) else { return };
         let is_clear = |line: &Line, spare: &Bag| {
             must || spare.has(line.hash) || !self.expected.has(line.hash)
@@ -188,18 +202,35 @@ impl Replay {
         while let Some(line) = course.doubtful.pop_front_if(|line| is_clear(line, &self.spare)) {
             course.doubtful_bytes -= line.text.len();
             let (place, withheld) = (course.places.pop_front(), &mut self.withheld);
-            if self.spare.take(line.hash) {
-                // A line has come or gone, or the order has changed. A place then says nothing.
-                if place.is_some_and(|place| place != line.hash) {
-                    course.places.clear();
-                    withheld.release(member, due);
-                }
+            let number = course.count - course.doubtful.len() as u64;
+            let is_old = self.spare.take(line.hash);
+            let is_elsewhere = place.is_some_and(|place| place.0 != line.hash)
+                && !course.superseded.contains(&(number, line.hash));
+            // A line has come or gone, or the order has changed. A place then says nothing.
+            if is_old && is_elsewhere {
+                course.places.clear();
+                withheld.release(withheld.tickets_of(member), due);
+            }
+            if is_replay {
+                let refuted = self.evidence.add_new((member, number), line.outline, &line.text);
+                withheld.release(refuted, due);
+            }
+            if is_old {
                 if withheld.count > self.spare.total {
                     withheld.count -= 1;
                     due.extend(withheld.pop());
                 }
-            } else if place.is_some() && withheld.count < self.spare.total {
+            } else if let Some((old_hash, old)) = place
+                && withheld.count < self.spare.total
+                && !self.evidence.refutes(
+                    (member, number),
+                    [old, line.outline],
+                    &line.text,
+                    withheld.next_ticket,
+                )
+            {
                 withheld.count += 1;
+                course.superseded.insert((number, old_hash));
                 if !self.shares_standard_error {
                     withheld.keep(member, line.text.clone());
                 }
@@ -221,6 +252,10 @@ impl Replay {
         let longest = self.courses.values_mut().max_by_key(|course| course.recent.len());
         let recent = &mut longest.expect("some member has hashes").recent;
         self.recent_count -= recent.drain(..recent.len().div_ceil(4)).len();
+    }
+
+    pub fn has_old_lines(&self) -> bool {
+        self.expected.total + self.spare.total > 0
     }
 
     pub fn is_behind(&self, member: MemberId) -> bool {
@@ -249,15 +284,17 @@ impl Replay {
 
     pub fn go_back(&mut self, line_count: impl Fn(MemberId) -> u64, due: &mut Due) {
         self.decide_all(true, due);
+        self.evidence.begin_timeline();
         for (&member, course) in &mut self.courses {
             let (undone, hashes) = course.shorten(line_count(member));
             self.recent_count -= hashes.len();
             // Forgotten lines come first, so hashes from before some are of no use.
             let usable = if course.forgotten_ahead > 0 { VecDeque::new() } else { hashes };
             course.forgotten_ahead += undone - usable.len() as u64;
-            for hash in usable.into_iter().rev() {
-                course.ahead.push_front(hash);
+            for (hash, outline) in usable.into_iter().rev() {
+                course.ahead.push_front((hash, outline));
                 self.expected.put(hash);
+                self.evidence.add_old(outline);
             }
         }
     }
@@ -271,7 +308,9 @@ impl Replay {
         // A member that ended before it had caught up took another course, and those were its last words.
         let Withheld { count, lines, .. } = take(&mut self.withheld);
         let before = due.len();
-        due.extend(lines.into_iter().filter(|(member, _)| !self.courses[member].places.is_empty()));
+        due.extend(
+            lines.into_values().filter(|(member, _)| !self.courses[member].places.is_empty()),
+        );
         (take(&mut self.spare).total + due.len() - before - count) as u64
     }
 }
@@ -283,7 +322,7 @@ mod tests {
     #[test]
     fn one_member_may_have_nearly_all_hashes_and_older_lines_are_skipped_by_count() {
         let (mut replay, mut due) = (Replay::default(), Due::new());
-        let line = |hash| Line { hash, text: Vec::new() };
+        let line = |hash| Line { hash, outline: Outline::default(), text: Vec::new() };
         (1..2000).for_each(|member| replay.add(MemberId(member), line(0), true, &mut due));
         for (count, uncompared) in [(100_000, 0..1), (HASHES_MAX as u64, 1..HASHES_MAX as u64 / 2)]
         {

@@ -11,6 +11,7 @@ use causeway_wire::{MemberId, SnapshotId};
 
 use super::file::OutputFile;
 use super::replay::{Due, Line, Replay};
+use super::versions::Outline;
 
 /// A longer line counts as several.
 const LINE_BYTES_MAX: usize = 1 << 20;
@@ -64,14 +65,18 @@ impl<W: Write> Sink<W> {
     pub fn add(&mut self, member: MemberId, mut bytes: &[u8]) -> io::Result<()> {
         let (mut due, text) = (Due::new(), self.unfinished.entry(member).or_default());
         let label = (self.label && member < self.first_spawned).then_some(member);
+        let may_repeat = !self.marks.is_empty();
+        let is_compared = may_repeat || self.replay.has_old_lines();
         while !bytes.is_empty() {
             let fitting = &bytes[..bytes.len().min(LINE_BYTES_MAX - text.len())];
             let end = fitting.iter().position(|&byte| byte == b'\n');
             text.extend(bytes.split_off(..end.map_or(fitting.len(), |at| at + 1)).unwrap_or(&[]));
             if end.is_some() || text.len() == LINE_BYTES_MAX {
                 let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one((label, &text));
-                let line = Line { hash, text: take(text) };
-                self.replay.add(member, line, !self.marks.is_empty(), &mut due);
+                let outline =
+                    if is_compared { Outline::of(label, text) } else { Outline::default() };
+                let line = Line { hash, outline, text: take(text) };
+                self.replay.add(member, line, may_repeat, &mut due);
             }
         }
         self.print(due)
