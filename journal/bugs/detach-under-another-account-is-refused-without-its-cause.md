@@ -12,3 +12,8 @@
 - Weighed: making it work. That would hand the operator's key to the account that docs/security.md keeps it from, and the job's files would be that account's. The manual never promised it.
 - Cost: none
 - Found by: the operator tester (a model), as a lead
+
+## A second opinion
+
+A reviewer (a model) who had not written the change agrees that the refusal is no bug, from reading alone. The brief asks for no detached jobs. The released manual already required that the agent's user can read the operator's credentials,
+and that release's stored input had mode 600 too, so nothing that worked is refused. The refusal comes before any rank starts, and plain `run` works there. Only the missing cause was a bug.
