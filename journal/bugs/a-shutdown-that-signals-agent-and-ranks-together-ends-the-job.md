@@ -15,6 +15,6 @@
 
 ## Fix
 
-The tester's cause was right. The agent now goes once each of its jobs has no rank there, or has one whose failure waits for the node to follow. It first allows 5 s for a signal that `run` had too.
+The tester's cause was right. A cloud's agent now goes once each of its jobs has no rank there, or has one whose failure waits for the node to follow. It first allows 5 s for a signal that `run` had too.
 
-Going as soon as no rank lives was the first idea. But Slurm's `--signal=TERM` reaches the step and not `run`, so ranks that write a last checkpoint and exit with 1 would have it undone by a rollback. An agent under Slurm therefore stays as before, and its node must fall silent within the 20 s.
+Going as soon as no rank lives was the first idea. But Slurm's `--signal=TERM` reaches the step and not `run`, so ranks that write a last checkpoint and exit with 1 would have it undone by a rollback. Sparing only agents under Slurm [was too little](a-shutdown-of-all-nodes-undoes-the-ranks-last-checkpoint.md), so [home's stay as before](a-slow-shutdown-of-a-home-node-ends-the-job.md).

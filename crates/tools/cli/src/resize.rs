@@ -231,9 +231,12 @@ fn conclude(
             confirm_vacancies(client, &mut report, is_done).await;
         }
         let status = outcome.and_then(|outcome| report.conclude(outcome));
+        let has_started_nodes = !report.started_nodes.is_empty();
         report.stopped = tokio::select! {
             stopped = std::mem::take(&mut report.starts).finish(client, fleets, &idle) => stopped,
-            () = interruptions.next() => Stopped::interrupted(client, fleets, &idle).await,
+            () = interruptions.during_stop(has_started_nodes) => {
+                Stopped::interrupted(client, fleets, &idle).await
+            }
         };
         report.close(status?)
     })

@@ -8,6 +8,7 @@ use std::io;
 use std::time::Duration;
 
 use causeway_keeper::{RANKS_SIGNALS, is_ignored};
+use causeway_wire::DomainId;
 use futures::StreamExt;
 use futures::stream::{poll_fn, select_all};
 use tokio::signal::unix::{SignalKind, signal};
@@ -47,9 +48,9 @@ pub fn catch(agent: &Agent) -> io::Result<impl Future<Output = ()>> {
 }
 
 fn is_needed(agent: &Agent, signalled: Instant) -> bool {
-    // Slurm may signal a step and not `run`. A rollback would then undo the last checkpoint.
-    let may_be_shutdown =
-        signalled.elapsed() > LOGGING_TIME_MAX && std::env::var_os("SLURM_JOB_ID").is_none();
+    // At home all nodes may have had the signal. A rollback would then undo the last checkpoint, and have nowhere to go.
+    let is_in_cloud = agent.node.follower.node().domain() != DomainId::HOME;
+    let may_be_shutdown = signalled.elapsed() > LOGGING_TIME_MAX && is_in_cloud;
     agent.node.keeper_signalled.get() > Some(signalled)
         && agent.all_jobs().iter().any(|job| !(may_be_shutdown && job.awaits_shutdown()))
 }

@@ -65,7 +65,9 @@ impl LocalJob {
     pub fn awaits_shutdown(&self) -> bool {
         let processes = self.processes.borrow();
         self.replica.borrow().as_deref().filter(|job| !is_ending(job)).is_some_and(|job| {
-            processes.is_empty() || processes.values().any(|process| process.awaits_shutdown(job))
+            let has_failed = processes.values().any(|process| process.awaits_shutdown(job));
+            let is_over = processes.values().all(|process| process.finished);
+            processes.is_empty() || has_failed && (is_over || job.safe_snapshot().is_some())
         })
     }
 }

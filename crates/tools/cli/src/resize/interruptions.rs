@@ -23,6 +23,17 @@ impl Interruptions {
         Ok(Self { caught: caught.collect::<io::Result<_>>()?, last: None })
     }
 
+    /// Waits for one that cuts a stop short. The first only asks a command to give up, which includes stopping what it has started.
+    pub async fn during_stop(&mut self, has_started_nodes: bool) {
+        if has_started_nodes && self.last.is_none() {
+            self.next().await;
+            eprintln!(
+                "causeway: still stopping the nodes that were started; interrupt again to leave them"
+            );
+        }
+        self.next().await;
+    }
+
     pub async fn next(&mut self) {
         if self.caught.is_empty() {
             return std::future::pending().await;

@@ -54,6 +54,7 @@ use transcript::Entry;
 
 /// After this long, `--wait` says what it waits for.
 const QUIET_WAIT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -164,6 +165,7 @@ async fn run(
     limits: Limits,
     tenure: &Tenure,
 ) -> anyhow::Result<u8> {
+    let began = Instant::now();
     let (seats, allocation) = match tenure.inherited {
         None => place(client, cluster, options, parts).await?,
         Some(_) => Default::default(),
@@ -240,7 +242,8 @@ async fn run(
     let job = match &tenure.inherited {
         None => {
             let site = tenure.daemon.as_ref().map(|daemon| daemon.site());
-            create(client, spec, seats, site, options.name.is_none()).await?
+            let may_wait = || options.wait.is_some_and(|wait| began.elapsed() <= wait);
+            create(client, spec, seats, site, options.name.is_none(), may_wait).await?
         }
         Some(job) => job.clone(),
     };
@@ -304,7 +307,7 @@ async fn place(
             eprintln!("causeway: waiting up to {wait:.0?}, since {obstacle:#}");
             has_told = true;
         }
-        tokio::time::sleep(Duration::from_millis(250)).await;
+        tokio::time::sleep(RETRY_DELAY).await;
     }
 }
 
@@ -328,6 +331,7 @@ async fn create(
     seats: Vec<Seat>,
     site: Option<ConsoleSite>,
     may_rename: bool,
+    may_wait: impl Fn() -> bool,
 ) -> anyhow::Result<Arc<Job>> {
     let mut name = spec.name.clone();
     loop {
@@ -335,6 +339,10 @@ async fn create(
         match client.create(named, seats.clone(), site.clone()).await {
             Err(error) if may_rename && error.to_string() == name_taken(&name) => {
                 name = format!("{}-{:04x}", spec.name, rand::random::<u16>());
+            }
+            // Another job that waited for the name has got it first.
+            Err(error) if may_wait() && error.to_string() == name_taken(&name) => {
+                tokio::time::sleep(RETRY_DELAY).await;
             }
             created => return created,
         }
