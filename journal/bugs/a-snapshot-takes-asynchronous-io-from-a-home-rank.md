@@ -12,4 +12,12 @@
 
 ## Why it is open
 
-Letting the call through, and ruling a rollback out, would cost every program whose library only probes, and would fall back, its snapshots. Withholding them from the start needs a filter on jobs that never burst. Neither was tried.
+Today the call fails with an error that the program sees, and nothing is lost. Each way out takes something from programs that work:
+
+| Option | Outcome |
+|---|---|
+| Let `io_setup` through, and have `io_submit` rule a rollback out | Tried, and taken back. The script passes. But a program that makes a queue when it can and falls back otherwise then keeps one, and its next snapshot is refused: `rank 0 cannot be copied: it has shared memory (/[aio])`. Today it is taken. A move needs the same copy |
+| Record `io_submit`'s writes as `pwrite`'s | Not tried. It has the same refusal, and the journal takes a write to be over when its call returns. `io_uring` can write with no call at all |
+| Withhold both from the start | Not tried. A filter takes set-user-id from the commands of jobs that never have a snapshot |
+
+A fix needs queues that can be copied with their rank.
