@@ -15,7 +15,7 @@ use crate::replica::Replica;
 use crate::timing::{
     BUSY_TIMEOUTS_MAX, NODE_SUSPECT, NODE_TIMEOUT, Vigil, WITNESS_SILENCE, node_silence,
 };
-use crate::{Fanout, Feed, Item, Job, NodeInfo, Position, Rejection, Report};
+use crate::{Fanout, Feed, Finding, Item, Job, NodeInfo, Position, Rejection, Report};
 
 /// The most jobs on which one node may have a report.
 const REPORTS_MAX: usize = 2 * crate::coordinator::JOBS_MAX;
@@ -238,7 +238,7 @@ impl Aggregator {
         self.report_objector();
         if silent != self.silent {
             self.silent = silent;
-            self.tell_leader(FromAggregator::Silent(self.silent.clone()));
+            self.report_silent();
         }
     }
 
@@ -247,6 +247,22 @@ impl Aggregator {
         self.open_feeds();
         self.flush();
         std::mem::take(&mut self.output)
+    }
+
+    fn report_silent(&mut self) {
+        let mut finished = BTreeSet::new();
+        for (&node, agent) in self.silent.iter().filter_map(|at| self.agents.get_key_value(at)) {
+            for (&job, report) in &agent.reports {
+                finished.extend(report.findings.iter().find_map(|finding| match *finding {
+                    Finding::Finished(epoch) => Some((node, job, epoch)),
+                    _ => None,
+                }));
+            }
+        }
+        if !finished.is_empty() {
+            self.tell_leader(FromAggregator::Finished(finished));
+        }
+        self.tell_leader(FromAggregator::Silent(self.silent.clone()));
     }
 
     /// A node that objects closes its link and dials again, so its name is kept meanwhile.
@@ -297,7 +313,7 @@ impl Aggregator {
         if !unheard.is_empty() {
             self.tell_leader(FromAggregator::Unheard(unheard));
         }
-        self.tell_leader(FromAggregator::Silent(self.silent.clone()));
+        self.report_silent();
     }
 
     fn reopen(&mut self, node: NodeId) {
@@ -414,7 +430,7 @@ impl Aggregator {
             self.stale_listings.insert(node);
         }
         if is_alive && self.silent.remove(&node) {
-            self.tell_leader(FromAggregator::Silent(self.silent.clone()));
+            self.report_silent();
         }
     }
 

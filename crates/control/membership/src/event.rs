@@ -72,6 +72,8 @@ pub enum Event {
     PruneHosts,
     /// Whatever its ranks exit with, the job has failed, for this reason.
     Fail(String),
+    /// As `Lost`, for nodes of a finished job whose ranks had all exited, and so do not die.
+    LostFinished(Vec<NodeId>),
 }
 
 /// Why an event cannot follow a job's log.
@@ -142,6 +144,9 @@ impl Job {
             (Event::Departed(epoch), _) if *epoch <= self.drained => self.forget_leavers(*epoch),
             (Event::Died(deaths), _) => self.bury(deaths.iter().cloned().collect())?,
             (Event::Lost(nodes), _) => self.lose(&nodes.iter().copied().collect())?,
+            (Event::LostFinished(nodes), _) if !running => {
+                self.drop_hosts(&nodes.iter().copied().collect());
+            }
             (Event::Abandon(token, nodes), _) => {
                 self.lose(&nodes.iter().copied().collect())?;
                 self.record(*token, Verdict::Done { epoch: self.epoch(), stall: None });
@@ -409,10 +414,14 @@ impl Job {
         if let Some(&node) = nodes.first() {
             self.abort(&format!("{} stopped answering", self.node_name(node)));
         }
+        self.drop_hosts(nodes);
+        Ok(())
+    }
+
+    fn drop_hosts(&mut self, nodes: &BTreeSet<NodeId>) {
         self.strike_holders(nodes);
         Arc::make_mut(&mut self.hosts).retain(|node| !nodes.contains(node));
         Arc::make_mut(&mut self.offered).retain(|node| !nodes.contains(node));
-        Ok(())
     }
 
     fn bury(&mut self, mut causes: BTreeMap<MemberId, Cause>) -> Result<(), Misfit> {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use self::images::is_settled;
 pub use self::images::{CaptureStep, ImageAction, ImageFacts, Progress};
 use crate::planted::{Bug, planted};
-use crate::{Attempt, Cause, Exit, Finding, Incarnation, Job, Phase, Report};
+use crate::{Attempt, Cause, Ending, Exit, Finding, Incarnation, Job, Life, Phase, Report};
 
 /// The exit status of a new copy that could not be finished.
 const ABANDONED_STATUS: i32 = 125;
@@ -133,6 +133,7 @@ pub fn review(job: &Job, facts: Facts<'_>) -> Review {
         reviewer.review_members();
     }
     reviewer.review_strays();
+    reviewer.review_end();
     let Reviewer { actions, image_actions, findings, .. } = reviewer;
     Review { actions, image_actions, report: Report { version: job.version(), findings } }
 }
@@ -409,5 +410,12 @@ impl Reviewer<'_> {
             self.find(Finding::Residue, emptied);
             self.find(Finding::Occupied, true);
         }
+    }
+
+    fn review_end(&mut self) {
+        let is_open = |finding: &Finding| matches!(finding, Finding::Occupied | Finding::Death(..));
+        let has_finished =
+            self.job.life() == Life::Ending(Ending::Finished) && !self.findings.iter().any(is_open);
+        self.find(Finding::Finished(self.job.epoch()), has_finished);
     }
 }

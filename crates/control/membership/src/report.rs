@@ -65,6 +65,9 @@ pub enum Finding {
     },
     /// A rank stands still until the console has taken its output. It only explains a wait.
     Unread,
+    /// The job has finished in this epoch, and needs nothing more of the node. Unlike the others this stays
+    /// true of later versions. The leader hears of it only if the node falls silent.
+    Finished(Epoch),
 }
 
 impl Finding {

@@ -222,6 +222,12 @@ impl LocalJob {
         terminal.as_ref().is_some_and(|terminal| terminal.silence() > CONSOLE_SILENCE_MAX)
     }
 
+    /// Former neighbours of this node's ranks may yet read those.
+    fn leaves_temporary_files(&self) -> bool {
+        let journal = |setting| self.temporary_journal(setting, &Default::default());
+        self.setting.get().is_some_and(|setting| journal(setting).has_files())
+    }
+
     /// Does what the log asks for and reports. Says whether to come back even if nothing changes.
     fn reconcile(self: &Rc<Self>, job: &Arc<Job>) -> bool {
         self.node.switch.route(job);
@@ -255,6 +261,8 @@ impl LocalJob {
         let is_unread =
             job.attempt().is_some() && self.processes.borrow().values().any(Process::is_flushing);
         review.report.findings.extend(is_unread.then_some(Finding::Unread));
+        let finished = Finding::Finished(job.epoch());
+        review.report.findings.retain(|it| *it != finished || !self.leaves_temporary_files());
         self.node.follower.report(self.id, review.report);
         for action in review.image_actions {
             match action {

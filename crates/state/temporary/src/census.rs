@@ -127,6 +127,17 @@ impl Writers {
     }
 }
 
+impl Journal {
+    /// Whether a file that it has a record of is still there.
+    pub fn has_files(&self) -> bool {
+        let is_file =
+            |path: &[u8]| self.reach(path_of(path)).symlink_metadata().is_ok_and(|it| !it.is_dir());
+        let mut has_any = false;
+        self.each(|record| has_any = has_any || is_file(record.path));
+        has_any
+    }
+}
+
 impl Census {
     /// `ledgers` are those of the job's members on this node. A file that `is_secret` follows no rank, unless that
     /// has written it. It is asked with the file's path, and with where this process finds that.

@@ -195,6 +195,11 @@ impl Coordinator {
     fn after_faults(&self, job: &Job, ballot: &Ballot, timers: &mut Timers) -> Option<Event> {
         let lost: Vec<_> =
             self.domains.lost(&self.vigil).filter(|at| job.hosts().contains(at)).collect();
+        let has_finished = |at: &_| job.ending().is_some() && self.domains.has_finished(*at, job);
+        let finished: Vec<_> = lost.iter().copied().filter(has_finished).collect();
+        if !finished.is_empty() {
+            return Some(Event::LostFinished(finished));
+        }
         let console_lost = self.vigil.watched(timers.console_heard) > self.settings.console_timeout;
         let deaths = deaths(job, ballot);
         let dead = if let Some(Event::Died(dead)) = &deaths { &dead[..] } else { &[] };

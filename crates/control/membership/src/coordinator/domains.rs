@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use causeway_wire::{DomainId, HostId, JobId, NodeId};
+use causeway_wire::{DomainId, Epoch, HostId, JobId, NodeId};
 
 use crate::job::span;
 use crate::messages::FromAggregator;
 use crate::node::is_plain_name;
 use crate::planted::{Bug, planted};
 use crate::timing::{DOMAIN_SILENCE, LOSS_GRACE, NODE_SUSPECT, TICK, Vigil, WITNESS_SILENCE};
-use crate::{Incarnation, NodeEntry, NodeInfo, Rejection, Report};
+use crate::{Incarnation, Job, NodeEntry, NodeInfo, Rejection, Report};
 
 /// The most nodes in one domain.
 const NODES_MAX: usize = 1 << 16;
@@ -46,6 +46,8 @@ struct AggregatorView {
     /// Those of `nodes` that have drained themselves, and whether each has been told that it is empty.
     drained: BTreeMap<NodeId, bool>,
     silent: BTreeSet<NodeId>,
+    /// Silent nodes that had done all their part in an epoch of a job.
+    finished: BTreeSet<(NodeId, JobId, Epoch)>,
     unheard: BTreeSet<NodeId>,
     objector: Option<(NodeId, String, Rejection)>,
     /// Only reports on each job's current version.
@@ -108,6 +110,7 @@ impl Domains {
                 });
                 view.silent = nodes.range(own).copied().collect();
             }
+            FromAggregator::Finished(nodes) => view.finished = nodes,
             FromAggregator::Unheard(nodes) => view.unheard = nodes.range(own).copied().collect(),
             FromAggregator::Pong { stamp, unreachable } => {
                 let stamp = stamp.min(now);
@@ -156,6 +159,12 @@ impl Domains {
     /// What each relay of a domain says of a job's current version.
     pub fn reports(&self, domain: DomainId, job: JobId) -> impl Iterator<Item = &Report> {
         self.of(domain).filter_map(move |(_, view)| view.reports.get(&job))
+    }
+
+    /// Whether a silent node had told a relay of its domain that the job needs nothing more of it.
+    pub fn has_finished(&self, node: NodeId, job: &Job) -> bool {
+        let part = (node, job.id(), job.epoch());
+        self.of(node.domain()).any(|(_, view)| view.finished.contains(&part))
     }
 
     pub fn tick(&mut self, vigil: &Vigil) {

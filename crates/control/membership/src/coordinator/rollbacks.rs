@@ -11,11 +11,12 @@ use super::decide::clip;
 use crate::ending::SIGTERM;
 use crate::planted::{Bug, planted};
 use crate::{
-    Cause, Exit, Finding, Job, NodeEntry, NodeInfo, Protect, RollbackPlan, RollbackStep, Token,
+    Cause, Exit, Finding, Job, NodeEntry, NodeInfo, Protect, Rollback, RollbackPlan, RollbackStep,
+    Token,
 };
 
-/// A snapshot from which some node has failed this often to restart a rank is given up.
-const FAILURES_MAX: u32 = 3;
+/// A snapshot is given up once this many nodes have failed to restart a rank from it, or one node this often.
+const FAILURES_MAX: usize = 3;
 
 /// The most nodes that a cause spells out.
 const NODES_NAMED_MAX: usize = 4;
@@ -92,10 +93,17 @@ pub(super) fn loss(
         // A node that was new to the image may itself be at fault, as with a full disk.
         let mut ranks = job.map().seats().iter().filter(|seat| seat.node == node);
         let is_newcomer = ranks.any(|seat| rollback.displaced.contains(&seat.member));
-        loss.is_spent = lacks_image && !is_newcomer || rollback.tries + 1 >= FAILURES_MAX;
+        loss.is_spent = lacks_image && !is_newcomer || is_last_failure(rollback, node);
         (loss.failed, loss.cause) = (Some(node), clip(reason));
     }
     Some(loss)
+}
+
+/// Whether the rollback's snapshot has had all its tries, now that `node` has failed.
+fn is_last_failure(rollback: &Rollback, node: NodeId) -> bool {
+    let failures = rollback.failed.iter().rev().take(rollback.tries as usize).chain([&node]);
+    failures.clone().filter(|&&at| at == node).count() >= FAILURES_MAX
+        || BTreeSet::from_iter(failures).len() >= FAILURES_MAX
 }
 
 /// Whether the job cannot simply go on without these hosts. The loss of any aborts a spawn, and that
@@ -129,6 +137,7 @@ fn list(job: &Job, nodes: &BTreeSet<NodeId>) -> String {
 
 /// Gives each displaced rank the node with the fewest of the job's ranks for each core: one of its own
 /// domain, or else of home, or else of another cloud. The ranks of a lost domain thus stay together.
+/// A node that fails gives up its newcomers at once, and its own ranks when it fails again.
 pub(super) fn plan<'a>(
     job: &Job,
     loss: Loss,
@@ -141,11 +150,13 @@ pub(super) fn plan<'a>(
     let snapshot = snapshots.find(|snapshot| snapshot.survives(|node| lost.contains(&node)));
     let snapshot = snapshot.ok_or_else(|| Impasse::NoSnapshot(cause.clone()))?;
 
-    // The node of a world that has finished may have been released.
-    let occupied: BTreeSet<_> = job.map().seats().iter().map(|seat| seat.node).collect();
+    // The node of ranks that have finished may have been released, or lost.
+    let seated = job.map().seats().iter().map(|seat| seat.node);
+    let occupied: BTreeSet<_> = seated.filter(|node| job.hosts().contains(node)).collect();
     let is_displaced = |seat: &&Seat| {
-        let is_newcomer = rollback.is_some_and(|at| at.displaced.contains(&seat.member));
-        let has_failed = is_newcomer && failed == Some(seat.node);
+        let must_leave =
+            |at: &Rollback| at.displaced.contains(&seat.member) || at.failed.contains(&seat.node);
+        let has_failed = failed == Some(seat.node) && rollback.is_some_and(must_leave);
         lost.contains(&seat.node) || !occupied.contains(&seat.node) || has_failed
     };
     let seats = job.seats_of(snapshot);
@@ -174,7 +185,8 @@ pub(super) fn plan<'a>(
     let (mut moves, mut targets) = (Vec::new(), BTreeMap::new());
     for (domain, groups) in groups {
         let domains = [domain, DomainId::HOME].into_iter().chain(job.domains());
-        let nodes = domains.map(candidates).find(|nodes| !nodes.is_empty());
+        let choices = domains.map(candidates).filter(|nodes| !nodes.is_empty());
+        let nodes = choices.min_by_key(|all| all.iter().all(|at| seating.failed.contains(&at.id)));
         let nodes = nodes.ok_or_else(|| Impasse::NoNode(cause.clone()))?;
         for (members, node) in groups.iter().zip(seating.place(&groups, &nodes)) {
             moves.extend(members.iter().map(|&member| (member, node.id)));

@@ -67,6 +67,25 @@ fn a_status_after_finalize_is_the_jobs_and_kills_nobody() {
 }
 
 #[test]
+fn a_node_lost_after_finalize_fails_the_job_only_if_its_rank_had_not_exited() {
+    for elastic in [false, true] {
+        for (exit, code) in [(Some(Exit::Code(0)), 0), (None, 1)] {
+            let mut bench = Bench::new(elastic);
+            bench.ranks = [(FINALIZING, None), (FINALIZING, exit)];
+            bench.pass(1);
+            bench.node_speaks = false;
+            // The node's last report is then of an older version.
+            bench.ask(Token(1), false, Request::Signal(bench.job().id(), 10));
+            bench.pass(15);
+            assert_eq!((bench.job().hosts().len(), &bench.ranks[0].1), (1, &None));
+            bench.ranks[0].1 = Some(Exit::Code(0));
+            bench.settle();
+            assert_eq!((bench.job().is_closed(), bench.job().exit_code()), (true, code));
+        }
+    }
+}
+
+#[test]
 fn an_elastic_job_outlives_a_rank_but_succeeds_only_if_the_program_was_not_at_fault() {
     for (exit, code) in [(Exit::Signal(9), 0), (Exit::Signal(6), 134), (Exit::Code(2), 2)] {
         let mut bench = Bench::new(true);
