@@ -1,6 +1,6 @@
 # A home rank lists the file by which a new node knows its directory
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/a-home-rank-lists-the-file-by-which-a-new-node-knows-its-directory`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
@@ -11,7 +11,10 @@
 - Found by: a fixer (a model), in the control of [another case](a-home-rank-lists-the-served-mark-among-its-inputs.md)
 - Regression: no. 3256a69 has it.
 
-## Why it is open
+## The fix
 
-No fix was tried. Hiding it from ranks that are not watched has [the same obstacles](a-rank-lists-its-detached-jobs-hidden-directory.md) as for a detached job's directory.
-Comparing inodes, as for a read-only directory, needs no file, but knows only some shared file systems.
+A node now asks for the marker, and only if it cannot tell without (`Share::recognise`). It can if it lacks the directory, if it has one with another inode on a disk of its own,
+or if it is at home and has the same inode under the console's kernel. That covers a cloud's nodes, unless they are clones of the console's host or have that path on a file server.
+[For nodes that share a file server with the console the bug is still open](a-home-rank-lists-the-marker-of-a-node-that-shares-its-file-server.md).
+
+Cost: a node that needs the marker takes one more round trip to the console, once for each job and timeline.

@@ -10,7 +10,8 @@ use causeway_mover::Cpu;
 use causeway_wire::{SnapshotId, Timeline};
 use serde::{Deserialize, Serialize};
 
-/// The agent sends `()` and gets the [`Context`]. The shares' markers stay until it closes the stream.
+/// The agent sends `()` and gets the [`Context`]. If it sends a second, it gets one whose shares have
+/// markers. Those stay until it closes the stream.
 pub const CONTEXT_SERVICE: &str = "context";
 
 /// The agent sends `()` and gets some targets of the links in the job's directories, one for each place.

@@ -70,9 +70,13 @@ impl LocalJob {
         // A cleaner of /var/tmp may have removed it since the last job, and another user made it anew.
         let library =
             causeway_embedded_library::install(&private_directory(&self.node.library_directory)?)?;
-        let context: Context =
-            reader.expect().await.context("the job's `run` command does not answer")?;
+        let silence = "the job's `run` command does not answer";
+        let mut context: Context = reader.expect().await.context(silence)?;
         let in_home_domain = self.node.follower.node().domain() == DomainId::HOME;
+        if context.shares.iter().any(|share| share.needs_marker(in_home_domain)) {
+            writer.send(&()).await?;
+            context = reader.expect().await.context(silence)?;
+        }
         // Files that two users made could be changed neither from a cloud nor by a rollback.
         let own_user = rustix::process::geteuid().as_raw();
         let is_direct = |share: &&Share| own_user == context.user && share.is_here(in_home_domain);

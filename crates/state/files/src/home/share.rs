@@ -15,16 +15,15 @@ const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Share {
     path: OsString,
-    sign: Sign,
+    inode: Option<Inode>,
+    /// A file that home has just made, if it was asked to and may. Machines cloned from one image agree on
+    /// everything older.
+    marker: Option<OsString>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-enum Sign {
-    /// A file that home has just made. Machines cloned from one image agree on everything older.
-    Marker(OsString),
-    /// For a directory in which home may not write.
-    Inode(Option<Inode>),
-}
+/// The `statfs` types of ext4, XFS, Btrfs, ZFS, tmpfs and overlayfs.
+const LOCAL_FILE_SYSTEMS: [u32; 6] =
+    [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0x0102_1994, 0x794c_7630];
 
 /// The `statfs` types of NFS, Lustre, GPFS, BeeGFS, Ceph and PanFS.
 const NETWORK_FILE_SYSTEMS: [u32; 6] =
@@ -36,7 +35,7 @@ struct Inode {
     changed: (i64, i64),
     /// The boot and the device.
     disk: (Vec<u8>, u64),
-    is_remote: bool,
+    file_system: u32,
 }
 
 impl Inode {
@@ -46,14 +45,22 @@ impl Inode {
             number: found.ino(),
             changed: (found.ctime(), found.ctime_nsec()),
             disk: (std::fs::read(BOOT_ID).ok()?, found.dev()),
-            is_remote: NETWORK_FILE_SYSTEMS.contains(&(system.f_type as u32)),
+            file_system: system.f_type as u32,
         })
+    }
+
+    fn is_local(&self) -> bool {
+        LOCAL_FILE_SYSTEMS.contains(&self.file_system)
+    }
+
+    fn is_remote(&self) -> bool {
+        NETWORK_FILE_SYSTEMS.contains(&self.file_system)
     }
 
     /// Another machine's own disk may be a clone of home's, so only a file server's is believed.
     fn is(&self, homes: &Self) -> bool {
         (self.number, self.changed) == (homes.number, homes.changed)
-            && (self.is_remote || self.disk == homes.disk)
+            && (self.is_remote() || self.disk == homes.disk)
     }
 }
 
@@ -67,33 +74,49 @@ impl Marker {
     pub fn place<'a>(roots: impl Iterator<Item = &'a PathBuf>) -> Self {
         let mut files = Vec::new();
         let mut share = |root: &PathBuf| {
-            let sign = match tempfile::Builder::new()
-                .prefix(".causeway-")
-                .rand_bytes(16)
-                .tempfile_in(root)
-            {
-                Ok(file) => Sign::Marker(files.push_mut(file.into_temp_path()).as_os_str().into()),
-                Err(_) => Sign::Inode(Inode::of(root)),
-            };
-            Share { path: root.into(), sign }
+            let file =
+                tempfile::Builder::new().prefix(".causeway-").rand_bytes(16).tempfile_in(root);
+            let marker = file.map(|file| files.push_mut(file.into_temp_path()).as_os_str().into());
+            Share { marker: marker.ok(), ..Share::unmarked(root) }
         };
         Self { shares: roots.map(&mut share).collect(), _files: files }
     }
 }
 
 impl Share {
+    pub fn unmarked(root: &Path) -> Self {
+        Self { path: root.into(), inode: Inode::of(root), marker: None }
+    }
+
     pub fn path(&self) -> &Path {
         Path::new(&self.path)
     }
 
-    /// Whether this host has the very directory that home has. Ask while the [`Marker`] lives.
+    /// Whether only a [`Marker`] can tell this host if it has home's directory. Ranks might list that.
+    pub fn needs_marker(&self, in_home_domain: bool) -> bool {
+        self.recognise(in_home_domain).is_none()
+    }
+
+    /// Whether this host has the very directory that home has. Ask while the [`Marker`] lives, if it needs one.
     pub fn is_here(&self, in_home_domain: bool) -> bool {
-        match &self.sign {
-            Sign::Marker(file) => Path::new(file).exists(),
-            Sign::Inode(homes) => {
-                let both = Inode::of(self.path()).zip(homes.as_ref());
-                in_home_domain && both.is_some_and(|(own, homes)| own.is(homes))
-            }
+        let by_marker = self.marker.as_ref().map(|file| Path::new(file).exists());
+        by_marker.or_else(|| self.recognise(in_home_domain)).unwrap_or_else(|| {
+            let both = Inode::of(self.path()).zip(self.inode.as_ref());
+            in_home_domain && both.is_some_and(|(own, homes)| own.is(homes))
+        })
+    }
+
+    /// The answer, where it is certain without a marker.
+    fn recognise(&self, in_home_domain: bool) -> Option<bool> {
+        // The dot makes this fail too for a directory that may not be entered.
+        if !self.path().join(".").exists() {
+            return Some(false);
+        }
+        let (own, homes) = (Inode::of(self.path())?, self.inode.as_ref()?);
+        if own.number == homes.number {
+            (in_home_domain && own.disk == homes.disk).then_some(true)
+        } else {
+            (own.is_local() && (homes.is_local() || homes.is_remote())).then_some(false)
         }
     }
 }

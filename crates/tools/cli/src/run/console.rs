@@ -9,7 +9,7 @@ use causeway_agent::console::{
     CONTEXT_SERVICE, Context, FromConsole, OPEN_FILES_SERVICE, OpenFiles, PIDS_SERVICE,
     REPLACED_SERVICE, TARGETS_SERVICE, TERMINAL_SERVICE, ToConsole,
 };
-use causeway_files::{LEASE_SERVICE, Marker, SESSION_SERVICE, Server};
+use causeway_files::{LEASE_SERVICE, Marker, SESSION_SERVICE, Server, Share};
 use causeway_membership::Job;
 use causeway_membership_driver::Client;
 use causeway_mesh::{Mesh, Stream};
@@ -174,8 +174,14 @@ impl Console {
     }
 
     async fn serve_context(self: Arc<Self>, stream: Stream) -> io::Result<()> {
-        let marker = self.marker();
         let (mut reader, mut writer) = stream.messages::<(), _>();
+        let shares = self.files.roots().map(|root| Share::unmarked(root)).collect();
+        writer.send(&Context { shares, ..self.context.clone() }).await?;
+        reader.expect().await?;
+        if reader.receive().await?.is_none() {
+            return Ok(());
+        }
+        let marker = self.marker();
         writer.send(&Context { shares: marker.shares.clone(), ..self.context.clone() }).await?;
         while reader.receive().await?.is_some() {}
         Ok(())
