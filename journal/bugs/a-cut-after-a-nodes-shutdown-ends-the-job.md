@@ -1,6 +1,6 @@
 # A cut just after a node's shutdown ends the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-cut-after-a-nodes-shutdown-ends-the-job`
 - Rank: 2 (model-labelled)
 - Kind: the main job ends, though it has a safe snapshot

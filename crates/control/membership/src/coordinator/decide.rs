@@ -108,6 +108,8 @@ impl Coordinator {
         if !self.domains.is_live(DomainId::HOME, now) {
             timers.console_heard = now;
         }
+        // No node can be found lost during a cut.
+        timers.terminated.take_if(|_| cut.is_some());
         // A spawn's error ends most programs, so it waits a cut out, as a send does.
         if let Some(attempt) = &mut timers.attempt
             && cut.is_some()
