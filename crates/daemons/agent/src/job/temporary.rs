@@ -266,7 +266,8 @@ impl LocalJob {
     pub fn discard_temporary_journal(&self) {
         let _ = std::fs::remove_file(self.agent_plan().origin);
         let is_over = self.replica.borrow().as_ref().is_some_and(|job| job.ending().is_some());
-        if let Some(setting) = self.setting.get().filter(|_| is_over) {
+        // A rollback may take a finished job back.
+        if let Some(setting) = self.setting.get().filter(|_| is_over && !self.abandoned.get()) {
             let journal = Journal::new(self.temporary_directories(setting));
             spawn_blocking(move || journal.discard());
         }
