@@ -18,4 +18,4 @@ It showed in 3 of 3 runs, and the control is right. **It is a regression:** on t
 - Fix: The keeper takes such a `chown` of one of the node's own files, remembers the group by the file's numbers and time of birth, and shows it in `stat`. It asks home whether the user is in that group, and gives `EPERM` if not.
 - Cost: A round trip for each group that a rank so names, and 20 ms once. From then on each of its `stat` calls wakes its keeper. So does an `fstat` of any rank with mounts whose keeper must see its every `stat` by path.
 - Not kept: Ignoring a `chown` that names the rank's own group. `cp -p` of a file that really has it makes the same call, and its copy would be open to the project. An extended attribute, which `cp -a` and `mv` would copy home.
-- Left: [Only that keeper knows](a-temporary-files-group-is-lost-in-a-move.md). A file system without times of birth refuses the `chown` as before.
+- Left: Only that keeper knows, and [those of the rank after a move](a-temporary-files-group-is-lost-in-a-move.md). A file system without times of birth refuses the `chown` as before.

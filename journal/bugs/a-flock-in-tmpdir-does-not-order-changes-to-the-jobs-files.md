@@ -1,6 +1,6 @@
 # A flock in $TMPDIR does not order parted ranks' changes to the job's files
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-flock-in-tmpdir-does-not-order-changes-to-the-jobs-files`
 - Rank: 2 (model-labelled)
 - Kind: lost data
@@ -11,6 +11,9 @@
 - Regression: no. Before, both held the lock at once.
 - Found by: a fixer (a model), whose first test of that lock counted so
 
-## Why it is open
+## The fix
 
-No fix was tried. To try next: treat the answer about a lock as a message. The node that gives it would first wait for its writes, and the one that gets it would check its cache.
+- Fix: An answer that lets a lock be taken counts as a message. The node that gives it first waits until its changes are home, and the one that gets it doubts its cache once the lock is taken.
+- Not kept: Doubting at each such answer. Waiters on the holder's own node get one every 20 ms, and `parted_ranks_take_turns_by_a_lock_on_a_temporary_name` timed out.
+- Cost: Such a lock may wait a round trip more, and the node's next use of a job's file takes one.
+- Left: (read) stores to a shared mapping that stays mapped are not written back by such a lock.

@@ -8,7 +8,7 @@
 - Promise: docs/moving.md ("all ranks there are checked against what they would have found had nobody moved")
 - Shows: the second rank changes the file. The first opens it again, and reads the old bytes, with status 0.
 - Cause: (read) an open for writing passes if the other's copy has the same version, since Fortran opens its inputs so. Each rank is then the writer of its copy, and a writer does not ask.
-- Regression: no.
+- Regression: no. On 3256a696 the script also reads the old bytes, with status 0.
 - Found by: a fixer (a model)
 
 ## Why it is open

@@ -45,6 +45,8 @@ pub enum Request {
     Compare(Box<Comparison>),
     /// The answer is that of [`Journal::excerpt`].
     Read(Box<Reading>),
+    /// The rank has taken a lock that another node may have held. The answer is `()`.
+    DoubtFiles,
 }
 
 /// Asks what a rank's origin, and the nodes of its kin, have under a name.

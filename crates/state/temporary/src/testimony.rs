@@ -106,6 +106,11 @@ impl Report {
     pub fn is_claimed(&self) -> bool {
         !self.claimants.is_empty()
     }
+
+    /// Whether it lets the asker take a lock. It then orders changes to the job's files, as a message does.
+    pub fn yields_lock(&self, topic: &Topic) -> bool {
+        matches!(topic.interest, Some(Interest::Lock(wanted)) if !wanted.excludes(self.hold))
+    }
 }
 
 impl Found {

@@ -66,6 +66,7 @@ pub async fn keeper(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> 
         Request::Lives(member) => codec::frame(&job.lives_anywhere(member).await),
         Request::Compare(comparison) => codec::frame(&job.compare(*comparison).await),
         Request::Read(reading) => codec::frame(&job.read_excerpt(*reading).await),
+        Request::DoubtFiles => codec::frame(&job.doubt_input()),
         Request::AccessList(message, instances) => {
             let directories = job.temporary_directories(job.setting().await?);
             let journal = Journal::new(directories).beside(pid, instances);
@@ -83,7 +84,12 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
     let job = agent.find(id);
     let answer = match question {
         Question::Name(question) => {
-            codec::encode(&report(&agent, job, NodeId(peer), *question).await?)
+            let topic = question.topic.clone();
+            let (report, is_leased) = report(&agent, job.clone(), NodeId(peer), *question).await?;
+            if let Some(job) = job.filter(|_| report.yields_lock(&topic)) {
+                ensure!(job.changes_so_far().settled().await, "this node's changes are not home");
+            }
+            codec::encode(&(report, is_leased))
         }
         Question::Remove(removal, seated) => {
             let journal = journal_for(job, NodeId(peer), &removal.origin.sites).await?;

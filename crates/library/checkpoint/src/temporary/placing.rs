@@ -151,6 +151,12 @@ pub fn place(
         let is_outdated =
             found.st_mode & 0o777 != mode.bits() & 0o777 || !original.attributes.is_empty();
         let is_own = is_users(path.bytes()) == Some(true) && may_replace();
+        // In a cloud, a file from an earlier stay has lost its group with the keeper of that time.
+        let has_lost_group =
+            found.st_gid != status.st_gid && found.st_gid == rustix::process::getegid().as_raw();
+        if has_lost_group && is_own {
+            give_group(&path, status);
+        }
         return if is_outdated && is_own { describe(&path, original, mode) } else { Ok(()) };
     } else if found.is_some() && !may_replace() {
         return Err(Errno(libc::EEXIST).into());
@@ -188,11 +194,16 @@ fn is_alike(path: &PathText, found: &Stat, original: &Original) -> bool {
         }
 }
 
-/// Gives a file all but its content. The target may not know its group.
+/// The target may not know the group.
+fn give_group(path: &PathText, original: &Stat) {
+    let group = Some(fs::Gid::from_raw(original.st_gid));
+    let _ = fs::chownat(fs::CWD, path.as_c_str(), None, group, AtFlags::SYMLINK_NOFOLLOW);
+}
+
+/// Gives a file all but its content.
 fn describe(path: &PathText, original: &Original, mode: Mode) -> Result<(), Obstacle> {
+    give_group(path, original.status);
     let (path, status) = (path.as_c_str(), original.status);
-    let group = Some(fs::Gid::from_raw(status.st_gid));
-    let _ = fs::chownat(fs::CWD, path, None, group, AtFlags::SYMLINK_NOFOLLOW);
     if !kind(status).is_symlink() {
         // Nobody whom its access list shuts out may open it meanwhile.
         fs::chmod(path, mode & Mode::RWXU | Mode::WUSR)?;

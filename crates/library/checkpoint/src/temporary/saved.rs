@@ -47,6 +47,13 @@ impl Name {
     fn is_written(&self) -> bool {
         self.entry <= Entry::Written
     }
+
+    /// Only the keeper can show a group that the process's user namespace lacks.
+    fn take_group(&mut self, watched: rustix::io::Result<Stat>) {
+        if let Ok(watched) = watched {
+            self.status.st_gid = watched.st_gid;
+        }
+    }
 }
 
 /// The temporary files that exist, in the order of their paths. Nothing here uses the heap.
@@ -358,7 +365,11 @@ impl TemporaryFiles {
                 Err(_) if name.entry == Entry::Offered => name.is_carried = false,
                 attributes => name.attributes = attributes?,
             }
-            if kind(&name.status).is_file() || kind(&name.status).is_symlink() {
+            let mut marked = PathText::from_bytes(super::FOR_IMAGE);
+            marked.push(path.bytes());
+            if kind(&name.status).is_dir() && name.is_written() {
+                name.take_group(fs::lstat(marked.as_c_str()));
+            } else if kind(&name.status).is_file() || kind(&name.status).is_symlink() {
                 name.content = self.bytes.grow(name.status.st_size as usize)?;
                 let content = &mut self.bytes[name.content.clone()];
                 let read = if kind(&name.status).is_symlink() {
@@ -366,10 +377,11 @@ impl TemporaryFiles {
                         .map_err(Into::into)
                 } else {
                     let how = OFlags::RDONLY | OFlags::CLOEXEC;
-                    let mut marked = PathText::from_bytes(super::FOR_IMAGE);
-                    marked.push(path.bytes());
                     let file = fs::open(marked.as_c_str(), how, Mode::empty()).map_err(Into::into);
-                    file.and_then(|file| sparse::read(file.as_fd(), content))
+                    file.and_then(|file| {
+                        name.take_group(fs::fstat(&file));
+                        sparse::read(file.as_fd(), content)
+                    })
                 };
                 // An offered file may be another process's, and may just have gone.
                 if name.entry == Entry::Offered && read != Ok(name.content.len()) {

@@ -14,7 +14,7 @@ use rustix::io::Errno;
 
 use super::Guard;
 use super::claims::RETRY_DELAY;
-use crate::agent::Inquiry;
+use crate::agent::{Inquiry, Request};
 use crate::holders::Hold;
 use crate::marks::Mark;
 use crate::testimony::Interest;
@@ -55,6 +55,7 @@ impl Guard {
             if Hold::Shared.excludes(testimony.hold()) {
                 return file.unlock().and(Err(Errno::WOULDBLOCK.into()));
             } else if testimony.claimants().all(|it| it == self.plan.member) {
+                self.after_lock(&testimony);
                 return Ok(());
             }
             std::thread::sleep(RETRY_DELAY);
@@ -66,9 +67,18 @@ impl Guard {
         let _alone = CLAIMING.lock();
         let ask = |this: &Self| this.ask_about_locks(name, Hold::Exclusive);
         match self.claim(name, false, ask, |_, testimony| testimony.hold().is_some()) {
-            (Some(_claim), _) => self.lock_here(file, name, Hold::Exclusive),
+            (Some(_claim), testimony) => {
+                self.lock_here(file, name, Hold::Exclusive).map(|()| self.after_lock(&testimony))
+            }
             // The kernel too gives up a shared lock that it cannot convert, or two would wait for each other.
             _ => file.unlock().and(Err(Errno::WOULDBLOCK.into())),
+        }
+    }
+
+    /// The last holder may have changed the job's files from another node.
+    fn after_lock(&self, testimony: &Testimony) {
+        if !testimony.reports.is_empty() {
+            self.plan.agent.ask(&Request::DoubtFiles)
         }
     }
 
