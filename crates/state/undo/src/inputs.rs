@@ -147,8 +147,16 @@ pub struct Changes {
     /// What stops a replay, in words.
     pub causes: BTreeSet<String>,
     /// Open files that a feed has added to.
-    pub grown: BTreeSet<PathBuf>,
+    grown: BTreeSet<PathBuf>,
     pub series: Vec<Series>,
+}
+
+impl Changes {
+    /// What a replay would find sooner than the job did, in words.
+    pub fn additions(&self) -> impl Iterator<Item = String> {
+        let growth = |name: &PathBuf| format!("another process has added to {}", name.display());
+        self.grown.iter().map(growth).chain(self.series.iter().map(Series::describe))
+    }
 }
 
 /// Inputs that the job has changed itself are left out, since the rollback takes them back or finds a clash.

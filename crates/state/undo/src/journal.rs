@@ -156,13 +156,12 @@ impl Journal {
             && !rollbacks.iter().any(|rollback| rollback.past.is_disturbed)
             && let Some(store) = self.stores.first()
         {
-            let inputs::Changes { causes, grown, series } = inputs::changes(&rollbacks)?;
-            causes.into_iter().try_for_each(|cause| Err(io::Error::other(cause)))?;
-            let growth =
-                |name: &PathBuf| format!("another process has added to {}", name.display());
-            let early = grown.iter().map(growth).chain(series.iter().map(|it| it.describe()));
-            warnings.extend(early.map(|text| format!("{text}; the replay finds that sooner")));
-            Course::expect(store, timeline, series)?;
+            let mut changes = inputs::changes(&rollbacks)?;
+            changes.causes.pop_first().map_or(Ok(()), |cause| Err(io::Error::other(cause)))?;
+            warnings.extend(
+                changes.additions().map(|text| format!("{text}; the replay finds that sooner")),
+            );
+            Course::expect(store, timeline, changes.series)?;
         }
         for rollback in rollbacks {
             if !doubts.is_empty() {
@@ -209,11 +208,11 @@ impl Journal {
             let (rollbacks, mut found) =
                 (surveys.collect::<io::Result<Vec<_>>>()?, BTreeSet::new());
             let pasts = Vec::from_iter(rollbacks.iter().map(|rollback| &rollback.past));
-            let inputs::Changes { causes, series, .. } = inputs::changes(&rollbacks)?;
-            found.extend(causes.into_iter().map(lasting));
+            let changes = inputs::changes(&rollbacks)?;
             found.extend(
-                series.iter().map(|it| Obstacle { is_certain: false, ..lasting(it.describe()) }),
+                changes.additions().map(|it| Obstacle { is_certain: false, ..lasting(it) }),
             );
+            found.extend(changes.causes.into_iter().map(lasting));
             for rollback in &rollbacks {
                 let certain = rollback.clashes()?.into_iter().filter(|clash| clash.is_certain);
                 found.extend(

@@ -15,7 +15,7 @@ use crate::disk::{self, in_parallel};
 use crate::inputs::Stamp;
 use crate::interval::Interval;
 use crate::past::Past;
-use crate::samples::Sample;
+use crate::samples::{LARGE_BYTES_MAX, Sample};
 
 /// In the snapshot's interval. Each has a list from each node.
 const NAMED: &str = "open";
@@ -52,7 +52,10 @@ pub fn note(
     };
     let stamps = all.into_iter().filter_map(find).map(|(path, it)| (path, Stamp::of(&it)));
     append(interval, STAMPS, stamps.collect())?;
-    let samples = readable.into_iter().filter_map(find).map(|(path, it)| (path, Sample::of(&it)));
+    let mut readable = Vec::from_iter(readable.into_iter().filter_map(find));
+    readable.sort_by_key(|(_, file)| file.stat.stx_size);
+    let mut allowance = LARGE_BYTES_MAX;
+    let samples = readable.into_iter().map(|(path, it)| (path, Sample::of(&it, &mut allowance)));
     append(interval, READABLE, samples.collect())
 }
 

@@ -10,9 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::identity::hash;
 use crate::inputs::{HASHED_BYTES_MAX, Stamp};
 
-/// A large file is read in so many places, from its start to its end.
-const PIECES: u64 = 16;
-const PIECE_BYTES: u64 = 4096;
+/// How much of one node's large files is hashed at a snapshot. Any change to the rest may have touched old bytes.
+pub const LARGE_BYTES_MAX: u64 = 64 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Sample {
@@ -28,8 +27,13 @@ pub enum Change {
 }
 
 impl Sample {
-    pub fn of(file: &Found) -> Self {
-        Self { stamp: Stamp::of(file), hash: hash_below(&file.path, file.stat.stx_size) }
+    /// A large file is hashed only if it fits the `allowance`, which it then uses up in part.
+    pub fn of(file: &Found, allowance: &mut u64) -> Self {
+        let stamp = Stamp::of(file);
+        let cost = if stamp.size > HASHED_BYTES_MAX { stamp.size } else { 0 };
+        let Some(left) = allowance.checked_sub(cost) else { return Self { stamp, hash: None } };
+        *allowance = left;
+        Self { stamp, hash: hash_below(&file.path, stamp.size) }
     }
 
     /// Nothing, if it is another file.
@@ -39,20 +43,20 @@ impl Sample {
             || self.hash.is_some() && self.hash == hash_below(&file.path, then.size);
         (now.inode == then.inode).then(|| match now.size > then.size {
             true if has_old_bytes() => Change::Growth,
-            false if now == then || then.size <= HASHED_BYTES_MAX && has_old_bytes() => {
-                Change::None
-            }
+            false if now == then || has_old_bytes() => Change::None,
             _ => Change::Other,
         })
     }
 }
 
 fn hash_below(path: &Path, size: u64) -> Option<u128> {
-    let (count, length) = if size <= HASHED_BYTES_MAX { (1, size) } else { (PIECES, PIECE_BYTES) };
-    let (file, mut bytes) = (File::open(path).ok()?, vec![0; (count * length) as usize]);
-    for (index, piece) in (0..).zip(bytes.chunks_mut(length.max(1) as usize)) {
-        let offset = u128::from(size - length) * index / u128::from(PIECES - 1);
-        file.read_exact_at(piece, offset as u64).ok()?;
+    let mut bytes = vec![0; size as usize];
+    File::open(path).ok()?.read_exact_at(&mut bytes, 0).ok()?;
+    // An append to a classic NetCDF file also raises the count of records in its header.
+    match &mut bytes[..] {
+        [b'C', b'D', b'F', 1 | 2, rest @ ..] if rest.len() >= 4 => rest[..4].fill(0),
+        [b'C', b'D', b'F', 5, rest @ ..] if rest.len() >= 8 => rest[..8].fill(0),
+        _ => {}
     }
     Some(hash(&bytes))
 }

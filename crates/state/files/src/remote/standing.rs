@@ -90,7 +90,9 @@ impl Volume {
             Some(StandingOpen { handle, since, job_version, blob: None, openers, records });
         state.standing.insert(number, handle);
         state.files.insert(handle, OpenFile::default());
-        let (volume, request) = (self.clone(), Request::Open { target, handle, flags: 0 });
+        // Home opens it for reading all the same, but does not note it as a rank's input.
+        let flags = libc::O_PATH as u32;
+        let (volume, request) = (self.clone(), Request::Open { target, handle, flags });
         let request = request.anchored(anchor);
         self.session.call(request, move |outcome| volume.lease_standing(number, handle, outcome));
     }

@@ -28,6 +28,9 @@ const REVIEW_DELAY_MAX: Duration = Duration::from_secs(1);
 /// Reviews take at most one part in this many of the time.
 const PERIOD_PER_REVIEW: u32 = 100;
 
+/// Past this many claims, one for the whole file stands for each further record lock that is asked for.
+const EXACT_CLAIMS_MAX: usize = 64;
+
 /// What to tell the user of a call that asks for a lock.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Snag {
@@ -67,6 +70,14 @@ struct State {
 }
 
 impl State {
+    fn cover(&self, lock: &FileLock) -> FileLock {
+        let mut cover = lock.clone();
+        if self.records.len() >= EXACT_CLAIMS_MAX && !self.records.contains_key(lock) {
+            cover.kind.records = cover.kind.records.map(|_| 0..=i64::MAX as u64);
+        }
+        cover
+    }
+
     fn asked(&mut self) -> HashSet<FileLock> {
         // A thread that has closed the descriptor is past its call, even if it has made no other.
         self.open.retain(|_, (lock, descriptor)| {
@@ -96,9 +107,10 @@ impl Claims {
             Snag::Unrecorded(format!("its lock on {name} could not be recorded: {error}"))
         };
         let mut state = self.0.state();
-        state.open.insert(caller, (lock.clone(), file.path.clone()));
-        let claimed = self.0.claim(&mut state, &lock);
-        if state.records.contains_key(&lock) && state.fresh.insert(lock.clone()) {
+        let cover = state.cover(&lock);
+        state.open.insert(caller, (cover.clone(), file.path.clone()));
+        let claimed = self.0.claim(&mut state, &cover);
+        if state.records.contains_key(&cover) && state.fresh.insert(cover) {
             self.wake_reviewer(&mut state);
         }
         drop(state);

@@ -103,7 +103,10 @@ fn a_file_that_was_readable_at_the_snapshot_counts_if_another_process_changes_it
         job.journal.note_open(job.timeline, SnapshotId(1), [].into(), day(), day()).unwrap();
         job.run(script);
         job.outside(change);
-        assert_eq!(job.journal.obstacles(SnapshotId(1)).len(), stops.into(), "{script}; {change}");
+        let found =
+            Vec::from_iter(job.journal.obstacles(SnapshotId(1)).iter().map(|it| it.is_certain));
+        let expected = Vec::from_iter((stops || change.contains(">>")).then_some(stops));
+        assert_eq!(found, expected, "{script}; {change}");
         assert_eq!(job.roll_back(1).is_err_and(|it| it.contains("/day has been changed")), stops);
     }
 }
@@ -137,6 +140,7 @@ fn a_file_that_came_after_a_listing_counts_if_the_job_has_read_it() {
 fn a_large_open_file_may_only_grow() {
     let cases = [
         ("seq 9 >> large", false),
+        ("echo x | dd of=large bs=1 seek=9000 conv=notrunc; seq 9 >> large", true),
         ("seq 2 500000 > large", true),
         ("echo x | dd of=large bs=1 seek=9000 conv=notrunc", true),
     ];

@@ -1,0 +1,15 @@
+# A read that a passing flag caused fails a right replay
+
+- Status: open
+- Test: `tests/bugs/rollback/a-read-that-a-passing-flag-caused-fails-a-right-replay`
+- Rank: 2 (model-labelled)
+- Kind: false failure
+- Takes: a flag file that makes a rank read a file beside its forcing and is then removed, a new forcing file, and a node lost before the next snapshot
+- Promise: R1
+- Shows: status 1 with right results, since the replay has not read that file
+- Regression: yes, from 89c3f05e
+- Found by: the review tester of locks, feeds and scratch (a model)
+
+## So far
+
+The replay reads the newcomer and not the earlier file, just as [one that takes the newest](replay-silently-takes-the-newest-forcing-for-an-earlier-step.md) does. Telling them apart by the files' names is a guess. Without the check that one is silently wrong, which is worse.

@@ -1,0 +1,15 @@
+# A replay silently reads new forcing through a shared mapping
+
+- Status: open
+- Test: `tests/bugs/rollback/replay-silently-reads-new-forcing-through-a-shared-mapping`
+- Rank: 2 (model-labelled)
+- Kind: wrong answer, status 0
+- Takes: forcing that a rank has mapped with `MAP_SHARED`, a change to it in place, and a node lost before the next snapshot
+- Promise: R1
+- Shows: `friday friday` for `monday friday`
+- Regression: from 30e20df2, which stopped the rollback. The code before that had no check
+- Found by: the fixer of a replay's inputs (a model)
+
+## So far
+
+Stopping the rollback was built, and ended [a job that is steered through such a mapping](rollback-cuts-a-shared-mapping-off-from-its-file.md). The two make the same calls. A new snapshot after the change would cut the window to seconds, and is not built.
