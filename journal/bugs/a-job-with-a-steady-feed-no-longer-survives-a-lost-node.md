@@ -36,7 +36,7 @@ Other tests: `a_large_open_file_may_only_grow` and `a_replay_departs_if_it_takes
 ## Costs
 
 - The console reads up to 1 MiB of each readable file at each snapshot, while the ranks run.
-- A model that takes the newest file is failed late, where it was stopped at the rollback. If that is at its end, `run` exits with 1, but the registrars' record says that the ranks succeeded.
+- A model that takes the newest file is failed late, where it was stopped at the rollback.
 - A job whose replay is being checked goes on recording at home, though it may have no more snapshots.
-- A large file that has grown, and has also been edited between the pieces, passes with only the warning. A feed that rewrites a header as it appends, as netCDF does, still stops a rollback.
+- The pieces missed edits, and [whole hashes have replaced them](replay-silently-reads-a-corrected-record-of-a-large-file-that-also-grew.md). Growth now brings a snapshot.
 - Each file that arrives still brings a warning and a snapshot.

@@ -109,6 +109,8 @@ impl Job {
         let phase = self.attempt.as_ref().map(|attempt| attempt.phase);
         let running = self.life == Life::Running;
         match (event, phase) {
+            // A console can judge a replay only after its end.
+            (Event::Fail(reason), _) => self.fault = Some(reason.clone()),
             _ if self.is_closed() => return Err(Misfit::Ending),
             (Event::Begin { token, resize, spawn, nodes }, _) => {
                 self.begin(*token, resize, spawn, nodes)?;
@@ -154,7 +156,6 @@ impl Job {
             (Event::Console(id, site), _) => self.console = Some(Arc::new((*id, site.clone()))),
             (Event::Standbys(nodes), _) => self.standbys.clone_from(nodes),
             (Event::PruneHosts, None) => self.prune_hosts(),
-            (Event::Fail(reason), _) => self.fault = Some(reason.clone()),
             (Event::SetSends(mode), _) => Arc::make_mut(&mut self.spec).settings.sends = *mode,
             (Event::Protect(event), _) => self.protect(event)?,
             (Event::Signal(token, signal), _) => self.signals.push((*token, *signal)),

@@ -142,6 +142,12 @@ impl Registry {
             }
             Record::Create(creation) => self.create(creation, None)?,
             Record::CreateDetached(creation, site) => self.create(creation, Some(site))?,
+            Record::Append { job, version, event, .. } if !self.live.contains_key(job) => {
+                let ended =
+                    self.ended.iter_mut().find(|it| (it.id(), it.version()) == (*job, *version))?;
+                Arc::make_mut(ended).apply(event).ok()?;
+                return None;
+            }
             Record::Append { job, version, event, time } => {
                 let before = self.live.get(job).filter(|job| job.version() == *version)?.clone();
                 let mut job = Job::clone(&before);

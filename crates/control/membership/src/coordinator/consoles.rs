@@ -40,9 +40,7 @@ impl Coordinator {
                 let is_due = job.timeline() <= *timeline && !job.is_doomed();
                 if is_due { Some(self.leave_timeline(job, cause)?) } else { None }
             }
-            ConsoleRequest::Fail(reason) => {
-                (job.fault.is_none() && !job.is_closed()).then(|| Event::Fail(clip(reason)))
-            }
+            ConsoleRequest::Fail(reason) => job.fault.is_none().then(|| Event::Fail(clip(reason))),
             ConsoleRequest::GiveUp(reason) => (held.command == job.console() && !job.is_doomed())
                 .then(|| Event::Protect(Protect::GiveUp(clip(reason)))),
             ConsoleRequest::Pids(pids) => return Some(self.exchange_pids(job.id(), pids)),

@@ -8,7 +8,6 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
 use super::Protector;
-use crate::run::transcript::Entry;
 
 /// How far one rank of a replay may be ahead of another that had read first.
 const LEAD_MAX: Duration = Duration::from_secs(2 * 3600);
@@ -33,7 +32,7 @@ impl Protector {
         match self.departure(job, Duration::ZERO) {
             Ok(None) => {}
             Ok(Some(cause)) => {
-                self.book.enter(Entry::FilesFailed);
+                self.book.fail_files(cause.clone());
                 self.book.say(format!("job {} failed: {cause}", job.spec().name));
             }
             Err(error) => {
