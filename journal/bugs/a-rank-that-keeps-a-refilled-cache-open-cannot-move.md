@@ -1,6 +1,6 @@
 # A rank cannot move while it has a temporary file open that it renamed onto a former neighbour's equal one
 
-- Status: fixed
+- Status: open
 - Test: `tests/bugs/moves/a-rank-that-keeps-a-refilled-cache-open-cannot-move`
 - Rank: 3 (model-labelled)
 - Kind: broken promise
@@ -10,10 +10,12 @@
 - Cause: no image holds [a replica](parted-neighbours-that-fill-one-cache-with-equal-bytes-stop-the-job.md). Before there were replicas, the rename stopped the job.
 - Found by: a fixer (a model), who tried its own change
 
-## The fix
+## A fix that was undone
 
 An open replica travels as its content, like a file that has lost its name. The descriptor could never have seen the writer's later changes anyway.
 
 To put it under its name on the target, the ledger would have to name its writer, or the rank would count as a second one.
 
 - Cost: each image holds the file while it is open.
+
+It gave [a wrong answer](an-open-replica-becomes-a-private-file-when-its-rank-comes-home.md), which is worse than this refusal.

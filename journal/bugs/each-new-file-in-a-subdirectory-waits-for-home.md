@@ -22,3 +22,5 @@ A change of names leaves an outline of the directory, which answers lookups for 
 
 The first guess was that the cycle paid for the shortcuts that were taken out on purpose, and the manual said so. Timing each habit of the example alone, with 8 ranks at 200 ms, showed all equal to 0.4.0
 but `--tile-files 4`: 45.8 s against 10.3 s. No test had seen it, as those that count round trips make their files at the top of the job's directory.
+
+With the fix, daily output is 14 to 15% of the cycle's burst. It had been 36%, and is 12 to 13% in 0.4.0.

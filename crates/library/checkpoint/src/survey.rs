@@ -148,9 +148,7 @@ impl Survey {
             // What may have been open for an instant is left to the list that the stopped process makes.
             let may_have_passed =
                 descriptor.only_marks_directory() || temporary.misses(path.bytes());
-            if temporary.is_replica(path.bytes()) {
-                self.bytes += descriptor.size().unwrap_or(0);
-            } else if !may_have_passed && !temporary.carries(path.bytes()) {
+            if !may_have_passed && !temporary.carries(path.bytes()) {
                 descriptor.add_to(&mut inventory, path, *lock)?;
             }
         }

@@ -10,6 +10,7 @@ use causeway_checkpoint::temporary::Deed;
 use serde::{Deserialize, Serialize};
 
 use crate::holders::open_plainly;
+use crate::journal::is_users;
 use crate::{Journal, Origin};
 
 const EXCERPT_BYTES_MAX: u64 = 4 << 20;
@@ -32,7 +33,7 @@ pub struct Excerpt {
 }
 
 impl Journal {
-    /// Like an input, a file stays on its node if it is private or `is_secret`. See [`Census::take`](crate::Census::take).
+    /// Like an input, a file stays on its node if it is private, another user's or `is_secret`. See [`Census::take`](crate::Census::take).
     pub fn excerpt(
         &self,
         reading: &Reading,
@@ -43,7 +44,7 @@ impl Journal {
         let here = self.reach(path);
         here.symlink_metadata().ok().filter(|it| it.is_file() && it.mode() & 0o044 != 0)?;
         let mut file = open_plainly(&here)?;
-        let status = file.metadata().ok()?;
+        let status = file.metadata().ok().filter(is_users)?;
         self.author(path, &status)
             .filter(|it| {
                 it.member == reading.writer && matches!(it.deed, Deed::Made | Deed::Changed)

@@ -136,7 +136,6 @@ impl Descriptors {
                 ));
             }
             let lasting_inode = lasting_inode(number, descriptor.inode.1);
-            let kind = if temporary.is_replica(path.bytes()) { Kind::Deleted } else { kind };
             let mut recipe = this.recipe(descriptor, kind, &path, &all[..at])?;
             if let Recipe::Named { is_unique, opens_late, spare, .. } = &mut recipe {
                 if temporary.carries(path.bytes()) {

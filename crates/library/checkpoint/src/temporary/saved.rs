@@ -254,11 +254,6 @@ impl TemporaryFiles {
         self.find(path).is_some_and(|name| name.is_carried && name.entry != Entry::Offered)
     }
 
-    /// Whether the file stands for one that another rank has written. Its name does not follow the process.
-    pub fn is_replica(&self, path: &[u8]) -> bool {
-        self.find(path).is_some_and(|name| name.is_replica)
-    }
-
     /// Whether a path is temporary, and not in this list. A running process may just have renamed or removed it.
     pub fn misses(&self, path: &[u8]) -> bool {
         roots::contain(path) && self.find(path).is_none()

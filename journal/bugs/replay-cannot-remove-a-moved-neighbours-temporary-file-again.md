@@ -1,0 +1,14 @@
+# A replay cannot remove a moved neighbour's temporary file again
+
+- Status: open
+- Test: `tests/bugs/rollback/replay-cannot-remove-a-moved-neighbours-temporary-file-again`
+- Rank: 2 (model-labelled)
+- Kind: a silent wrong answer
+- Takes: home nodes that share `$TMPDIR`, a move, one rank that removes another's file, and a lost node
+- Promise: a rollback does not change the result; `unlink` removes a parted rank's file there as well (docs/moving.md)
+- Shows: rank 1 writes a file and moves to a cloud. After a snapshot rank 0 runs `rm -f` on it, and a third node is lost. After the replay the file is gone for rank 0 and still there for rank 1, with status 0. A plain `rm` or `rm -r` fails with ENOENT in the replay, while `ls` shows the name. It is right if both began on one node, or if the rollback brings rank 1 home.
+- Repeats: 2 of 2, and in two other forms; the control passes
+- The tester's cause: by reading. The record of the copy that the mover left on the shared disk is all that names it as a writer (`Journal::writers`). The first removal erases that. The rollback puts the cloud's copy back and posts no notice, so nobody asks that node.
+- The tester's idea for a fix: post a notice for the writer before such a record is erased, as `uses_twin` does, both in a keeper's own removal and in `remove_for`.
+- Regression: no, the last landed code gives the same answer
+- Found by: the review tester of dc1cbc21 and 03d27dbb (a model)
