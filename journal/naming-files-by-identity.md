@@ -46,7 +46,7 @@ When a number passes to a new file, the kernel is told so only if the old one is
 
 A model-based tester made 205,000 random calls from three domains, with directories swapped, through 140 moves and 55 cuts and lost relays. It found no mismatch. Both seeds of `tests/files/model.rs` fail without these changes.
 
-`tests/site/boot` has still not passed whole. Its latest runs used debug builds, on a host of 32 cores at a load of 40 to 180. No check failed, but none of them could end within its 30 minutes.
+`tests/site/boot` has still not passed whole. Its earlier runs used debug builds, on a host of 32 cores at a load of 40 to 180. No check failed, but none of them could end within its 30 minutes.
 
 | Part | Result |
 |---|---|
@@ -61,6 +61,21 @@ The emulated kernel reads the HPET for each look at the clock. `tsc=reliable` do
 
 On NFS the small files of `waits.c` waited 736 and 566 times, where a local disk needs under 40. At least 200 are opens without a hold, and in that slow machine answers outlive their second. By arithmetic MITgcm's 68 reopenings
 a day would cost 4 s at 60 ms there. Under a lease on the name's family they could go ahead by path, at the price of a failed job if an outsider takes the name. That was not built.
+
+### With a release build
+
+These ran three at a time, on 32 cores at a load of 10 to 200, mostly near 100. The package was built from 8cfe64e0. QEMU was Debian's 7.2, unpacked into a folder. Only the first is the test. The others were
+throwaway copies, made to see what lies behind its slow case. None reached its end.
+
+| Run | Result |
+|---|---|
+| Unchanged | The package, the units and six cases of MPI-IO on NFS 4.2 passed. It then spent 14 minutes in the first of four passes of the case with 280,000 writes, and was ended by hand after 19 of its 30. Beside it 5,000 such writes took 26 s, and over 4 minutes with a cloud rank, so one pass needs about 24 minutes or more |
+| Without that case's two shortest lengths of run | On 4.2, MPI-IO and the replaced file passed. **The rollback failed**: [two ranks missed a file that had come back](bugs/replay-on-nfs-misses-a-file-that-the-rollback-brought-back.md) |
+| The same, on NFS 3 only | MPI-IO, the replaced file, the rollback and the seven cases of order passed. The small files took over 10 minutes, with 743 waits. Three jobs warned that they were not still within 15 s for a snapshot. Ended by hand after 28 minutes, before the moves had passed |
+| The rollback alone | Passed once on 4.2, and once with `lookupcache=positive`. Ended by hand |
+| The rollback alone, with a debug build of 3256a696 | Passed once on 4.2. Ended by hand |
+
+So a release build did not bring the test within its limit: the time goes to synchronous writes in the emulated kernel. An idle host was not tried.
 
 ## Left
 
