@@ -10,7 +10,7 @@
 - Repeats: 2 of 2; the control passes
 - The tester's cause: an append also raises the count of records in bytes 4 to 7, so `Sample::change_to` gives `Other`. 89c3f05e thus misses the format that the user's forcing has
 - The tester's idea for a fix: leave that count out of the sample for files that begin with CDF. HDF5 will need more; not tried
-- Regression: yes: builds/before rolls back, with the right results
+- Regression: yes: 3256a696 rolls back, with the right results
 - Found by: the review tester of locks, feeds and scratch (a model)
 
 ## The fix

@@ -10,7 +10,7 @@
 - Repeats: 3 of 3; the control passes (1 of 1)
 - The tester's cause: `run` announces the rollback before `inputs::changed` looks, and its own streams count as another process (read, not proved). A rank that has only copied the log since the snapshot ends the same way, also in `before`
 - The tester's idea for a fix: leave the inodes of `run`'s standard output and error out of the inputs
-- Regression: yes: `before` is right (1 of 1)
+- Regression: yes: 3256a696 is right (1 of 1)
 - Found by: the clients tester (a model)
 
 The cause was as read. The files behind the console's standard output and error now count as written by the job. A fixer (a model) added the script's second job, which copies its log. There is no cost.

@@ -10,7 +10,7 @@
 - Repeats: 3 of 3 for each feed; the controls pass (1 of 1 each)
 - The tester's cause: `check_open` (30e20df2) takes an append for a change, and `is_newcomer` (78f61c88) every awaited file for one that comes too soon (read, not proved)
 - The tester's idea for a fix: let a rollback go on, with a warning, if an open file has only grown (hash its old bytes, or its head and tail), or if names have only been added. The replay is then a run that was slower than its feed. Or replay the listings in their order
-- Regression: yes: `before` is right (2 of 2 for each feed)
+- Regression: yes: 3256a696 is right (2 of 2 for each feed)
 - Found by: the clients tester (a model)
 
 ## The fix

@@ -10,7 +10,7 @@
 - Repeats: 3 of 3; the control passes (1 of 1)
 - The tester's cause: `sight` in `files/src/home/session/sighting.rs` notes every link that is looked up as read (read, not proved)
 - The tester's idea for a fix: have the mount send a deferred `ReadLink` when it answers from its cache, as it does for `Open`
-- Regression: no: `before` is wrong too (1 of 1)
+- Regression: no: 3256a696 is wrong too (1 of 1)
 - Found by: the clients tester (a model)
 
 The cause was as read. A mount can follow a link without asking only once it has the text. So a lookup now notes a link only if that session has read it before. It costs the console eight bytes for each such link.

@@ -10,7 +10,7 @@
 - Repeats: 3 of 3; the control passes (1 of 1)
 - The tester's cause: Python lists each changed directory of `sys.path` at an import, and `is_newcomer` (78f61c88) then holds for every new file below it (read, not proved)
 - The tester's idea for a fix: let the rollback go on and leave the newcomer out of the replay's first listings, or pass over a name that the job had asked for by name; at least pass over `__pycache__`
-- Regression: yes: `before` is right (1 of 1)
+- Regression: yes: 3256a696 is right (1 of 1)
 - Found by: the clients tester (a model)
 
 The cause was as read. A newcomer no longer stops a rollback: [the replay is checked instead](a-job-with-a-steady-feed-no-longer-survives-a-lost-node.md), and this one reads what the first course read.

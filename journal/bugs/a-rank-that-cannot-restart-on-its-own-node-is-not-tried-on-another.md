@@ -8,7 +8,7 @@
 - Promise: R1; docs/recovery.md ("the rank is tried on another"); docs/moving.md, Temporary files
 - Shows: three tries on east-0, then "no snapshot is left to go back to", though both home nodes are free
 - Repeats: 4 of 4; the control passes (1 of 1). With a third rank on east-2 it failed in 1 of 2, after five tries on east-0
-- Regression: no: `before` is wrong too (1 of 1)
+- Regression: no: 3256a696 is wrong too (1 of 1)
 - Found by: the clients tester (a model)
 
 ## The cause

@@ -10,7 +10,7 @@
 - Repeats: 2 of 2, and 4 of 4 in near variants; the control passes, and so does a pause of 6 s before the snapshot. Variants with only two or three files pass
 - The tester's cause: `Volume::keep_open` (remote/standing.rs) sends the mount's own `Request::Open` beside the lookup of a file that was lately opened. Home records a `Call::Read`, and `Course` demands it of the replay. Read from the code
 - The tester's idea for a fix: mark the mount's own opens, and do not record them as reads. Any other read that depends on time fails the job likewise: one that a passing flag file had caused did, 2 of 2
-- Regression: yes: builds/before exits with 0
+- Regression: yes: 3256a696 exits with 0
 - Found by: the review tester of locks, feeds and scratch (a model)
 
 ## The fix

@@ -10,7 +10,7 @@
 - Repeats: 2 of 2. The control is right in 1 of 1
 - The tester's cause: `LocalJob::awaits_shutdown` (agent/src/job/shutdown.rs) is true if *any* process has failed, so the agent ends 5 s after the signal under ranks that still run. An elastic job has no rollback to make up for it (read)
 - The tester's idea for a fix: in an elastic job, go only when no rank of the node still runs
-- Regression: yes, from dfbb96da. `before` is right
+- Regression: yes, from dfbb96da. 3256a696 is right
 - Found by: the review tester (a model)
 
 ## Fix

@@ -10,7 +10,7 @@
 - Repeats: C: 5 of 5; the control passes (2 of 2), as does stock MPICH (3 of 3). DOLFINx: 3 of 3 hung in a test of this alone, though two earlier runs finished; 0 of 5 on stock MPICH (one host); 0 of 4 with a preloaded barrier in that call
 - The tester's cause: `MPI_Dist_graph_create_adjacent` (`mpi-abi/src/topology.rs`) does not wait for the other ranks, so a fast rank begins the next round of NBX while a slow one still probes. The barrier shows this
 - The tester's idea for a fix: synchronise there, as MPICH does by agreeing on a context id; consider the same for the other calls that make communicators
-- Regression: no: `before` is wrong too (1 of 1)
+- Regression: no: 3256a696 is wrong too (1 of 1)
 - Found by: the clients tester (a model)
 
 ## Fix

@@ -10,7 +10,7 @@
 - Repeats: 2 of 2; it is a race. The control is right in 1 of 1
 - The tester's cause: `place` (cli/src/run/mod.rs) waits for the name, but `create` does not go back to waiting if another job took it meanwhile (read)
 - The tester's idea for a fix: on `name_taken` from `create`, wait and place again while `--wait` lasts
-- Regression: no. `before` does not wait for a name at all
+- Regression: no. 3256a696 does not wait for a name at all
 - Found by: the review tester (a model)
 
 ## Fix

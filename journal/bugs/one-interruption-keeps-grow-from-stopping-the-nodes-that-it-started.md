@@ -10,7 +10,7 @@
 - Repeats: 2 of 2. The control is right in 1 of 1
 - The tester's cause: the second `select!` in `conclude` (cli/src/resize.rs) yields to any signal, also the first. By reading, one that comes during `confirm_vacancies` cancels the stop before its command has run
 - The tester's idea for a fix: if `started_nodes` is not empty, cut the stop short only at the second interruption, and say so at the first
-- Regression: yes, from 0cd1d00c. `before` is right
+- Regression: yes, from 0cd1d00c. 3256a696 is right
 - Found by: the review tester (a model)
 
 ## Fix

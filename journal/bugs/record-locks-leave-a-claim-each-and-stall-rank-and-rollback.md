@@ -6,11 +6,11 @@
 - Kind: stalls of up to minutes; tens of thousands of inodes in the job's directory
 - Takes: a rank that locks and unlocks many different records of a file, in a job with a snapshot. The rank's stall takes no fault
 - Promise: R7, E17 (no time is promised for the rollback itself)
-- Shows: 20,000 released locks leave 7,830 to 19,648 claims, and the rollback takes 4.5 to 22.8 s instead of 0.2 s. In one run of 8 such batches there were 80,000 claims, each batch took 2 s (0.05 s in builds/before), one took 121 s, and the rollback 89 s. The disk was shared with other testers
+- Shows: 20,000 released locks leave 7,830 to 19,648 claims, and the rollback takes 4.5 to 22.8 s instead of 0.2 s. In one run of 8 such batches there were 80,000 claims, each batch took 2 s (0.05 s in 3256a696), one took 121 s, and the rollback 89 s. The disk was shared with other testers
 - Repeats: 3 of 3; the control passes
 - The tester's cause: since db948fdc a claim is keyed by its bytes, so each range makes a link on the shared disk. `review` removes them while it holds the mutex that each lock call needs, and then sleeps 100 times as long, so more pile up
 - The tester's idea for a fix: keep at most a few claims for a file, and widen them to their hull; remove records outside the mutex
-- Regression: yes: builds/before and builds/a roll back in 0.3 s
+- Regression: yes: 3256a696 and 0d7cfcdc roll back in 0.3 s
 - Found by: the review tester of locks, feeds and scratch (a model)
 
 ## The fix

@@ -10,7 +10,7 @@
 - Repeats: 3 of 3; the control passes (1 of 1)
 - The tester's cause: since the snapshot the old version was only given to `stat`, so the first version that the journal notes is the new one (read, not proved)
 - The tester's idea for a fix: call an input changed if the first version read is younger than the snapshot (ctime) and the name was there before, or note the stamp at a `stat` and compare it only if the file is read later
-- Regression: no: `before` is wrong too (1 of 1)
+- Regression: no: 3256a696 is wrong too (1 of 1)
 - Found by: the clients tester (a model)
 
 ## Why it is open

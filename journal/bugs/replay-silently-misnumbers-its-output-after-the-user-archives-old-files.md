@@ -10,7 +10,7 @@
 - Repeats: 3 of 3; the control passes (1 of 1)
 - The tester's cause: `listings.rs` (78f61c88) looks only for names that have come, and never for names that have gone (read, not proved)
 - The tester's idea for a fix: a listed name that another process has taken away should at least bring a new snapshot and a warning, as an archived log does; stopping the rollback would cost ordinary days
-- Regression: no: `before` is wrong too (1 of 1)
+- Regression: no: 3256a696 is wrong too (1 of 1)
 - Found by: the clients tester (a model)
 
 ## Why it is open

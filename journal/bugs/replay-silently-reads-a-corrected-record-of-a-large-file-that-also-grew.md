@@ -10,7 +10,7 @@
 - Repeats: 2 of 2, once with PAUSE=20; the control passes
 - The tester's cause: `Sample::change_to` calls it growth if 16 pieces of 4 KiB are equal (89c3f05e). Growth is no obstacle, so no new snapshot follows either
 - The tester's idea for a fix: ask for a new snapshot at growth, and call it growth only if all old bytes are known to be equal; or note the hashes of the blocks that ranks have read
-- Regression: from builds/a, which stops with the cause. builds/before is wrong too
+- Regression: from 0d7cfcdc, which stops with the cause. 3256a696 is wrong too
 - Found by: the review tester of locks, feeds and scratch (a model)
 
 ## The fix

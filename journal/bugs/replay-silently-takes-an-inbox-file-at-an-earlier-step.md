@@ -10,7 +10,7 @@
 - Repeats: 3 of 3; the control passes (1 of 1)
 - The tester's cause: `changed` drops inputs whose names are in `past.names`, and `is_newcomer` takes any such name for one that the job made (read, not proved)
 - The tester's idea for a fix: a name is the job's own only if its first record says that it was absent. One that the listing lacks and whose record is `Was::File` is a newcomer
-- Regression: no: `before` is wrong too (1 of 1)
+- Regression: no: 3256a696 is wrong too (1 of 1)
 - Found by: the clients tester (a model)
 
 ## So far

@@ -10,7 +10,7 @@
 - Repeats: 2 of 2, once with PAUSE=20; the control passes
 - The tester's cause: `Journal` leaves `grown` out of the obstacles (89c3f05e), so growth brings no new snapshot as a newcomer does, and the window is the whole period. Nothing checks this replay
 - The tester's idea for a fix: make growth an uncertain obstacle, like a series; compare the replay's output with what was undone
-- Regression: from builds/a, which stops with the cause. builds/before is wrong too
+- Regression: from 0d7cfcdc, which stops with the cause. 3256a696 is wrong too
 - Found by: the review tester of locks, feeds and scratch (a model)
 
 ## So far

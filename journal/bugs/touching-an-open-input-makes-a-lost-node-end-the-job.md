@@ -10,7 +10,7 @@
 - Repeats: 3 of 3; the control passes (1 of 1)
 - The tester's cause: `check_open` in `undo/src/inputs.rs` (30e20df2) compares stamps alone, where other inputs have a hash (read, not proved)
 - The tester's idea for a fix: keep a `Version` and not a `Stamp` in the `readable` list
-- Regression: yes: `before` is right (1 of 1)
+- Regression: yes: 3256a696 is right (1 of 1)
 - Found by: the clients tester (a model)
 
 The cause was as read. An open file of up to 1 MiB is now [known by its hash](a-job-with-a-steady-feed-no-longer-survives-a-lost-node.md). A larger one with a new time and its old size still stops a rollback, as any large input does, since an edit in place looks the same.
