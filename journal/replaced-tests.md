@@ -16,3 +16,12 @@ Gaps, none of which blocks the change:
 - In both lock scripts a silent wait ends as "could not try" (2), and should be "wrong" (1). A rollback that waits for an operator is a cost in availability.
 - The lossy script ignores steps that end in the fault's first 5 s, which is when two of the three remedies act. Its limit is 3 s, so it does not show C9's 0.5 s.
 - The refusal "lost its state directory" remains in `agent/src/job/mount.rs`, and no test looks for those words any more.
+
+## Scripts that began too soon
+
+These changes have had no second reading. No check, limit or fault is changed.
+
+| Script | Failure | Change |
+|---|---|---|
+| `a-rollback-waits-for-good-for-a-lock-that-the-job-never-had` | Its second job started before the restarted node had joined | The job waits for its nodes |
+| `grow-goes-back-onto-a-node-that-it-called-free` | Once, at a load over 100, `grow` found a rank with no profile. Rank 0 said "running" without knowing that the others had called `MPI_Init`. That cause is read, not proved | A barrier comes first |
