@@ -174,3 +174,8 @@ These runs followed, side by side at a load of 100 to 250. The random checkers a
 | Random file calls through lost nodes, against stock MPICH, seeds 1 to 39 | 3256a69 | 38 of 39. Seed 15 **differed** in a link count |
 | The same, with seeds from 1, 101, 151 and 201 | With that fix | 181 of 181, seed 15 too, with 233 rollbacks. Time ran out before 200 |
 | Random file calls against a model, with directory swaps, hard links and `flock` | 3256a69 for 580,541 steps, and then with the fixes | Clean: 1,083,408 steps in 279 jobs, with 2,560 moves and 150 faults. Those were dead agents, relays and registrars, and cuts and pauses of under 3 s. No node was lost |
+
+## A leaver's kill that may have come late
+
+`what_a_leaver_that_is_killed_after_the_commit_never_received_comes_back` failed in both of two whole suites that ran at once by mistake. It took 22 and 25 s in place of 7, and passed 6 of 6 otherwise.
+Its receive failed with another error than the death. The cut must come within a round trip of 400 ms, or the leaver's ledger gets out, and the test does not check that it did. That cause is read, not proved, and the test is unchanged.
