@@ -213,8 +213,9 @@ impl Manifest {
         view: &HashMap<OsString, Shown>,
     ) -> Result<Vec<Found>, Refusal> {
         let shown = |entry: &Entry| view.get(&entry.path).copied();
-        let is_unseen = |entry: &&Entry| {
-            !matches!(shown(entry), Some(Shown::Target { .. })) && !entry.is_shared()
+        let is_unseen = |entry: &&Entry| match shown(entry) {
+            Some(Shown::Target { .. } | Shown::Directory { serves_files: true }) => false,
+            _ => !entry.is_shared(),
         };
         if let Some(directory) = self.directory.as_ref().filter(is_unseen) {
             return Err(Refusal::new(format_args!(
@@ -227,8 +228,10 @@ impl Manifest {
             let is_there = match shown(entry) {
                 // Fortran opens its inputs for writing too.
                 Some(Shown::Target { output }) => !output || entry.usage != Usage::Writes,
-                Some(Shown::Code(_)) => entry.usage != Usage::Locks,
-                Some(Shown::Own | Shown::Nothing) => false,
+                Some(Shown::Code(_) | Shown::Directory { serves_files: true }) => {
+                    entry.usage != Usage::Locks
+                }
+                Some(Shown::Own | Shown::Nothing | Shown::Directory { .. }) => false,
                 None => entry.is_shared(),
             };
             if is_there {

@@ -201,7 +201,8 @@ impl Mover {
             .look_in_view(paths.filter(|path| !source.serves(path.as_ref())).cloned().collect())
             .await?;
         let unserved = |path: &std::ffi::OsString| {
-            !source.serves(Path::new(path)) && !matches!(view.get(path), Some(Shown::Target { .. }))
+            !source.serves(Path::new(path))
+                && !matches!(view.get(path), Some(Shown::Target { .. } | Shown::Directory { .. }))
         };
         files.open.retain(|file| {
             unserved(&file.path) && !matches!(view.get(&file.path), Some(Shown::Code(_)))

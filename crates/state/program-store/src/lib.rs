@@ -52,6 +52,10 @@ pub enum Shown {
     /// The node's own file, to read, unless home has a different one.
     Own,
     Nothing,
+    /// Any other directory of home's, whatever the node has under that name.
+    Directory {
+        serves_files: bool,
+    },
 }
 
 /// Whether the name is a shared library's, as in `libm.so.6`.

@@ -14,7 +14,7 @@ use tokio::net::UnixStream;
 use crate::listener::Listener;
 
 use super::View;
-use crate::sight::{Query, Sight, describes_machine};
+use crate::sight::{Query, Sight, describes_machine, is_system};
 
 impl View {
     /// Answers the list of paths on each connection from the agent.
@@ -59,7 +59,10 @@ impl View {
             }
             Ok(Sight::Target { output }) => Shown::Target { output },
             Ok(Sight::Directory { is_target: true, .. }) => Shown::Target { output: false },
-            Ok(Sight::Withheld | Sight::Directory { .. }) => Shown::Own,
+            Ok(Sight::Directory { stat, .. }) => {
+                Shown::Directory { serves_files: is_system(path) && stat.mode & libc::S_IXOTH != 0 }
+            }
+            Ok(Sight::Withheld) => Shown::Own,
             _ => Shown::Nothing,
         }
     }
