@@ -66,7 +66,7 @@ A caveat *breaks no promise* if it only costs time, ends the job with its cause,
 | 40 | Another process's write can be undone unnoticed | Fixed for [one writer](bugs/rollback-silently-undoes-an-edit-made-just-after-the-jobs-write.md), and kept with a warning [on a network's disk](bugs/rollback-on-a-network-disk-silently-undoes-the-users-later-edit.md). Ran: [fixed](bugs/an-edit-between-two-ranks-writes-is-undone-with-no-word.md) for several writers on a local disk. On a network's that is a **known issue with no script** |
 | 41 | Directories' times and numbers, and links' owners, are not undone | Owners are fixed. The rest has [a bug of its own](bugs/rollback-leaves-directory-times-inode-numbers-and-link-owners.md) |
 | 42 | A paused home node keeps locks and unsent writes | Ran: locks are [fixed](bugs/a-paused-home-nodes-lock-blocks-the-replay.md). Unsent writes need separate kernels, and are a **known issue with no script**: unless the file was locked or mapped, they may land on the replay's |
-| 43 | The journal shows in listings | Other processes are promised nothing of it. Ran: for a detached job's ranks it is a [known issue](bugs/a-rank-lists-its-detached-jobs-hidden-directory.md) |
+| 43 | The journal shows in listings | Other processes are promised nothing of it. Ran: for a detached job's ranks it is a [known issue](bugs/nftw-finds-a-detached-jobs-hidden-directory.md) |
 | 44 | Standard output keeps a replayed line's first version | [Fixed](bugs/results-with-a-time-in-them-are-still-lost-from-the-output.md) for a file. Pipes have [a bug of their own](bugs/timed-results-that-change-places-are-missing-from-a-pipe.md) |
 | 45 | Watched ranks lose set-user-id and `io_uring` | The first [stops the rank with the cause](bugs/snapshot-takes-set-user-id-from-a-ranks-commands.md). Ran: the second is a [known issue](bugs/a-snapshot-takes-asynchronous-io-from-a-home-rank.md) |
 | 46 | Children of simultaneous spawns swap numbers in a replay | Their [output](bugs/children-swap-numbers-in-a-replay-and-their-output-is-mixed-up.md) is fixed. The numbers are a race in an undisturbed run too |

@@ -1,6 +1,6 @@
 # A detached job's ranks at home find `.causeway-job-*` in their directory until they are watched
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-rank-lists-its-detached-jobs-hidden-directory`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
@@ -10,6 +10,9 @@
 - Cause: only the watch hides it, and that begins at the first snapshot or move.
 - Found by: a fixer (a model), who tried each of [the manual's caveats](../caveats.md)
 
-## Why it is open
+## The fix
 
-A watch from the start would hide it, and slow the file calls of every detached job. Skipping the name in the library's `readdir` would miss `glob` and `fts`, and make `rm -r` fail on an older job's directory. Neither was tried. Before Linux 5.19 the watch cannot hide it either.
+- Fix: The library's `readdir` and `scandir` leave such names out at the top of the job's directories, as the watch does. That covers shells, Python, `ls`, `find`, `cp` and `tar`. Deeper down they show, so `rm -r` still removes an older job's directory.
+- Cost: One comparison for each entry. As under the watch, a rank cannot remove one of its job's own directories while that holds such a name.
+- Not kept: A watch from the start, which would slow the file calls of every detached job, and stop its set-user-id commands.
+- Left: [Listings that pass the library by](nftw-finds-a-detached-jobs-hidden-directory.md).

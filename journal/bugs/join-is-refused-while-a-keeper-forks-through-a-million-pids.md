@@ -19,3 +19,4 @@ The cause was as the tester proved it. A node's block now has 32 pids for each r
 - The script could not reach its verdict, since an agent of another user than `run`'s must mount the job's directory. It gives that agent a FUSE device, and fails on the unfixed build as before.
 - The keeper's unit test took two tries, because it ran on the machine's own counter, from which every other process takes pids. It now walks a counter of its own, once. The script covers the kernel's.
 - Other test: `the_way_to_a_block_grows_only_with_the_ranks_that_start`.
+- Left: A node may still walk one round. Root's keepers do so if they begin near their block's end: 11 of 144 nodes' starts went on to the next block, in jobs of 48 ranks. On 32 cores under a load of 480, a `vfork` and its wait took 0.5 ms, which makes 8 s for a round of 500 ranks. That may explain joins of 18 to 28 s on an overloaded machine; those were not run again.

@@ -1,10 +1,12 @@
 //! Listings whose `d_ino` is the number that the `stat` calls show, also after a move.
+//! They leave out what Causeway keeps in the job's directories.
 
 use std::cell::Cell;
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::mem::{ManuallyDrop, MaybeUninit};
 use std::sync::atomic::AtomicPtr;
 
+use causeway_checkpoint::temporary::is_hidden;
 use causeway_checkpoint::{Place, Translation};
 use libc::{AT_FDCWD, DIR, dirent64};
 
@@ -96,8 +98,26 @@ pub fn prepare() {
     hidden();
 }
 
+/// `entry` must be valid for as long as the name is used.
+unsafe fn name_of<'a>(entry: *const dirent64) -> &'a CStr {
+    // SAFETY: the caller vouches for it.
+    unsafe { CStr::from_ptr((&raw const (*entry).d_name).cast()) }
+}
+
 #[unsafe(no_mangle)]
 unsafe extern "C" fn readdir64(stream: *mut DIR) -> *mut dirent64 {
+    loop {
+        // SAFETY: this is the caller's open stream, and an entry lasts until the next is read.
+        unsafe {
+            let entry = next_entry(stream);
+            if entry.is_null() || !is_hidden((libc::dirfd(stream), c"."), name_of(entry)) {
+                return entry;
+            }
+        }
+    }
+}
+
+unsafe fn next_entry(stream: *mut DIR) -> *mut dirent64 {
     // SAFETY: this is the caller's open stream, and the C library gives each entry only once.
     BATCHES.with(|batches| unsafe {
         let (directory, is_at_start) = (libc::dirfd(stream), libc::telldir(stream) == 0);
@@ -137,7 +157,15 @@ unsafe extern "C" fn readdir(stream: *mut DIR) -> *mut dirent64 {
 unsafe fn scan(at: c_int, path: Path, list: *mut *mut *mut dirent64, hooks: [Hook; 2]) -> c_int {
     // SAFETY: these are the caller's arguments, and the C library lists as many entries as it says.
     unsafe {
-        let count = hidden().1(at, path, list, hooks[0], hooks[1]);
+        let mut count = hidden().1(at, path, list, hooks[0], hooks[1]);
+        for index in (0..count).rev() {
+            let slot = (*list).add(index as usize);
+            if is_hidden((at, CStr::from_ptr(path)), name_of(*slot)) {
+                libc::free((*slot).cast());
+                count -= 1;
+                slot.copy_from(slot.add(1), (count - index) as usize);
+            }
+        }
         if count > 0 && Translation::current() != Translation::NONE {
             let flags = libc::O_PATH | libc::O_CLOEXEC;
             let directory = libc::syscall(libc::SYS_openat, at, path, flags) as c_int;

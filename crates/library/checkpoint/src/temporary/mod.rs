@@ -102,6 +102,20 @@ pub fn note_renamed(old: (RawFd, &CStr), directory: RawFd, name: &CStr) {
     ledger::note(if is_tree { Entry::Tree } else { Entry::Written }, path.bytes());
 }
 
+/// Whether a listing is to leave this name out, as the keeper does once it watches the process.
+/// The directory is given as for `openat`.
+pub fn is_hidden(directory: (RawFd, &CStr), name: &CStr) -> bool {
+    name.to_bytes().starts_with(causeway_watch::STORE_PREFIX.as_bytes())
+        && is_in_lasting_root(directory, name)
+}
+
+/// Its paths take much stack, which other entries of a listing must not need.
+#[inline(never)]
+fn is_in_lasting_root((base, directory): (RawFd, &CStr), name: &CStr) -> bool {
+    let path = locate(base, store::join(directory.to_bytes(), name.to_bytes()).as_c_str());
+    path.is_some_and(|path| roots::lasting().any(|root| root == split(path.bytes()).0))
+}
+
 /// Whether a descriptor may be open that is not the program's, and that will be closed in a moment.
 pub(crate) fn is_locating() -> bool {
     LOCATING.load(Ordering::SeqCst) > 0

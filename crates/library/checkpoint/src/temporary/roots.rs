@@ -53,8 +53,17 @@ pub fn are_known() -> bool {
 }
 
 pub fn all() -> impl Iterator<Item = &'static [u8]> {
+    with_sign(b'+')
+}
+
+/// The job's directories, and those of the agent and the kernel.
+pub fn lasting() -> impl Iterator<Item = &'static [u8]> {
+    with_sign(b'-')
+}
+
+fn with_sign(sign: u8) -> impl Iterator<Item = &'static [u8]> {
     let lines = LINES.get().into_iter().flat_map(|lines| lines.split(|&byte| byte == b'\n'));
-    lines.filter_map(|line| line.strip_prefix(b"+"))
+    lines.filter_map(move |line| line.strip_prefix(&[sign]))
 }
 
 /// Whether a path with no links in it is temporary.

@@ -72,10 +72,11 @@ pub struct Marker {
 
 impl Marker {
     pub fn place<'a>(roots: impl Iterator<Item = &'a PathBuf>) -> Self {
+        // Ranks' listings leave out a name that begins like a store's.
+        let prefix = format!("{}marker-", causeway_watch::STORE_PREFIX);
         let mut files = Vec::new();
         let mut share = |root: &PathBuf| {
-            let file =
-                tempfile::Builder::new().prefix(".causeway-").rand_bytes(16).tempfile_in(root);
+            let file = tempfile::Builder::new().prefix(&prefix).rand_bytes(16).tempfile_in(root);
             let marker = file.map(|file| files.push_mut(file.into_temp_path()).as_os_str().into());
             Share { marker: marker.ok(), ..Share::unmarked(root) }
         };
@@ -92,7 +93,7 @@ impl Share {
         Path::new(&self.path)
     }
 
-    /// Whether only a [`Marker`] can tell this host if it has home's directory. Ranks might list that.
+    /// Whether only a [`Marker`] can tell this host if it has home's directory. Ranks might notice that.
     pub fn needs_marker(&self, in_home_domain: bool) -> bool {
         self.recognise(in_home_domain).is_none()
     }
