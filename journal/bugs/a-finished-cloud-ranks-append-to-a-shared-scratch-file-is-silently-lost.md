@@ -1,6 +1,6 @@
 # A finished cloud rank's append to a shared scratch file is silently lost
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-finished-cloud-ranks-append-to-a-shared-scratch-file-is-silently-lost`
 - Rank: 1 (model-labelled)
 - Kind: lost data, with status 0
@@ -13,6 +13,10 @@
 - Regression: yes, against e5f3701a, which stops the job at the append with the cause. 3256a696 loses the line in the same silent way
 - Found by: a review tester (a model)
 
-## Why it is open
+## The fix
 
-No fix has been tried. Undoing 03d27dbb would bring back two holders of one `flock`, and stop every job whose parted ranks stage one input.
+- Cause: not the twins. A `$TMPDIR` that a node lacks is made for the job, in its mount namespace. The agent reached that through one of its ranks, so once they had ended it reported no file there at all.
+  Any finished rank's file then looked absent or old, and the node counted as [finished](../../docs/epochs.md#how-a-job-ends) although it held such files.
+- Fix: the agent goes through the job's mount process, which lasts until the job leaves the node. The reader is now stopped with the cause, and a file that only the finished rank wrote is fetched.
+- Not tried: to serve a shared scratch disk as `--files` does. Every private temporary file would cross to home, and wait through a cut.
+- Cost: none.

@@ -103,11 +103,11 @@ impl Instances {
         fitting.max_by_key(|it| it.roots.len()).cloned().unwrap_or_default()
     }
 
-    /// Where the instance of a directory lies, for a process that sees the node's own.
-    pub(crate) fn place(&self, root: &Path, store_name: &str) -> Option<PathBuf> {
+    /// Where the instance of a directory lies, for a process that finds the node's own at `own`.
+    pub(crate) fn place(&self, (root, own): (&Path, &Path), store_name: &str) -> Option<PathBuf> {
         let &(_, site) = self.roots.iter().find(|(path, _)| path == root)?;
         let name = format!("{PREFIX}{}-{:016x}", self.timeline, site_number(Some(site)));
-        Some(store::find(root, store_name).unwrap_or_else(|| root.join(store_name)).join(name))
+        Some(store::find(own, store_name).unwrap_or_else(|| own.join(store_name)).join(name))
     }
 
     /// The caller must have a mount namespace of its own.
@@ -124,7 +124,7 @@ impl Instances {
             let inside = inside.map(|path| Ok((path, open_directory(path)?)));
             let inside: BTreeMap<_, _> = inside.collect::<io::Result<_>>()?;
             store::make(root, &directories.store)?;
-            let instance = self.place(root, &directories.store).expect("it is one of them");
+            let instance = self.place((root, root), &directories.store).expect("it is one of them");
             fs::create_dir_all(&instance)?;
             fs::set_permissions(&instance, root.metadata()?.permissions())?;
             covered.0.push((root.into(), open_directory(root)?));

@@ -47,7 +47,7 @@ impl Journal {
         Self { directories, ranks_root: None, instances: Instances::default() }
     }
 
-    /// For an agent, with a process that sees what the ranks with these instances do.
+    /// For an agent, with the process in whose namespace the job's directories are mounted. That outlives the ranks.
     pub fn beside(self, pid: Option<u32>, instances: Instances) -> Self {
         Self { ranks_root: pid.map(|pid| format!("/proc/{pid}/root").into()), instances, ..self }
     }
@@ -60,14 +60,13 @@ impl Journal {
     pub(crate) fn reach(&self, path: &Path) -> PathBuf {
         let holders = self.directories.roots().filter(|root| path.starts_with(root));
         let Some(root) = holders.max() else { return path.into() };
-        match (&self.ranks_root, self.instances.place(root, &self.directories.store)) {
-            (Some(base), _) if !root.is_dir() => base.join(path.strip_prefix("/").unwrap_or(path)),
-            (_, Some(mut place)) => {
-                place.extend(path.components().skip(root.components().count()));
-                place
-            }
-            _ => path.into(),
-        }
+        let own = match &self.ranks_root {
+            Some(base) if !root.is_dir() => base.join(root.strip_prefix("/").unwrap_or(root)),
+            _ => root.into(),
+        };
+        let mut place = self.instances.place((root, &own), &self.directories.store).unwrap_or(own);
+        place.extend(path.components().skip(root.components().count()));
+        place
     }
 
     /// With `--scratch /` the user has said that each node's own files will do, so that is left out.

@@ -122,8 +122,8 @@ impl LocalJob {
     }
 
     pub fn temporary_journal(&self, setting: &Setting, instances: &Instances) -> Journal {
-        let pid = self.ranks_with(instances).first().map(|&(_, pid)| pid);
-        Journal::new(self.temporary_directories(setting)).beside(pid, instances.clone())
+        Journal::new(self.temporary_directories(setting))
+            .beside(setting.mounted_by, instances.clone())
     }
 
     pub fn agent_plan(&self) -> AgentPlan {

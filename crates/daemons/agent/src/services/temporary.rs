@@ -53,7 +53,6 @@ pub struct NameQuestion {
 
 /// A keeper asks again if it gets no answer.
 pub async fn keeper(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> {
-    let pid = stream.peer_cred()?.pid().map(|pid| pid as u32);
     let (reader, mut writer) = stream.into_split();
     let (id, request) = MessageReader::new(reader).expect().await?;
     let job = agent.find(id).context("a keeper asks about a job that is not here")?;
@@ -68,8 +67,7 @@ pub async fn keeper(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> 
         Request::Read(reading) => codec::frame(&job.read_excerpt(*reading).await),
         Request::DoubtFiles => codec::frame(&job.doubt_input()),
         Request::AccessList(message, instances) => {
-            let directories = job.temporary_directories(job.setting().await?);
-            let journal = Journal::new(directories).beside(pid, instances);
+            let journal = job.temporary_journal(job.setting().await?, &instances);
             codec::frame(&spawn_blocking(move || journal.serve_access_list(&message)).await?)
         }
     };
