@@ -1,6 +1,6 @@
 # A replay cannot remove a moved neighbour's temporary file again
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/replay-cannot-remove-a-moved-neighbours-temporary-file-again`
 - Rank: 2 (model-labelled)
 - Kind: a silent wrong answer
@@ -12,3 +12,10 @@
 - The tester's idea for a fix: post a notice for the writer before such a record is erased, as `uses_twin` does, both in a keeper's own removal and in `remove_for`.
 - Regression: no, the last landed code gives the same answer
 - Found by: the review tester of dc1cbc21 and 03d27dbb (a model)
+
+## The fix
+
+- Cause: as the tester read it.
+- Fix: the shared disk gets a notice for the absent writer before the file that it has left is removed or replaced: by a keeper's call, for another node, or because the writer has deleted its own.
+- Not chosen: notices for all of a mover's files as it leaves. That would lengthen the stop, and miss a rank that a rollback has moved.
+- Cost: two empty files in the job's store for each such name. On a full disk a removal runs without its notice.

@@ -32,12 +32,6 @@ pub struct Notice {
     pub withdrawn: Vec<OsString>,
 }
 
-impl Notice {
-    pub(crate) fn of(member: u32, site: Site) -> Self {
-        Self { site, member, is_tree: false, withdrawn: Vec::new() }
-    }
-}
-
 /// What an asker's origin needs to know besides the [`Topic`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Intention {
@@ -98,8 +92,15 @@ impl Journal {
     ) {
         let directories: BTreeSet<_> = written.flat_map(|path| path.ancestors().skip(1)).collect();
         for path in directories {
-            let _ = origin.shared_site(path).map(|site| self.post(path, &Notice::of(member, site)));
+            let _ = self.post_absent(member, origin, path);
         }
+    }
+
+    /// Tells a shared disk that `member` has the name elsewhere. The record of the file that it has left says so too,
+    /// but goes with that file, and a rollback brings back only the member's own copy.
+    pub(crate) fn post_absent(&self, member: u32, origin: &Origin, path: &Path) -> io::Result<()> {
+        let notice = |site| Notice { site, member, is_tree: false, withdrawn: Vec::new() };
+        origin.shared_site(path).map_or(Ok(()), |site| self.post(path, &notice(site)))
     }
 
     /// The members that may have what the topic asks about on another node, or are about to make it here.

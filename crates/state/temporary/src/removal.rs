@@ -47,28 +47,31 @@ impl Journal {
             return false;
         }
         let _turn = self.take_turn(path);
-        // In a directory, these are a mover's old versions and copies of inputs.
-        let is_spare = |record: &JournalRecord| match record.deed {
-            _ if !removal.is_directory => true,
-            Deed::Placed => record.origin != 0,
-            _ => !seated.contains(&record.member),
-        };
-        self.remove_tree(path, (removal, site_number(removal.origin.site(root))), &is_spare)
+        self.remove_tree(path, (removal, site_number(removal.origin.site(root))), seated)
     }
 
     fn remove_tree(
         &self,
         path: &Path,
         (removal, origin): (&Removal, u64),
-        is_spare: &impl Fn(&JournalRecord) -> bool,
+        seated: &BTreeSet<u32>,
     ) -> bool {
         let here = self.reach(path);
         let Ok(status) = here.symlink_metadata() else { return false };
         let Some(record) = self.author(path, &status) else { return false };
         let is_kins = removal.origin.kin.contains(&record.member);
         if !status.is_dir() {
+            // In a directory, these are a mover's old versions and copies of inputs.
+            let is_spare = match record.deed {
+                _ if !removal.is_directory => true,
+                Deed::Placed => record.origin != 0,
+                _ => !seated.contains(&record.member),
+            };
+            if is_kins && record.deed != Deed::Placed && !seated.contains(&record.member) {
+                let _ = self.post_absent(record.member, &removal.origin, path);
+            }
             return is_kins
-                && is_spare(&record)
+                && is_spare
                 && self.note_removal(path, record, fs::remove_file(here).is_ok());
         }
         let users = self.users(path, &status, removal.timeline);
@@ -76,7 +79,7 @@ impl Journal {
             return false;
         };
         for entry in here.read_dir().into_iter().flatten().flatten() {
-            self.remove_tree(&path.join(entry.file_name()), (removal, origin), is_spare);
+            self.remove_tree(&path.join(entry.file_name()), (removal, origin), seated);
         }
         if users.has_others(origin, (!is_kins).then_some(record.origin)) {
             return users.set(origin, false).is_ok();

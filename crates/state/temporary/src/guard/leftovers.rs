@@ -15,9 +15,10 @@ impl Guard {
         let status = self.status(name).filter(|status| !status.is_dir());
         let record = status.and_then(|status| self.journal.author(name, &status));
         let writer = record.filter(|it| it.deed != Deed::Placed && it.member != self.plan.member);
-        let theirs = writer.and_then(|it| testimony.with_member(it.member, PathHash::of(name)));
-        if theirs == Some(None) && fs::remove_file(name).is_ok() {
-            self.journal.erase(name);
+        let Some((writer, origin)) = writer.zip(self.origin.as_ref()) else { return };
+        if testimony.with_member(writer.member, PathHash::of(name)) == Some(None) {
+            let _ = self.journal.post_absent(writer.member, origin, name);
+            let _ = fs::remove_file(name).map(|()| self.journal.erase(name));
         }
     }
 

@@ -198,14 +198,19 @@ impl Guard {
             testimony = hear(self);
         }
         let testimony = self.await_turn(call, name, testimony, hear).ok_or_else(|| parted(name))?;
-        if testimony.lacks_notices {
+        let ours = Found::at(name);
+        let theirs = ours.and(writer).and_then(|it| testimony.with_member(it, PathHash::of(name)));
+        let only_looks = matches!(call.intent, Intent::Look | Intent::List);
+        let may_replace = !only_looks || call.kind != CallKind::Status && self.is_twinned(name);
+        let absent = theirs.and(writer).filter(|_| may_replace);
+        let is_posted = absent.is_none_or(|it| self.journal.post_absent(it, &origin, name).is_ok());
+        // A removal must work on a full disk.
+        if testimony.lacks_notices || !is_posted && call.intent != Intent::Remove {
             return Err(Objection::Stop(format!(
                 "it used {name:?}, and the shared disk that it began with cannot record who has \
                  that name; free space there, or put that in the job's directory"
             )));
         }
-        let ours = Found::at(name);
-        let theirs = ours.and(writer).and_then(|it| testimony.with_member(it, PathHash::of(name)));
         let is_written = |it: &&Sighting| it.name == PathHash::of(name) && it.is_written_file();
         let other = testimony.binding(&origin, self.plan.member).find(is_written);
         let others_writer = other.and_then(Sighting::writer);

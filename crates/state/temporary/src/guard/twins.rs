@@ -21,7 +21,7 @@ use crate::holders::Hold;
 use crate::journal::identity;
 use crate::left_behind::Need;
 use crate::marks::Mark;
-use crate::notices::{Intention, Notice};
+use crate::notices::Intention;
 use crate::testimony::Found;
 use crate::{Excerpt, Reading, Testimony};
 
@@ -143,13 +143,6 @@ impl Guard {
         let writer = record.filter(|it| it.deed != Deed::Placed).map(|it| it.member);
         let is_written = is_written_here(name, writer, testimony);
         let is_borrowed = writer.is_some() && !is_written;
-        // The record here may be all that tells the shared disk of that writer.
-        if let Some((member, site)) =
-            writer.filter(|_| is_borrowed && call.kind != CallKind::Status).zip(self.site(name))
-            && self.journal.post(name, &Notice::of(member, site)).is_err()
-        {
-            return false;
-        }
         let may_replicate = twins.len() == 1 && !is_written;
         match call.intent {
             Intent::RenameTo(_) if need == Need::Way => {
