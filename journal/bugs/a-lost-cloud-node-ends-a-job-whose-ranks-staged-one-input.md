@@ -1,6 +1,6 @@
 # A lost cloud node ends a job whose ranks staged one input
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-lost-cloud-node-ends-a-job-whose-ranks-staged-one-input`
 - Rank: 2 (model-labelled)
 - Kind: the job ends, from a snapshot that was called done
@@ -12,3 +12,11 @@
 - The tester's idea for a fix: on a restore, take a file with the same bytes and mode for the same version, or reconcile twins as a snapshot is staged.
 - Regression: no, the last landed code fails in the same way
 - Found by: the review tester of dc1cbc21 and 03d27dbb (a model)
+
+## The fix
+
+- Cause: as the tester read it.
+- Fix: a restore takes the file that it finds, whatever its time, if that has the same bytes and mode and belongs to a rank that began with the same directory. So does a move.
+- Not chosen: to reconcile twins at each snapshot. That asks all their nodes, and fails for one that is open.
+- Cost: the arriving rank sees the other copy's time.
+- Left, by reading: a snapshot in which the copies differ still cannot be restored onto one disk. The rollback then says so.

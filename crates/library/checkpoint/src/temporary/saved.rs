@@ -41,6 +41,8 @@ struct Name {
     own_from: usize,
     /// Where an input was found. An offered one keeps that through all moves.
     site: Option<Site>,
+    /// See [`JournalRecord::origin`](super::JournalRecord::origin). Zero without a record.
+    origin: u64,
 }
 
 impl Name {
@@ -87,7 +89,7 @@ impl TemporaryFiles {
         this.add_journal()?;
         this.records = Records::read()?;
         this.add_listed(&Records::read()?)?;
-        this.drop_replicas()?;
+        this.apply_journal()?;
         this.choose_inputs(working.bytes())?;
         this.find_hard_links()?;
         Ok(this)
@@ -105,13 +107,15 @@ impl TemporaryFiles {
         outcome
     }
 
-    /// On another node one would count as the process's own.
-    fn drop_replicas(&mut self) -> Result<(), Failure> {
+    /// Notes origins, and drops replicas. On another node one would count as the process's own.
+    fn apply_journal(&mut self) -> Result<(), Failure> {
         journal::each_here(|record, is_own| {
-            let is_replica = record.deed == Deed::Replicated && !is_own;
-            let Some(at) = is_replica.then(|| self.place_of(record.path)).flatten() else { return };
+            let Some(at) = self.place_of(record.path) else { return };
             let name = &mut self.names[at];
-            (name.entry, name.is_carried, name.is_replica) = (Entry::Read, false, true);
+            name.origin = record.origin;
+            if record.deed == Deed::Replicated && !is_own {
+                (name.entry, name.is_carried, name.is_replica) = (Entry::Read, false, true);
+            }
         })
         .or_cannot("list its temporary directories")
     }
@@ -215,6 +219,7 @@ impl TemporaryFiles {
                 is_replica: false,
                 is_unplaced: Cell::new(false),
                 site: None,
+                origin: 0,
                 path,
                 content: 0..0,
                 attributes: 0..0,

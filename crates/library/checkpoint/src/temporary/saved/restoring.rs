@@ -6,12 +6,12 @@ use rustix::fs;
 
 use super::{Name, TemporaryFiles, is_listed, kind};
 use crate::list::List;
-use crate::shared::sys::Attempt;
+use crate::shared::sys::{Attempt, Errno};
 use crate::shared::text::{Failure, Lossy, PathText};
-use crate::temporary::journal::{self, Deed, UNKNOWN};
+use crate::temporary::journal::{self, Deed, JournalRecord, UNKNOWN};
 use crate::temporary::keeper;
 use crate::temporary::ledger::{self, Entry};
-use crate::temporary::placing::{self, Original};
+use crate::temporary::placing::{self, Obstacle, Original};
 use crate::temporary::roots::{self, Site};
 use crate::temporary::version::{self, Identity, Stamp};
 
@@ -176,8 +176,30 @@ impl TemporaryFiles {
                 name.is_unplaced.set(true);
                 Ok(())
             }
+            Err(Obstacle::Other(Errno(libc::EEXIST))) if self.finds_twin(name, claims) => Ok(()),
             placed => placed.map_err(|obstacle| obstacle.explain(path)),
         }
+    }
+
+    /// Whether a rank that began with the same directory has an equal file here. Had nobody moved, the two would be one.
+    fn finds_twin(&self, name: &Name, claims: &Claims) -> bool {
+        let (path, content) = (&self.bytes[name.path.clone()], &self.bytes[name.content.clone()]);
+        let Some(identity) = Identity::at(path) else { return false };
+        let is_twins = |record: JournalRecord| match record.origin {
+            // That rank is arriving too. If it had begun with another directory, it would have an instance.
+            0 => claims.is_rollback,
+            origin => {
+                origin == name.origin && [UNKNOWN, identity.numbers].contains(&record.identity)
+            }
+        };
+        // It may have come since the traces were read.
+        let mut is_twin = false;
+        let _ = journal::each_here(|it, _| is_twin |= it.path == path && is_twins(it));
+        let found = causeway_watch::lstat_unwatched(PathText::from_bytes(path).as_c_str());
+        is_twin
+            && name.status.st_nlink == 1
+            && found.is_ok_and(|it| it.st_mode == name.status.st_mode)
+            && placing::holds_just(path, content)
     }
 
     fn traces(&self) -> Result<List<Trace>, Failure> {
