@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use causeway_checkpoint::temporary::{Deed, Entry, Gate, INPUT_BYTES_MAX, LEDGER_NAME, Site};
 
 use crate::counted::{Counted, Kind, PathHash, version};
+use crate::journal::{is_users, may_leave_node};
 use crate::{Journal, Origin};
 
 /// Each name costs a look, and 70 bytes in every image. No directory is opened once so many are counted in one
@@ -249,26 +250,22 @@ pub fn list(directory: &Path) -> Option<Vec<fs::DirEntry>> {
 
 impl Name {
     fn new(site: Site, path: PathBuf, status: &Metadata, writers: Vec<u32>, is_jobs: bool) -> Self {
-        let is_users = status.uid() == rustix::process::geteuid().as_raw();
         let (kind, version) = match status.is_dir() {
             true => (Kind::UncountedDirectory, status.mode().into()),
             false if writers.is_empty() => (Kind::File, version(status)),
             false => (Kind::NeighboursFile, 0),
         };
-        // A private file may be a key, such as a Kerberos ticket.
-        let is_private = status.is_file() && status.mode() & 0o044 == 0;
         let is_offered = is_jobs
             && !status.file_type().is_socket()
-            && is_users
             && writers.is_empty()
-            && !is_private;
+            && may_leave_node(status);
         let (name, parent) = (PathHash::of(&path), PathHash::of(path.parent().unwrap_or(&path)));
         Self {
             path,
             counted: Counted {
                 site,
                 kind,
-                is_users,
+                is_users: is_users(status),
                 is_written: !writers.is_empty(),
                 name,
                 parent,

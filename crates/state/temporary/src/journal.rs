@@ -330,6 +330,11 @@ pub fn is_users(status: &Metadata) -> bool {
     status.uid() == rustix::process::geteuid().as_raw()
 }
 
+/// A private file may be a key, such as a Kerberos ticket.
+pub fn may_leave_node(status: &Metadata) -> bool {
+    is_users(status) && !(status.is_file() && status.mode() & 0o044 == 0)
+}
+
 fn remove(path: &Path, status: &Metadata, deed: Deed) -> io::Result<()> {
     let unseal = |directory: &Path| Unsealed::new(directory.as_os_str().as_bytes());
     let _parent = path.parent().map(unseal);
