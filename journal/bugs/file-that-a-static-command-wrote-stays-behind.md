@@ -14,6 +14,8 @@
 
 ## Still open
 
-Not fixed. The job stops with the file's name, so nothing is wrong silently. Beginning the watch at a rank's first command would cure it, but the filter cannot be taken off: every job that runs a command would pay for it, and lose set-user-id commands, also if it never moves. To try next: after a command has been waited for, note the user's files in the job's own temporary directories that were born while it ran.
+Not fixed. The job stops with the file's name, so nothing is wrong silently. Beginning the watch at a rank's first command would cure it, but the filter cannot be taken off: every job that runs a command would pay for it, and lose set-user-id commands, also if it never moves.
 
 Watching only such a command was weighed, and not built. The keeper would need a second listener, and a job that never moves would be stopped if the command ran a set-user-id helper, as container tools do.
+
+Two narrower ways were weighed, and not built: taking the files born while the command ran for its own, and taking those that its arguments name. Both guess. A wrong guess sends another process's private file, such as a renewed Kerberos ticket, to a cloud, where today's failure only stops the job with the file's name.

@@ -59,6 +59,7 @@ wrap! {
     [mkostemps mkostemps64] (template: Path, suffix: c_int, flags: c_int) -> c_int { {}; note_opened }
     [fopen fopen64] (path: Path, mode: Path) -> *mut FILE { {}; opened_stream }
     [freopen freopen64] (path: Path, mode: Path, old: *mut FILE) -> *mut FILE { {}; opened_stream }
+    [posix_spawn_file_actions_addopen] (actions: *mut c_void, number: c_int, path: Path, flags: c_int, mode: mode_t) -> c_int { to_be_opened(path, flags); ignore }
     [mkdtemp] (template: Path) -> Path { {}; (|made| named(AT_FDCWD, made)) }
     [mkdir] (path: Path, mode: mode_t) -> c_int { named(AT_FDCWD, path); ignore }
     [mkdirat] (at: c_int, path: Path, mode: mode_t) -> c_int { named(at, path); ignore }
@@ -90,6 +91,17 @@ unsafe fn named(directory: c_int, path: Path) {
     if !path.is_null() {
         // SAFETY: it is a C string.
         note_named(directory, unsafe { CStr::from_ptr(path) });
+    }
+}
+
+/// The child of a `posix_spawn` opens its files without passing through `open`.
+///
+/// # Safety
+/// `path` must be null or a C string.
+unsafe fn to_be_opened(path: Path, flags: c_int) {
+    if flags & libc::O_ACCMODE != libc::O_RDONLY {
+        // SAFETY: the caller vouches for it.
+        unsafe { named(AT_FDCWD, path) }
     }
 }
 
