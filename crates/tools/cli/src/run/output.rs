@@ -3,6 +3,7 @@
 #[cfg(test)]
 mod comparison;
 mod file;
+mod lists;
 mod replay;
 mod sink;
 #[cfg(test)]

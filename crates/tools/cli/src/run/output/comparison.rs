@@ -126,7 +126,9 @@ fn a_timed_log_has_each_step_once_and_in_order() {
         ("WHOLE ms, NOISE MB: step ID", 1),
         ("INFO DATE CLOCK step ID took SHORT s", 1),
         ("{\"time\": EPOCH, \"step\": ID, \"wall\": WHOLE}", 1),
-        ("Timing for main on domain 1: TOOK elapsed seconds at CLOCK", 1),
+        ("Timing for main: time 2000-01-24_12:ID:00 on domain 1: TOOK elapsed seconds", 1),
+        ("t = 0.ID, wall SHORT s", 1),
+        ("Time = 0.ID\nExecutionTime = TOOK s at CLOCK", 1),
         ("step ID at CLOCK\n  solver 1: TOOK s, io_ms=NOISE at CLOCK", 1),
         ("rank WHO step ID took SHORT s", 4),
         ("rank WHO on HOST: step ID took TOOK s", 4),
@@ -149,9 +151,18 @@ fn a_timed_farm_loses_no_result() {
         "task ID from worker WHO in TOOK s",
         "worker WHO finished task ID in TOOK s",
         "worker WHO finished task ID",
+        "alpha 0.ID took TOOK s",
+        "alpha 0.5 beta 0.ID took SHORT s",
+        "CLOCK wrote tas.1999.ID.nc",
+        "ID,workerWHO,TOOK",
     ];
     let counts = farms.map(|form| [true, false].map(|by_manager| count_farm(form, by_manager)));
     assert!(counts.as_flattened().iter().all(|it| it.lost == 0));
+}
+
+#[test]
+fn a_log_that_has_nothing_but_times_loses_no_line() {
+    assert_eq!(count_log("Timing for main on domain 1: TOOK elapsed seconds at CLOCK", 1).lost, 0);
 }
 
 #[test]

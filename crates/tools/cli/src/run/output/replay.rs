@@ -16,7 +16,7 @@ use causeway_wire::MemberId;
 
 use super::versions::{Evidence, Outline};
 
-/// A stream keeps so many hashes, which take 192 MB with their outlines.
+/// A stream keeps so many hashes, which take 256 MB with their outlines.
 const HASHES_MAX: usize = 8 << 20;
 
 /// A member's doubtful lines are decided once there are this many bytes of them.
@@ -204,8 +204,9 @@ impl Replay {
             let (place, withheld) = (course.places.pop_front(), &mut self.withheld);
             let number = course.count - course.doubtful.len() as u64;
             let is_old = self.spare.take(line.hash);
-            let is_elsewhere = place.is_some_and(|place| place.0 != line.hash)
-                && !course.superseded.contains(&(number, line.hash));
+            let is_elsewhere = place.is_some_and(|(hash, old)| {
+                hash != line.hash && !line.outline.is_same_timer(&old, &line.text)
+            }) && !course.superseded.contains(&(number, line.hash));
             // A line has come or gone, or the order has changed. A place then says nothing.
             if is_old && is_elsewhere {
                 course.places.clear();

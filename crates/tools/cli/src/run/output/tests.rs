@@ -113,10 +113,10 @@ fn a_label_is_part_of_a_line_unless_its_member_was_spawned() {
 #[test]
 fn a_second_version_of_a_line_goes_to_standard_error_alone() {
     for (script, printed, versions) in [
-        ("0a 0took9 0b | 0a 0took10 0b 0c", "a took9 b c", "took10"),
-        ("0t1 0t2 | 0u1 0u2 0u3", "t1 t2 u3", "u1 u2"),
-        ("0t1 0- 0t2 | 0u1 | 0v1 0- 0v2 0v3", "t1 - t2 v3", "v1 v2"),
-        ("0t1 0t2 | 0u1 | 0v1 0v2 0v3", "t1 t2 v3", "v1 v2"),
+        ("0a 0took,9 0b | 0a 0took,10 0b 0c", "a took,9 b c", "took,10"),
+        ("0a,1s 0b,1s | 0a,2s 0b,2s 0c,2s", "a,1s b,1s c,2s", "a,2s b,2s"),
+        ("0a,1s 0- 0b,1s | 0a,2s | 0a,3s 0- 0b,3s 0c,3s", "a,1s - b,1s c,3s", "a,3s b,3s"),
+        ("0a,1s 0b,1s | 0a,2s | 0a,3s 0b,3s 0c,3s", "a,1s b,1s c,3s", "a,3s b,3s"),
     ] {
         let [early, late, error] = play(script, false);
         assert_eq!([early, late], [printed, ""], "{script}");
@@ -126,8 +126,8 @@ fn a_second_version_of_a_line_goes_to_standard_error_alone() {
 
 #[test]
 fn a_member_that_ends_before_it_has_caught_up_has_its_new_lines_printed() {
-    let [early, late, error] = play("0a 0b 0c | 0a 0stopped", false);
-    assert_eq!([early, late], ["a b c", "stopped"]);
+    let [early, late, error] = play("0b 0c | 0stopped", false);
+    assert_eq!([early, late], ["b c", "stopped"]);
     assert!(error.contains("standard output") && error.contains("(2 in all)"), "{error}");
 }
 
@@ -152,13 +152,21 @@ fn lines_are_skipped_whatever_their_length() {
 }
 
 #[test]
+fn a_timer_comes_once_though_its_reading_equals_another_steps() {
+    let log = |readings: &[u32]| -> String {
+        (0..).zip(readings).map(|(step, it)| format!("step {step}\ntime (us): {it}\n")).collect()
+    };
+    assert_eq!(replay(&log(&[1, 2, 3]), &log(&[4, 1, 5, 6]))[0], log(&[1, 2, 3, 6]));
+}
+
+#[test]
 fn a_rank_that_takes_another_course_and_runs_on_shows_each_new_line_and_no_old_one() {
     let lines = |word, numbers: std::ops::Range<u32>| -> String {
         numbers.map(|number| format!("{word} {number}\n")).collect()
     };
     let (before, other) = (lines("step", 0..9000), lines("other", 3000..9000));
     let [output, error] = replay(&before, &format!("{}{other}end\n", lines("step", 0..3000)));
-    assert!(output == before + "end\n");
+    assert!(output == before + &other + "end\n");
     assert!(error == format!("causeway: {DIFFERING_NOTE}\n{other}"));
 }
 
@@ -166,15 +174,15 @@ fn a_rank_that_takes_another_course_and_runs_on_shows_each_new_line_and_no_old_o
 fn a_second_version_from_before_a_second_snapshot_is_shown_once() {
     let mut printer = Printer::new(Vec::new(), Vec::new(), false);
     printer.mark(SnapshotId(1));
-    print(&mut printer, 0, 0, 0, "1\n2\n");
+    print(&mut printer, 0, 0, 0, "took 1\n2\n");
     printer.roll_back(SnapshotId(1)).unwrap();
-    print(&mut printer, 0, 1, 0, "one\n");
+    print(&mut printer, 0, 1, 0, "took 3\n");
     printer.mark(SnapshotId(2));
     printer.roll_back(SnapshotId(2)).unwrap();
     print(&mut printer, 0, 2, 0, "2\nbye\n");
     printer.finish().unwrap();
-    assert_eq!(printer.sinks[0].writer, b"1\n2\nbye\n");
-    let error = format!("causeway: {DIFFERING_NOTE}\none\n");
+    assert_eq!(printer.sinks[0].writer, b"took 1\n2\nbye\n");
+    let error = format!("causeway: {DIFFERING_NOTE}\ntook 3\n");
     assert_eq!(printer.sinks[1].writer, error.as_bytes());
 }
 

@@ -1,18 +1,20 @@
 //! Evidence that a new line in an old one's place is no second version of it, but another result.
 //!
 //! A line's *gist* is its words, less those that look like measurements. A new line with the gist of an old
-//! one is a second version. Any other is *refuted* by one of two signs:
+//! one is a second version, unless such lines are [a list](super::lists). Any other is *refuted* by one of two signs:
 //!
 //! - The old line's gist comes at another position. That is then its second version.
 //! - The words with which both lines begin go on in several ways in one replay of their member. They are then
 //!   like `result of task`, and not like `step 5 took`, which names one line.
 //!
-//! This reads text by its looks, so it only ever has lines printed, and never has one withheld.
+//! No rule can be exact, since a log and a farm may write the very same bytes.
 
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use causeway_wire::MemberId;
+
+use super::lists::{Lists, NAMING_MEASUREMENTS, Names};
 
 /// A whole number before one of these, or in one word with it, is a measurement.
 const UNITS: [&str; 17] = [
@@ -38,6 +40,8 @@ pub struct Outline {
     gist: u64,
     /// Hashes of the gist up to and with its first [`landmarks`].
     starts: [u16; LANDMARKS],
+    /// Hashes of its first measurements.
+    measurements: [u32; NAMING_MEASUREMENTS],
 }
 
 impl Outline {
@@ -51,7 +55,26 @@ impl Outline {
             }
         }
         label.hash(&mut hasher);
-        Self { gist: hasher.finish(), starts }
+        let gist = hasher.finish();
+        let mut dropped = words(text).filter(|&(_, is_measurement)| is_measurement);
+        let measurements = std::array::from_fn(|_| {
+            dropped.next().hash(&mut hasher);
+            hasher.finish() as u32
+        });
+        Self { gist, starts, measurements }
+    }
+
+    fn names(&self, member: MemberId) -> Names {
+        std::array::from_fn(|count| {
+            let mut hasher = DefaultHasher::new();
+            (member, self.gist, &self.measurements[..count]).hash(&mut hasher);
+            hasher.finish()
+        })
+    }
+
+    /// Whether this line, with its `text`, is the old one's timer with another reading. Readings recur by chance.
+    pub fn is_same_timer(&self, old: &Self, text: &[u8]) -> bool {
+        self.gist == old.gist && is_timer(text)
     }
 }
 
@@ -78,21 +101,36 @@ fn is_measurement(word: &[u8], next: &[u8]) -> bool {
     is_fraction_or_clock || is_date_of_clock || is_timestamp || is_quantity
 }
 
-fn gist(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+fn split(text: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
     let words = text.split(|byte| byte.is_ascii_whitespace() || b",;|[]()".contains(byte));
-    let mut words = words.filter(|word| !word.is_empty()).peekable();
+    words.filter(|word| !word.is_empty())
+}
+
+/// Whether it is like `time (us): 10123`, which ends with a unit and then its only number.
+fn is_timer(text: &[u8]) -> bool {
+    let parts = split(text).flat_map(|word| word.split(|byte| b":=".contains(byte)));
+    let mut parts = parts.filter(|part| !part.is_empty()).rev();
+    parts.next().is_some_and(has_digit)
+        && parts.next().is_some_and(is_unit)
+        && !parts.any(has_digit)
+}
+
+/// Each word, and whether it looks like a measurement.
+fn words(text: &[u8]) -> impl Iterator<Item = (&[u8], bool)> {
+    let (mut words, is_timer) = (split(text).peekable(), is_timer(text));
     let with_next = std::iter::from_fn(move || Some((words.next()?, words.peek().copied())));
-    with_next
-        .filter(|(word, next)| !has_digit(word) || !is_measurement(word, next.unwrap_or_default()))
-        .map(|(word, _)| word)
+    with_next.map(move |(word, next)| {
+        (word, has_digit(word) && (is_timer || is_measurement(word, next.unwrap_or_default())))
+    })
 }
 
 /// The gist's words, and whether lines are compared there: at the first, and at each with a number.
 fn landmarks(text: &[u8]) -> impl Iterator<Item = (&[u8], bool)> {
-    gist(text).enumerate().map(|(at, word)| (word, at == 0 || has_digit(word)))
+    let gist = words(text).filter(|&(_, is_measurement)| !is_measurement);
+    gist.enumerate().map(|(at, (word, _))| (word, at == 0 || has_digit(word)))
 }
 
-/// Each landmark that an outline has but the first, after a hash of the member and the words before it.
+/// Each landmark that an outline has, after a hash of the member and the words before it.
 fn beginnings(member: MemberId, text: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
     let mut hasher = DefaultHasher::new();
     member.hash(&mut hasher);
@@ -101,7 +139,7 @@ fn beginnings(member: MemberId, text: &[u8]) -> impl Iterator<Item = (u64, &[u8]
         <[u8]>::hash(word, &mut hasher);
         beginning
     };
-    landmarks(text).filter_map(before).take(LANDMARKS).skip(1)
+    landmarks(text).filter_map(before).take(LANDMARKS)
 }
 
 /// What has followed a beginning on one timeline.
@@ -118,7 +156,8 @@ pub struct Evidence {
     /// Those of the old lines, and where each last came again.
     gists: HashMap<u64, Option<Position>>,
     beginnings: HashMap<u64, Sequel>,
-    /// The withheld lines that a gist or a beginning would refute, each with its ticket.
+    lists: Lists,
+    /// The withheld lines that a gist, a beginning or a name would refute, each with its ticket.
     suspects: HashMap<u64, Vec<(Position, u64)>>,
 }
 
@@ -130,6 +169,7 @@ impl Evidence {
     /// Takes note of a replayed line, and returns the tickets of those that it refutes, in order.
     pub fn add_new(&mut self, at: Position, new: Outline, text: &[u8]) -> Vec<u64> {
         let (mut signs, mut refuted) = (vec![new.gist], Vec::new());
+        signs.extend(self.lists.add(at.0, new.names(at.0)));
         self.gists.entry(new.gist).and_modify(|seen| *seen = Some(at));
         for (beginning, word) in beginnings(at.0, text) {
             if self.beginnings.len() < BEGINNINGS_MAX {
@@ -164,10 +204,14 @@ impl Evidence {
         ticket: u64,
     ) -> bool {
         if self.gists.contains_key(&new.gist) {
-            return false;
+            let pairs = old.measurements.into_iter().zip(new.measurements);
+            let name = new.names(at.0)[pairs.take_while(|(old, new)| old == new).count()];
+            let is_list = self.lists.note_difference(at.0, name);
+            self.suspects.entry(name).or_default().extend((!is_list).then_some((at, ticket)));
+            return is_list;
         }
         let parting = old.starts.iter().zip(new.starts).position(|(&old, new)| old != new);
-        let shared = parting.and_then(|it| Some(beginnings(at.0, text).nth(it.checked_sub(1)?)?.0));
+        let shared = parting.and_then(|it| Some(beginnings(at.0, text).nth(it)?.0));
         let has_come = matches!(self.gists.get(&old.gist), Some(&Some(seen)) if seen != at);
         if has_come
             || shared.is_some_and(|it| *self.beginnings.entry(it).or_default() == Sequel::Several)
@@ -182,6 +226,7 @@ impl Evidence {
 
     /// A word such as a host's name may differ from one timeline to the next.
     pub fn begin_timeline(&mut self) {
+        self.lists.begin_timeline();
         let single = self.beginnings.values_mut().filter(|it| **it != Sequel::Several);
         single.for_each(|sequel| *sequel = Sequel::Nothing);
     }
