@@ -103,8 +103,17 @@ impl Course {
 
     /// Takes note of what replays have read. It must come before their intervals are undone or discarded.
     pub fn follow(store: &Store) -> io::Result<Self> {
+        let (mut course, is_news) = Self::read(store)?;
+        if is_news {
+            course.save(store)?;
+        }
+        Ok(course)
+    }
+
+    /// Also says whether replays have read more than is saved.
+    fn read(store: &Store) -> io::Result<(Self, bool)> {
         let known: Self = match std::fs::read(path(store)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Default::default()),
             bytes => codec::decode(&bytes?)?,
         };
         let mut course = known.clone();
@@ -118,10 +127,8 @@ impl Course {
                 }
             }
         }
-        if course != known {
-            course.save(store)?;
-        }
-        Ok(course)
+        let is_news = course != known;
+        Ok((course, is_news))
     }
 
     /// For a rollback that begins this timeline.
@@ -132,8 +139,13 @@ impl Course {
     }
 
     /// In words, if a replay has read a newcomer at least so long ago, and still not all that came before it.
-    pub fn departure(&self, patience: Duration) -> Option<String> {
-        self.0.iter().find_map(|(_, series)| series.departure(patience))
+    pub fn departure(store: &Store, patience: Duration) -> io::Result<Option<String>> {
+        let (mut course, is_news) = Self::read(store)?;
+        if is_news {
+            // This only lets the journal rest sooner. A full disk must not stand in the way of a verdict.
+            course.save(store).ok();
+        }
+        Ok(course.0.iter().find_map(|(_, series)| series.departure(patience)))
     }
 
     fn save(&mut self, store: &Store) -> io::Result<()> {

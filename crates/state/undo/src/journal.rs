@@ -177,8 +177,8 @@ impl Journal {
 
     /// Says so if a replay has taken a file that it found too soon, at least so long ago, and passed over another.
     pub fn departure(&self, patience: Duration) -> io::Result<Option<String>> {
-        let Some(store) = self.existing().next() else { return Ok(None) };
-        Ok(Course::follow(store)?.departure(patience))
+        let Some(store) = self.stores.first() else { return Ok(None) };
+        Course::departure(store, patience)
     }
 
     /// After a rollback: the exclusive locks that the job may still hold on lost nodes, in words. The replay must

@@ -29,16 +29,16 @@ impl Protector {
 
     /// For a job whose ranks have ended, and so will read no more.
     pub fn judge_replays(&self, job: &Job) {
-        match self.departure(job, Duration::ZERO) {
-            Ok(None) => {}
-            Ok(Some(cause)) => {
-                self.book.fail_files(cause.clone());
-                self.book.say(format!("job {} failed: {cause}", job.spec().name));
-            }
-            Err(error) => {
-                self.book.say(format!("warning: the replay's inputs cannot be checked: {error}"))
-            }
-        }
+        let cause = match self.departure(job, Duration::ZERO) {
+            Ok(None) => return,
+            Ok(Some(cause)) => cause,
+            Err(error) => format!(
+                "its replay may have read other inputs than the job did before the rollback, \
+                 and that cannot be checked: {error}"
+            ),
+        };
+        self.book.fail_files(cause.clone());
+        self.book.say(format!("job {} failed: {cause}", job.spec().name));
     }
 
     fn departure(&self, job: &Job, patience: Duration) -> std::io::Result<Option<String>> {
