@@ -22,12 +22,13 @@ mod spool;
 mod supervise;
 mod tenure;
 mod transcript;
+mod waiting;
 
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context as _;
 use causeway_agent::console::Context;
@@ -51,10 +52,7 @@ use scope::Served;
 use supervise::Signals;
 use tenure::Tenure;
 use transcript::Entry;
-
-/// After this long, `--wait` says what it waits for.
-const QUIET_WAIT: Duration = Duration::from_secs(10);
-const RETRY_DELAY: Duration = Duration::from_millis(250);
+use waiting::Waiting;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -128,7 +126,8 @@ fn start(options: &Options, globals: &Globals, duty: Option<Duty>) -> anyhow::Re
     with_client(&cluster, async |client| {
         let tenure = match duty {
             None if options.detach => {
-                let (_, allocation) = place(client, &cluster, options, &parts).await?;
+                let waiting = &mut Waiting::begin(options.wait);
+                let (_, allocation) = place(client, &cluster, options, &parts, waiting).await?;
                 return detach::start(
                     client,
                     &programs[0],
@@ -165,9 +164,9 @@ async fn run(
     limits: Limits,
     tenure: &Tenure,
 ) -> anyhow::Result<u8> {
-    let began = Instant::now();
+    let waiting = &mut Waiting::begin(options.wait);
     let (seats, allocation) = match tenure.inherited {
-        None => place(client, cluster, options, parts).await?,
+        None => place(client, cluster, options, parts, waiting).await?,
         Some(_) => Default::default(),
     };
     let (record, history) = match (&tenure.inherited, options.history.as_deref()) {
@@ -242,8 +241,7 @@ async fn run(
     let job = match &tenure.inherited {
         None => {
             let site = tenure.daemon.as_ref().map(|daemon| daemon.site());
-            let may_wait = || options.wait.is_some_and(|wait| began.elapsed() <= wait);
-            create(client, spec, seats, site, options.name.is_none(), may_wait).await?
+            create(client, spec, seats, site, options.name.is_none(), waiting).await?
         }
         Some(job) => job.clone(),
     };
@@ -277,14 +275,14 @@ async fn place(
     cluster: &Cluster,
     options: &Options,
     parts: &[Part],
+    waiting: &mut Waiting,
 ) -> anyhow::Result<(Vec<Seat>, BTreeSet<NodeId>)> {
     let hosts = &options.hosts;
     let named = options.on.iter().filter_map(|share| cluster.domain_named(&share.domain).ok());
     let wanted: Vec<_> = named.map(|domain| domain.id).chain([DomainId::HOME]).collect();
     let size = |part: &Part| part.ranks.map_or_else(|| hosts::slots(hosts, options.ppn), Ok);
     let sizes = parts.iter().map(size).collect::<anyhow::Result<Vec<_>>>()?;
-    let (began, mut has_told) = (Instant::now(), false);
-    loop {
+    let attempt = async || {
         // A job keeps its name for a while after its `run` was killed.
         let taken = match options.wait.and(options.name.as_ref()) {
             Some(name) => is_running(client, name).await.then(|| name_taken(name)),
@@ -295,20 +293,10 @@ async fn place(
             true => pool.first_seats(&options.on, &sizes).map_err(Into::into),
             false => hosts::deal(&pool, hosts, options.ppn, &sizes),
         };
-        let obstacle = match (seats, taken) {
-            (Ok(seats), None) => return Ok((seats, hosts::allocation(&pool, hosts))),
-            (_, Some(taken)) => anyhow::anyhow!(taken),
-            (Err(error), None) => error,
-        };
-        let Some(wait) = options.wait.filter(|&wait| began.elapsed() <= wait) else {
-            return Err(obstacle);
-        };
-        if !has_told && began.elapsed() > QUIET_WAIT {
-            eprintln!("causeway: waiting up to {wait:.0?}, since {obstacle:#}");
-            has_told = true;
-        }
-        tokio::time::sleep(RETRY_DELAY).await;
-    }
+        let seats = taken.map_or(seats, |taken| Err(anyhow::anyhow!(taken)));
+        Ok(seats.map(|seats| (seats, hosts::allocation(&pool, hosts))))
+    };
+    waiting.retry(attempt).await
 }
 
 /// If the registrars do not say, [`create`] finds out.
@@ -331,20 +319,19 @@ async fn create(
     seats: Vec<Seat>,
     site: Option<ConsoleSite>,
     may_rename: bool,
-    may_wait: impl Fn() -> bool,
+    waiting: &mut Waiting,
 ) -> anyhow::Result<Arc<Job>> {
     let mut name = spec.name.clone();
-    loop {
+    let attempt = async || loop {
         let named = JobSpec { name: name.clone(), ..spec.clone() };
         match client.create(named, seats.clone(), site.clone()).await {
             Err(error) if may_rename && error.to_string() == name_taken(&name) => {
                 name = format!("{}-{:04x}", spec.name, rand::random::<u16>());
             }
             // Another job that waited for the name has got it first.
-            Err(error) if may_wait() && error.to_string() == name_taken(&name) => {
-                tokio::time::sleep(RETRY_DELAY).await;
-            }
-            created => return created,
+            Err(error) if error.to_string() == name_taken(&name) => return Ok(Err(error)),
+            created => return created.map(Ok),
         }
-    }
+    };
+    waiting.retry(attempt).await
 }
