@@ -97,6 +97,11 @@ impl fmt::Display for Cause {
 }
 
 impl Job {
+    /// Whether a `SIGTERM` came through the job. If not, one that a rank has had may be its node's shutdown.
+    pub fn was_sent_sigterm(&self) -> bool {
+        self.signals().any(|signal| signal == SIGTERM)
+    }
+
     /// What `run` exits with. It is final once the job is closed.
     pub fn exit_code(&self) -> u8 {
         let fatal = self.deaths().filter(|death| !death.forgiven);

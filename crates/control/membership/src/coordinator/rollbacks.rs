@@ -123,7 +123,7 @@ pub(super) fn may_be_shutdown(job: &Job, deaths: &[(MemberId, Cause)]) -> bool {
 }
 
 fn is_stray_sigterm(job: &Job, cause: &Cause) -> bool {
-    *cause == Cause::Exited(Exit::Signal(SIGTERM)) && job.signals().all(|signal| signal != SIGTERM)
+    *cause == Cause::Exited(Exit::Signal(SIGTERM)) && !job.was_sent_sigterm()
 }
 
 fn list(job: &Job, nodes: &BTreeSet<NodeId>) -> String {

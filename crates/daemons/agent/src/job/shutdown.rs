@@ -73,5 +73,5 @@ impl LocalJob {
 }
 
 fn is_ending(job: &Job) -> bool {
-    job.is_doomed() || job.signals().any(|signal| signal == libc::SIGTERM)
+    job.is_doomed() || job.was_sent_sigterm()
 }
