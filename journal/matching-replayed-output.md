@@ -71,5 +71,13 @@ at another position, or once the words with which both begin go on in several wa
 | More words | 2,139 / 32,845 | 0 / 4,959 | 1,159 | 0 / 1,632 | 582 / 6,200 |
 | Chosen | 0 / 28,238 | 0 / 0 | 0 | 0 / 785 | 714 / 1,741 |
 
-The first row's doubled logs were [a bug of their own](bugs/a-second-rollback-doubles-a-coarsely-timed-log.md), which the next two rows have too. The last column [stays open](bugs/timed-results-named-by-a-fraction-are-missing-from-a-pipe.md).
+The first row's doubled logs were [a bug of their own](bugs/a-second-rollback-doubles-a-coarsely-timed-log.md), which the next two rows have too. The last column [was mended later](bugs/timed-results-named-by-a-fraction-are-missing-from-a-pipe.md).
 `iterations 31 in 0.3 s` cannot be told from `task 31 in 0.3 s`, so such a line comes in both versions if its count differs.
+
+## Lists
+
+Equal words show a second version only if they name one line. The name is those words with the first measurements that both lines share, as in `t = 0.25, wall 1.3 s`. If a member writes that name twice with no
+heading in between, it is a list's, and the lines that were withheld under it are printed. A heading is a line that is new in more than a time, such as `step 5` or `Time = 0.25`.
+
+Eight farms, with four forms like those of the last column, now lose nothing. Fourteen timed logs have no line twice. A log with nothing but times has all 4,599 replayed lines twice, since it cannot be told from a list.
+[No rule can mend the rest](bugs/timed-results-under-a-counter-are-missing-from-a-pipe.md) without doubling every timed log.

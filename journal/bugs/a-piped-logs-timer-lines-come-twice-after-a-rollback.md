@@ -1,6 +1,6 @@
 # A piped log's timer lines come twice after a rollback
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-piped-logs-timer-lines-come-twice-after-a-rollback`
 - Rank: 2 (model-labelled)
 - Kind: broken promise (output is doubled, none is lost)
@@ -13,6 +13,12 @@
 - Regression: yes: 3256a696 (3 of 3) and e5f3701a (2 of 2) are right
 - Found by: a review tester (a model)
 
-## Why it is open
+## Fix
 
-No fix has been tried. 97d99402 stays, since the loss that it ends is worse than a line twice.
+The tester's cause was right. There was a second: a reading that by chance equals another step's made the rank seem out of step. A line that ends with a unit and then its only number is now a timer,
+and an equal reading elsewhere proves nothing. `a_timer_comes_once_though_its_reading_equals_another_steps` shows that.
+
+The tester's first idea would lose results. `step 11`, `iterations 31`, `step 12` is in step throughout, and so is a farm's `got 11`, `task 31`, `got 12`. So a whole number with no unit
+still gives both versions, which loses nothing.
+
+Cost: a result that only such a number names (`size (kB): 64`) counts [as one that a fraction names](timed-results-under-a-counter-are-missing-from-a-pipe.md).

@@ -1,6 +1,6 @@
 # Timed results that only a fraction names are missing from a pipe after a replay
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/timed-results-named-by-a-fraction-are-missing-from-a-pipe`
 - Rank: 1 (model-labelled)
 - Kind: lost data
@@ -10,7 +10,13 @@
 - Shows: `result of task 0.1` is there twice. `result of task 0.2` is only on standard error, after a note, and the status is 0.
 - Found by: a fixer (a model), as what [the fix for other farms](timed-results-that-change-places-are-missing-from-a-pipe.md) leaves
 
-## Why it is open
+## Fix
 
-Such lines look just like a timed log's, whose second versions must stay off standard output. [Matching replayed output](../matching-replayed-output.md) has the proof, and counts for the rules that were tried.
-The one that saves most of these results doubles most of a log's replayed steps, and printing both versions always failed the independent check. Holding output back until no rollback can reach it may take an hour.
+A line whose other words were an old line's was always taken for its second version, though those words might be common to every result. It is now printed once they are seen to name no single line.
+Lines that part at their first word were never refuted by what follows, and now are like any others. [Matching replayed output](../matching-replayed-output.md#lists) has the rule and the counts.
+
+- Wrong guess: that such a farm looks like any timed log. It looks only like a log that does not number its steps.
+- Cost: such a log (`Timing for main: 1.3 s` and nothing else) has its replayed lines in both versions, and so has a result whose line begins with a clock. `run` keeps 32 bytes for each line since the snapshot, and kept 24.
+- Tests changed: four in `run/output/tests.rs` had lines with no word in common stand for two versions, as `t1` and `u1`. One of them now expects those lines printed, and the others have lines that are alike.
+  The log with no step number in `comparison.rs` must now only lose nothing.
+- Left: [results under a counter, and a worker's only result](timed-results-under-a-counter-are-missing-from-a-pipe.md).

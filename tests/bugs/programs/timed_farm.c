@@ -10,6 +10,7 @@ int main(int count, char **words) {
         puts("started");
         for (int left = size - 1; left; left--) {
             MPI_Recv(&task, 1, MPI_INT, MPI_ANY_SOURCE, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+            if (getenv("COUNTER")) printf("%d left\n", left);
             printf("result of task %s%d after %.6f s\n", count > 1 ? words[1] : "", task, MPI_Wtime() - began);
         }
     } else {

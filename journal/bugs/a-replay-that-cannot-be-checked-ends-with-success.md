@@ -1,0 +1,14 @@
+# A replay that cannot be checked ends with success
+
+- Status: fixed
+- Test: `tests/bugs/rollback/a-replay-that-cannot-be-checked-ends-with-success`
+- Rank: 3 (model-labelled)
+- Kind: wrong answer
+- Takes: a replay that passes over an input, and a journal that cannot be read or written at the job's end
+- Promise: R1
+- Shows: "warning: the replay's inputs cannot be checked", and status 0. What the rollback had undone is then removed.
+- Cause: `judge_replays` took an error for no departure. A store that could not be examined counted as absent. The check also saved its progress first, so a full disk was enough for an error (these two were read, not shown).
+- Fix: the job fails with the error, and keeps what was undone. The verdict no longer depends on a write.
+- Option: failing on any error as it stood would have failed a right replay on a full disk.
+- Cost: a right replay fails too if its journal is unreadable.
+- Found by: the lead (a model), in the code
