@@ -167,7 +167,7 @@ fn a_rank_that_takes_another_course_and_runs_on_shows_each_new_line_and_no_old_o
     let (before, other) = (lines("step", 0..9000), lines("other", 3000..9000));
     let [output, error] = replay(&before, &format!("{}{other}end\n", lines("step", 0..3000)));
     assert!(output == before + &other + "end\n");
-    assert!(error.is_empty());
+    assert!(error.lines().count() == 1 && error.contains("(6000 in all)"));
 }
 
 #[test]
