@@ -17,4 +17,4 @@
 
 The cause was as read. Once a writer has 64 claims, one for the whole file stands for each further record lock that is asked for, until a review has claimed those that are held.
 
-The cost: if the node is lost just then, the rollback also waits for another process's exclusive lock on other records of that file. Locks that are held at once still have a claim each.
+The cost: if the node is paused just then, the rollback [also waits](a-rollback-waits-for-another-processs-lock-on-another-record.md) for another process's exclusive lock on other records of that file. Locks that are held at once still have a claim each.

@@ -35,6 +35,8 @@ struct FileLock {
     kind: LockKind,
     /// Another had it exclusively when it was asked for, so whoever has it now is most likely not the asker.
     was_taken: bool,
+    /// It stands for locks on some of these bytes, so a lock among them may always have been another's.
+    is_cover: bool,
 }
 
 impl FileLock {
@@ -52,5 +54,6 @@ struct Claim {
     inode: u64,
     kind: LockKind,
     was_taken: bool,
+    is_cover: bool,
     by: claimant::Signature,
 }

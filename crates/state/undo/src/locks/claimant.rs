@@ -39,8 +39,8 @@ impl Signature {
     /// Returns the record's path.
     pub fn claim(&self, directory: &Path, lock: &FileLock) -> io::Result<PathBuf> {
         let record = directory.join(format!("{:016x}", rand::random::<u64>()));
-        let FileLock { name, inode, kind, was_taken } = lock.clone();
-        let claim = Claim { inode, kind, was_taken, by: self.clone() };
+        let FileLock { name, inode, kind, was_taken, is_cover } = lock.clone();
+        let claim = Claim { inode, kind, was_taken, is_cover, by: self.clone() };
         link_record::write(&record, &claim, &name).map(|()| record)
     }
 }

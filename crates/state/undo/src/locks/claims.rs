@@ -74,6 +74,7 @@ impl State {
         let mut cover = lock.clone();
         if self.records.len() >= EXACT_CLAIMS_MAX && !self.records.contains_key(lock) {
             cover.kind.records = cover.kind.records.map(|_| 0..=i64::MAX as u64);
+            cover.is_cover = cover.kind != lock.kind;
         }
         cover
     }
@@ -191,7 +192,8 @@ impl Shared {
         let places = &self.places;
         let is_apart =
             places.exempts(&name) || places.is_private(&name) || name.iter().any(is_store);
-        (!is_apart).then_some(FileLock { name, inode: file.stat.stx_ino, kind, was_taken: false })
+        let inode = file.stat.stx_ino;
+        (!is_apart).then_some(FileLock { name, inode, kind, was_taken: false, is_cover: false })
     }
 
     /// A job has a notice from its first snapshot to its end.

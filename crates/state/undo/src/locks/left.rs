@@ -45,8 +45,8 @@ pub(super) fn read(store: &Store, timeline: Timeline) -> io::Result<Vec<LeftLock
             }
             let record = entry.path();
             match link_record::read(&record) {
-                Ok((Claim { inode, kind, was_taken, by }, name)) => {
-                    let lock = FileLock { name, inode, kind, was_taken };
+                Ok((Claim { inode, kind, was_taken, is_cover, by }, name)) => {
+                    let lock = FileLock { name, inode, kind, was_taken, is_cover };
                     left.push(LeftLock { lock, by, record })
                 }
                 // It has been withdrawn, or was never finished, and its lock not taken.
@@ -68,7 +68,8 @@ impl LeftLock {
         if disk::look(&self.record)?.is_none() {
             return Ok(false);
         }
-        let is_held = (self.is_needed() || self.is_claimant_there()?) && self.is_locked();
+        let outlasts_claimant = self.is_needed() && !self.lock.is_cover;
+        let is_held = (outlasts_claimant || self.is_claimant_there()?) && self.is_locked();
         if is_held { Ok(true) } else { self.withdraw().map(|()| false) }
     }
 
