@@ -11,7 +11,7 @@ use rustix::fs::OFlags;
 use rustix::net::Shutdown;
 
 use crate::attributes::Attributes;
-use crate::descriptors::{self, Descriptors};
+use crate::descriptors::{self, Descriptors, Lock};
 use crate::directory::Directory;
 use crate::identity::Identities;
 use crate::inventory::Inventory;
@@ -196,18 +196,22 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
 }
 
 /// Stops every thread, and says whether one would not leave a signal handler. Libraries read /proc and list
-/// directories now and then, which is an obstacle for a moment only.
+/// directories now and then, which is an obstacle for a moment only. So is an HDF5 file that is being created.
 fn stop_at_a_good_moment(vdso: Span, stream: RawFd) -> Result<(Parking, bool), Failure> {
-    let mut tries = 1;
+    let (mut tries, deadline) = (1, clock::now() + descriptors::CREATION_PATIENCE);
     loop {
         let parking = Parking::stop_all(vdso)?;
         let in_handler = handlers::any_is_running(parking.threads())?;
-        let is_busy = in_handler || crate::temporary::is_locating();
+        let new_file = descriptors::in_creation();
+        let is_busy = in_handler || new_file.is_some() || crate::temporary::is_locating();
         if tries == STOPS_MAX || !is_busy && descriptors::check(stream).is_ok() {
             return Ok((parking, in_handler));
         }
         drop(parking);
         std::thread::sleep(STOP_PAUSE);
+        if let Some((number, path)) = new_file {
+            Lock::once_created(number, &path, deadline)?;
+        }
         tries += 1;
     }
 }

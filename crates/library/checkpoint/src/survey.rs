@@ -13,7 +13,7 @@ use crate::inventory::{Files, Inventory, OpenFile, Usage};
 use crate::shared::text::{Failure, failure};
 use crate::temporary::TemporaryFiles;
 use crate::timers::Timers;
-use crate::{Needs, birth, descriptors, mappings, procfs, replaced, stacks, tracer, usage};
+use crate::{Needs, birth, clock, descriptors, mappings, procfs, replaced, stacks, tracer, usage};
 
 /// More would not help the user.
 const OBSTACLES_MAX: usize = 8;
@@ -120,14 +120,15 @@ impl Survey {
         our_ranges: &[Range<usize>],
     ) -> Result<(), Failure> {
         let (all, mut named) = (descriptors::list(our_descriptors)?, Vec::new());
+        let deadline = clock::now() + descriptors::CREATION_PATIENCE;
         for descriptor in all.iter() {
             let Some(path) = descriptor.path() else { continue };
+            let lock = || Lock::once_created(descriptor.number, &path, deadline);
             let noted = descriptor.classify(&path, &all).and_then(|kind| match kind {
-                descriptors::Kind::Named => Lock::of(descriptor.number, &path)
-                    .map(|lock| named.push((descriptor, path, lock))),
+                descriptors::Kind::Named => lock().map(|lock| named.push((descriptor, path, lock))),
                 descriptors::Kind::Deleted => {
                     self.bytes += descriptor.size().unwrap_or(0);
-                    Lock::of(descriptor.number, &path).map(drop)
+                    lock().map(drop)
                 }
                 _ => Ok(()),
             });

@@ -8,6 +8,8 @@ use std::cell::Cell;
 use std::os::fd::RawFd;
 use std::time::Duration;
 
+use rustix::fs::{FileType, OFlags};
+
 use super::borrow;
 use super::probing::Users;
 use crate::freeze::Purpose;
@@ -34,6 +36,13 @@ const WATCH_PAUSE: Duration = Duration::from_millis(2);
 /// The other copy is killed at the verdict, unless its node is cut off.
 const WATCH_PATIENCE: Duration = Duration::from_secs(5);
 const SILENT_WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// HDF5 locks a new file before it writes the signature, which in a cloud is round trips later. An agent waits
+/// a little longer than this for a survey.
+pub const CREATION_PATIENCE: Duration = Duration::from_secs(2);
+const CREATION_PAUSE: Duration = Duration::from_millis(10);
+/// An empty file that is older is a mere lock file. This allows for home's clock.
+const NEW_FILE_SECONDS_MAX: u64 = 10;
 
 /// A lock that was taken with `flock`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -84,9 +93,46 @@ impl Lock {
         }
     }
 
+    /// As [`Self::of`], while the process runs. It has until the `deadline` to make an HDF5 file of a new one.
+    pub fn once_created(
+        number: RawFd,
+        path: &PathText,
+        deadline: Duration,
+    ) -> Result<Option<Lock>, Failure> {
+        loop {
+            let may_wait = || clock::now() < deadline && is_new_and_empty(number);
+            match Lock::of(number, path) {
+                Err(_) if may_wait() => std::thread::sleep(CREATION_PAUSE),
+                // It may have written the signature, or closed the file, during that look.
+                Err(_) => return Lock::of(number, path),
+                lock => return lock,
+            }
+        }
+    }
+
     fn operation(self) -> usize {
         (if self == Lock::Shared { libc::LOCK_SH } else { libc::LOCK_EX }) as usize
     }
+}
+
+/// Only for a served file that is open as HDF5 opens one.
+fn is_new_and_empty(number: RawFd) -> bool {
+    let now = sys::clock_nanoseconds(libc::CLOCK_REALTIME as usize) / 1_000_000_000;
+    rustix::fs::fcntl_getfl(borrow(number)).is_ok_and(|flags| flags.contains(OFlags::RDWR))
+        && is_served(number)
+        && rustix::fs::fstat(borrow(number)).is_ok_and(|file| {
+            file.st_size == 0 && file.st_mtime.abs_diff(now) <= NEW_FILE_SECONDS_MAX
+        })
+}
+
+/// A descriptor of the stopped process whose lock cannot move now, but may [once its file is created](Lock::once_created).
+pub fn in_creation() -> Option<(RawFd, PathText)> {
+    let all = super::list(&[]).ok()?;
+    let files = all.iter().filter(|it| it.file_type == FileType::RegularFile && it.writes());
+    let is_locked = |number| served_locks(number, &mut [0; PAGE]).is_ok_and(|length| length > 0);
+    files.filter(|it| is_locked(it.number) && is_new_and_empty(it.number)).find_map(|it| {
+        it.path().filter(|path| Lock::of(it.number, path).is_err()).map(|path| (it.number, path))
+    })
 }
 
 fn served_locks(number: RawFd, lines: &mut [u8; PAGE]) -> Result<usize, Errno> {

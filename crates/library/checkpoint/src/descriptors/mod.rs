@@ -12,7 +12,7 @@ use causeway_watch::mounted::GROUP;
 use rustix::event::{PollFd, PollFlags};
 use rustix::fs::{FileType, OFlags, StatFs, Timespec};
 
-pub use self::locks::{Lock, WAITING, check_mapped_locks};
+pub use self::locks::{CREATION_PATIENCE, Lock, WAITING, check_mapped_locks, in_creation};
 pub use self::reopening::{reopen, write_all};
 pub use self::saved::{Descriptors, check};
 use crate::birth::{self, Inode};
