@@ -1,7 +1,7 @@
 //! The agent's part in the order of files: what it carries for a node's ranks obeys their fence too.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_fence::{Fence, Mark};
@@ -15,7 +15,7 @@ use crate::job::process::Process;
 const LOOK_PERIOD: Duration = Duration::from_millis(1);
 
 /// The changes that a node's ranks had made to files at some moment.
-pub struct Changes(Option<(Rc<Fence>, Mark)>);
+pub struct Changes(Option<(Arc<Fence>, Mark)>);
 
 impl Changes {
     /// Waits until they are home, and says `false` if they never will be.
@@ -37,6 +37,13 @@ impl LocalJob {
     /// News has come from elsewhere, which may speak of files.
     pub fn doubt_input(&self) {
         self.fence().inspect(|fence| fence.doubt());
+    }
+
+    /// Sends the stores through shared mappings on their way home, and drops the pages, as a rank does at a message.
+    pub async fn refresh_mappings(&self) {
+        if let Some(fence) = self.fence().filter(|fence| fence.has_mappings()) {
+            let _ = tokio::task::spawn_blocking(move || fence.refresh_mappings()).await;
+        }
     }
 
     /// Tells the fence of a new version of the job, and of the ranks here.

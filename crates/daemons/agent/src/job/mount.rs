@@ -6,6 +6,7 @@ use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
+use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
 use causeway_fence::Fence;
@@ -27,7 +28,7 @@ type SyncRequest = oneshot::Sender<Result<(), String>>;
 
 pub struct Mount {
     keeper: Keeper,
-    fence: Rc<Fence>,
+    fence: Arc<Fence>,
     status: watch::Sender<Status>,
     /// The state directory has lost the files that this mount shares with new ranks.
     is_stranded: bool,
@@ -160,7 +161,7 @@ impl LocalJob {
         }))?;
         self.mount.replace(Some(Mount {
             keeper,
-            fence: Rc::new(fence),
+            fence: Arc::new(fence),
             status,
             is_stranded: false,
         }));
@@ -176,7 +177,7 @@ impl LocalJob {
         if identity(&held) != identity(&self.node.state.fence(self.id))
             && let (Ok(fence), Some(mount)) = (Fence::open(&held), self.mount.borrow_mut().as_mut())
         {
-            (mount.fence, mount.is_stranded) = (Rc::new(fence), true);
+            (mount.fence, mount.is_stranded) = (Arc::new(fence), true);
             // A restored socket would hide its twin.
             let _ = std::fs::remove_file(self.view_directory().join(causeway_files::VIEW_SOCKET));
         }
@@ -229,7 +230,7 @@ impl LocalJob {
         self.mount.borrow().as_ref().is_some_and(|mount| !mount.status.borrow().ended)
     }
 
-    pub fn fence(&self) -> Option<Rc<Fence>> {
+    pub fn fence(&self) -> Option<Arc<Fence>> {
         self.mount.borrow().as_ref().map(|mount| mount.fence.clone())
     }
 

@@ -65,7 +65,10 @@ pub async fn keeper(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> 
         Request::Lives(member) => codec::frame(&job.lives_anywhere(member).await),
         Request::Compare(comparison) => codec::frame(&job.compare(*comparison).await),
         Request::Read(reading) => codec::frame(&job.read_excerpt(*reading).await),
-        Request::DoubtFiles => codec::frame(&job.doubt_input()),
+        Request::DoubtFiles => {
+            job.doubt_input();
+            codec::frame(&job.refresh_mappings().await)
+        }
         Request::AccessList(message, instances) => {
             let journal = job.temporary_journal(job.setting().await?, &instances);
             codec::frame(&spawn_blocking(move || journal.serve_access_list(&message)).await?)
@@ -85,6 +88,7 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
             let topic = question.topic.clone();
             let (report, is_leased) = report(&agent, job.clone(), NodeId(peer), *question).await?;
             if let Some(job) = job.filter(|_| report.yields_lock(&topic)) {
+                job.refresh_mappings().await;
                 ensure!(job.changes_so_far().settled().await, "this node's changes are not home");
             }
             codec::encode(&(report, is_leased))
