@@ -1,0 +1,14 @@
+# A lock directory in $TMPDIR does not order changes to the job's files
+
+- Status: open
+- Test: `tests/bugs/moves/a-lock-directory-in-tmpdir-does-not-order-changes-to-the-jobs-files`
+- Rank: 2 (model-labelled)
+- Kind: lost updates, status 0
+- Takes: ranks of one node that take turns at a file of the job under a `mkdir` lock in `$TMPDIR`, with no message between, and a move that parts them
+- Promise: V1, F2
+- Shows: 30 turns count 21 to 23
+- Repeats: 3 of 3; the control passes
+- The tester's cause: (read) af5c4bf4 settles the last holder's changes and doubts the cache only for `Interest::Lock`. A won claim on a name does neither
+- The tester's idea for a fix: treat a won `mkdir` or exclusive create of a name that a parted neighbour has had as `yields_lock` and `after_lock` treat a flock
+- Regression: no, 3256a696 is wrong too
+- Found by: the clients and files tester (a model)
