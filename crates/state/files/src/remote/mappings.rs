@@ -6,9 +6,9 @@
 //! Loads and stores make no call. So the pages are written back and dropped, *refreshed*, wherever a program
 //! can learn of others or they of it: at a message, a lock or a change of names, and twice a second.
 //!
-//! The kernel answers a fault past the size that it last heard of with `SIGBUS`, and does not ask. So a refresh also
-//! gives it the size, for which home is asked if a mapping has pages past the end. It must be the true one: copies and
-//! seeks go by it too.
+//! The kernel answers a fault past the size that it last heard of with `SIGBUS`, and does not ask. Nor does it write
+//! back a store past that size, even within the last page. So a refresh also gives it the size, for which home is asked
+//! if a mapping reaches past the end. It must be the true one: copies and seeks go by it too.
 
 use std::fs::File;
 use std::io;
@@ -24,8 +24,6 @@ use super::inodes::Inode;
 use super::knowledge::{Asked, TRUST_TIME};
 use super::volume::{State, Volume};
 use crate::protocol::{Answer, BlobId, Handle, LeaseKind, Outcome, Stat, Stores};
-
-const PAGE_BYTES: u64 = 4096;
 
 /// What the kernel's pages of one file held when they were last read or written. It lies on the node's
 /// disk, since a mapping may be larger than memory.
@@ -241,10 +239,10 @@ impl Volume {
 }
 
 impl Inode {
-    /// What is known of it, however old, if by that it has every page that is mapped. Growth then takes no question.
+    /// What is known of it, however old, if by that it has every byte that is mapped. Growth then takes no question.
     fn covering_stat(&self) -> Option<Stat> {
         let stat = self.knowledge.as_ref()?.stat;
-        (stat.size.next_multiple_of(PAGE_BYTES) >= self.mapped_end).then_some(stat)
+        (stat.size >= self.mapped_end).then_some(stat)
     }
 }
 

@@ -56,14 +56,18 @@ impl Guard {
 
     /// A stranger's record goes when its file does, so a name that is not foreign must still be there.
     pub(super) fn is_visible(&self, name: &Path) -> bool {
-        let status = || name.symlink_metadata().ok();
-        !self.is_temporary(name)
-            || status().is_some_and(|first| {
-                !self.is_foreign(name, &first)
-                    && status().is_some_and(|it| {
-                        identity(&it) == identity(&first) || !self.is_foreign(name, &it)
-                    })
-            })
+        if !self.is_temporary(name) {
+            return true;
+        }
+        let mut judged = None;
+        while let Ok(status) = name.symlink_metadata() {
+            if judged.replace(identity(&status)) == Some(identity(&status)) {
+                return true;
+            } else if self.is_foreign(name, &status) {
+                break;
+            }
+        }
+        false
     }
 
     /// Whether the listing that was just checked has this name.

@@ -84,15 +84,19 @@ impl Guard {
         if self.amendment.is_some() {
             return;
         }
-        // Those that wait for a lock must not keep its holder from claiming it.
         let is_taken = |this: &Self, testimony: &Testimony| {
             this.is_here(name) || this.is_elsewhere(name, testimony)
         };
-        let ask = |this: &Self| this.ask_kin(name, false);
-        let (claim, testimony) = if self.is_here(name) {
+        // A stranger's directory that goes between two looks would seem to be nobody else's.
+        let is_taken_in_turn = |this: &Self, testimony: &Testimony| {
+            let _turn = this.journal.take_turn(name);
+            is_taken(this, testimony)
+        };
+        // Those that wait for a lock must not keep its holder from claiming it.
+        let (claim, testimony) = if is_taken_in_turn(self, &Testimony::default()) {
             Default::default()
         } else {
-            self.claim(name, true, ask, is_taken)
+            self.claim(name, true, |this| this.ask_kin(name, false), is_taken_in_turn)
         };
         let _turn = self.journal.take_turn(name);
         let outcome = if claim.is_none() || is_taken(self, &testimony) {
