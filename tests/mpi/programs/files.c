@@ -107,7 +107,11 @@ static void a_short_read_counts_its_elements(void) {
     }
 }
 
-/* Runs of `run` words, dealt to the ranks in turn with a hole after each turn. The file ends inside one. */
+/* Runs of `run` words, dealt to the ranks in turn. The file ends inside one. A hole follows each turn, or as
+   many of them as HOLES_MAX allows, since each costs a write. */
+#ifndef HOLES_MAX
+#define HOLES_MAX COUNT
+#endif
 static void interleaved_ranks_read_what_they_wrote_up_to_the_end(void) {
     enum { COUNT = 1 << 18 };
     static int written[COUNT], back[COUNT];
@@ -115,11 +119,13 @@ static void interleaved_ranks_read_what_they_wrote_up_to_the_end(void) {
         MPI_File file = open_new();
         MPI_Datatype block, tile;
         MPI_Status status;
-        int turn = size * run + 1, own = COUNT - 1000 * rank, end = COUNT * size / 2 + run / 2, count, expected = 0;
-        MPI_Type_contiguous(run, MPI_INT, &block), MPI_Type_create_resized(block, 0, turn * sizeof(int), &tile);
+        int turn = size * run, turns = (COUNT / run + HOLES_MAX - 1) / HOLES_MAX, period = turns * turn + 1;
+        int own = COUNT - 1000 * rank, end = COUNT * size / 2 + run / 2, count, expected = 0;
+        MPI_Type_vector(turns, run, turn, MPI_INT, &block), MPI_Type_create_resized(block, 0, period * sizeof(int), &tile);
         MPI_Type_commit(&tile);
-        for (int at = 0; at < COUNT; at++) written[at] = at / run * turn + rank * run + at % run, back[at] = -1;
-        if (rank == 0) MPI_File_write_at(file, (turn - 1) * sizeof(int), &(int){77}, 1, MPI_INT, MPI_STATUS_IGNORE);
+        for (int at = 0; at < COUNT; at++)
+            written[at] = at / run * turn + at / run / turns + rank * run + at % run, back[at] = -1;
+        if (rank == 0) MPI_File_write_at(file, (period - 1) * sizeof(int), &(int){77}, 1, MPI_INT, MPI_STATUS_IGNORE);
         MPI_File_set_view(file, rank * run * sizeof(int), MPI_INT, tile, "native", MPI_INFO_NULL);
         MPI_File_write_at_all(file, 0, written, own, MPI_INT, MPI_STATUS_IGNORE);
         MPI_File_set_size(file, end * sizeof(int));
@@ -128,8 +134,8 @@ static void interleaved_ranks_read_what_they_wrote_up_to_the_end(void) {
         while (written[expected] < end) expected++;
         CHECK(count == expected && !memcmp(written, back, count * sizeof(int)) && back[count] == -1);
         MPI_File_set_view(file, 0, MPI_INT, MPI_INT, "native", MPI_INFO_NULL);
-        MPI_File_read_at(file, 0, back, turn, MPI_INT, MPI_STATUS_IGNORE);
-        for (int at = 0; at < turn; at++) CHECK(back[at] == (at == turn - 1 ? 77 : at));
+        MPI_File_read_at(file, 0, back, period, MPI_INT, MPI_STATUS_IGNORE);
+        for (int at = 0; at < period; at++) CHECK(back[at] == (at == period - 1 ? 77 : at));
         MPI_File_close(&file), MPI_Type_free(&tile), MPI_Type_free(&block);
     }
 }
