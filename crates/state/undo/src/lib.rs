@@ -13,6 +13,7 @@
 mod account;
 mod aside;
 mod attributes;
+mod caches;
 mod clash;
 mod course;
 mod directory_times;
@@ -43,6 +44,7 @@ mod store;
 mod touched;
 mod writer;
 
+pub use caches::forget_undone;
 pub use causeway_watch::{STORE_PREFIX, is_local};
 pub use journal::{Journal, Obstacle, Undone};
 pub use locks::{Claims, Snag};

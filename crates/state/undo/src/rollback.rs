@@ -8,8 +8,9 @@ use causeway_watch::{Found, Stores, is_local};
 use causeway_wire::{SnapshotId, Timeline};
 
 use crate::aside::Aside;
+use crate::caches;
 use crate::clash::{self, Clash, Rotation};
-use crate::disk::in_parallel;
+use crate::disk::{explain, in_parallel};
 use crate::identity::FileId;
 use crate::interval::Interval;
 use crate::keeping::Annexes;
@@ -40,6 +41,7 @@ impl<'a> Rollback<'a> {
             return Err(io::Error::other(cause));
         }
         let mut past = Past::read(&earlier, &undone, &Annexes::of(store)?)?;
+        caches::forget_names(&past)?;
         let mut present = Present::of(past.names.keys(), store.root())?;
         let flags = present.0.extract_if(|name, holder| clash::is_others_flag(&past, name, holder));
         for (name, _) in Vec::from_iter(flags) {
@@ -97,6 +99,8 @@ impl<'a> Rollback<'a> {
         confirm()?;
         last.mark_disturbed()?;
         let successors = &renewal::prepare(&self.renewals, &mut self.past, last)?;
+        caches::list_changes(&self.past, last)
+            .map_err(explain("write in", &self.store.directory))?;
         self.present.0.extend(
             Present::of(self.renewals.iter().flat_map(|it| &it.names), self.store.root())?.0,
         );

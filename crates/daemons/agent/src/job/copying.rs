@@ -171,6 +171,7 @@ impl LocalJob {
     pub async fn ready_for(self: &Rc<Self>, member: MemberId) -> Result<(), String> {
         let setting = self.setting().await.map_err(|error| format!("{error:#}"))?;
         self.check_mount().map_err(|error| error.to_string())?;
+        self.forget_undone_files(setting).await.map_err(|error| error.to_string())?;
         self.ready_temporary_files(setting).await.map_err(|error| error.to_string())?;
         // From the domain's cache. Whatever is still missing then comes with the image.
         if let Some(seat) = self.replica().await.seat(member) {

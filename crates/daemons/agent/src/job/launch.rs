@@ -80,6 +80,7 @@ impl LocalJob {
             "a job that was given only clouds may not spawn at home; start it with a rank at home, or join or move one there"
         );
         self.check_mount()?;
+        self.forget_undone_files(setting).await?;
         self.undo_temporary_files(setting).await?;
         let shipment = self.land_program(setting, seat.program.index()).await?;
         let bare = self.bare_launch(setting, copy, tag);

@@ -10,9 +10,11 @@ use std::rc::Rc;
 use anyhow::Context as _;
 use causeway_embedded_library::Installed;
 use causeway_files::{Cargo, Landed, MountTable, Share};
+use causeway_keeper::{Places, forget_undone};
 use causeway_wire::{DomainId, HostId, Lane};
 use serde::de::DeserializeOwned;
 use tokio::sync::OnceCell;
+use tokio::task::spawn_blocking;
 
 use crate::console::{CONTEXT_SERVICE, Context, ProgramContext, REPLACED_SERVICE, TARGETS_SERVICE};
 use crate::job::LocalJob;
@@ -33,6 +35,16 @@ pub struct Setting {
     /// Where each program's files are on this node, by their position in the context.
     landed: tokio::sync::Mutex<BTreeMap<usize, Shipment>>,
     replaced: OnceCell<Vec<u64>>,
+    forgotten: OnceCell<()>,
+}
+
+impl Setting {
+    /// With only those of the job's directories that this node reaches directly.
+    pub fn direct_places(&self) -> Places {
+        let mut places = self.context.places.clone();
+        places.roots.retain(|root| self.served.iter().all(|served| served != root));
+        places
+    }
 }
 
 /// The files of one program that are not at home's paths here.
@@ -131,6 +143,7 @@ impl LocalJob {
             view,
             landed: Default::default(),
             replaced: OnceCell::new(),
+            forgotten: OnceCell::new(),
         })
     }
 
@@ -141,6 +154,16 @@ impl LocalJob {
         let ask =
             || self.with_console(async |console| self.ask_console(console, REPLACED_SERVICE).await);
         setting.replaced.get_or_try_init(ask).await.map(Vec::as_slice)
+    }
+
+    /// Clears this node's caches of the files that rollbacks have changed. No rank may start before.
+    pub async fn forget_undone_files(&self, setting: &Setting) -> io::Result<()> {
+        if self.replica().await.recoveries().is_empty() {
+            return Ok(());
+        }
+        let places = setting.direct_places();
+        let forget = async || spawn_blocking(move || forget_undone(&places)).await?;
+        setting.forgotten.get_or_try_init(forget).await.map(drop)
     }
 
     async fn ask_console<T: DeserializeOwned>(

@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 
-use causeway_keeper::{Places, WatchPlan, Watched};
+use causeway_keeper::{WatchPlan, Watched};
 use causeway_membership::CopyId;
 use causeway_wire::local::Question;
 use causeway_wire::{Digest, DomainId, codec};
@@ -27,8 +27,7 @@ fn watcher_name(secret: u64) -> u64 {
 impl LocalJob {
     pub fn watch_plan(&self, setting: &Setting, copy: CopyId, tag: &Tag) -> Option<WatchPlan> {
         let job = self.replica.borrow().clone()?;
-        let mut places: Places = setting.context.places.clone();
-        places.roots.retain(|root| setting.served.iter().all(|served| served != root));
+        let mut places = setting.direct_places();
         let own = [self.node.state.directory(), &self.node.library_directory].map(OsString::from);
         let scratch = setting.context.scratch.iter().flat_map(std::fs::canonicalize);
         places.exempt.extend(own.into_iter().chain(NODES_OWN.map(OsString::from)));

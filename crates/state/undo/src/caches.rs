@@ -1,0 +1,159 @@
+//! What a host remembers of files on a network's file system, and must forget in a rollback.
+//!
+//! An NFS client believes its sizes, modes and pages for up to a minute. It believes its names, and the lack of
+//! one, until it sees their directory change. Ranks that keep to their own files never notice,
+//! but a rollback changes them all from another host. So it leaves a list in the store, and each host asks the
+//! server about those paths before it runs a rank.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::ffi::OsString;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use causeway_watch::{Found, is_dead_end, is_local};
+use causeway_wire::codec;
+use rustix::fs::{Advice, FileType, Mode, OFlags};
+use tempfile::NamedTempFile;
+
+use crate::disk::{self, Entry, explain, in_parallel};
+use crate::interval::Interval;
+use crate::past::Past;
+use crate::places::Places;
+use crate::record::Was;
+use crate::store::Store;
+
+/// Each try at a rollback leaves a list, since it may stop half-way. They stay until the job ends, since a host
+/// may have no rank for several timelines.
+pub const LIST_PREFIX: &str = "changed-";
+
+/// For the console, before it looks at what the ranks' hosts have made of the recorded names.
+pub fn forget_names(past: &Past) -> io::Result<()> {
+    ask_server(past.names.keys().map(|name| disk::parent(name))).map(drop)
+}
+
+/// Lists what a rollback is about to change. For a name that it frees, the directory is enough.
+pub fn list_changes(past: &Past, last: &Interval) -> io::Result<()> {
+    let changed = past.names.keys().chain(past.files.values().map(|old| &old.name));
+    let staying = changed.filter(|&name| past.names.get(name) != Some(&Was::Absent));
+    let directories = past.names.keys().map(|name| disk::parent(name).as_os_str());
+    let paths = BTreeSet::from_iter(staying.map(|name| name.as_os_str()).chain(directories));
+    if paths.is_empty() {
+        return Ok(());
+    }
+    let mut list = NamedTempFile::new_in(&last.directory)?;
+    list.write_all(&codec::encode(&paths))?;
+    list.as_file().sync_data()?;
+    let name = format!("{LIST_PREFIX}{:016x}", rand::random::<u64>());
+    list.persist(last.store().directory.join(name))?;
+    Ok(())
+}
+
+/// Makes this host forget all that the job's rollbacks have undone. The latest must have put its files back.
+pub fn forget_undone(places: &Places) -> io::Result<()> {
+    let mut paths = BTreeSet::new();
+    for directory in places.stores().0 {
+        let store = Store { directory };
+        ask_server([store.root(), &store.directory])?;
+        paths.extend(listed(&store).map_err(explain("read", &store.directory))?);
+    }
+    let mut files = ask_server(paths.iter().map(Path::new))?;
+    files.retain(|_, names| !is_local(names[0]));
+    if !files.is_empty() {
+        drop_pages_of_open_files(&files.into_values().flatten().collect());
+    }
+    Ok(())
+}
+
+/// A job whose user has deleted its store runs on, and can still move.
+fn listed(store: &Store) -> io::Result<Vec<OsString>> {
+    let names = match store.names() {
+        Err(error) if is_dead_end(&error) => Vec::new(),
+        names => names?,
+    };
+    let mut paths = Vec::new();
+    for name in names {
+        if name.as_encoded_bytes().starts_with(LIST_PREFIX.as_bytes()) {
+            let list = std::fs::read(store.directory.join(name))?;
+            paths.append(&mut codec::decode(&list)?);
+        }
+    }
+    Ok(paths)
+}
+
+/// Returns those that are regular files, by device.
+fn ask_server<'a>(
+    paths: impl IntoIterator<Item = &'a Path>,
+) -> io::Result<HashMap<u64, Vec<&'a Path>>> {
+    let by_depth = BTreeSet::from_iter(paths.into_iter().map(|path| (path.iter().count(), path)));
+    let ask = |&(_, path): &(usize, &'a Path)| {
+        let file = look_afresh(path)?.filter(|found| found.kind() == FileType::RegularFile);
+        Ok(file.map(|file| (file.device(), path)))
+    };
+    let mut files = HashMap::<_, Vec<_>>::new();
+    // A name leads to the right file only once its directory has been asked about.
+    for level in Vec::from_iter(by_depth).chunk_by(|one, other| one.0 == other.0) {
+        for (device, path) in in_parallel(level, ask)?.into_iter().flatten() {
+            files.entry(device).or_default().push(path);
+        }
+    }
+    Ok(files)
+}
+
+/// Nothing, for a path that this host's ranks cannot reach either. It fails only if the server does not answer,
+/// and the cache still would.
+fn look_afresh(path: &Path) -> io::Result<Option<Found>> {
+    use io::ErrorKind::{PermissionDenied, StaleNetworkFileHandle};
+    match Entry::taken(path) {
+        Err(error) if matches!(error.kind(), PermissionDenied | StaleNetworkFileHandle) => Ok(None),
+        Err(_) if Found::at(path.into()).is_err() => Ok(None),
+        taken => Ok(taken?.map(|(_, found)| found)),
+    }
+}
+
+/// If a file is open for writing here, an NFS client takes a change for its own, and keeps the old pages until
+/// all have closed it. Other files are not opened: each host would get delegations that the writer must recall.
+fn drop_pages_of_open_files(names: &HashSet<&Path>) {
+    let entries = |directory: PathBuf| {
+        directory.read_dir().into_iter().flatten().map_while(Result::ok).map(|entry| entry.path())
+    };
+    let descriptors = entries("/proc".into()).flat_map(|process| entries(process.join("fd")));
+    let open = descriptors.filter_map(|descriptor| descriptor.read_link().ok());
+    for name in BTreeSet::from_iter(open.filter(|name| names.contains(name.as_path()))) {
+        let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        // What the user cannot open, a rank cannot read.
+        if let Ok(file) = rustix::fs::open(name, flags, Mode::empty()) {
+            let _ = rustix::fs::fadvise(file, 0, None, Advice::DontNeed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use causeway_wire::{SnapshotId, Timeline};
+
+    use super::*;
+    use crate::{Journal, STORE_PREFIX};
+
+    #[test]
+    fn a_long_list_of_paths_that_lead_nowhere_stops_no_host() {
+        let root = tempfile::tempdir().unwrap();
+        let at = |name: &str| root.path().join(name);
+        let places = Places::new(format!("{STORE_PREFIX}test"), vec![root.path().into()]);
+        let (journal, store) = (Journal::new(&places), Store { directory: at(&places.store) });
+        journal.mark(Timeline(0), SnapshotId(1)).unwrap();
+        rustix::fs::mkfifoat(rustix::fs::CWD, at("pipe"), Mode::RWXU).unwrap();
+        std::os::unix::fs::symlink("loop", at("loop")).unwrap();
+        let odd = ["pipe/a", "pipe/a/b", "loop/a/b", &format!("{}/a", "n".repeat(300))].map(at);
+        let names = (0..50_000).map(|number| at(&format!("{number}/a"))).chain(odd);
+        let mut past = Past::default();
+        past.names.extend(names.map(|name| (name, Was::Absent)));
+
+        list_changes(&past, &store.interval(Timeline(0), SnapshotId(1))).unwrap();
+        assert_eq!(listed(&store).unwrap().len(), past.names.len());
+        forget_undone(&places).unwrap();
+
+        journal.close(true).unwrap();
+        assert!(!store.directory.exists());
+        forget_undone(&places).unwrap();
+    }
+}
