@@ -1,6 +1,6 @@
 # A replay silently misnumbers its output after the user archives old files
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/replay-silently-misnumbers-its-output-after-the-user-archives-old-files`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer and lost data, status 0
@@ -13,7 +13,22 @@
 - Regression: no: 3256a696 is wrong too (1 of 1)
 - Found by: the clients tester (a model)
 
-## Why it is open
+## The fix
 
-No fix has been tried. Stopping the rollback for any listed name that has gone would end a Python job whenever a file leaves its directory. Demanding that the replay make the same names would fail one whose names hold a time or a pid.
-`snapshot JOB` after the archiving closes the gap.
+The cause was as read. A listing now keeps its names, not their hashes. If another process has taken one away, and the job has since made a name there that differs only in numbers, a new snapshot follows within seconds. From then on the job and its output are safe.
+
+A rollback before that goes on, since a model that counts its steps is not affected. Its replay is checked. If it makes a new name with no higher numbers than one that has gone, before it has made again all that the job had made, the job fails with the names, and what was undone is kept.
+
+Other test: `a_replay_departs_if_it_goes_back_to_archived_numbers_before_it_has_caught_up`.
+
+| Option | Verdict |
+|---|---|
+| Stop the rollback | Ends every job that lists its output's directory, as Python does, under a steady archiver |
+| Demand the same names | Fails names that hold a time |
+| Put empty files under the names that have gone | The next archiving would replace the real ones |
+| Show those names in listings only | Fails a model that opens or removes what it lists |
+
+The costs: a snapshot after each such archiving, and one listing of each directory that the job lists and writes in, at each of the console's looks.
+
+What is left, for a node that is lost in those seconds: the check comes every 5 s, so an archiver can take a misnumbered file first. Names that count in letters are not checked.
+A right replay is failed if the job was just about to use an archived name again, and its ranks come in another order.

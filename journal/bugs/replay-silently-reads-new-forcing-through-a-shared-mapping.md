@@ -12,4 +12,8 @@
 
 ## So far
 
-Stopping the rollback was built, and ended [a job that is steered through such a mapping](rollback-cuts-a-shared-mapping-off-from-its-file.md). The two make the same calls. A new snapshot after the change would cut the window to seconds, and is not built.
+Stopping the rollback was built, and ended [a job that is steered through such a mapping](rollback-cuts-a-shared-mapping-off-from-its-file.md). The two make the same calls.
+
+A new snapshot now follows the change, so the window is seconds where it was the whole period. A rollback before that warns, and the first course's results are kept if the replay writes others. A store through another process's mapping is seen only once it has changed the file's time.
+
+A load makes no call, so nothing says which of them saw the old bytes, and no replay can be shown the change at the same point. See also [why no check can decide](replay-takes-appended-observations-at-an-earlier-step.md#why-no-check-can-decide).

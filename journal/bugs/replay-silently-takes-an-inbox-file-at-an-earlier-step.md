@@ -19,3 +19,5 @@ The cause was as read, and such a file now counts as a newcomer. So a new snapsh
 
 Stopping that rollback was built for other newcomers, and [ended every job with a steady feed](a-job-with-a-steady-feed-no-longer-survives-a-lost-node.md). A model that waits for its inbox makes the same calls as this one, and both replays read the same files.
 Telling them apart needs the step at which each listing was made, which neither a keeper nor a mount knows.
+
+The first course's results are now kept if the replay writes others. See [why no check can decide](replay-takes-appended-observations-at-an-earlier-step.md#why-no-check-can-decide) which are right.

@@ -18,3 +18,15 @@
 Growth now brings a new snapshot, so the window is seconds where it was the whole period.
 
 Stopping that rollback [ended every job with a steady feed](a-job-with-a-steady-feed-no-longer-survives-a-lost-node.md). Reads are not seen, so this model cannot be told from one that waits for each record. Comparing the replay's output with what was undone would fail each model that writes the time.
+
+## Why no check can decide
+
+That comparison has now been built. After a rollback across any addition, the files of the first course that the replay has not written again byte for byte outlast the job's success, and `run` says where. So the right results are no longer lost.
+It finds `results` in this script and in those of the inbox, the steering file and the shared mapping. It also finds the log of a right model that waits for its feed and writes the time, so it cannot fail the job.
+
+Take two models that read whatever has come. One uses each record at once. The other keeps it until the step that it names, and writes the time beside its results. Both make the same calls with the same answers, since the clock takes no call, and both replays write other bytes.
+One is wrong and one is right, so any verdict from calls and files is false for one of them.
+
+Only giving the replay the first course's answers serves both. That needs a log of each `read`, `stat` and listing of each rank, which must be off the node before the call returns, and calls that come in the same order again. A rank that polls while it waits for a message has no such order.
+
+Test of what is kept: `after_a_revised_input_what_the_replay_does_not_write_again_is_kept`.

@@ -3,7 +3,7 @@
 //! A model that waits for each file makes the same calls as one that takes the newest, so no rollback can tell
 //! them apart. Their replays differ: the second passes over files that it had read before.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::ffi::OsString;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -14,12 +14,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::tolerate;
 use crate::inputs::Version;
-use crate::listings::listed_without;
+use crate::listings::numbering::{self, Numbering, pattern};
+use crate::listings::{has_shown_more, listed_without};
 use crate::past::Past;
 use crate::record::{Key, NameId};
 use crate::store::Store;
 
-/// In the first store, for as long as a replay has something to read again.
+/// In the first store, for as long as a replay has something to read or make again.
 pub const COURSE: &str = "course";
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -61,6 +62,14 @@ impl Series {
             }
         }
         let in_order = |mut series: Vec<Reading>| {
+            // A job that no listing has shown a newcomer knew its name, or has counted on from a like one.
+            let newcomers =
+                || series.iter().filter(|it| it.is_newcomer).map(|it| Path::new(&it.name));
+            let mut directories = newcomers().filter_map(|name| listed_without(name, pasts));
+            if !directories.any(|directory| has_shown_more(directory, pasts)) {
+                let patterns: HashSet<_> = newcomers().map(pattern).collect();
+                series.retain(|it| patterns.contains(&pattern(it.name.as_ref())));
+            }
             series.sort_by_key(|reading| reading.first_at);
             while series.pop_if(|reading| !reading.is_newcomer).is_some() {}
             Self(series)
@@ -92,9 +101,12 @@ impl Series {
     }
 }
 
-/// Each series has the timeline of its replay.
+/// Each part has the timeline of its replay.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Course(Vec<(Timeline, Series)>);
+pub struct Course {
+    series: Vec<(Timeline, Series)>,
+    numberings: Vec<(Timeline, Numbering)>,
+}
 
 impl Course {
     pub fn is_open(store: &Store) -> bool {
@@ -119,12 +131,18 @@ impl Course {
         let mut course = known.clone();
         for interval in store.intervals()?.0 {
             let replayed =
-                course.0.iter_mut().filter(|(timeline, _)| *timeline <= interval.timeline);
+                course.series.iter_mut().filter(|(timeline, _)| *timeline <= interval.timeline);
             for reading in replayed.flat_map(|(_, series)| &mut series.0) {
                 let key = Key::Input(NameId::of(reading.name.as_ref()));
                 if reading.again_at.is_none() && interval.has(key)? {
                     reading.again_at = Some(interval.read::<Version>(key)?.0.read_at);
                 }
+            }
+            let is_replay = |it: &&mut (Timeline, _)| it.0 <= interval.timeline;
+            let numberings = Vec::from_iter(course.numberings.iter_mut().filter(is_replay));
+            if !numberings.is_empty() {
+                let made = numbering::made_in(&interval)?;
+                numberings.into_iter().for_each(|(_, numbering)| numbering.follow(&made));
             }
         }
         let is_news = course != known;
@@ -132,25 +150,34 @@ impl Course {
     }
 
     /// For a rollback that begins this timeline.
-    pub fn expect(store: &Store, timeline: Timeline, series: Vec<Series>) -> io::Result<()> {
+    pub fn expect(
+        store: &Store,
+        timeline: Timeline,
+        series: Vec<Series>,
+        numberings: Vec<Numbering>,
+    ) -> io::Result<()> {
         let mut course = Self::follow(store)?;
-        course.0.extend(series.into_iter().map(|series| (timeline, series)));
+        course.series.extend(series.into_iter().map(|series| (timeline, series)));
+        course.numberings.extend(numberings.into_iter().map(|it| (timeline, it)));
         course.save(store)
     }
 
     /// In words, if a replay has read a newcomer at least so long ago, and still not all that came before it.
+    /// Or if it has left a [`Numbering`].
     pub fn departure(store: &Store, patience: Duration) -> io::Result<Option<String>> {
         let (mut course, is_news) = Self::read(store)?;
         if is_news {
             // This only lets the journal rest sooner. A full disk must not stand in the way of a verdict.
             course.save(store).ok();
         }
-        Ok(course.0.iter().find_map(|(_, series)| series.departure(patience)))
+        let in_reading = course.series.iter().find_map(|(_, series)| series.departure(patience));
+        Ok(in_reading.or_else(|| course.numberings.iter().find_map(|(_, it)| it.departure())))
     }
 
     fn save(&mut self, store: &Store) -> io::Result<()> {
-        self.0.retain(|(_, series)| series.is_open());
-        if self.0.is_empty() {
+        self.series.retain(|(_, series)| series.is_open());
+        self.numberings.retain(|(_, numbering)| numbering.is_open());
+        if self.series.is_empty() && self.numberings.is_empty() {
             return tolerate(io::ErrorKind::NotFound, std::fs::remove_file(path(store)));
         }
         let mut file = tempfile::NamedTempFile::new_in(&store.directory)?;

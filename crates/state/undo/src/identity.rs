@@ -51,7 +51,10 @@ impl Birth {
 }
 
 pub fn hash(bytes: &[u8]) -> u128 {
-    let hash = blake3::hash(bytes);
+    shorten(blake3::hash(bytes))
+}
+
+pub fn shorten(hash: blake3::Hash) -> u128 {
     u128::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
 }
 

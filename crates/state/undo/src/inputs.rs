@@ -19,6 +19,7 @@ use crate::disk::{self, in_parallel};
 use crate::identity::hash;
 use crate::interval::Interval;
 use crate::ledger::stamp_of;
+use crate::listings::numbering::Numbering;
 use crate::record::{Key, NameId};
 use crate::rollback::Rollback;
 use crate::samples::{Change, Sample};
@@ -52,6 +53,7 @@ pub struct Version {
     /// The hash of a small file's bytes, or of a link's text.
     contents: Option<u128>,
     pub is_link: bool,
+    pub is_directory: bool,
     pub read_at: SystemTime,
 }
 
@@ -70,10 +72,11 @@ impl Version {
         };
         let contents = bytes.map(|bytes| hash(&bytes));
         let is_link = file.kind() == FileType::Symlink;
-        Self { stamp: Stamp::of(file), contents, is_link, read_at: SystemTime::now() }
+        let is_directory = file.kind() == FileType::Directory;
+        Self { stamp: Stamp::of(file), contents, is_link, is_directory, read_at: SystemTime::now() }
     }
 
-    fn equals(&self, other: &Self) -> bool {
+    pub fn equals(&self, other: &Self) -> bool {
         self.stamp == other.stamp || self.contents.is_some() && self.contents == other.contents
     }
 
@@ -124,9 +127,9 @@ pub fn on_the_way_to(file: &Found) -> Vec<Found> {
     inputs
 }
 
-/// Notes that the job is about to read this.
-pub fn note(interval: &Interval, input: &Found) -> io::Result<()> {
-    let (name, id) = (&input.path, NameId::of(&input.path));
+/// Notes that the job is about to read what has this `name`.
+pub fn note(interval: &Interval, input: &Found, name: &Path) -> io::Result<()> {
+    let id = NameId::of(name);
     let is_known = interval.has(Key::Input(id))?
         && (interval.has(Key::OtherInput(id))?
             || interval.read::<Version>(Key::Input(id))?.0.describes(input));
@@ -148,14 +151,23 @@ pub struct Changes {
     pub causes: BTreeSet<String>,
     /// Open files that a feed has added to.
     grown: BTreeSet<PathBuf>,
+    /// Files of which the job may have looked at an older version by a shared mapping, or by `stat`.
+    revised: BTreeSet<PathBuf>,
     pub series: Vec<Series>,
+    pub numberings: Vec<Numbering>,
 }
 
 impl Changes {
     /// What a replay would find sooner than the job did, in words.
     pub fn additions(&self) -> impl Iterator<Item = String> {
         let growth = |name: &PathBuf| format!("another process has added to {}", name.display());
-        self.grown.iter().map(growth).chain(self.series.iter().map(Series::describe))
+        let revision = |name: &PathBuf| {
+            format!("another process has written {}, which the job reads", name.display())
+        };
+        (self.grown.iter().map(growth))
+            .chain(self.revised.iter().map(revision))
+            .chain(self.series.iter().map(Series::describe))
+            .chain(self.numberings.iter().map(Numbering::describe))
     }
 }
 
@@ -195,6 +207,14 @@ pub fn changes(rollbacks: &[Rollback]) -> io::Result<Changes> {
             changes.causes.insert(format!("{} {cause}", name.display()));
         }
     }
+    for (name, then) in HashSet::<_>::from_iter(open_files::shared(first.first_interval())?) {
+        let name = PathBuf::from(name);
+        let now = disk::look(&name)?.map(|now| Stamp::of(&now));
+        let is_revised = now.is_some_and(|now| now.inode == then.inode && now != then);
+        if is_revised && !edited_inodes.contains(&then.inode) {
+            changes.revised.insert(name);
+        }
+    }
 
     let inputs = || pasts.iter().flat_map(|past| &past.inputs);
     let check = |&(name, versions): &(&PathBuf, &Vec<Version>)| {
@@ -221,5 +241,19 @@ pub fn changes(rollbacks: &[Rollback]) -> io::Result<Changes> {
     let mut chosen = Vec::from_iter(inputs().map(|(name, it)| (name.as_path(), it[0])));
     chosen.retain(|(name, _)| !used_names.contains(name) && !listings::is_made(name, &pasts));
     changes.series = Series::find(&chosen, &pasts);
+    changes.numberings = Numbering::find(&pasts)?;
+
+    let began = first.first_interval().stamp()?;
+    for &(name, Version { stamp, .. }) in &chosen {
+        // A file from a host with a wrong clock may be dated after every snapshot.
+        let has_changed = |now: Found| now.stat.stx_ctime.tv_sec as u64 >= began / 1_000_000_000;
+        if stamp.modified > began
+            && !edited_inodes.contains(&stamp.inode)
+            && listings::listed_without(name, &pasts).is_none()
+            && disk::look(name)?.is_some_and(has_changed)
+        {
+            changes.revised.insert(name.into());
+        }
+    }
     Ok(changes)
 }

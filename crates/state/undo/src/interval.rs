@@ -4,12 +4,14 @@ use std::ffi::OsStr;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use causeway_watch::Found;
 use causeway_wire::{SnapshotId, Timeline};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::attributes::Attributes;
 use crate::disk::{self, tolerate};
+use crate::ledger::stamp_of;
 use crate::link_record;
 use crate::record::Key;
 use crate::store::{Notice, Store};
@@ -49,6 +51,11 @@ impl Interval {
     pub fn has_canaries(&self) -> io::Result<bool> {
         let has = |name| disk::look(&self.directory.join(name)).map(|found| found.is_some());
         Ok(has(CANARY_FILE)? && has(CANARY_LINK)?)
+    }
+
+    /// When it began, as its disk stamps files.
+    pub fn stamp(&self) -> io::Result<u64> {
+        Ok(stamp_of(&Found::named(self.directory.join(CANARY_FILE))?))
     }
 
     pub fn mark_damaged(&self) -> io::Result<()> {

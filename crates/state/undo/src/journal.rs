@@ -90,7 +90,19 @@ impl Journal {
     ) -> io::Result<()> {
         let Some(store) = self.stores.first() else { return Ok(()) };
         let interval = store.interval(timeline, snapshot);
-        open_files::note(&interval, &self.places.roots, named, all, readable)
+        open_files::note(&interval, &self.stores, &self.places.roots, named, all, readable)
+            .map_err(explain("write in", &store.directory))
+    }
+
+    /// The same for the files of which the ranks have a shared mapping.
+    pub fn note_shared(
+        &self,
+        timeline: Timeline,
+        snapshot: SnapshotId,
+        shared: BTreeSet<OsString>,
+    ) -> io::Result<()> {
+        let Some(store) = self.stores.first() else { return Ok(()) };
+        open_files::note_shared(&store.interval(timeline, snapshot), &self.places.roots, shared)
             .map_err(explain("write in", &store.directory))
     }
 
@@ -151,6 +163,7 @@ impl Journal {
         }
         let rotations = rollbacks.iter().flat_map(Rollback::rotations);
         let mut warnings = Vec::from_iter(rotations.map(|rotation| rotation.to_string()));
+        let mut may_differ = false;
         // Once a rollback has begun to change the files, the job's own changes can no longer be told.
         if rollbacks.len() == self.stores.len()
             && !rollbacks.iter().any(|rollback| rollback.past.is_disturbed)
@@ -161,10 +174,11 @@ impl Journal {
             warnings.extend(
                 changes.additions().map(|text| format!("{text}; the replay finds that sooner")),
             );
-            Course::expect(store, timeline, changes.series)?;
+            may_differ = changes.additions().next().is_some();
+            Course::expect(store, timeline, changes.series, changes.numberings)?;
         }
         for rollback in rollbacks {
-            if !doubts.is_empty() {
+            if may_differ || !doubts.is_empty() {
                 std::fs::create_dir_all(rollback.store.directory.join(KEEP))?;
             }
             locks::follow_names(&self.stores[0], timeline, &rollback.past)?;
@@ -176,6 +190,7 @@ impl Journal {
     }
 
     /// Says so if a replay has taken a file that it found too soon, at least so long ago, and passed over another.
+    /// Also if it has gone back in the numbers of its output.
     pub fn departure(&self, patience: Duration) -> io::Result<Option<String>> {
         let Some(store) = self.stores.first() else { return Ok(None) };
         Course::departure(store, patience)
@@ -252,7 +267,6 @@ impl Journal {
     pub fn close(&self, has_succeeded: bool) -> io::Result<Vec<PathBuf>> {
         let mut staying = Vec::new();
         for store in self.existing() {
-            let is_kept = !has_succeeded || store.directory.join(KEEP).exists();
             // A writer that was given up may still have the notice open.
             store.post(Notice { timeline: Timeline(u32::MAX), snapshot: None })?;
             let (intervals, undone) = store.intervals()?;
@@ -263,6 +277,10 @@ impl Journal {
             }
             intervals.iter().chain(&undone).try_for_each(|interval| store.discard(interval))?;
             for aside in store.asides()? {
+                let is_replayed =
+                    || room::drop_replayed(&aside, store.root()).is_ok() && room::is_empty(&aside);
+                let is_kept =
+                    !has_succeeded || store.directory.join(KEEP).exists() && !is_replayed();
                 if is_kept { staying.push(aside) } else { room::remove(&aside)? }
             }
             store.clear()?;

@@ -153,6 +153,10 @@ pub fn move_away(aside: &Path, bytes: u64) -> io::Result<()> {
     std::os::unix::fs::symlink(place, aside)
 }
 
+pub fn is_empty(aside: &Path) -> bool {
+    files(aside).is_ok_and(|files| files.is_empty())
+}
+
 pub fn remove(aside: &Path) -> io::Result<()> {
     if let Ok(place) = aside.read_link() {
         tolerate(io::ErrorKind::NotFound, std::fs::remove_dir_all(place))?;

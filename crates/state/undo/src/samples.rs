@@ -1,17 +1,23 @@
 //! Tells a file that has only grown, or got a new time, from one whose bytes have changed.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::io::Read;
 use std::path::Path;
 
 use causeway_watch::Found;
 use serde::{Deserialize, Serialize};
 
-use crate::identity::hash;
+use crate::identity::shorten;
 use crate::inputs::{HASHED_BYTES_MAX, Stamp};
 
 /// How much of one node's large files is hashed at a snapshot. Any change to the rest may have touched old bytes.
 pub const LARGE_BYTES_MAX: u64 = 64 << 20;
+
+/// How much more is hashed of the files that a feed is adding to.
+pub const FED_BYTES_MAX: u64 = 4 << 30;
+
+/// The format's name and the count of records.
+const NETCDF_HEAD_BYTES: u64 = 12;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Sample {
@@ -28,12 +34,15 @@ pub enum Change {
 
 impl Sample {
     /// A large file is hashed only if it fits the `allowance`, which it then uses up in part.
-    pub fn of(file: &Found, allowance: &mut u64) -> Self {
-        let stamp = Stamp::of(file);
+    pub fn of(path: &Path, stamp: Stamp, allowance: &mut u64) -> Self {
         let cost = if stamp.size > HASHED_BYTES_MAX { stamp.size } else { 0 };
         let Some(left) = allowance.checked_sub(cost) else { return Self { stamp, hash: None } };
         *allowance = left;
-        Self { stamp, hash: hash_below(&file.path, stamp.size) }
+        Self { stamp, hash: hash_below(path, stamp.size) }
+    }
+
+    pub fn is_hashed(&self) -> bool {
+        self.hash.is_some()
     }
 
     /// Nothing, if it is another file.
@@ -50,13 +59,14 @@ impl Sample {
 }
 
 fn hash_below(path: &Path, size: u64) -> Option<u128> {
-    let mut bytes = vec![0; size as usize];
-    File::open(path).ok()?.read_exact_at(&mut bytes, 0).ok()?;
+    let (mut file, mut head) = (File::open(path).ok()?.take(size), Vec::new());
+    file.by_ref().take(NETCDF_HEAD_BYTES).read_to_end(&mut head).ok()?;
     // An append to a classic NetCDF file also raises the count of records in its header.
-    match &mut bytes[..] {
+    match &mut head[..] {
         [b'C', b'D', b'F', 1 | 2, rest @ ..] if rest.len() >= 4 => rest[..4].fill(0),
         [b'C', b'D', b'F', 5, rest @ ..] if rest.len() >= 8 => rest[..8].fill(0),
         _ => {}
     }
-    Some(hash(&bytes))
+    let hash = blake3::Hasher::new().update(&head).update_reader(&mut file).ok()?.finalize();
+    (file.limit() == 0).then(|| shorten(hash))
 }

@@ -66,10 +66,11 @@ impl Capture {
                 used.all.extend(files.open.iter().map(|file| file.path.clone()));
                 used.all.extend(files.mapped.iter().map(|file| file.path.clone()));
                 let data = files.mapped.iter().filter(|file| !file.is_code).map(|file| &file.path);
-                // A shared mapping is there to show what others write, after a rollback too.
-                let is_live = |path| files.mapped.iter().any(|it| it.is_shared && &it.path == path);
-                let readable = files.readable.iter().chain(data).filter(|&path| !is_live(path));
-                used.readable.extend(readable.cloned());
+                for path in files.readable.iter().chain(data) {
+                    let is_shared = files.mapped.iter().any(|it| it.is_shared && &it.path == path);
+                    let paths = if is_shared { &mut used.shared } else { &mut used.readable };
+                    paths.insert(path.clone());
+                }
             }
             tie(&mut surveys);
             self.is_tied |= surveys.iter().any(|(_, survey)| !survey.companions.is_empty());

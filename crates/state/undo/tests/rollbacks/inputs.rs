@@ -118,7 +118,7 @@ fn a_file_that_came_after_a_listing_counts_if_the_job_has_read_it() {
         ("ls 1", "mv day 1/g", "cat 1/g; mv 1/g 2", true),
         ("ls", "mkdir 3; echo 3 > 3/f", "ls . 3; cat 3/f", true),
         ("ls . 1", "cp day 1/g; cp -al 1 3; touch GO", "ls . 1; cat 1/f GO", false),
-        ("ls 2", "cp day 1/g", "ls 1; cat 1/g", false),
+        ("ls 2", "mv day 1/g", "ls 1; cat 1/g", false),
         ("ls . 1", "true", "cp day 1/g; mv 2 3; cp day h; cat 1/g 3/f h; rm h", false),
     ];
     for (listing, change, reading, counts) in cases {
@@ -154,6 +154,33 @@ fn a_large_open_file_may_only_grow() {
 }
 
 #[test]
+fn a_huge_open_file_may_grow_once_a_snapshot_has_found_it_growing() {
+    let cases = [
+        (true, "echo 2 >> huge", false),
+        (true, "echo x 1<> huge; echo 2 >> huge", true),
+        (false, "echo 2 >> huge", true),
+    ];
+    for (is_fed, change, stops) in cases {
+        let mut job = Job::new("truncate -s 65M huge");
+        let note_open = |snapshot| {
+            let huge = || [job.at("huge").into()].into();
+            job.journal
+                .note_open(job.timeline, SnapshotId(snapshot), [].into(), huge(), huge())
+                .unwrap();
+        };
+        note_open(1);
+        match is_fed {
+            true => job.outside("echo 1 >> huge"),
+            false => assert_eq!(job.run("echo 1 >> huge"), []),
+        }
+        job.mark(2);
+        (0..2).for_each(|_node| note_open(2));
+        job.outside(change);
+        assert_eq!(job.roll_back(2).is_err(), stops, "{change}");
+    }
+}
+
+#[test]
 fn a_replay_departs_if_it_takes_a_newcomer_and_passes_over_an_earlier_file() {
     let cases = [
         ("cat 1/f", "cat 1/g 1/h", false),
@@ -178,5 +205,68 @@ fn a_replay_departs_if_it_takes_a_newcomer_and_passes_over_an_earlier_file() {
         assert_eq!(departure.is_some(), departs, "{first}; {second}");
         job.journal.close(true).unwrap();
         assert!(!job.at(&job.places.store).exists());
+    }
+}
+
+#[test]
+fn a_replay_may_leave_out_an_unlike_file_if_no_listing_had_shown_the_newcomer() {
+    for (listing, newcomer, departs) in
+        [("true", "day", false), ("ls 1", "day", true), ("true", "f10", true)]
+    {
+        let mut job = Job::new("mkdir 1; echo 9 > 1/f9; touch -d yesterday 1");
+        job.run("(ls 1; cat 1/f9; ls 1) > /dev/null");
+        job.outside(&format!("echo 10 > 1/{newcomer}"));
+        job.mark(2);
+        job.run(&format!("({listing}; cat 1/{newcomer}) > /dev/null"));
+        job.mark(3);
+        job.journal.keep_only(&[SnapshotId(1), SnapshotId(3)].into()).unwrap();
+        job.roll_back(1).unwrap();
+        job.run(&format!("(ls 1; cat 1/{newcomer}) > /dev/null"));
+        let departure = job.journal.departure(Duration::ZERO).unwrap();
+        assert_eq!(departure.is_some(), departs, "{listing}; cat {newcomer}");
+    }
+}
+
+#[test]
+fn a_replay_departs_if_it_goes_back_to_archived_numbers_before_it_has_caught_up() {
+    let cases = [
+        ("day1.0", true),
+        ("day8.1 day9.1", true),
+        ("day9.1 day1.0", false),
+        ("day9.0 day9.1", false),
+        ("day10.1 log1.0", false),
+    ];
+    for (replayed, departs) in cases {
+        let mut job = Job::new("touch day{7,8}.{0,1} notes");
+        job.run("ls > /dev/null; echo 9 > day9.1");
+        job.outside("rm notes");
+        assert_eq!(job.journal.obstacles(SnapshotId(1)), [].into());
+        job.outside("gzip day*");
+        assert!(!job.journal.obstacles(SnapshotId(1)).first().unwrap().is_certain);
+        job.roll_back(1).unwrap();
+        // The disk's clock must tick between two names.
+        job.run(&format!("for name in {replayed}; do echo 9 > $name; sleep 0.05; done"));
+        job.mark(2);
+        job.journal.keep_only(&[SnapshotId(2)].into()).unwrap();
+        assert_eq!(job.journal.departure(Duration::MAX).unwrap().is_some(), departs, "{replayed}");
+    }
+}
+
+#[test]
+fn after_a_revised_input_what_the_replay_does_not_write_again_is_kept() {
+    for (is_mapped, result, stays) in [(true, 1, false), (true, 2, true), (false, 2, true)] {
+        let mut job = Job::new(INPUTS);
+        let shared = is_mapped.then(|| job.at("day").into()).into_iter().collect();
+        job.journal.note_shared(job.timeline, SnapshotId(1), shared).unwrap();
+        job.run("echo 1 > result");
+        assert_eq!(job.journal.obstacles(SnapshotId(1)), [].into());
+        job.outside("echo friday > day; touch -d tomorrow day");
+        job.run(if is_mapped { "true" } else { "read line < day" });
+        assert!(!job.journal.obstacles(SnapshotId(1)).first().unwrap().is_certain);
+        job.roll_back(1).unwrap();
+        job.run(&format!("echo {result} > result"));
+        let staying = job.journal.close(true).unwrap();
+        assert_eq!(staying.iter().any(|aside| aside.join("result").exists()), stays);
+        assert_eq!(job.at(&job.places.store).exists(), stays);
     }
 }

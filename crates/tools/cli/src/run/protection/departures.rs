@@ -1,4 +1,4 @@
-//! Fails a job whose replay has chosen other inputs than its first course.
+//! Fails a job whose replay has chosen other inputs, or other numbers for its output, than its first course.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +12,8 @@ use super::Protector;
 /// How far one rank of a replay may be ahead of another that had read first.
 const LEAD_MAX: Duration = Duration::from_secs(2 * 3600);
 
-const LOOK_PERIOD: Duration = Duration::from_secs(60);
+/// Misnumbered output must be found before the user archives it.
+const LOOK_PERIOD: Duration = Duration::from_secs(5);
 
 impl Protector {
     pub(super) async fn watch_replays(self: Arc<Self>, versions: watch::Receiver<Arc<Job>>) {
