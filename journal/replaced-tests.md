@@ -27,3 +27,4 @@ These changes have had no second reading. No check, limit or fault is changed.
 | `grow-goes-back-onto-a-node-that-it-called-free` | Once, at a load over 100, `grow` found a rank with no profile. Rank 0 said "running" without knowing that the others had called `MPI_Init`. That cause is read, not proved | A barrier comes first |
 | `a-cut-after-a-nodes-shutdown-ends-the-job`, `two-nodes-that-shut-down-seconds-apart-end-the-job` | None seen. They read a cloud rank's pid from the output, where rank 0's "running" can come first | They wait for all four pids |
 | `one-interruption-keeps-grow-from-stopping-the-nodes-that-it-started` | None seen. The ranks had to open their sockets in the time that a node takes to start | The node starts when both have |
+| `open-directory-that-a-cloud-lacks-stops-snapshots-and-moves` | None seen. Its set-up gave three ranks' lines under a second to arrive | It waits up to 30 s |
