@@ -30,5 +30,5 @@ Rejected:
 
 Cost: one more finding, relay message and log entry.
 
-Only relays remember the report. The node still counts as lost with its ranks if they all restart before it is given up, or if it is back from a reboot by then. The same goes for a rank that never used MPI and exits while the job still runs.
+At first only relays remembered the report; [the leader now does too](a-finished-nodes-reboot-fails-an-elastic-job.md). A rank that never used MPI and exits while the job still runs counts as lost with its node.
 The job holds the node until it closes, so `drain` waits as before.

@@ -148,6 +148,17 @@ fn commands_that_a_rank_leaves_in_the_background_do_not_pile_up() {
 }
 
 #[test]
+fn a_ranks_last_commands_finish_and_one_that_never_would_is_named() {
+    let lab = Lab::up(LAB);
+    lab.write(
+        "leave",
+        "exec >/dev/null 2>&1; (sleep 3; echo whole >archive) & tail -f /dev/null &",
+    );
+    lab.run("--on east:1 -n 1 sh leave").wait().succeeded().said("(tail), which is now killed");
+    assert_eq!(lab.read("archive"), "whole\n");
+}
+
+#[test]
 fn a_second_mpi_program_in_a_rank_is_refused_with_the_cause() {
     let lab = Lab::up(LAB);
     let program = compile("tests/launch/programs/ending.c");

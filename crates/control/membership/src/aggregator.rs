@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_wire::{DomainId, HostId, JobId, NodeId};
+use causeway_wire::{DomainId, Epoch, HostId, JobId, NodeId};
 
 use crate::fold::Fold;
 use crate::job::span;
@@ -15,7 +15,7 @@ use crate::replica::Replica;
 use crate::timing::{
     BUSY_TIMEOUTS_MAX, NODE_SUSPECT, NODE_TIMEOUT, Vigil, WITNESS_SILENCE, node_silence,
 };
-use crate::{Fanout, Feed, Finding, Item, Job, NodeInfo, Position, Rejection, Report};
+use crate::{Fanout, Feed, Item, Job, NodeInfo, Position, Rejection, Report};
 
 /// The most jobs on which one node may have a report.
 const REPORTS_MAX: usize = 2 * crate::coordinator::JOBS_MAX;
@@ -45,6 +45,7 @@ pub struct Aggregator {
     waiting: BTreeMap<NodeId, Option<Position>>,
     folds: BTreeMap<JobId, Fold>,
     silent: BTreeSet<NodeId>,
+    untold_finished: BTreeMap<(JobId, Epoch), BTreeSet<NodeId>>,
     /// The node that the leader has been told of, which does not believe the log.
     objector: Option<(NodeId, String, Rejection)>,
     unreachable: BTreeSet<DomainId>,
@@ -86,6 +87,7 @@ impl Aggregator {
             waiting: BTreeMap::new(),
             folds: BTreeMap::new(),
             silent: BTreeSet::new(),
+            untold_finished: BTreeMap::new(),
             objector: None,
             unreachable: BTreeSet::new(),
             stale_folds: BTreeSet::new(),
@@ -236,6 +238,7 @@ impl Aggregator {
             self.output.to_agents.push(Post::Close(node.0));
         }
         self.report_objector();
+        self.report_finished();
         if silent != self.silent {
             self.silent = silent;
             self.report_silent();
@@ -250,19 +253,14 @@ impl Aggregator {
     }
 
     fn report_silent(&mut self) {
-        let mut finished = BTreeSet::new();
-        for (&node, agent) in self.silent.iter().filter_map(|at| self.agents.get_key_value(at)) {
-            for (&job, report) in &agent.reports {
-                finished.extend(report.findings.iter().find_map(|finding| match *finding {
-                    Finding::Finished(epoch) => Some((node, job, epoch)),
-                    _ => None,
-                }));
-            }
-        }
-        if !finished.is_empty() {
-            self.tell_leader(FromAggregator::Finished(finished));
-        }
         self.tell_leader(FromAggregator::Silent(self.silent.clone()));
+    }
+
+    /// Called at a tick or with a report, so that a job's end takes no message for each node.
+    fn report_finished(&mut self) {
+        for ((job, epoch), nodes) in std::mem::take(&mut self.untold_finished) {
+            self.tell_leader(FromAggregator::Finished(job, epoch, nodes));
+        }
     }
 
     /// A node that objects closes its link and dials again, so its name is kept meanwhile.
@@ -313,6 +311,13 @@ impl Aggregator {
         if !unheard.is_empty() {
             self.tell_leader(FromAggregator::Unheard(unheard));
         }
+        for (&node, agent) in &self.agents {
+            let reports = agent.reports.iter();
+            for end in reports.filter_map(|(&job, report)| Some((job, report.finished_in()?))) {
+                self.untold_finished.entry(end).or_default().insert(node);
+            }
+        }
+        self.report_finished();
         self.report_silent();
     }
 
@@ -404,6 +409,10 @@ impl Aggregator {
     fn set_report(&mut self, node: NodeId, job: JobId, report: Option<Report>) {
         let reports = &mut self.agents.entry(node).or_default().reports;
         let old = reports.remove(&job);
+        let [was, is] = [&old, &report].map(|report| report.as_ref()?.finished_in());
+        if let Some(epoch) = is.filter(|_| is != was) {
+            self.untold_finished.entry((job, epoch)).or_default().insert(node);
+        }
         if self.replica.job(job).is_some_and(|job| job.hosts().contains(&node))
             && let Some(fold) = self.folds.get_mut(&job)
         {
@@ -447,6 +456,7 @@ impl Aggregator {
         }
         for job in std::mem::take(&mut self.stale_folds) {
             if let Some(report) = self.folds.get_mut(&job).and_then(Fold::news) {
+                self.report_finished();
                 self.tell_leader(FromAggregator::Report(job, report));
             }
         }

@@ -98,8 +98,8 @@ pub enum FromAggregator {
     Objection(Rejection),
     /// One node that does not believe the log, if any does not, with its name and why.
     Objector(Option<(NodeId, String, Rejection)>),
-    /// Comes before a `Silent`, if the last report of any of its nodes had [`crate::Finding::Finished`].
-    Finished(BTreeSet<(NodeId, JobId, Epoch)>),
+    /// More nodes that have reported [`crate::Finding::Finished`].
+    Finished(JobId, Epoch, BTreeSet<NodeId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

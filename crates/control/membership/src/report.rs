@@ -15,6 +15,15 @@ pub struct Report {
     pub findings: BTreeSet<Finding>,
 }
 
+impl Report {
+    pub(crate) fn finished_in(&self) -> Option<Epoch> {
+        self.findings.iter().find_map(|finding| match *finding {
+            Finding::Finished(epoch) => Some(epoch),
+            _ => None,
+        })
+    }
+}
+
 /// Mostly something that is not yet so. A vote is then the absence of a finding, and its size does
 /// not depend on how many ranks cast it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -66,7 +75,7 @@ pub enum Finding {
     /// A rank stands still until the console has taken its output. It only explains a wait.
     Unread,
     /// The job has finished in this epoch, and needs nothing more of the node. Unlike the others this stays
-    /// true of later versions. The leader hears of it only if the node falls silent.
+    /// true of later versions. The leader hears of it apart from the domain's report.
     Finished(Epoch),
 }
 

@@ -238,6 +238,7 @@ impl LocalJob {
         {
             self.dismiss_keeper(copy, &process);
         }
+        processes.iter().for_each(|(copy, process)| process.hurry_commands(job, copy.member));
         let holds = processes.values_mut().map(|process| process.holds_failure(job));
         let mut repeat = holds.filter(|&holds| holds).count() > 0;
         let known = processes.iter().filter(|(_, process)| !process.forgotten);

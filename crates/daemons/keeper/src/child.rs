@@ -136,7 +136,7 @@ impl Child {
     /// Collects whatever has ended, and gives the process's own ending if it is among them. A model
     /// that starts a command in the background at each step would otherwise use up the process ids.
     pub fn collect(&self) -> io::Result<Option<Ending>> {
-        rustix::io::read(&self.deaths, &mut [0; size_of::<libc::signalfd_siginfo>()])?;
+        hear_deaths(&self.deaths)?;
         while let Some((pid, status)) = rustix::process::wait(WaitOptions::NOHANG)? {
             if pid == self.pid {
                 return Ok(Some(ending(status)));
@@ -172,6 +172,12 @@ fn watch_deaths() -> io::Result<(OwnedFd, libc::sigset_t)> {
     }
 }
 
+/// Empties [`Child::deaths`], which must be readable.
+pub fn hear_deaths(deaths: &OwnedFd) -> io::Result<()> {
+    rustix::io::read(deaths, &mut [0; size_of::<libc::signalfd_siginfo>()])?;
+    Ok(())
+}
+
 fn ending(status: WaitStatus) -> Ending {
     match status.terminating_signal() {
         Some(signal) => Ending::Signalled(signal),
@@ -204,14 +210,17 @@ fn mount_instances(plan: &Plan) -> io::Result<Covered> {
     plan.instances.mount(&plan.directories)
 }
 
+/// Those of a process's first thread, or else of the calling thread.
+pub fn children(parent: Option<Pid>) -> Vec<Pid> {
+    let thread = parent.map_or("thread-self".into(), |pid| format!("{pid}/task/{pid}"));
+    let list = std::fs::read_to_string(format!("/proc/{thread}/children")).unwrap_or_default();
+    list.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?)).collect()
+}
+
 /// Kills every descendant. The keeper is a subreaper, so each orphan becomes its child in turn.
 pub fn kill_descendants() {
     loop {
-        let children = std::fs::read_to_string("/proc/thread-self/children").unwrap_or_default();
-        let children: Vec<_> = children
-            .split_whitespace()
-            .filter_map(|pid| Pid::from_raw(pid.parse().ok()?))
-            .collect();
+        let children = children(None);
         if children.is_empty() {
             return;
         }

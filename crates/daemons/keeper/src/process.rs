@@ -1,5 +1,7 @@
 //! The keeper process's loop.
 
+mod commands;
+
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
@@ -10,6 +12,7 @@ use causeway_wire::codec;
 use causeway_wire::environment::PMI_DESCRIPTOR;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+use self::commands::Commands;
 use crate::EXTRA_DESCRIPTOR;
 use crate::address::{Address, PROCESS_NAME};
 use crate::child::{self, Child};
@@ -24,9 +27,6 @@ const ORPHAN_TIME_MAX: Duration = Duration::from_secs(120);
 
 /// The same after a SIGTERM, so that a node's shutdown is not held up. It is Slurm's usual grace.
 const TERMINATED_ORPHAN_TIME_MAX: Duration = Duration::from_secs(30);
-
-/// How long the children of an ended process, such as a `tee`, may go on writing.
-const LINGER_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// Runs a keeper. Standard input is its listening socket, and standard output the descriptor to pass on, if any.
 pub fn keep(passes_descriptor: bool) -> io::Result<()> {
@@ -62,7 +62,7 @@ struct Keeper {
     tag: Vec<u8>,
     child: Option<Child>,
     ending: Option<Ending>,
-    linger_until: Option<Instant>,
+    commands: Option<Commands>,
     outputs: Outputs,
     input: Option<InputPipe>,
     flushes_due: u32,
@@ -117,7 +117,7 @@ impl Keeper {
             tag: launch.tag,
             child,
             ending,
-            linger_until: None,
+            commands: None,
             outputs,
             input,
             flushes_due: 0,
@@ -145,6 +145,7 @@ impl Keeper {
                 self.ending = Some(Ending::NotStarted(pmi::CAUSE.into()));
             }
             if ended {
+                self.commands.iter().try_for_each(|it| child::hear_deaths(&it.deaths))?;
                 let pid = self.child.as_ref().map(|child| child.pid.as_raw_pid() as u32);
                 let is_handling = pid.is_some_and(|pid| is_in_handler(pid, libc::SIGTERM));
                 self.end_child(Child::collect)?;
@@ -176,10 +177,11 @@ impl Keeper {
     /// Sleeps until there is work. Says whether it is a new agent, a message, a process's end, a
     /// signal, or a call to the launcher.
     fn wait(&self) -> io::Result<[bool; 5]> {
+        let deaths = self.child.as_ref().map(|child| &child.deaths);
         let watched = [
             Some(self.address.listener.as_fd()),
             self.agent.as_ref().map(AsFd::as_fd),
-            self.child.as_ref().map(|child| child.deaths.as_fd()),
+            deaths.or(self.commands.as_ref().map(|it| &it.deaths)).map(AsFd::as_fd),
             Some(self.signals.descriptor()),
             self.pmi.0.as_ref().map(AsFd::as_fd),
         ];
@@ -193,7 +195,7 @@ impl Keeper {
                 .and_then(InputPipe::writable)
                 .map(|fd| PollFd::new(fd, PollFlags::OUT)),
         );
-        let has_deadline = self.orphan_since.or(self.linger_until).is_some();
+        let has_deadline = self.orphan_since.is_some() || self.commands.is_some();
         match poll(
             &mut polled,
             has_deadline.then_some(&Timespec { tv_sec: 0, tv_nsec: 250_000_000 }),
@@ -258,6 +260,7 @@ impl Keeper {
                 child::kill_descendants();
             }
             ToKeeper::Taken(before) => self.outputs.confirm(before),
+            ToKeeper::Hurry => self.commands.iter_mut().for_each(Commands::hurry),
             ToKeeper::Repeat => self.repeat(),
             ToKeeper::InputFrom(offset) => {
                 self.input.iter_mut().for_each(|input| input.start_at(offset))
@@ -276,8 +279,9 @@ impl Keeper {
 
     fn end_child(&mut self, end: fn(&Child) -> io::Result<Option<Ending>>) -> io::Result<()> {
         if let Some(ending) = self.child.as_ref().map_or(Ok(None), end)? {
-            (self.child, self.ending) = (None, Some(ending));
-            self.linger_until = Some(Instant::now() + LINGER_TIME_MAX);
+            self.commands = self.child.take().map(|child| Commands::after(&ending, child.deaths));
+            self.ending = Some(ending);
+            self.witness.note_end();
         }
         Ok(())
     }
@@ -298,12 +302,12 @@ impl Keeper {
                 news.push(FromKeeper::InputWanted(offset));
             }
         }
-        if self
-            .linger_until
-            .take_if(|until| self.outputs.is_closed() || *until < Instant::now())
-            .is_some()
-        {
-            child::kill_descendants();
+        if let Some(commands) = &mut self.commands {
+            if self.witness.has_stopped_command() {
+                commands.give_up();
+            }
+            self.commands.take_if(|commands| commands.review(&mut self.outputs));
+            news.extend(self.outputs.read().cloned().map(FromKeeper::Output));
         }
         let is_terminated = self.has_had_sigterm || self.has_ended_in_handler;
         if is_terminated && !std::mem::replace(&mut self.told.terminated, true) {
@@ -318,7 +322,8 @@ impl Keeper {
                 let input_offset = self.input.as_ref().map_or(Ok(0), InputPipe::consumed)?;
                 news.push(FromKeeper::Flushed { input_offset });
             }
-            if self.ending.is_some() && self.outputs.is_closed() && !self.told.finished {
+            let is_empty = self.ending.is_some() && self.commands.is_none();
+            if is_empty && self.outputs.is_closed() && !self.told.finished {
                 self.told.finished = true;
                 self.witness.finish();
                 news.push(FromKeeper::Finished);

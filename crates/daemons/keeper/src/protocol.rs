@@ -129,6 +129,8 @@ pub enum ToKeeper {
     Flush,
     /// Kills whatever still runs, drops its output, and ends the keeper.
     Quit,
+    /// The job cannot wait long for the commands that the ended process has left running.
+    Hurry,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

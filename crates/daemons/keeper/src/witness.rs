@@ -4,7 +4,7 @@ use std::ffi::{OsStr, OsString};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 
 use causeway_checkpoint::temporary::RELEASED;
@@ -58,6 +58,9 @@ struct Shared {
     /// The process that was launched. While this is zero, the programs that are tried are the rank's own, and
     /// the main thread is busy.
     pid: AtomicU32,
+    /// Its pid may then be another's.
+    has_ended: AtomicBool,
+    has_stopped: AtomicBool,
     /// Readable while some are untold.
     bell: OwnedFd,
 }
@@ -71,8 +74,9 @@ struct Effects {
 impl Witness {
     pub fn new() -> io::Result<Self> {
         let bell = rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        let (recorder, claims, effects) = Default::default();
-        let shared = Shared { recorder, claims, effects, pid: 0.into(), bell };
+        let (recorder, claims, effects, has_ended, has_stopped) = Default::default();
+        let shared =
+            Shared { recorder, claims, effects, pid: 0.into(), has_ended, has_stopped, bell };
         Ok(Self { shared: Arc::new(shared), waiting: Vec::new() })
     }
 
@@ -107,6 +111,16 @@ impl Witness {
     pub fn pause(&self) {
         self.shared.recorder.lock().unwrap().iter().for_each(Recorder::pause);
         self.shared.effects.lock().unwrap().since_pause.clear();
+    }
+
+    /// For when it has ended. Its commands may run on.
+    pub fn note_end(&self) {
+        self.shared.has_ended.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether a call is held for good, so that no command can finish.
+    pub fn has_stopped_command(&self) -> bool {
+        self.shared.has_stopped.load(Ordering::Relaxed)
     }
 
     /// For when it has ended, with all that it started. This does not wait for a call that is being recorded.
@@ -264,7 +278,10 @@ impl Observer {
         self.tell(Channel::Error, &format!("causeway: {text}\n"));
         let pid = self.shared.pid.load(Ordering::Relaxed);
         assert!(pid > 0, "only a rank that has run is stopped");
-        crate::child::send_signal(pid as i32, libc::SIGKILL);
+        match self.shared.has_ended.load(Ordering::Relaxed) {
+            true => self.shared.has_stopped.store(true, Ordering::Relaxed),
+            false => crate::child::send_signal(pid as i32, libc::SIGKILL),
+        }
         hold_caller()
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use causeway_wire::{AttemptId, Change, DomainId, WorldId};
+use causeway_wire::{AttemptId, Change, DomainId, Epoch, NodeId, WorldId};
 
 use super::Coordinator;
 use super::ballot::Ballot;
@@ -25,7 +25,7 @@ const RESERVATION_TIME: Duration = Duration::from_secs(10);
 /// How long a spawned rank's spawn waits for the first world to gather, which may be waiting for it.
 const GATHERING_WAIT_MAX: Duration = Duration::from_secs(2);
 
-/// What the leader times for one job.
+/// What the leader times and remembers for one job.
 #[derive(Debug)]
 pub(super) struct Timers {
     pub console_heard: Duration,
@@ -39,6 +39,8 @@ pub(super) struct Timers {
     lacks_nodes: bool,
     /// Since when spawns have found the job with a drained node and no rank at home.
     homebound_since: Option<Duration>,
+    /// The epoch in which each node had done all its part. It and its relays may have forgotten that since.
+    pub finished: BTreeMap<NodeId, Epoch>,
 }
 
 #[derive(Debug)]
@@ -64,6 +66,7 @@ impl Timers {
             terminated: None,
             lacks_nodes: false,
             homebound_since: None,
+            finished: BTreeMap::new(),
         }
     }
 
@@ -197,14 +200,18 @@ impl Coordinator {
     fn after_faults(&self, job: &Job, ballot: &Ballot, timers: &mut Timers) -> Option<Event> {
         let lost: Vec<_> =
             self.domains.lost(&self.vigil).filter(|at| job.hosts().contains(at)).collect();
-        let has_finished = |at: &_| job.ending().is_some() && self.domains.has_finished(*at, job);
-        let finished: Vec<_> = lost.iter().copied().filter(has_finished).collect();
-        if !finished.is_empty() {
-            return Some(Event::LostFinished(finished));
-        }
-        let console_lost = self.vigil.watched(timers.console_heard) > self.settings.console_timeout;
         let deaths = deaths(job, ballot);
         let dead = if let Some(Event::Died(dead)) = &deaths { &dead[..] } else { &[] };
+        let vanished = dead.iter().filter(|(_, cause)| *cause == Cause::Exited(Exit::Vanished));
+        let restarted = vanished.filter_map(|&(member, _)| Some(job.seat(member)?.node));
+        let restarted = restarted.filter(|node| job.hosts().contains(node));
+        let has_finished =
+            |at: &_| job.ending().is_some() && timers.finished.get(at) == Some(&job.epoch());
+        let finished: BTreeSet<_> = restarted.chain(lost.clone()).filter(has_finished).collect();
+        if !finished.is_empty() {
+            return Some(Event::LostFinished(finished.into_iter().collect()));
+        }
+        let console_lost = self.vigil.watched(timers.console_heard) > self.settings.console_timeout;
         let plan =
             rollbacks::loss(job, ballot, &lost, dead).map(|loss| self.plan_rollback(job, loss));
         timers.lacks_nodes = plan == Some(None);

@@ -3,20 +3,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use causeway_wire::{DomainId, Epoch, HostId, JobId, NodeId};
+use causeway_wire::{DomainId, HostId, JobId, NodeId};
 
 use crate::job::span;
 use crate::messages::FromAggregator;
 use crate::node::is_plain_name;
 use crate::planted::{Bug, planted};
 use crate::timing::{DOMAIN_SILENCE, LOSS_GRACE, NODE_SUSPECT, TICK, Vigil, WITNESS_SILENCE};
-use crate::{Incarnation, Job, NodeEntry, NodeInfo, Rejection, Report};
+use crate::{Incarnation, NodeEntry, NodeInfo, Rejection, Report};
 
 /// The most nodes in one domain.
 const NODES_MAX: usize = 1 << 16;
 
 /// For this long, a command that names a node is told that it is silent, and not that there is none.
 const NAME_MEMORY: Duration = Duration::from_secs(600);
+
+/// A node that drains itself is expected to go off within this time. AWS gives two minutes' notice.
+const NOTICE_TIME_MAX: Duration = Duration::from_secs(240);
 
 #[derive(Debug, Default)]
 pub(super) struct Domains {
@@ -29,6 +32,8 @@ pub(super) struct Domains {
     reprieves: BTreeMap<NodeId, Duration>,
     /// The nodes that a relay has stopped listing, and when.
     unlisted: BTreeMap<NodeId, (NodeEntry, Duration)>,
+    /// When a relay last said that each node had drained itself.
+    drained_at: BTreeMap<NodeId, Duration>,
     /// The last that each domain has objected to, until it answers a ping.
     objections: BTreeMap<DomainId, Rejection>,
 }
@@ -46,8 +51,6 @@ struct AggregatorView {
     /// Those of `nodes` that have drained themselves, and whether each has been told that it is empty.
     drained: BTreeMap<NodeId, bool>,
     silent: BTreeSet<NodeId>,
-    /// Silent nodes that had done all their part in an epoch of a job.
-    finished: BTreeSet<(NodeId, JobId, Epoch)>,
     unheard: BTreeSet<NodeId>,
     objector: Option<(NodeId, String, Rejection)>,
     /// Only reports on each job's current version.
@@ -97,6 +100,7 @@ impl Domains {
                         self.silent_since.remove(&node.id);
                     }
                     view.drained.extend(node.is_drained.then_some((node.id, false)));
+                    self.drained_at.extend(node.is_drained.then_some((node.id, now)));
                     view.nodes.insert(node.id, node);
                 }
             }
@@ -110,7 +114,6 @@ impl Domains {
                 });
                 view.silent = nodes.range(own).copied().collect();
             }
-            FromAggregator::Finished(nodes) => view.finished = nodes,
             FromAggregator::Unheard(nodes) => view.unheard = nodes.range(own).copied().collect(),
             FromAggregator::Pong { stamp, unreachable } => {
                 let stamp = stamp.min(now);
@@ -129,7 +132,7 @@ impl Domains {
             FromAggregator::Objector(objector) => {
                 view.objector = objector.filter(|(_, name, _)| is_plain_name(name));
             }
-            FromAggregator::Hello | FromAggregator::Report(..) => {}
+            FromAggregator::Hello | FromAggregator::Report(..) | FromAggregator::Finished(..) => {}
         }
     }
 
@@ -161,15 +164,10 @@ impl Domains {
         self.of(domain).filter_map(move |(_, view)| view.reports.get(&job))
     }
 
-    /// Whether a silent node had told a relay of its domain that the job needs nothing more of it.
-    pub fn has_finished(&self, node: NodeId, job: &Job) -> bool {
-        let part = (node, job.id(), job.epoch());
-        self.of(node.domain()).any(|(_, view)| view.finished.contains(&part))
-    }
-
     pub fn tick(&mut self, vigil: &Vigil) {
         let now = vigil.now();
         self.unlisted.retain(|_, (_, since)| now < *since + NAME_MEMORY);
+        self.drained_at.retain(|_, since| now < *since + NOTICE_TIME_MAX);
         let suspects = self.aggregators.values().flat_map(|view| &view.silent).filter(|node| {
             // Otherwise a relay that keeps restarting would start the time-out afresh for all.
             let is_witness =
@@ -295,6 +293,11 @@ impl Domains {
     ) -> impl Iterator<Item = NodeId> {
         let lately = self.unlisted.range(span(domain)).filter(move |(_, (_, at))| now < *at + age);
         lately.map(|(&node, _)| node).filter(move |&node| self.node(node, now).is_none())
+    }
+
+    /// The nodes of a domain that have drained themselves so lately that they may be about to be replaced.
+    pub fn under_notice(&self, domain: DomainId) -> impl Iterator<Item = NodeId> {
+        self.drained_at.range(span(domain)).map(|(&node, _)| node)
     }
 
     pub fn host_names(&self, domain: DomainId) -> BTreeSet<&str> {

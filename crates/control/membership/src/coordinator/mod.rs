@@ -188,6 +188,16 @@ impl Coordinator {
                     self.stale.insert(job);
                 }
             }
+            Link::Message(FromAggregator::Finished(job, epoch, mut nodes)) => {
+                if let Some(job) = self.registry.live().get(&job).filter(|at| at.epoch() == epoch)
+                    && let Some(timers) = self.timers.get_mut(&job.id())
+                {
+                    nodes.retain(|at| {
+                        at.domain() == aggregator.domain() && job.hosts().contains(at)
+                    });
+                    timers.finished.extend(nodes.into_iter().map(|node| (node, epoch)));
+                }
+            }
             Link::Message(message) => self.domains.handle(aggregator, message, now),
         }
     }

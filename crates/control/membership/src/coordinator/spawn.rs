@@ -10,7 +10,9 @@ use causeway_wire::{Change, DomainId, MemberId, NodeId, ProgramId, Seat, codec};
 use super::Coordinator;
 use super::ballot::Ballot;
 use crate::timing::{SPAWN_DEADLINE, SPAWN_PATIENCE};
-use crate::{Event, Finding, Job, Life, MEMBERS_MAX, Misfit, NodeEntry, Resize, Spawn, Token};
+use crate::{
+    Drain, Event, Finding, Job, Life, MEMBERS_MAX, Misfit, NodeEntry, Resize, Spawn, Token,
+};
 
 /// How long spawns wait for a drain to begin bringing a rank home.
 const HOMECOMING_WAIT_MAX: Duration = Duration::from_secs(30);
@@ -62,9 +64,12 @@ impl Coordinator {
     /// Whether a node that could be offered may be missing only for the moment.
     fn awaits_node(&self, domain: DomainId) -> bool {
         let now = self.vigil.now();
-        let is_open = |node| self.drain_of(node).is_none() && !self.has_drained_itself(node);
+        // A node's own drain ends at its next boot.
+        let may_reopen = |node| self.drain_of(node) == Some(Drain::ByItself);
+        let is_open = |node| self.drain_of(node).is_none();
         !self.domains.lists_all_nodes(domain, now)
             || self.domains.lately_silent(domain, SPAWN_PATIENCE, now).any(is_open)
+            || self.domains.under_notice(domain).any(may_reopen)
     }
 
     /// Gives nothing while the spawn must wait. A refusal ends most programs.

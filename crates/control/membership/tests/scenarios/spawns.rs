@@ -1,7 +1,7 @@
 //! Spawns into a cloud that cannot take them just now.
 
 use causeway_membership::Token;
-use causeway_membership::messages::Request;
+use causeway_membership::messages::{FromAgent, Request};
 use causeway_membership::timing::SPAWN_PATIENCE;
 use causeway_wire::local::{SpawnPart, SpawnRequest};
 use causeway_wire::{DomainId, MemberId};
@@ -38,4 +38,21 @@ fn a_spawn_into_a_drained_cloud_fails_at_once() {
     spawn_into(&mut bench, "east");
     bench.settle();
     assert!(refusal(&bench).unwrap().contains("east has no node"));
+}
+
+#[test]
+fn a_spawn_into_a_cloud_that_has_drained_itself_waits_but_not_for_ever() {
+    for stays_on in [true, false] {
+        let mut bench = Bench::new(true);
+        bench.pass(5);
+        bench.agent_says(1, FromAgent::Drained(true));
+        bench.settle();
+        spawn_into(&mut bench, "east");
+        bench.pass(130);
+        bench.node_speaks = stays_on;
+        bench.pass(100);
+        assert_eq!((refusal(&bench), bench.job().attempt()), (None, None));
+        bench.pass(40);
+        assert!(refusal(&bench).unwrap().contains("east has no node"));
+    }
 }

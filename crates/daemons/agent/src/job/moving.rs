@@ -199,7 +199,8 @@ impl LocalJob {
             let source = Original { job: self, copy, attempt, departure: Some((target, moves)) };
             let outcome = phase(passage, source, stream).await;
             unfinished.finish();
-            outcome.map_err(|cause| {
+            let staying = self.check_not_shutting_down(&*self.replica().await, copy);
+            outcome.map_err(|cause| cause.0).and(staying).map_err(|cause| {
                 let rank = job.map().rank(copy.member).unwrap_or_default();
                 format!("rank {rank} cannot move to {}: {cause}", job.node_name(target))
             })

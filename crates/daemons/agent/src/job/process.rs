@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use causeway_keeper::{Ending, FromKeeper, Keeper, Launch, Report, ToKeeper};
 use causeway_membership::{Bookmark, CopyId, Exit, Job};
 use causeway_wire::local::{Question, RankState, SpawnRequest, Stage};
-use causeway_wire::{AttemptId, codec};
+use causeway_wire::{AttemptId, Change, MemberId, codec};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -167,6 +167,21 @@ impl Process {
         match &self.keeper {
             Some(keeper) => keeper.send(ToKeeper::Kill),
             None => self.end(Exit::Signal(libc::SIGKILL)),
+        }
+    }
+
+    /// Shortens the wait for the commands that it has left, if its leave, its failure or an interrupt waits too.
+    pub fn hurry_commands(&self, job: &Job, member: MemberId) {
+        if !self.has_ended() || self.finished {
+            return;
+        }
+        let stage = self.tag.state.map(|state| state.stage);
+        let has_failed = !matches!(stage, None | Some(Stage::Finalizing | Stage::Drained));
+        let change = job.attempt().map(|attempt| &attempt.resize.change);
+        let is_leaving = matches!(change, Some(Change::Leave(all)) if all.contains(&member));
+        let is_interrupted = job.signals().any(|it| [libc::SIGINT, libc::SIGTERM].contains(&it));
+        if has_failed || is_leaving || is_interrupted {
+            self.send(ToKeeper::Hurry);
         }
     }
 

@@ -1,0 +1,20 @@
+# A shrink of a job that runs a short command in each step is refused
+
+- Status: open
+- Test: `tests/bugs/operations/shrink-of-a-job-that-runs-a-short-command-in-each-step-is-refused`
+- Rank: 3 (model-labelled)
+- Kind: refused resize; a documented limit, but one that the operator cannot time
+- Takes: 8 ranks that call system("date") every 200 ms. With 16 ranks and one `true` every 1 to 3 s, the first shrink passed
+- Promise: a job can shrink mid-run (brief); "A move waits for a command that is under 20 s old" (docs/moving.md:52) holds only for background ones
+- Shows: Each `shrink --deadline 60` is refused within about a second, with "it has a child process (sh)". In one run `drain --self` took 32 s, more than Google's notice. Snapshots often fail too
+- Repeats: 2 of 2, and 11 of 12 shrinks by hand; the control passes
+- The tester's cause: `check_process` (checkpoint/src/survey.rs) refuses at any child, and commands are slow in a cloud, so some rank nearly always has one
+- The tester's idea for a fix: Wait for a young child, and hold a rank's next fork back while a resize is staged
+- Regression: no; builds/before does the same
+- Found by: the operator4 tester (a model)
+
+## What a fix needs
+
+No fix has been built; this comes from reading the code. A child refuses the move at four moments: the planner's survey, the surveys of staging and of preparing (`clear_survey`, three looks 50 ms apart), and the freeze itself.
+Waiting at the surveys is not enough, since every mover must also have no child when it is frozen. The freeze would have to wait too (`stop_at_a_good_moment`), with the library's lock held, while
+the rank's neighbours stand at their gate, which gives up after `Gate::PATIENCE`. Holding the next fork back instead needs a hook that `system()` passes, and it runs no `pthread_atfork` handler.
