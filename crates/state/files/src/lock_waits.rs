@@ -3,11 +3,9 @@
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
+use causeway_undo::{LockLine, overlap};
 use causeway_watch::{Call, Found};
 use serde::{Deserialize, Serialize};
-
-/// The last byte of a lock that reaches past any end of the file.
-pub(crate) const BYTE_MAX: u64 = i64::MAX as u64;
 
 /// A lock on some bytes of a file.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -32,21 +30,16 @@ pub struct LockWaiter {
 }
 
 impl Region {
-    /// See proc_locks(5).
     pub fn parse(file: LockedFile, line: &str) -> Option<Self> {
-        let [.., kind, _, _, start, end] = line.split_whitespace().collect::<Vec<_>>()[..] else {
-            return None;
-        };
-        let bytes = start.parse().ok()?..=end.parse().unwrap_or(BYTE_MAX);
-        Some(Self { file, is_exclusive: kind == "WRITE", bytes })
+        let LockLine { is_exclusive, bytes, .. } = LockLine::parse(line)?;
+        Some(Self { file, is_exclusive, bytes })
     }
 
     fn conflicts_with(&self, other: &Self) -> bool {
         self.file.inode == other.file.inode
             && self.file.number.zip(other.file.number).is_none_or(|(one, other)| one == other)
             && (self.is_exclusive || other.is_exclusive)
-            && self.bytes.start() <= other.bytes.end()
-            && other.bytes.start() <= self.bytes.end()
+            && overlap(&self.bytes, &other.bytes)
     }
 }
 

@@ -47,7 +47,7 @@ mod writer;
 pub use caches::forget_undone;
 pub use causeway_watch::{STORE_PREFIX, is_local};
 pub use journal::{Journal, Obstacle, Undone};
-pub use locks::{Claims, Snag};
+pub use locks::{BYTE_MAX, Claims, LockLine, Snag, overlap};
 pub use open_files::OpenFile;
 pub use places::Places;
 pub use recorder::{Caller, Recorder, Refusal};

@@ -9,6 +9,7 @@ mod claims;
 mod held;
 mod left;
 mod probe;
+mod ranges;
 
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::claims::{Claims, Snag};
 pub use self::left::{follow_names, in_the_way};
+pub use self::ranges::{BYTE_MAX, LockLine, overlap};
 
 /// A timeline's claims are in a directory of the first store, which has this and its number for a name.
 pub const LOCKS_PREFIX: &str = "locks-";
@@ -42,7 +44,7 @@ struct FileLock {
 impl FileLock {
     fn conflicts_with(&self, other: &Self) -> bool {
         let overlaps = match (&self.kind.records, &other.kind.records) {
-            (Some(one), Some(other)) => one.start() <= other.end() && other.start() <= one.end(),
+            (Some(one), Some(other)) => overlap(one, other),
             (one, other) => one == other,
         };
         self.inode == other.inode && overlaps && (self.kind.is_exclusive || other.kind.is_exclusive)

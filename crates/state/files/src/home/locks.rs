@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::time::Instant;
 
+use causeway_undo::BYTE_MAX;
 use nix::fcntl::{FcntlArg, fcntl};
 use rustix::fs::{FlockOperation, OFlags};
 use rustix::io::Errno;
@@ -17,7 +18,7 @@ use rustix::io::Errno;
 use super::deadlocks::{Wait, Waiters};
 use super::open_file::OpenFile;
 use crate::descriptors::reopen;
-use crate::lock_waits::{BYTE_MAX, LockWaiter, LockedFile, Region};
+use crate::lock_waits::{LockWaiter, LockedFile, Region};
 use crate::protocol::{Answer, Handle, Lock, Records};
 
 /// Past this many, waiters only try again from time to time.

@@ -17,7 +17,7 @@ use super::claimant::Claimant;
 use super::held::held_locks;
 use super::left::{self, LeftLock};
 use super::probe::has_lock;
-use super::{FileLock, LockKind};
+use super::{BYTE_MAX, FileLock, LockKind};
 use crate::disk::tolerate;
 use crate::places::Places;
 use crate::recorder::{Caller, TICK};
@@ -73,7 +73,7 @@ impl State {
     fn cover(&self, lock: &FileLock) -> FileLock {
         let mut cover = lock.clone();
         if self.records.len() >= EXACT_CLAIMS_MAX && !self.records.contains_key(lock) {
-            cover.kind.records = cover.kind.records.map(|_| 0..=i64::MAX as u64);
+            cover.kind.records = cover.kind.records.map(|_| 0..=BYTE_MAX);
             cover.is_cover = cover.kind != lock.kind;
         }
         cover

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use causeway_watch::Found;
 
-use super::LockKind;
+use super::{LockKind, LockLine};
 
 /// What has ended meanwhile has no entries.
 fn entries(directory: PathBuf) -> impl Iterator<Item = PathBuf> {
@@ -15,16 +15,14 @@ fn text(file: &Path) -> String {
     std::fs::read_to_string(file).unwrap_or_default()
 }
 
-/// Reads a line such as `lock: 1: FLOCK ADVISORY WRITE 7 fe:01:9 0 EOF`.
 fn parse(line: &str) -> Option<LockKind> {
-    let words: Vec<_> = line.strip_prefix("lock:")?.split_whitespace().collect();
-    let [_, class, _, mode, .., first, last] = words[..] else { return None };
+    let LockLine { class, is_exclusive, bytes } = LockLine::parse(line)?;
     let records = match class {
-        "POSIX" | "OFDLCK" => Some(first.parse().ok()?..=last.parse().unwrap_or(i64::MAX as u64)),
+        "POSIX" | "OFDLCK" => Some(bytes),
         "FLOCK" => None,
         _ => return None,
     };
-    Some(LockKind { records, is_exclusive: mode == "WRITE" })
+    Some(LockKind { records, is_exclusive })
 }
 
 /// It takes a look at each descriptor, since a lock goes wherever its opening is passed.

@@ -8,7 +8,7 @@ use rustix::fs::FileType;
 use rustix::io::Errno;
 use rustix::process::{Flock, FlockType, fcntl_getlk};
 
-use super::LockKind;
+use super::{BYTE_MAX, LockKind};
 
 /// Whether anybody has a lock that may be this one. Looking for a shared `flock` keeps other readers out for an instant.
 pub(super) fn has_lock(file: &Found, kind: &LockKind) -> bool {
@@ -26,7 +26,7 @@ fn refuses(file: &Found, kind: &LockKind) -> bool {
         if let Some(bytes) = &kind.records {
             let mode = if kind.is_exclusive { FlockType::WriteLock } else { FlockType::ReadLock };
             let (start, last) = (*bytes.start(), *bytes.end());
-            let length = if last < i64::MAX as u64 { last.saturating_sub(start) + 1 } else { 0 };
+            let length = if last < BYTE_MAX { last.saturating_sub(start) + 1 } else { 0 };
             return Ok(fcntl_getlk(&file, &Flock { start, length, ..mode.into() })?.is_some());
         }
         match if kind.is_exclusive { file.try_lock() } else { file.try_lock_shared() } {
