@@ -1,6 +1,6 @@
 # A lock directory in $TMPDIR does not order changes to the job's files
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-lock-directory-in-tmpdir-does-not-order-changes-to-the-jobs-files`
 - Rank: 2 (model-labelled)
 - Kind: lost updates, status 0
@@ -12,3 +12,13 @@
 - The tester's idea for a fix: treat a won `mkdir` or exclusive create of a name that a parted neighbour has had as `yields_lock` and `after_lock` treat a flock
 - Regression: no, 3256a696 is wrong too
 - Found by: the clients and files tester (a model)
+
+## The fix
+
+The cause was as read. A keeper now tells its agent of each temporary name that it removes. That agent answers other nodes about the name only once the changes before the removal are home (`temporary/removals.rs`). A keeper that wins a `mkdir`, or makes a name exclusively, after asking other nodes, has its node's cached answers put in doubt.
+
+Not chosen: to settle before every answer, or in the remover's call. Every scratch file would then wait for the node's output to reach home.
+
+A lock *file* that a rank finds taken on another node stops the job, as before.
+
+The cost: a question to the node's own agent for each removal once a rank has come or gone. A parted rank's `mkdir` or `mkstemp` has the job's files checked again at their next use, as a message from another node does.

@@ -47,6 +47,8 @@ pub enum Request {
     Read(Box<Reading>),
     /// The rank has taken a lock that another node may have held. The answer is `()`.
     DoubtFiles,
+    /// The rank is about to remove a name, which may be a lock. The answer is `()`.
+    Vacate(OsString),
 }
 
 /// Asks what a rank's origin, and the nodes of its kin, have under a name.

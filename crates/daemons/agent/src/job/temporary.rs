@@ -4,6 +4,7 @@ mod gates;
 mod inquiry;
 mod instances;
 mod leases;
+mod removals;
 mod sharers;
 
 use std::cell::RefCell;
@@ -48,6 +49,7 @@ pub struct Temporary {
     companies: gates::Companies,
     silent: inquiry::Silent,
     leases: RefCell<leases::Leases>,
+    removals: removals::Removals,
     /// The last attempt for which this node has had all the others guard their ranks.
     sharers_guarded: Mutex<Option<AttemptId>>,
 }

@@ -65,6 +65,7 @@ pub async fn keeper(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> 
         Request::Lives(member) => codec::frame(&job.lives_anywhere(member).await),
         Request::Compare(comparison) => codec::frame(&job.compare(*comparison).await),
         Request::Read(reading) => codec::frame(&job.read_excerpt(*reading).await),
+        Request::Vacate(path) => codec::frame(&job.note_removal(path).await),
         Request::DoubtFiles => {
             job.doubt_input();
             codec::frame(&job.refresh_mappings().await)
@@ -87,9 +88,15 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
         Question::Name(question) => {
             let topic = question.topic.clone();
             let (report, is_leased) = report(&agent, job.clone(), NodeId(peer), *question).await?;
-            if let Some(job) = job.filter(|_| report.yields_lock(&topic)) {
-                job.refresh_mappings().await;
-                ensure!(job.changes_so_far().settled().await, "this node's changes are not home");
+            let changes = match job {
+                Some(job) if report.yields_lock(&topic) => {
+                    job.refresh_mappings().await;
+                    Some(job.changes_so_far())
+                }
+                job => job.and_then(|job| job.changes_before_removal(&topic.path)),
+            };
+            if let Some(changes) = changes {
+                ensure!(changes.settled().await, "this node's changes are not home");
             }
             codec::encode(&(report, is_leased))
         }

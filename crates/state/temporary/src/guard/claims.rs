@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use super::{Guard, Objection};
+use crate::agent::Request;
 use crate::counted::PathHash;
 use crate::{Journal, Testimony};
 
@@ -23,6 +24,8 @@ pub struct Claim {
     thread: Option<u32>,
     made_at: Instant,
     mark: PathBuf,
+    /// Whether another node was asked.
+    spans_nodes: bool,
 }
 
 impl Drop for Claim {
@@ -78,8 +81,8 @@ impl Guard {
                     PathBuf::new()
                 });
                 let made_at = Instant::now();
-                claim.get_or_insert_with(|| Claim { thread: None, made_at, mark }).made_at =
-                    made_at;
+                let new = || Claim { thread: None, made_at, mark, spans_nodes: false };
+                claim.get_or_insert_with(new).made_at = made_at;
                 self.end_lease(name);
             }
             let near = if is_directory { self.journal.claimants(name) } else { Vec::new() };
@@ -92,12 +95,24 @@ impl Guard {
             let rival =
                 testimony.claimants().chain(near).filter(|it| *it != member && is_kin(it)).min();
             if rival.is_none() && claim.as_ref().is_some_and(|it| !it.has_lapsed()) {
+                claim.iter_mut().for_each(|it| it.spans_nodes = !testimony.reports.is_empty());
                 return (claim, testimony);
             }
             gives_way = rival.is_some_and(|rival| rival < member);
             claim.take_if(|_| gives_way);
             std::thread::sleep(RETRY_DELAY);
         }
+    }
+
+    /// A name that only one can make may be a lock, whose last holder has changed the job's files from another node.
+    pub(super) fn after_winning(&self, claim: &Claim) {
+        if claim.spans_nodes {
+            self.plan.agent.ask(&Request::DoubtFiles)
+        }
+    }
+
+    pub(super) fn claim_of(&self, thread: u32) -> Option<&Claim> {
+        self.claims.iter().rfind(|claim| claim.thread == Some(thread))
     }
 
     /// Withdraws those whose calls have run, as this thread's last one has.

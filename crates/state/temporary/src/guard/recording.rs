@@ -42,6 +42,9 @@ impl Guard {
             self.left_behind.settle(name);
             self.await_outcome(thread, name);
             self.note(name, self.making(), UNKNOWN);
+            if let Some(claim) = self.claim_of(thread).filter(|_| !self.may_make_file) {
+                self.after_winning(claim);
+            }
         }
     }
 
@@ -96,6 +99,9 @@ impl Guard {
                 self.note(name, Deed::Changed, identity(&status));
             }
             self.await_outcome(thread, name);
+            if self.origin.is_some() && !self.is_arriving {
+                self.plan.agent.ask::<()>(&Request::Vacate(name.into()));
+            }
         }
     }
 

@@ -110,6 +110,9 @@ impl Guard {
             mkdir_as(thread, name)
         };
         self.finish_calls(|other| other == thread);
+        if let Some(claim) = claim.as_ref().filter(|_| outcome.is_ok()) {
+            self.after_winning(claim);
+        }
         self.amendment = Some(Amendment::Outcome(outcome));
     }
 
