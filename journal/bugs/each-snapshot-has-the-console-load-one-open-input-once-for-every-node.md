@@ -1,6 +1,6 @@
 # Each snapshot has the console load one open input once for every node
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/each-snapshot-has-the-console-load-one-open-input-once-for-every-node`
 - Rank: 1 (model-labelled)
 - Kind: memory and reads on the login host that grow with the nodes; at the size of the brief it should end the job (extrapolated)
@@ -12,3 +12,11 @@
 - The tester's idea for a fix: hash each version (stamp) once, also across snapshots, through a small buffer, under one allowance for the job
 - Regression: yes, 3256a696 is right
 - Found by: the clients and files tester (a model)
+
+## The fix
+
+The cause was as read. `hash_below` now reads through a small buffer, and `hash_once` reads each version of a file once for a snapshot, however many nodes name it.
+
+Not chosen: to keep hashes across snapshots, since a store through a mapping may leave a file's time as it was. Nor one allowance for the job: which files were hashed, and so which rollbacks were allowed, would depend on the order of the nodes' reports.
+
+The cost: none. Files that differ from node to node are still each read, up to 64 MiB for a node.

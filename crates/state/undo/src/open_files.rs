@@ -75,7 +75,7 @@ pub fn note(
     readable.sort_by_key(|(_, stamp)| stamp.size);
     let mut allowance = LARGE_BYTES_MAX;
     let samples = readable.into_iter().map(|(path, stamp)| {
-        let sample = Sample::of(path.as_ref(), stamp, &mut allowance);
+        let sample = Sample::of(interval, path.as_ref(), stamp, &mut allowance);
         (path, sample)
     });
     let (hashed, large) = samples.partition(|(_, sample)| sample.is_hashed());
@@ -117,7 +117,7 @@ fn note_large(
         if let Some((_, known)) = readable(interval)?.into_iter().find(is_known) {
             *sample = known;
         } else {
-            *sample = Sample::of(path.as_ref(), sample.stamp, &mut allowance);
+            *sample = Sample::of(interval, path.as_ref(), sample.stamp, &mut allowance);
         }
     }
     append(interval, READABLE, large)

@@ -1,14 +1,17 @@
 //! Tells a file that has only grown, or got a new time, from one whose bytes have changed.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::Read;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 
 use causeway_watch::Found;
 use serde::{Deserialize, Serialize};
 
 use crate::identity::shorten;
 use crate::inputs::{HASHED_BYTES_MAX, Stamp};
+use crate::interval::Interval;
 
 /// How much of one node's large files is hashed at a snapshot. Any change to the rest may have touched old bytes.
 pub const LARGE_BYTES_MAX: u64 = 64 << 20;
@@ -34,11 +37,11 @@ pub enum Change {
 
 impl Sample {
     /// A large file is hashed only if it fits the `allowance`, which it then uses up in part.
-    pub fn of(path: &Path, stamp: Stamp, allowance: &mut u64) -> Self {
+    pub fn of(interval: &Interval, path: &Path, stamp: Stamp, allowance: &mut u64) -> Self {
         let cost = if stamp.size > HASHED_BYTES_MAX { stamp.size } else { 0 };
         let Some(left) = allowance.checked_sub(cost) else { return Self { stamp, hash: None } };
         *allowance = left;
-        Self { stamp, hash: hash_below(path, stamp.size) }
+        Self { stamp, hash: hash_once(interval, path, stamp) }
     }
 
     pub fn is_hashed(&self) -> bool {
@@ -56,6 +59,26 @@ impl Sample {
             _ => Change::Other,
         })
     }
+}
+
+/// The hashes for one snapshot, which has this interval's directory.
+#[derive(Default)]
+struct Hashes {
+    interval: PathBuf,
+    by_version: HashMap<(PathBuf, Stamp), Arc<OnceLock<Option<u128>>>>,
+}
+
+/// All nodes report their files at once. The first to name a version reads it, and the others wait for that.
+fn hash_once(interval: &Interval, path: &Path, stamp: Stamp) -> Option<u128> {
+    static LATEST: LazyLock<Mutex<Hashes>> = LazyLock::new(Mutex::default);
+
+    let mut latest = LATEST.lock().unwrap();
+    if latest.interval != interval.directory {
+        *latest = Hashes { interval: interval.directory.clone(), ..Hashes::default() };
+    }
+    let hash = latest.by_version.entry((path.into(), stamp)).or_default().clone();
+    drop(latest);
+    *hash.get_or_init(|| hash_below(path, stamp.size))
 }
 
 fn hash_below(path: &Path, size: u64) -> Option<u128> {
