@@ -1,6 +1,6 @@
 # A lock file that ranks keep open on a shared scratch disk stops the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-lock-file-that-ranks-keep-open-on-a-shared-scratch-disk-stops-the-job`
 - Rank: 2 (model-labelled)
 - Kind: the job is stopped where it ran before
@@ -12,3 +12,22 @@
 - The tester's idea for a fix: take no turns for twins that are all empty, and stop at the first write instead. Count `O_RDONLY|O_CREAT` as a read
 - Regression: yes. 3256a696 ends with 0 (3 of 3), although its copies were locked apart. With both ranks from one node (`HOSTS=home-0`) both builds stop the job
 - Found by: a review tester (a model)
+
+## The fix
+
+The tester's cause was right. Turns (crates/state/temporary/src/guard/turns.rs) now go by what a descriptor can do.
+
+| Habit | Now |
+|---|---|
+| flock(1), which opens with `O_RDONLY` and `O_CREAT` | It counts as a read, and does not wait |
+| An empty file that all keep open, for writing only | After 15 s the name is marked as *overlapped*, and such opens no longer wait. To read bytes from it, or to take a record lock on it, stops the job |
+| Any file that is open while its holder has an exclusive `flock` | The others wait for up to 10 minutes |
+
+| Way | Why not |
+|---|---|
+| Take no turns for any empty twins | A file that two ranks stage is empty at first. And with `O_RDWR` each would read its own bytes |
+| Stop at the first write | A cloud rank's keeper sees no `write` |
+
+- Other tests: `the_flock_command_finds_a_lock_taken_that_a_parted_rank_keeps`, `parted_ranks_that_keep_one_file_open_neither_read_it_nor_lock_its_records`.
+- Cost: one wait of 15 s for each such name. A cloud rank's keeper now sees its record locks, as a home rank's does.
+- Left: [a lock file that is kept open for reading too](a-lock-file-that-parted-ranks-keep-open-for-reading-and-writing-stops-the-job.md).

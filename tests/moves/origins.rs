@@ -162,3 +162,31 @@ fn ranks_of_a_shared_disk_do_not_read_a_staged_file_that_another_has_changed() {
         world.job.wait().failed().said("table\", which a rank that began on its node has written");
     }
 }
+
+#[test]
+fn parted_ranks_that_keep_one_file_open_neither_read_it_nor_lock_its_records() {
+    let append_later = "until [ -e go ]; do sleep 0.1; done; echo 1 >&9; exec 9>&-; touch closed";
+    let lock_records = "/usr/bin/python3 -c 'import fcntl; fcntl.lockf(1, fcntl.LOCK_EX)' >";
+    for command in ["cat", lock_records] {
+        let world = World::start("home-0,home-1", 2, "obeys");
+        world.lab.resize("move j 1:east-0").done();
+        world.lab.write("first-orders", &format!("exec 9>> $TMPDIR/log; ({append_later}) &"));
+        world.obey("true");
+        world.lab.write("first-orders", "true");
+        world.obey("echo 1 >> $TMPDIR/log");
+        world.lab.write("first-orders", "touch go; until [ -e closed ]; do sleep 0.1; done");
+        world.obey("true");
+        world.order(&format!("{command} $TMPDIR/log; true"));
+        world.job.wait().failed().said("log\", which a rank that began on its node has written");
+    }
+}
+
+#[test]
+fn the_flock_command_finds_a_lock_taken_that_a_parted_rank_keeps() {
+    let world = World::start("home-0,home-1", 2, "obeys");
+    world.lab.resize("move j 1:east-0").done();
+    let hold = "flock $TMPDIR/lock sh -c 'touch held; until [ -e go ]; do sleep 0.1; done'";
+    world.lab.write("first-orders", hold);
+    world.obey("until [ -e held ]; do sleep 0.1; done; ! flock -n $TMPDIR/lock true && touch go");
+    world.finish();
+}

@@ -179,14 +179,16 @@ fn program(watched: Watched, has_mounts: bool) -> Vec<sock_filter> {
         program.extend([unless(BPF_JEQ, libc::SYS_mprotect as u32, 4), load(ARGUMENTS_AT + 8 * 5)]);
         program.extend([unless(BPF_JEQ, SHOW, 1), show, allow]);
         program.extend(each(&[libc::SYS_flock], show));
-        let mut by_request = |call: c_long, requests: &[c_long]| {
-            let steps = each(requests, show);
-            let other = unless(BPF_JEQ, call as u32, 2 + steps.len() as u8);
-            program.extend([other, load(ARGUMENTS_AT + 8)].into_iter().chain(steps).chain([allow]));
-        };
-        by_request(libc::SYS_ioctl, &CLONES.map(|request| request as c_long));
-        by_request(libc::SYS_fcntl, &LOCK_COMMANDS.map(c_long::from));
     }
+    let mut by_request = |call: c_long, requests: &[c_long]| {
+        let steps = each(requests, show);
+        let other = unless(BPF_JEQ, call as u32, 2 + steps.len() as u8);
+        program.extend([other, load(ARGUMENTS_AT + 8)].into_iter().chain(steps).chain([allow]));
+    };
+    if watched == Watched::Lookups {
+        by_request(libc::SYS_ioctl, &CLONES.map(|request| request as c_long));
+    }
+    by_request(libc::SYS_fcntl, &LOCK_COMMANDS.map(c_long::from));
     program.push(allow);
     program
 }

@@ -32,7 +32,7 @@ pub use groups::UNMAPPED;
 pub use handover::{Watcher, is_watched, submit};
 pub use kept::{ANNEX_PREFIX, KEPT_PREFIX, STORE_PREFIX, Stores, kept_names};
 pub use listener::Observer;
-pub use naming::{CallKind, Intent, Naming};
+pub use naming::{AccessMode, CallKind, Intent, Naming};
 pub use permit::{PERMIT_LIFETIME, Permit};
 pub use process::ProcessStatus;
 pub use remote::{RemoteEntry, RemoteStatus, is_among_remote};

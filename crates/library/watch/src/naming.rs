@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use rustix::fs::{AtFlags, OFlags};
 
+use crate::call::locking::LOCK_COMMANDS;
 use crate::filter::{SYS_REMOVEXATTRAT, SYS_SETXATTRAT};
 use crate::thread::{HERE, Thread};
 
@@ -25,6 +26,15 @@ pub struct Naming {
     /// Whether it is `mkdir` or `rmdir`.
     pub is_for_directory: bool,
     pub kind: CallKind,
+    /// Present if it opens the file.
+    pub access: Option<AccessMode>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AccessMode {
+    ReadOnly,
+    WriteOnly,
+    ReadWrite,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -66,6 +76,8 @@ pub enum Intent {
     Lock {
         is_exclusive: bool,
     },
+    /// Takes or drops a lock with `fcntl`.
+    LockRecords,
 }
 
 impl Naming {
@@ -105,6 +117,9 @@ impl Naming {
                 libc::LOCK_EX => ((first, 0), (Intent::Lock { is_exclusive: true }, true)),
                 _ => return None,
             },
+            libc::SYS_fcntl if LOCK_COMMANDS.contains(&(second as i32)) => {
+                ((first, 0), (Intent::LockRecords, true))
+            }
             libc::SYS_getdents64 => ((first, 0), (Intent::List, true)),
             libc::SYS_stat | libc::SYS_access | libc::SYS_chdir | libc::SYS_execve => {
                 (plain, (Intent::Look, true))
@@ -163,8 +178,13 @@ impl Naming {
             }
             _ => CallKind::Other,
         };
+        let access = flags.map(|flags| match flags & OFlags::RWMODE {
+            OFlags::RDONLY => AccessMode::ReadOnly,
+            OFlags::WRONLY => AccessMode::WriteOnly,
+            _ => AccessMode::ReadWrite,
+        });
         let path = path(directory, address)?;
-        Some(Self { thread: thread.0, path, intent, follows, is_for_directory, kind })
+        Some(Self { thread: thread.0, path, intent, follows, is_for_directory, kind, access })
     }
 }
 

@@ -9,6 +9,7 @@ mod meetings;
 mod recording;
 mod replicas;
 mod sharing;
+mod turns;
 mod twins;
 
 use std::cell::RefCell;
@@ -26,7 +27,6 @@ use serde::{Deserialize, Serialize};
 use crate::agent::Request;
 use crate::census::{path_of, records};
 use crate::counted::{Counted, Kind, PathHash, version};
-use crate::holders::Hold;
 use crate::journal::{identity, offered};
 use crate::left_behind::{LeftBehind, Need};
 use crate::marks::Mark;
@@ -167,12 +167,8 @@ impl Guard {
             let cause = |error| format!("its list of temporary files cannot be read: {error}");
             return self.release(records, token).map_err(|error| Objection::Stop(cause(error)));
         }
-        if let Intent::Lock { is_exclusive } = call.intent {
-            // The path is a descriptor's, so its link has the whole name.
-            if let Some(Ok(name)) = self.is_disturbed().then(|| call.path.read_link()) {
-                self.before_lock(&name, if is_exclusive { Hold::Exclusive } else { Hold::Shared });
-            }
-            return Ok(());
+        if matches!(call.intent, Intent::Lock { .. } | Intent::LockRecords) {
+            return self.before_lock(call);
         }
         let is_unchecked =
             matches!(call.intent, Intent::Look | Intent::List) && !self.is_disturbed();
@@ -206,7 +202,7 @@ impl Guard {
             Intent::Remove if may_meet => {
                 self.with_sharers(&name, |this| this.before_rmdir(thread, &name))
             }
-            Intent::Look | Intent::List | Intent::Lock { .. } => {}
+            Intent::Look | Intent::List | Intent::Lock { .. } | Intent::LockRecords => {}
             Intent::Change => self.before_change(&name),
             Intent::Make => self.before_making(thread, &name),
             Intent::MakeOrChange | Intent::Overwrite => {

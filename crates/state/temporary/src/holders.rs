@@ -29,25 +29,10 @@ impl Hold {
         rustix::fs::flock(file, operation)
     }
 
-    /// The strongest among the descriptors of other processes. A lease would be quicker, but NFS may grant none.
+    /// The strongest among the descriptors of other processes.
     pub fn by_descriptors(path: &Path) -> Option<Self> {
-        let status = path.symlink_metadata().ok().filter(|it| it.is_file())?;
-        let hold = |link: fs::DirEntry| {
-            // To look at any other file might wait for its server.
-            link.path().read_link().ok().filter(|it| it.file_name() == path.file_name())?;
-            let file = link.path().metadata().ok()?;
-            let writes = link.metadata().ok()?.mode() & 0o200 != 0;
-            ((file.dev(), file.ino()) == (status.dev(), status.ino())).then_some(if writes {
-                Self::Exclusive
-            } else {
-                Self::Shared
-            })
-        };
-        let pid = |entry: fs::DirEntry| entry.file_name().to_str()?.parse::<u32>().ok();
-        let pids = fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(pid);
-        let others = pids.filter(|&pid| pid != std::process::id());
-        let links = others.flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd")));
-        links.flatten().flatten().filter_map(hold).max()
+        open_modes(path)
+            .map(|it| if it.contains(Mode::WUSR) { Self::Exclusive } else { Self::Shared })
     }
 
     /// This takes the lock for an instant, so it needs the node's [turn](crate::Journal::take_turn).
@@ -63,6 +48,32 @@ impl Hold {
         let _ = file.unlock();
         found
     }
+}
+
+/// All that the descriptors of other processes allow. A lease would be quicker, but NFS may grant none.
+fn open_modes(path: &Path) -> Option<Mode> {
+    let status = path.symlink_metadata().ok().filter(|it| it.is_file())?;
+    let mode = |link: fs::DirEntry| {
+        // To look at any other file might wait for its server.
+        link.path().read_link().ok().filter(|it| it.file_name() == path.file_name())?;
+        let file = link.path().metadata().ok()?;
+        let mode = Mode::from_raw_mode(link.metadata().ok()?.mode());
+        ((file.dev(), file.ino()) == (status.dev(), status.ino())).then_some(mode)
+    };
+    let pid = |entry: fs::DirEntry| entry.file_name().to_str()?.parse::<u32>().ok();
+    let pids = fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(pid);
+    let others = pids.filter(|&pid| pid != std::process::id());
+    let links = others.flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd")));
+    links.flatten().flatten().filter_map(mode).reduce(Mode::union)
+}
+
+pub fn has_bytes(path: &Path) -> bool {
+    path.symlink_metadata().is_ok_and(|it| it.is_file() && it.len() > 0)
+}
+
+/// Whether the file holds anything, or a descriptor could read what is written to it. Otherwise it is a mere lock file.
+pub fn carries_data(path: &Path) -> bool {
+    has_bytes(path) || open_modes(path).is_some_and(|it| it.contains(Mode::RUSR))
 }
 
 /// Follows no link, and waits for nothing.

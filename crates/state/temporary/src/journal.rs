@@ -378,6 +378,7 @@ mod tests {
                     follows: false,
                     is_for_directory: false,
                     kind: Default::default(),
+                    access: None,
                 })
                 .unwrap()
         };
@@ -412,6 +413,7 @@ mod tests {
                 follows: false,
                 is_for_directory: false,
                 kind: Default::default(),
+                access: None,
             })
         };
         announce(Intent::Overwrite).unwrap();

@@ -13,6 +13,8 @@ use crate::counted::PathHash;
 pub enum Mark {
     /// Ranks on several nodes write or read a file of this name, each in a copy of its own.
     Twinned,
+    /// Several of those twins have been open for writing at once, so none need hold what one file would.
+    Overlapped,
     /// The file has come with an image, which does not say whether it is twinned.
     Arrived,
     /// Ranks on several nodes may lock their copies.
@@ -26,6 +28,13 @@ fn place(store: &Path, mark: Mark, path: &Path) -> PathBuf {
 impl Journal {
     pub(crate) fn set_mark(&self, mark: Mark, path: &Path) -> io::Result<()> {
         File::create(place(&self.make_store(path)?, mark, path)).map(drop)
+    }
+
+    pub(crate) fn mark_twinned(&self, path: &Path, is_overlapped: bool) -> io::Result<()> {
+        if is_overlapped {
+            self.set_mark(Mark::Overlapped, path)?;
+        }
+        self.set_mark(Mark::Twinned, path)
     }
 
     pub(crate) fn has_mark(&self, mark: Mark, path: &Path) -> bool {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::census::list;
 use crate::counted::{PathHash, version};
-use crate::holders::Hold;
+use crate::holders::{Hold, carries_data, has_bytes};
 use crate::journal::{identity, is_users};
 use crate::marks::Mark;
 use crate::notices::Intention;
@@ -38,7 +38,7 @@ pub struct Topic {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Interest {
     /// It uses a twin, so descriptors count.
-    Twin,
+    Twin { is_overlapped: bool },
     /// It wants this lock.
     Lock(Hold),
 }
@@ -75,6 +75,10 @@ pub struct Report {
     /// How the file there is held, in the sense of the topic's interest.
     hold: Option<Hold>,
     is_twinned: bool,
+    pub(crate) is_overlapped: bool,
+    /// These two are told only to the user of a twin.
+    pub(crate) has_bytes: bool,
+    pub(crate) carries_data: bool,
     /// Whether the file there holds something else than the digest says.
     is_unlike: bool,
     /// The members that are about to make the name there.
@@ -160,7 +164,7 @@ impl Journal {
         };
         let posted = intention.notice.iter().try_for_each(|notice| self.post(path, notice));
         let marked = match topic.interest {
-            Some(Interest::Twin) => self.set_mark(Mark::Twinned, path),
+            Some(Interest::Twin { is_overlapped }) => self.mark_twinned(path, is_overlapped),
             Some(Interest::Lock(Hold::Exclusive)) => self.set_mark(Mark::Locked, path),
             _ => Ok(()),
         };
@@ -171,10 +175,15 @@ impl Journal {
         let mut report =
             Report { site, claimants, writers, is_whole: site.is_some(), ..Report::default() };
         report.is_twinned = self.has_mark(Mark::Twinned, path);
+        report.is_overlapped = self.has_mark(Mark::Overlapped, path);
         let is_directory =
             |step: &Path| self.reach(step).symlink_metadata().is_ok_and(|it| it.is_dir());
         let has_way = || way(root, path).into_iter().all(|step| step == path || is_directory(step));
         report.hold = topic.interest.filter(|_| has_way()).and_then(|it| self.hold(path, it));
+        if matches!(topic.interest, Some(Interest::Twin { .. })) && has_way() {
+            let file = self.reach(path);
+            (report.has_bytes, report.carries_data) = (has_bytes(&file), carries_data(&file));
+        }
         for step in way(root, path) {
             let (sighting, status) = sight(step).unzip();
             if step == path && sighting.is_some_and(|it| it.is_users && it.is_written_file()) {
@@ -211,7 +220,7 @@ impl Journal {
 
     fn hold(&self, path: &Path, interest: Interest) -> Option<Hold> {
         match interest {
-            Interest::Twin => Hold::by_descriptors(&self.reach(path)),
+            Interest::Twin { .. } => Hold::by_descriptors(&self.reach(path)),
             Interest::Lock(_) => {
                 let _turn = self.take_turn(path);
                 Hold::by_locks(&self.reach(path))
@@ -318,7 +327,11 @@ impl Testimony {
     }
 
     pub(crate) fn is_twinned(&self) -> bool {
-        self.reports.iter().any(|(_, report)| report.is_twinned)
+        self.any(|report| report.is_twinned)
+    }
+
+    pub(crate) fn any(&self, holds: impl Fn(&Report) -> bool) -> bool {
+        self.reports.iter().any(|(_, report)| holds(report))
     }
 
     pub(crate) fn is_unlike_on(&self, node: NodeId) -> bool {

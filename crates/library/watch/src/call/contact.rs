@@ -260,6 +260,7 @@ mod tests {
                 follows: true,
                 is_for_directory: false,
                 kind: Default::default(),
+                access: None,
             };
             assert!(pipes.before_open(&naming).is_ok());
         }

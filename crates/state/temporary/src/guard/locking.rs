@@ -9,11 +9,12 @@ use std::path::Path;
 use std::sync::Mutex;
 
 use causeway_checkpoint::temporary::Deed;
-use causeway_watch::{Amendment, can_hold_callers};
+use causeway_watch::{Amendment, Intent, Naming, can_hold_callers};
 use rustix::io::Errno;
 
-use super::Guard;
 use super::claims::RETRY_DELAY;
+use super::sharing::parted;
+use super::{Guard, Objection};
 use crate::agent::{Inquiry, Request};
 use crate::holders::Hold;
 use crate::marks::Mark;
@@ -24,7 +25,27 @@ use crate::{Testimony, Topic};
 static CLAIMING: Mutex<()> = Mutex::new(());
 
 impl Guard {
-    pub(super) fn before_lock(&mut self, name: &Path, hold: Hold) {
+    pub(super) fn before_lock(&mut self, call: &Naming) -> Result<(), Objection> {
+        // The path is a descriptor's, so its link has the whole name.
+        let Some(Ok(name)) = self.is_disturbed().then(|| call.path.read_link()) else {
+            return Ok(());
+        };
+        self.check_arrival(&name).map_err(|_| parted(&name))?;
+        match call.intent {
+            Intent::Lock { is_exclusive: true } => self.before_flock(&name, Hold::Exclusive),
+            Intent::Lock { is_exclusive: false } => self.before_flock(&name, Hold::Shared),
+            // A record lock holds for one twin, so it excludes the others only while they take turns.
+            _ if self.is_overlapped(&name) => return Err(parted(&name)),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_locked_elsewhere(&self, name: &Path) -> bool {
+        self.ask_about_locks(name, Hold::Shared).hold() == Some(Hold::Exclusive)
+    }
+
+    fn before_flock(&mut self, name: &Path, hold: Hold) {
         let is_tracked =
             self.plan.directories.root_of(name).is_some_and(|it| it.parent().is_some());
         let status = is_tracked.then(|| name.symlink_metadata().ok()).flatten();

@@ -149,7 +149,8 @@ impl Guard {
         let notice = (writes || is_twinned).then(|| self.notice(name, is_tree)).flatten();
         let topic = Topic {
             digest,
-            interest: is_twinned.then_some(Interest::Twin),
+            interest: is_twinned
+                .then(|| Interest::Twin { is_overlapped: self.is_overlapped(name) }),
             ..self.topic(name, lists)
         };
         let has_way = name.parent().is_some_and(Path::is_dir);
@@ -198,6 +199,10 @@ impl Guard {
             testimony = hear(self);
         }
         let testimony = self.await_turn(call, name, testimony, hear).ok_or_else(|| parted(name))?;
+        if reads(call, need) && call.kind != CallKind::Status && self.has_diverged(name, &testimony)
+        {
+            return Err(parted(name));
+        }
         let ours = Found::at(name);
         let theirs = ours.and(writer).and_then(|it| testimony.with_member(it, PathHash::of(name)));
         let only_looks = matches!(call.intent, Intent::Look | Intent::List);
@@ -382,7 +387,7 @@ pub fn met(name: &Path) -> Objection {
     ))
 }
 
-fn parted(name: &Path) -> Objection {
+pub fn parted(name: &Path) -> Objection {
     Objection::Stop(format!(
         "it used {name:?}, which a rank that began on its node has written, or one that began with \
          the same disk, and that rank is now on another; put that in the job's directory, or move them together"

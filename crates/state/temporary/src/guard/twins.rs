@@ -1,6 +1,6 @@
 //! Lets ranks that began with one shared disk stage a file there under one name, after some have left it.
 //!
-//! Each node has a copy of its own, a twin. They take turns: while one is open for writing, no other is open at all.
+//! Each node has a copy of its own, a twin. They take [turns](super::turns).
 //! A rank may read its twin only while all that have been written are equal. One that has none fetches a replica.
 
 use std::collections::BTreeSet;
@@ -8,28 +8,21 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use causeway_checkpoint::temporary::Deed;
 use causeway_watch::{CallKind, Intent, Naming};
 
 use super::Guard;
 use super::replicas::modified;
+use super::turns::are_empty;
 use crate::agent::{Inquiry, Request};
 use crate::counted::PathHash;
-use crate::holders::Hold;
 use crate::journal::identity;
 use crate::left_behind::Need;
 use crate::marks::Mark;
 use crate::notices::Intention;
 use crate::testimony::Found;
 use crate::{Excerpt, Reading, Testimony};
-
-const RETRY_DELAY: Duration = Duration::from_millis(50);
-
-/// A rank waits for its turn until the open twin has not changed for this long, or for the second time in all.
-const IDLE_WAIT_MAX: Duration = Duration::from_secs(15);
-const WAIT_MAX: Duration = Duration::from_secs(600);
 
 /// The members that have written the name on other nodes, and what each has there.
 type Twins = Vec<(u32, Found)>;
@@ -61,8 +54,9 @@ impl Guard {
             is_urgent: false,
         };
         let request = Request::Inquire(inquiry.into(), Intention::default());
-        if self.plan.agent.ask::<Testimony>(&request).is_twinned() {
-            self.journal.set_mark(Mark::Twinned, name)?;
+        let testimony: Testimony = self.plan.agent.ask(&request);
+        if testimony.is_twinned() {
+            self.journal.mark_twinned(name, testimony.any(|it| it.is_overlapped))?;
         }
         self.journal.clear_mark(Mark::Arrived, name);
         Ok(())
@@ -91,36 +85,6 @@ impl Guard {
             _ => need == Need::Way,
         };
         (needs_twin || testimony.is_twinned()) && self.journal.set_mark(Mark::Twinned, name).is_ok()
-    }
-
-    /// Hears again until no twin is open in a way that excludes the call. Nothing, if that does not come.
-    pub(super) fn await_turn(
-        &mut self,
-        call: &Naming,
-        name: &Path,
-        mut testimony: Testimony,
-        hear: impl Fn(&mut Self) -> Testimony,
-    ) -> Option<Testimony> {
-        let wanted = match call.intent {
-            _ if !call.kind.opens() => return Some(testimony),
-            Intent::Make => return Some(testimony),
-            Intent::Look => Hold::Shared,
-            _ => Hold::Exclusive,
-        };
-        let (began, mut changed_at) = (Instant::now(), Instant::now());
-        while wanted.excludes(testimony.hold()) {
-            if changed_at.elapsed() > IDLE_WAIT_MAX || began.elapsed() > WAIT_MAX {
-                return None;
-            }
-            self.withdraw_claims(call.thread);
-            std::thread::sleep(RETRY_DELAY);
-            let earlier = self.twins(name, &testimony);
-            testimony = hear(self);
-            if self.twins(name, &testimony) != earlier {
-                changed_at = Instant::now();
-            }
-        }
-        Some(testimony)
     }
 
     pub(super) fn twins(&self, name: &Path, testimony: &Testimony) -> Twins {
@@ -169,7 +133,8 @@ impl Guard {
         if must_fetch && self.fetch(name, twins[0]).is_none() {
             return false;
         }
-        if needs_content && !self.reconcile(name, &twins, testimony) {
+        if needs_content && !self.reconcile(name, &twins, testimony) && !are_empty(name, testimony)
+        {
             return false;
         }
         if let Some(status) = self.status(name).filter(|_| may_fetch && call.intent != Intent::Look)
