@@ -1,6 +1,6 @@
 # Parted neighbours that have both opened a staged file for writing each read their own
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/parted-neighbours-that-both-change-a-staged-file-each-read-their-own`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
@@ -11,7 +11,16 @@
 - Regression: no. On 3256a696 the script also reads the old bytes, with status 0.
 - Found by: a fixer (a model)
 
-## Why it is open
+## The fix
 
-No fix was tried. Making such files [twins](ranks-that-stage-one-input-on-a-shared-scratch-disk-stop-the-job.md) would stop Fortran ranks that keep one input open.
-To try next: mark the name on both nodes, and compare versions at each later use. That would not cover the descriptors that are open already.
+A rank that opens a staged file for writing tells its former neighbours' nodes which version it took. The name is then *forked* there (crates/state/temporary/src/guard/forks.rs).
+A writer of a forked file asks at each later use, and is stopped if another copy has changed to bytes that its own lacks.
+
+| Way | Why not |
+|---|---|
+| Make such files twins | Fortran ranks that keep one input open would be stopped |
+| Mark the name where it is opened | A file that only one rank writes would wait through a cut |
+| Stop at any difference | The rank that alone has changed the file reads the right bytes |
+
+- Cost: each use of a forked file but `stat` and `unlink` asks the nodes that have it, and waits through a cut.
+- Left, by reading: `stat` and a descriptor that is open already show the node's own copy, and `unlink` removes only that. Off a shared disk, a rank that moves on is not checked until another has used the name.

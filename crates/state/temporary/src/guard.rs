@@ -2,6 +2,7 @@
 
 mod asking;
 mod claims;
+mod forks;
 mod kin;
 mod leftovers;
 mod locking;
