@@ -1,6 +1,6 @@
 # A removed lock directory is back on a cloud node that its ranks had left
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-removed-lock-directory-is-back-on-a-cloud-node-that-its-ranks-had-left`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer, and a hang for a program that waits for the lock
@@ -11,6 +11,11 @@
 - Regression: no.
 - Found by: a tester (a model), with that bug
 
-## Why it is open
+## The fix
 
-No fix was tried. A rank has no list of the nodes that its neighbours have left, and no ticket for them. To try next: have an arriving rank ask about the directories that its absent neighbours have left there.
+An arriving rank lists the directories that its former neighbours have left on the node. At its first use of one it asks their nodes, under a claim on the name.
+It removes the directory if its maker no longer has it. One that came as a copy goes only if none of those nodes has it, nor their first.
+
+- Not chosen: to send each `rmdir` to the nodes that they have left. Those may be switched off, and come back.
+- Cost: one round trip for each such directory that the rank uses.
+- Left, by reading: a directory that a rank of another node with the same shared disk has left, and a copy on a node to which two neighbours return without its maker.

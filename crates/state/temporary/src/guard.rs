@@ -89,6 +89,8 @@ pub struct Guard {
     unplaced: HashSet<PathHash>,
     /// The files here that were found to hold what their namesakes on the origin do.
     compared: HashSet<PathHash>,
+    /// The directories that its kin have left here, and may have removed since.
+    unswept: Vec<PathBuf>,
     /// The directory that was last listed.
     listed: PathBuf,
     /// For the present call.
@@ -123,6 +125,7 @@ impl Guard {
             compared: HashSet::new(),
             unused: HashSet::new(),
             unplaced: HashSet::new(),
+            unswept: Vec::new(),
             listed: PathBuf::new(),
             amendment: None,
             unfinished: HashMap::new(),
@@ -335,6 +338,7 @@ impl Guard {
                 self.note(name, deed, identity(&status));
             }
         }
+        self.unswept = self.directories_of_kin(&directories);
         // Without a store, no stranger's record can say that these are not the rank's.
         directories
             .into_iter()

@@ -70,6 +70,7 @@ impl Guard {
         if !self.is_disturbed() || only_looks && is_librarys() {
             return Ok(());
         }
+        self.sweep_directories(name, need);
         let status = name.symlink_metadata().ok();
         let file = status.as_ref().filter(|status| !status.is_dir());
         let record = file.and_then(|status| self.journal.author(name, status));
