@@ -4,6 +4,7 @@ mod asking;
 mod claims;
 mod forks;
 mod kin;
+mod leavers;
 mod leftovers;
 mod locking;
 mod meetings;

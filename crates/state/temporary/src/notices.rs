@@ -30,6 +30,15 @@ pub struct Notice {
     pub is_tree: bool,
     /// Earlier names of the member's, which have gone for good.
     pub withdrawn: Vec<OsString>,
+    /// For a name with several copies: whether earlier changes to those no longer matter, and whether the member makes one.
+    pub settles: bool,
+    pub changes: bool,
+}
+
+impl Notice {
+    pub(crate) fn of(member: u32, site: Site) -> Self {
+        Self { site, member, is_tree: false, withdrawn: Vec::new(), settles: false, changes: false }
+    }
 }
 
 /// What an asker's origin needs to know besides the [`Topic`].
@@ -47,6 +56,8 @@ enum Scope {
     /// A name directly in the directory.
     Entries,
     Tree,
+    /// A change to the member's copy, which no other need have.
+    Change,
 }
 
 fn board(store: &Path, scope: Scope, path: &Path) -> PathBuf {
@@ -66,9 +77,15 @@ impl Journal {
                 let _ = fs::remove_file(board.join(&member)).and_then(|()| fs::remove_dir(board));
             }
         }
+        if notice.settles {
+            self.settle(path);
+        }
+        let change = notice.changes.then_some((Scope::Change, path));
         let parent = path.parent().map(|parent| (Scope::Entries, parent));
         let tree = notice.is_tree.then_some((Scope::Tree, path));
-        for (scope, path) in [(Scope::Name, path)].into_iter().chain(parent).chain(tree) {
+        for (scope, path) in
+            [(Scope::Name, path)].into_iter().chain(parent).chain(tree).chain(change)
+        {
             let board = board(&store, scope, path);
             loop {
                 fs::create_dir_all(&board)?;
@@ -116,8 +133,7 @@ impl Journal {
     /// Tells a shared disk that `member` has the name elsewhere. The record of the file that it has left says so too,
     /// but goes with that file, and a rollback brings back only the member's own copy.
     pub(crate) fn post_absent(&self, member: u32, origin: &Origin, path: &Path) -> io::Result<()> {
-        let notice = |site| Notice { site, member, is_tree: false, withdrawn: Vec::new() };
-        origin.shared_site(path).map_or(Ok(()), |site| self.post(path, &notice(site)))
+        origin.shared_site(path).map_or(Ok(()), |site| self.post(path, &Notice::of(member, site)))
     }
 
     /// The members that may have what the topic asks about on another node, or are about to make it here.
@@ -146,17 +162,28 @@ impl Journal {
         let author = |name: &PathBuf| self.author(name, &self.reach(name).symlink_metadata().ok()?);
         writers.extend(names.iter().filter_map(author).map(|record| record.member));
         for (scope, path) in boards {
-            match board(&store, scope, path).read_dir() {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                notices => {
-                    for notice in notices? {
-                        writers.extend(notice?.file_name().to_string_lossy().parse::<u32>());
-                    }
-                }
-            }
+            writers.extend(members_on(&board(&store, scope, path))?);
         }
         Ok(writers)
     }
+
+    /// The members that have changed their copies elsewhere, since the name was last settled.
+    pub(crate) fn changers(&self, path: &Path) -> Vec<u32> {
+        let read = |store: PathBuf| members_on(&board(&store, Scope::Change, path)).ok();
+        self.store_of(path).and_then(read).unwrap_or_default()
+    }
+
+    pub(crate) fn settle(&self, path: &Path) {
+        let _ = self.store_of(path).map(|it| fs::remove_dir_all(board(&it, Scope::Change, path)));
+    }
+}
+
+fn members_on(board: &Path) -> io::Result<Vec<u32>> {
+    let notices = match board.read_dir() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        notices => notices?.collect::<io::Result<_>>()?,
+    };
+    Ok(notices.iter().flat_map(|it| it.file_name().to_string_lossy().parse()).collect())
 }
 
 #[cfg(test)]
@@ -172,7 +199,8 @@ mod tests {
         let journal = Journal::new(Directories { named, store: "s".into(), ..Default::default() });
         let post = |member, name, is_tree, withdrawn: &[&str]| {
             let withdrawn = withdrawn.iter().map(|name| root.join(name).into()).collect();
-            let notice = Notice { site: site_of(root).unwrap(), member, is_tree, withdrawn };
+            let notice =
+                Notice { is_tree, withdrawn, ..Notice::of(member, site_of(root).unwrap()) };
             journal.post(&root.join(name), &notice).unwrap()
         };
         let writers = |name, lists, lacks_way| {

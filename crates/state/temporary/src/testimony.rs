@@ -80,6 +80,8 @@ pub struct Report {
     pub(crate) is_overlapped: bool,
     /// See [`Journal::ancestors`]. They are from before this question.
     pub(crate) ancestors: Vec<u64>,
+    /// See [`Journal::changers`].
+    pub(crate) changers: Vec<u32>,
     pub(crate) has_bytes: bool,
     /// This is told only to the user of a twin.
     pub(crate) carries_data: bool,
@@ -180,7 +182,7 @@ impl Journal {
             Report { site, claimants, writers, is_whole: site.is_some(), ..Report::default() };
         report.is_twinned = self.has_mark(Mark::Twinned, path);
         report.is_overlapped = self.has_mark(Mark::Overlapped, path);
-        report.ancestors = self.ancestors(path);
+        (report.ancestors, report.changers) = (self.ancestors(path), self.changers(path));
         // A full disk here must not stop a rank that opens its input elsewhere.
         let _ = topic.ancestor.map(|version| self.add_ancestor(path, version));
         let is_directory =

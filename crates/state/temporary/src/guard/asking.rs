@@ -7,7 +7,7 @@ use super::Guard;
 use crate::agent::{Inquiry, Request};
 use crate::counted::PathHash;
 use crate::notices::{Intention, Notice};
-use crate::{Testimony, Topic};
+use crate::{Origin, Testimony, Topic};
 
 /// Each new notice has this many earlier ones looked at, so those of names that have gone do not pile up.
 const REVIEWED_PER_NOTICE: usize = 2;
@@ -17,6 +17,20 @@ pub struct Posted {
     names: VecDeque<PathBuf>,
     /// A rollback may bring these back, so their notices stay.
     pub in_images: HashSet<PathHash>,
+}
+
+impl Inquiry {
+    /// Asks the kin's nodes afresh, and waits for all.
+    pub(super) fn new(origin: Origin, topic: Topic) -> Self {
+        Self {
+            origin,
+            topic,
+            writer: None,
+            needs_origin: false,
+            may_lease: false,
+            is_urgent: false,
+        }
+    }
 }
 
 impl Guard {
@@ -43,7 +57,7 @@ impl Guard {
             }
         }
         posted.names.push_back(name.into());
-        Some(Notice { site, member: self.plan.member, is_tree, withdrawn })
+        Some(Notice { is_tree, withdrawn, ..Notice::of(self.plan.member, site) })
     }
 
     /// For a lock, for a directory that the rank makes, copies or removes, or for what that holds.
@@ -51,6 +65,17 @@ impl Guard {
         let Topic { path, lists, .. } = &inquiry.topic;
         let notice = (!lists).then(|| self.notice(path.as_ref(), false)).flatten();
         self.ask_after(notice, inquiry)
+    }
+
+    /// Asks no other node.
+    pub(super) fn ask_origin(&self, name: &Path, notice: Option<Notice>) -> Testimony {
+        let Some(mut origin) = self.origin.clone() else { return Testimony::default() };
+        origin.kin.clear();
+        let inquiry =
+            Inquiry { needs_origin: true, ..Inquiry::new(origin, self.topic(name, false)) };
+        self.plan
+            .agent
+            .ask(&Request::Inquire(inquiry.into(), Intention { lacks_way: false, notice }))
     }
 
     pub(super) fn ask_after(&self, notice: Option<Notice>, mut inquiry: Inquiry) -> Testimony {
@@ -91,14 +116,7 @@ impl Guard {
         let Some(origin) = self.origin.clone().filter(|it| it.shared_site(name).is_some()) else {
             return remove(self);
         };
-        let inquiry = Inquiry {
-            origin: origin.clone(),
-            topic: self.topic(name, true),
-            writer: None,
-            needs_origin: false,
-            may_lease: false,
-            is_urgent: false,
-        };
+        let inquiry = Inquiry::new(origin.clone(), self.topic(name, true));
         let sharers = self.ask(inquiry).sharers;
         self.origin.iter_mut().for_each(|it| it.kin.extend(&sharers));
         let outcome = remove(self);

@@ -43,14 +43,8 @@ impl Guard {
         let ancestors = self.journal.ancestors(name);
         let is_forked = !ancestors.is_empty() && !self.is_twinned(name);
         let Some(origin) = self.origin.as_ref().filter(|_| is_forked) else { return Ok(()) };
-        let inquiry = Inquiry {
-            origin: origin.clone(),
-            topic: Topic { ancestor: Some(ancestors[0]), ..self.topic(name, false) },
-            writer: None,
-            needs_origin: false,
-            may_lease: false,
-            is_urgent: false,
-        };
+        let topic = Topic { ancestor: Some(ancestors[0]), ..self.topic(name, false) };
+        let inquiry = Inquiry::new(origin.clone(), topic);
         let (own, testimony) = (version_at(name), self.ask_after(None, inquiry));
         let mut changed = self.twins(name, &testimony);
         if let Some(version) =
@@ -65,7 +59,11 @@ impl Guard {
             || are_empty(name, &testimony)
             || !is_written_here(name, Some(writer), &testimony)
             || self.reconcile(name, &changed, &testimony);
-        if is_right { Ok(()) } else { Err(parted(name)) }
+        if is_right {
+            self.check_leavers(call, (name, need), &testimony)
+        } else {
+            Err(parted(name))
+        }
     }
 }
 

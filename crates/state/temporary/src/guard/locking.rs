@@ -113,14 +113,7 @@ impl Guard {
         let Some(origin) = self.origin.clone() else { return Testimony::default() };
         let topic = Topic { interest: Some(Interest::Lock(hold)), ..self.topic(name, false) };
         let may_lease = hold == Hold::Shared;
-        let inquiry = Inquiry {
-            origin,
-            topic,
-            writer: None,
-            needs_origin: false,
-            may_lease,
-            is_urgent: false,
-        };
+        let inquiry = Inquiry { may_lease, ..Inquiry::new(origin, topic) };
         if hold == Hold::Shared { self.ask_after(None, inquiry) } else { self.ask(inquiry) }
     }
 }

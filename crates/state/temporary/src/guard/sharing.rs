@@ -208,6 +208,9 @@ impl Guard {
         {
             return Err(parted(name));
         }
+        if self.is_twinned(name) {
+            self.check_leavers(call, (name, need), &testimony)?;
+        }
         let ours = Found::at(name);
         let theirs = ours.and(writer).and_then(|it| testimony.with_member(it, PathHash::of(name)));
         let only_looks = matches!(call.intent, Intent::Look | Intent::List);

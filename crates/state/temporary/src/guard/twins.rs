@@ -15,12 +15,11 @@ use causeway_watch::{CallKind, Intent, Naming};
 use super::Guard;
 use super::replicas::modified;
 use super::turns::are_empty;
-use crate::agent::{Inquiry, Request};
+use crate::agent::Request;
 use crate::counted::PathHash;
 use crate::journal::identity;
 use crate::left_behind::Need;
 use crate::marks::Mark;
-use crate::notices::Intention;
 use crate::testimony::Found;
 use crate::{Excerpt, Reading, Testimony};
 
@@ -38,23 +37,10 @@ impl Guard {
 
     /// Asks the shared disk whether a file that has come with an image is twinned or forked. No other node need know.
     pub(super) fn check_arrival(&self, name: &Path) -> io::Result<()> {
-        let has_arrived =
-            self.is_on_shared_disk(name) && self.journal.has_mark(Mark::Arrived, name);
-        let Some(mut origin) = self.origin.as_ref().filter(|_| has_arrived).cloned() else {
+        if !self.is_on_shared_disk(name) || !self.journal.has_mark(Mark::Arrived, name) {
             return Ok(());
-        };
-        origin.kin.clear();
-        let topic = self.topic(name, false);
-        let inquiry = Inquiry {
-            origin,
-            topic,
-            writer: None,
-            needs_origin: true,
-            may_lease: false,
-            is_urgent: false,
-        };
-        let request = Request::Inquire(inquiry.into(), Intention::default());
-        let testimony: Testimony = self.plan.agent.ask(&request);
+        }
+        let testimony = self.ask_origin(name, None);
         if testimony.is_twinned() {
             self.journal.mark_twinned(name, testimony.any(|it| it.is_overlapped))?;
         }
@@ -145,7 +131,7 @@ impl Guard {
         true
     }
 
-    fn is_current(&self, name: &Path, twins: &[(u32, Found)]) -> bool {
+    pub(super) fn is_current(&self, name: &Path, twins: &[(u32, Found)]) -> bool {
         twins.iter().all(|it| Some(it.1) == Found::at(name))
     }
 
