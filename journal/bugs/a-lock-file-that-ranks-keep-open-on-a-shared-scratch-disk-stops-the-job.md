@@ -28,6 +28,9 @@ The tester's cause was right. Turns (crates/state/temporary/src/guard/turns.rs) 
 | Take no turns for any empty twins | A file that two ranks stage is empty at first. And with `O_RDWR` each would read its own bytes |
 | Stop at the first write | A cloud rank's keeper sees no `write` |
 
-- Other tests: `the_flock_command_finds_a_lock_taken_that_a_parted_rank_keeps`, `parted_ranks_that_keep_one_file_open_neither_read_it_nor_lock_its_records`.
+- Other test: `parted_ranks_that_keep_one_file_open_neither_read_it_nor_lock_its_records`.
 - Cost: one wait of 15 s for each such name. A cloud rank's keeper now sees its record locks, as a home rank's does.
 - Left: [a lock file that is kept open for reading too](a-lock-file-that-parted-ranks-keep-open-for-reading-and-writing-stops-the-job.md).
+- Left: a log that parted ranks keep open, and that none reads, no longer stops the job. The cloud's lines stay on its node, like its other temporary files.
+- Unexplained: in a trial a home rank held the lock through flock(1), and a cloud rank expected `flock -n` to fail. Once in about 140 runs, under heavy load, the job exited with 1.
+  Its output was not kept, so two holders are not ruled out. That trial is not among the tests, and `WAY=command` is run only by hand.

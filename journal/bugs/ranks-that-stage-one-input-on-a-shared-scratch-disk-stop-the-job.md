@@ -34,5 +34,5 @@ The first version took `cp`'s `O_PATH` probe of its target for a read, and stopp
 - Other test: `ranks_of_a_shared_disk_do_not_read_a_staged_file_that_another_has_changed`.
 - Cost: each use of such a name asks every node that has it, and writers on different nodes follow each other by up to 2 s. That was not measured beyond three nodes, and will be slow with hundreds.
   After a move, the first use of each file that the rank has brought from that disk costs a round trip, and waits through a cut.
-- Left, by reading: the job still stops if a twin stays open and unchanged for 15 s while another rank waits, if two nodes make the name exclusively at once, as two `cp` may, or if the file to fetch is private or holds a key.
+- Left, by reading: the job still stops if a twin that is no lock file stays open and unchanged for 15 s while another rank waits, if two nodes make the name exclusively at once, as two `cp` may, or if the file to fetch is private or holds a key.
   A descriptor on a home node that has written nothing under the name is not seen, and nor is one that is opened in the instant in which the name is first marked.

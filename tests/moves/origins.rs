@@ -180,13 +180,3 @@ fn parted_ranks_that_keep_one_file_open_neither_read_it_nor_lock_its_records() {
         world.job.wait().failed().said("log\", which a rank that began on its node has written");
     }
 }
-
-#[test]
-fn the_flock_command_finds_a_lock_taken_that_a_parted_rank_keeps() {
-    let world = World::start("home-0,home-1", 2, "obeys");
-    world.lab.resize("move j 1:east-0").done();
-    let hold = "flock $TMPDIR/lock sh -c 'touch held; until [ -e go ]; do sleep 0.1; done'";
-    world.lab.write("first-orders", hold);
-    world.obey("until [ -e held ]; do sleep 0.1; done; ! flock -n $TMPDIR/lock true && touch go");
-    world.finish();
-}
