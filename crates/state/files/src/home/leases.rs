@@ -2,6 +2,7 @@
 //!
 //! A lease begins as a *candidate*. It is granted once every node that reaches the files directly has put it on
 //! its watchlist and found none of its ranks using the file, and nobody else has touched the file meanwhile.
+//! The calls that were let through before there was a candidate must have run by then, however slow the disk.
 //! It ends only when its mount returns it, or is gone: never by time.
 //!
 //! A process outside the job recalls nothing, and its change is found only by the holder's next look. So
@@ -9,7 +10,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::File;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
 use causeway_wire::NodeId;
@@ -20,7 +21,7 @@ use super::calls;
 use crate::protocol::{Handle, LeaseKind, Stat};
 use crate::watchlist::{Survey, Touch, Watchlist};
 
-/// A call that was let through before there was a candidate has run by this time.
+/// Another's use has this long to call a candidate off, which costs less than a recall.
 const CANDIDATE_TIME_MIN: Duration = Duration::from_millis(100);
 
 /// After a clash a file gets no lease of that kind for this long, so that sharing it costs few recalls.
@@ -29,6 +30,10 @@ const QUIET_TIME: Duration = Duration::from_secs(10);
 const AUDITED_MAX: usize = 64 << 10;
 
 pub type SessionId = (NodeId, u64);
+
+/// A call holds one from before it looks for leases in its way until it has run.
+#[derive(Clone, Default)]
+pub struct Pass(Arc<()>);
 
 #[derive(Default)]
 pub struct Leases {
@@ -54,6 +59,10 @@ struct Table {
     mailboxes: HashMap<SessionId, Mailbox>,
     /// Counts the candidates so far.
     version: u64,
+    /// For the calls since the last candidate.
+    pass: Pass,
+    /// Those from before, each with the version of the first candidate that its calls have not met.
+    older_passes: Vec<(u64, Weak<()>)>,
     hosts: BTreeSet<NodeId>,
     /// The version that each host has checked.
     checked: HashMap<NodeId, u64>,
@@ -151,6 +160,10 @@ impl Leases {
         self.table().files.is_empty()
     }
 
+    pub fn pass(&self) -> Pass {
+        self.table().pass.clone()
+    }
+
     /// Grants a lease, or fails: with `EINPROGRESS` if the mount should ask again soon.
     pub fn seek(
         &self,
@@ -162,6 +175,7 @@ impl Leases {
         let mut guard = self.table();
         let table = &mut *guard;
         table.quiet.retain(|_, since| since.elapsed() < QUIET_TIME);
+        table.older_passes.retain(|(_, pass)| pass.strong_count() > 0);
         let claims = table.files.get(&inode).into_iter().flatten();
         let mut others = claims.filter(|claim| claim.session != session).filter_map(Claim::kind);
         if table.quiet.contains_key(&(inode, kind))
@@ -181,12 +195,18 @@ impl Leases {
         }
         let Some(candidate) = claim.sought.filter(|candidate| candidate.kind == kind) else {
             table.version += 1;
+            let Pass(older) = std::mem::take(&mut table.pass);
+            table.older_passes.push((table.version, Arc::downgrade(&older)));
             claim.sought = Some(Candidate { kind, version: table.version, since: Instant::now() });
             self.changes.send_replace(());
             return Err(Errno::INPROGRESS);
         };
         let has_checked = |host| table.checked.get(host) >= Some(&candidate.version);
-        if candidate.since.elapsed() < CANDIDATE_TIME_MIN || !table.hosts.iter().all(has_checked) {
+        let has_older_calls = table.older_passes.iter().any(|it| it.0 <= candidate.version);
+        if candidate.since.elapsed() < CANDIDATE_TIME_MIN
+            || has_older_calls
+            || !table.hosts.iter().all(has_checked)
+        {
             return Err(Errno::INPROGRESS);
         }
         (claim.held, claim.sought) = (Some(kind), None);
@@ -397,6 +417,18 @@ mod tests {
             leases.clash(&look, Some(session("b")))
         };
         assert_eq!((holders(Duration::ZERO), holders(stat.changed)), (vec![], vec![session("a")]));
+    }
+
+    #[test]
+    fn a_lease_waits_for_the_calls_from_before_its_candidate_and_no_others() {
+        let leases = Leases::default();
+        let earlier = leases.pass();
+        for name in ["a", "b"] {
+            assert_eq!(seek_twice(&leases, name, LeaseKind::Shared), Err(Errno::INPROGRESS));
+        }
+        let _later = leases.pass();
+        drop(earlier);
+        assert_eq!(seek_twice(&leases, "a", LeaseKind::Shared), Ok(()));
     }
 
     #[test]

@@ -8,7 +8,7 @@ use causeway_wire::NodeId;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::Server;
-use super::leases::SessionId;
+use super::leases::{Pass, SessionId};
 use super::session::Session;
 use crate::protocol::{Call, Request};
 use crate::watchlist::{Inquiry, Survey, Touch};
@@ -27,28 +27,37 @@ impl Server {
         session: &Mutex<Session>,
         call: Call,
         touches: Vec<Touch>,
-    ) -> Call {
+    ) -> (Call, Pass) {
         let leases = &self.home.leases;
+        let pass = leases.pass();
         let holders = leases.clash(&touches, Some(id));
         let returned = self.recall(&touches, Some(id));
         if !call.request.is_deferred() {
-            let is_clear = tokio::time::timeout(PATIENCE, returned).await.is_ok();
-            return if is_clear { call } else { Call { request: Request::Postponed, ..call } };
+            return match tokio::time::timeout(PATIENCE, returned).await {
+                Ok(pass) => (call, pass),
+                Err(_) => (Call { request: Request::Postponed, ..call }, pass),
+            };
         }
         // The rank has gone on, so this call must keep its place among the session's. Its node's messages
         // wait for it. So a holder that is stalled has no queued write that anybody has been told of.
         if leases.stall(id, &holders) {
             let _stall = Stall(self, id);
-            returned.await;
-        } else {
-            session.lock().unwrap().unsettled.extend(&touches);
+            // The holder may be cut off, and other files' leases must not wait for that.
+            drop(pass);
+            return (call, returned.await);
         }
-        call
+        session.lock().unwrap().unsettled.extend(&touches);
+        (call, pass)
     }
 
-    async fn recall(&self, touches: &[Touch], by: Option<SessionId>) {
+    async fn recall(&self, touches: &[Touch], by: Option<SessionId>) -> Pass {
         let mut changes = self.home.leases.changes.subscribe();
-        while !self.home.leases.clash(touches, by).is_empty() {
+        loop {
+            let pass = self.home.leases.pass();
+            if self.home.leases.clash(touches, by).is_empty() {
+                return pass;
+            }
+            drop(pass);
             let _ = changes.changed().await;
         }
     }

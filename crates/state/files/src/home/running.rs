@@ -9,7 +9,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::sync::mpsc::{Receiver, Sender};
 
 use super::Server;
-use super::leases::SessionId;
+use super::leases::{Pass, SessionId};
 use super::session::Session;
 use crate::protocol::{Call, Reply, Request, Urgency};
 use crate::watchlist::Touch;
@@ -44,11 +44,10 @@ impl Runner {
     pub async fn run(mut self, admitted: impl Fn() -> bool) -> io::Result<()> {
         let mut cleared = None;
         loop {
-            let is_cleared = cleared.is_some();
-            let call = match cleared.take() {
-                Some(call) => call,
+            let (call, pass) = match cleared.take() {
+                Some((call, pass)) => (call, Some(pass)),
                 None => match self.calls.recv().await {
-                    Some((call, _)) => call,
+                    Some((call, _)) => (call, None),
                     None => return Ok(()),
                 },
             };
@@ -56,7 +55,7 @@ impl Runner {
                 return Err(io::ErrorKind::PermissionDenied.into());
             }
             let stop;
-            let batch = move || (self.run_batch(call, is_cleared), self);
+            let batch = move || (self.run_batch(call, pass), self);
             (stop, self) = tokio::task::spawn_blocking(batch).await?;
             match stop {
                 Stop::Idle => {}
@@ -73,12 +72,13 @@ impl Runner {
         }
     }
 
-    fn run_batch(&mut self, first: Call, is_cleared: bool) -> Stop {
+    /// The first has a pass if its way has been cleared.
+    fn run_batch(&mut self, first: Call, pass: Option<Pass>) -> Stop {
         let (home, (node, id)) = (&self.server.home, self.id);
-        let later = std::iter::from_fn(|| Some((self.calls.try_recv().ok()?.0, false)));
-        for (call, is_cleared) in
-            [(first, is_cleared)].into_iter().chain(later).take(CALLS_AHEAD_MAX)
-        {
+        let later = std::iter::from_fn(|| Some((self.calls.try_recv().ok()?.0, None)));
+        for (call, pass) in [(first, pass)].into_iter().chain(later).take(CALLS_AHEAD_MAX) {
+            let is_cleared = pass.is_some();
+            let _pass = pass.unwrap_or_else(|| home.leases.pass());
             if !is_cleared && is_awaited(&call.request) {
                 *self.server.awaited_calls.lock().unwrap().entry(node).or_default() += 1;
             }
