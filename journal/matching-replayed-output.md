@@ -81,3 +81,13 @@ heading in between, it is a list's, and the lines that were withheld under it ar
 
 Eight farms, with four forms like those of the last column, now lose nothing. Fourteen timed logs have no line twice. A log with nothing but times has all 4,599 replayed lines twice, since it cannot be told from a list.
 [No rule can mend the rest](bugs/timed-results-under-a-counter-are-missing-from-a-pipe.md) without doubling every timed log.
+
+## Equal by chance
+
+An old line that has had a second version stays spare, since a farm may yet write it. But `dynamics 11 ms` also comes in a later step, and was skipped there. Past the end of its member's old course, such a line is now printed
+if it is a timer's that has come before, or if lines that differ from it only in numbers have both varied and recurred. A timer's line has one measurement, a duration.
+
+The lines that were withheld under a timer may still be results, as `dt 30 s` is. Printing them at the first equal line would double a fine timer's replay whenever one reading recurs. A farm, though, writes every old line again,
+and seldom one twice. So they are printed once all the old ones have come, unless 8 lines have recurred.
+
+Until this change `comparison.rs` filled `WHO` in before `WHOLE`, so that field never varied, and the counts above are for such lines. With it varying, all its demands still hold.

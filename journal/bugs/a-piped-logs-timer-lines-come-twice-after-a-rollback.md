@@ -21,4 +21,4 @@ and an equal reading elsewhere proves nothing. `a_timer_comes_once_though_its_re
 The tester's first idea would lose results. `step 11`, `iterations 31`, `step 12` is in step throughout, and so is a farm's `got 11`, `task 31`, `got 12`. So a whole number with no unit
 still gives both versions, which loses nothing.
 
-Cost: a result that only such a number names (`size (kB): 64`) counts [as one that a fraction names](timed-results-under-a-counter-are-missing-from-a-pipe.md).
+Cost: a result that only such a number names (`size (kB): 64`) could be lost, which [was mended later](a-result-that-a-size-names-is-missing-from-a-pipe-again.md).

@@ -20,3 +20,8 @@ If they are a step and two timers, it must not. The bytes are the same.
 | Print every line that differs | Loses nothing, but every timed log has its replayed steps twice. The independent check rejects that: its lines are `RANK NUMBER LENGTH TEXT`, with another length in a replay. `2>&1` gives a user this behaviour |
 | Hold output back until no rollback can reach it | Exact, but a log would be as late as home's copy of a snapshot is old, which may be an hour |
 | Fail the job if a line stays withheld | Fails every timed model that is piped and loses a node |
+
+## The same doubt without a time
+
+- Results under a counter that only a duration names (`dt 30 s`) are taken for a timer's readings if they recur 8 times, or if some old one never comes again.
+- A reading with no unit of time (`iterations 31`), or one of several in a line, is taken for a result until some such line has come twice since the rollback. Till then, a new step's line is skipped for an equal old one.

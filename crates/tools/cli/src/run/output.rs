@@ -4,11 +4,13 @@
 mod comparison;
 mod file;
 mod lists;
+mod readings;
 mod replay;
 mod sink;
 #[cfg(test)]
 mod tests;
 mod versions;
+mod words;
 
 use std::collections::HashMap;
 use std::fs::File;

@@ -31,10 +31,10 @@ fn fill(form: &str, id: usize, who: u32, [now, took]: [f64; 2], random: &mut Std
     let second = now as u64;
     let fields = [
         ("ID", id.to_string()),
-        ("WHO", who.to_string()),
         ("TOOK", format!("{took:.6}")),
         ("SHORT", format!("{took:.1}")),
         ("WHOLE", format!("{:.0}", took * 100.0)),
+        ("WHO", who.to_string()),
         ("HOST", format!("node{}", second / 1000)),
         ("NOISE", random.random_range(20..40).to_string()),
         ("DATE", format!("2027-01-{:02}", 1 + second / 2000)),
@@ -130,6 +130,10 @@ fn a_timed_log_has_each_step_once_and_in_order() {
         ("t = 0.ID, wall SHORT s", 1),
         ("Time = 0.ID\nExecutionTime = TOOK s at CLOCK", 1),
         ("step ID at CLOCK\n  solver 1: TOOK s, io_ms=NOISE at CLOCK", 1),
+        ("step ID\n  pressure solve TOOK0ID s\n  pressure solve TOOK1ID s", 1),
+        ("CLOCK Timing for main: time 2000-01-24_12:ID:00 on domain 1: TOOK elapsed seconds", 1),
+        ("DATE CLOCK INFO model time 0.ID", 1),
+        ("CLOCK Step ID min 271.3 max 303.5", 1),
         ("rank WHO step ID took SHORT s", 4),
         ("rank WHO on HOST: step ID took TOOK s", 4),
         ("WHO ID NOISE", 4),
@@ -155,6 +159,11 @@ fn a_timed_farm_loses_no_result() {
         "alpha 0.5 beta 0.ID took SHORT s",
         "CLOCK wrote tas.1999.ID.nc",
         "ID,workerWHO,TOOK",
+        "CLOCK alpha 0.ID took SHORT s",
+        "CLOCK took SHORT s for alpha 0.ID",
+        "12:ID:00 has 1.5 MB after TOOK s",
+        "stable with a step of ID s",
+        "block size (kB): ID",
     ];
     let counts = farms.map(|form| [true, false].map(|by_manager| count_farm(form, by_manager)));
     assert!(counts.as_flattened().iter().all(|it| it.lost == 0));
@@ -163,6 +172,11 @@ fn a_timed_farm_loses_no_result() {
 #[test]
 fn a_log_that_has_nothing_but_times_loses_no_line() {
     assert_eq!(count_log("Timing for main on domain 1: TOOK elapsed seconds at CLOCK", 1).lost, 0);
+}
+
+#[test]
+fn a_log_that_begins_with_a_bare_time_loses_no_line() {
+    assert_eq!(count_log("WHOLE INFO step ID", 1).lost, 0);
 }
 
 #[test]

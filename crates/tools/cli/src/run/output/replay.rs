@@ -7,6 +7,8 @@
 //! A new line in the place of a spare one is usually its second version, with another time in it, so it is
 //! withheld. If the spare ones are then written after all, or its member turns out to be out of step with
 //! its old course, or [other lines refute it](super::versions), it was none, and is printed late.
+//!
+//! Past the end of its member's old course, no line is skipped that [may be equal by chance](super::readings).
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
@@ -14,6 +16,7 @@ use std::mem::take;
 
 use causeway_wire::MemberId;
 
+use super::readings::Readings;
 use super::versions::{Evidence, Outline};
 
 /// A stream keeps so many hashes, which take 256 MB with their outlines.
@@ -44,6 +47,7 @@ pub struct Replay {
     spare: Bag,
     withheld: Withheld,
     evidence: Evidence,
+    readings: Readings,
     /// The withheld lines that standard error has yet to show.
     pub differing: Due,
     /// Standard error is this very stream, so that a line which it has shown is not printed again.
@@ -59,7 +63,9 @@ pub struct Replay {
 struct Course {
     /// How many it has written on the present timeline.
     count: u64,
-    /// The last of those, as far back as a rollback may go.
+    /// The most that it had written on an abandoned one.
+    old_count: u64,
+    /// The last of its present ones, as far back as a rollback may go.
     recent: Hashes,
     /// What it wrote next before a rollback: so many lines whose hashes are forgotten, and then these.
     forgotten_ahead: u64,
@@ -89,6 +95,8 @@ struct Withheld {
     count: usize,
     /// The latest of them, by ticket.
     lines: BTreeMap<u64, (MemberId, Vec<u8>)>,
+    /// The tickets of those that took the place of an old line, by its hash.
+    successors: HashMap<u64, Vec<u64>>,
     next_ticket: u64,
     bytes: usize,
 }
@@ -159,6 +167,7 @@ impl Replay {
             self.uncompared += 1;
         } else if course.ahead.pop_front_if(|next| next.0 == line.hash).is_some() {
             self.expected.take(line.hash);
+            self.readings.add(&line);
             let refuted = self.evidence.add_new((member, course.count), line.outline, &line.text);
             self.withheld.release(refuted, due);
         } else {
@@ -195,50 +204,86 @@ impl Replay {
     /// Skips or prints a member's doubtful lines. Unless it `must`, it stops at one that is still in doubt.
     pub fn decide(&mut self, member: MemberId, must: bool, due: &mut Due) {
         let is_replay = self.has_old_lines();
-        let Some(course) = self.courses.get_mut(&member) else { return };
-        let is_clear = |line: &Line, spare: &Bag| {
-            must || spare.has(line.hash) || !self.expected.has(line.hash)
-        };
-        while let Some(line) = course.doubtful.pop_front_if(|line| is_clear(line, &self.spare)) {
+        while let Some(course) = self.courses.get_mut(&member)
+            && let Some(line) = course.doubtful.pop_front_if(|line| {
+                must || self.spare.has(line.hash) || !self.expected.has(line.hash)
+            })
+        {
             course.doubtful_bytes -= line.text.len();
-            let (place, withheld) = (course.places.pop_front(), &mut self.withheld);
-            let number = course.count - course.doubtful.len() as u64;
-            let is_old = self.spare.take(line.hash);
-            let is_elsewhere = place.is_some_and(|(hash, old)| {
-                hash != line.hash && !line.outline.is_same_timer(&old, &line.text)
-            }) && !course.superseded.contains(&(number, line.hash));
-            // A line has come or gone, or the order has changed. A place then says nothing.
-            if is_old && is_elsewhere {
-                course.places.clear();
-                withheld.release(withheld.tickets_of(member), due);
-            }
+            let place = course.places.pop_front();
             if is_replay {
-                let refuted = self.evidence.add_new((member, number), line.outline, &line.text);
-                withheld.release(refuted, due);
-            }
-            if is_old {
-                if withheld.count > self.spare.total {
-                    withheld.count -= 1;
-                    due.extend(withheld.pop());
-                }
-            } else if let Some((old_hash, old)) = place
-                && withheld.count < self.spare.total
-                && !self.evidence.refutes(
-                    (member, number),
-                    [old, line.outline],
-                    &line.text,
-                    withheld.next_ticket,
-                )
-            {
-                withheld.count += 1;
-                course.superseded.insert((number, old_hash));
-                if !self.shares_standard_error {
-                    withheld.keep(member, line.text.clone());
-                }
-                self.differing.push((member, line.text));
+                self.judge(member, line, place, due);
             } else {
                 due.push((member, line.text));
             }
+        }
+    }
+
+    /// Skips, withholds or prints a line. `place` is the old one that stood where it does.
+    fn judge(
+        &mut self,
+        member: MemberId,
+        line: Line,
+        place: Option<(u64, Outline)>,
+        due: &mut Due,
+    ) {
+        let (course, withheld) = (self.courses.entry(member).or_default(), &mut self.withheld);
+        let number = course.count - course.doubtful.len() as u64;
+        let series = self.readings.add(&line);
+        let is_same_timer =
+            series.is_timer && place.is_some_and(|(_, old)| old.gist == line.outline.gist);
+        let is_old = self.spare.has(line.hash);
+        let is_in_place = is_same_timer
+            || place.is_some_and(|(hash, _)| hash == line.hash)
+            || course.superseded.contains(&(number, line.hash));
+        if is_old && !is_in_place {
+            // A line has come or gone, or the order has changed. A place then says nothing.
+            if place.is_some() {
+                course.places.clear();
+                withheld.release(withheld.tickets_of(member), due);
+            }
+            let successors = withheld.successors.remove(&line.hash);
+            withheld.release(successors.unwrap_or_default(), due);
+        }
+        withheld.release(self.evidence.add_new((member, number), line.outline, &line.text), due);
+        if is_old {
+            withheld.release(series.note_old(is_in_place), due);
+            let may_be_new = number > course.old_count && series.recurs_by_chance();
+            // A timer's series decides by itself which withheld lines are due.
+            if !(may_be_new && series.is_timer) {
+                self.spare.take(line.hash);
+            }
+            if withheld.count > self.spare.total {
+                withheld.count -= 1;
+                due.extend(withheld.pop());
+            }
+            due.extend(may_be_new.then_some((member, line.text)));
+        } else if let Some((old_hash, old)) = place
+            && withheld.count < self.spare.total
+            && !self.evidence.refutes(
+                (member, number),
+                [old, line.outline],
+                &line.text,
+                withheld.next_ticket,
+            )
+        {
+            withheld.count += 1;
+            course.superseded.insert((number, old_hash));
+            if !self.shares_standard_error {
+                let tickets = if is_same_timer {
+                    &mut series.tickets
+                } else {
+                    withheld.successors.entry(old_hash).or_default()
+                };
+                tickets.push(withheld.next_ticket);
+                withheld.keep(member, line.text.clone());
+            }
+            self.differing.push((member, line.text));
+        } else {
+            due.push((member, line.text));
+        }
+        if is_same_timer && let Some((old_hash, _)) = place {
+            series.pass(old_hash);
         }
     }
 
@@ -286,7 +331,9 @@ impl Replay {
     pub fn go_back(&mut self, line_count: impl Fn(MemberId) -> u64, due: &mut Due) {
         self.decide_all(true, due);
         self.evidence.begin_timeline();
+        self.readings.begin_timeline();
         for (&member, course) in &mut self.courses {
+            course.old_count = course.old_count.max(course.count);
             let (undone, hashes) = course.shorten(line_count(member));
             self.recent_count -= hashes.len();
             // Forgotten lines come first, so hashes from before some are of no use.
@@ -306,6 +353,7 @@ impl Replay {
             self.give_up_course(member);
         }
         self.decide_all(true, due);
+        self.withheld.release(self.evidence.undecided(), due);
         // A member that ended before it had caught up took another course, and those were its last words.
         let Withheld { count, lines, .. } = take(&mut self.withheld);
         let before = due.len();

@@ -126,9 +126,14 @@ fn a_second_version_of_a_line_goes_to_standard_error_alone() {
 
 #[test]
 fn a_member_that_ends_before_it_has_caught_up_has_its_new_lines_printed() {
-    let [early, late, error] = play("0b 0c | 0stopped", false);
-    assert_eq!([early, late], ["b c", "stopped"]);
-    assert!(error.contains("standard output") && error.contains("(2 in all)"), "{error}");
+    for (script, printed) in [
+        ("0b 0c | 0stopped", ["b c", "stopped"]),
+        ("0a 0b 0c | 0a 0stopped", ["a b c stopped", ""]),
+    ] {
+        let [early, late, error] = play(script, false);
+        assert_eq!([early, late], printed);
+        assert!(error.contains("standard output") && error.contains("(2 in all)"), "{error}");
+    }
 }
 
 /// What is printed if a rank writes `before`, rolls back to its start, writes `after` a letter at a time and ends.
@@ -151,12 +156,64 @@ fn lines_are_skipped_whatever_their_length() {
     assert_eq!(replay("took 9 s\nend\n", "took 10 s\nend\n"), ["took 9 s\nend\n", &noted]);
 }
 
+/// The form for each value, with its count for `ID` and itself for `VALUE`.
+fn log(form: &str, values: &[u32]) -> String {
+    let fill = |(id, value): (usize, &u32)| {
+        form.replace("ID", &id.to_string()).replace("VALUE", &value.to_string())
+    };
+    values.iter().enumerate().map(fill).collect()
+}
+
+const TIMERS: [&str; 3] = [
+    "step ID\ntime (us): VALUE\n",
+    "step ID\ndynamics VALUE ms\n",
+    "step ID\nsolver 1: 0.VALUE s\n",
+];
+
 #[test]
 fn a_timer_comes_once_though_its_reading_equals_another_steps() {
-    let log = |readings: &[u32]| -> String {
-        (0..).zip(readings).map(|(step, it)| format!("step {step}\ntime (us): {it}\n")).collect()
+    for form in TIMERS {
+        for last in [6, 2] {
+            let [output, _] = replay(&log(form, &[1, 2, 3]), &log(form, &[4, 1, 5, last]));
+            assert_eq!(output, log(form, &[1, 2, 3, last]));
+        }
+    }
+}
+
+#[test]
+fn the_steps_after_a_replay_keep_their_coarse_readings() {
+    let (old, new, later) = ([1, 1, 2].repeat(5), [2, 3, 3].repeat(5), [1, 2, 3].repeat(5));
+    let output = |form| {
+        let [output, _] = replay(&log(form, &old), &log(form, &[&new[..], &later].concat()));
+        [output, log(form, &[&old[..], &later].concat())]
     };
-    assert_eq!(replay(&log(&[1, 2, 3]), &log(&[4, 1, 5, 6]))[0], log(&[1, 2, 3, 6]));
+    for [output, whole] in TIMERS.map(output) {
+        assert_eq!(output, whole);
+    }
+    for [output, whole] in ["step ID\niterations VALUE\n", "step ID\nwall 0.VALUE\n"].map(output) {
+        assert!(output.ends_with(&whole[whole.find("step 15").unwrap()..]), "{output}");
+    }
+}
+
+#[test]
+fn results_that_a_quantity_names_all_come_under_their_timed_counter() {
+    for result in ["size (kB): VALUE", "size VALUE kB", "dt (s): VALUE", "dt VALUE s", "a 0.VALUE"]
+    {
+        let form = |time| format!("result ID after {time} s\n{result}\n");
+        for new in [&[2, 1][..], &[4, 1, 5, 2, 3], &[4, 5, 6, 3, 2, 1]] {
+            let old = &[1, 2, 3][..new.len().div_ceil(2)];
+            let [output, _] = replay(&log(&form(0.5), old), &log(&form(0.7), new));
+            for line in log(&format!("{result}\n"), new).lines() {
+                assert!(output.lines().any(|it| it == line), "{line} is not in {output}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_short_list_of_durations_is_printed_by_the_end() {
+    let list = |values| log("stable with VALUE s\n", values);
+    assert_eq!(replay(&list(&[1, 2]), &list(&[3, 4]))[0], list(&[1, 2, 3, 4]));
 }
 
 #[test]
@@ -167,7 +224,9 @@ fn a_rank_that_takes_another_course_and_runs_on_shows_each_new_line_and_no_old_o
     let (before, other) = (lines("step", 0..9000), lines("other", 3000..9000));
     let [output, error] = replay(&before, &format!("{}{other}end\n", lines("step", 0..3000)));
     assert!(output == before + &other + "end\n");
-    assert!(error.lines().count() == 1 && error.contains("(6000 in all)"));
+    let note = "causeway: note: standard output also has lines from before a rollback (6000 in all), \
+        which ranks ended before they had caught up with\n";
+    assert_eq!(error, note);
 }
 
 #[test]

@@ -14,16 +14,8 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use causeway_wire::MemberId;
 
-use super::lists::{Lists, NAMING_MEASUREMENTS, Names};
-
-/// A whole number before one of these, or in one word with it, is a measurement.
-const UNITS: [&str; 17] = [
-    "ns", "us", "ms", "msec", "s", "sec", "secs", "seconds", "min", "minutes", "kb", "mb", "gb",
-    "kib", "mib", "gib", "elapsed",
-];
-
-/// So many digits are the time since 1970.
-const TIMESTAMP_DIGITS: usize = 10;
+use super::lists::{Lists, Names};
+use super::words::{Measure, has_digit, is_stamped, is_timer, words};
 
 /// Lines are compared at so many [`landmarks`].
 const LANDMARKS: usize = 4;
@@ -37,11 +29,11 @@ pub type Position = (MemberId, u64);
 /// What is remembered of a line's words.
 #[derive(Clone, Copy, Default)]
 pub struct Outline {
-    gist: u64,
+    pub gist: u64,
     /// Hashes of the gist up to and with its first [`landmarks`].
     starts: [u16; LANDMARKS],
-    /// Hashes of its first measurements.
-    measurements: [u32; NAMING_MEASUREMENTS],
+    /// Hashes of its first measurements. A date and its clock are one.
+    measurements: [u32; 2],
 }
 
 impl Outline {
@@ -56,77 +48,39 @@ impl Outline {
         }
         label.hash(&mut hasher);
         let gist = hasher.finish();
-        let mut dropped = words(text).filter(|&(_, is_measurement)| is_measurement);
+        let mut dropped = words(text).filter(|(_, measure)| measure.is_some());
         let measurements = std::array::from_fn(|_| {
-            dropped.next().hash(&mut hasher);
+            let (mut hasher, first) = (DefaultHasher::new(), dropped.next());
+            let clock = first.filter(|it| it.1 == Some(Measure::Date)).and_then(|_| dropped.next());
+            [first, clock].map(|it| it.map(|(word, _)| word)).hash(&mut hasher);
             hasher.finish() as u32
         });
         Self { gist, starts, measurements }
     }
 
     fn names(&self, member: MemberId) -> Names {
-        std::array::from_fn(|count| {
+        [0..0, 0..1, 1..2, 0..2].map(|part| {
             let mut hasher = DefaultHasher::new();
-            (member, self.gist, &self.measurements[..count]).hash(&mut hasher);
+            (member, self.gist, part.start, &self.measurements[part]).hash(&mut hasher);
             hasher.finish()
         })
     }
 
-    /// Whether this line, with its `text`, is the old one's timer with another reading. Readings recur by chance.
-    pub fn is_same_timer(&self, old: &Self, text: &[u8]) -> bool {
-        self.gist == old.gist && is_timer(text)
+    /// What this line, with its `text`, has in common with the old one in its place.
+    fn shared_name(&self, old: &Self, member: MemberId, text: &[u8]) -> u64 {
+        let [bare, first, second, both] = self.names(member);
+        match [0, 1].map(|at| self.measurements[at] == old.measurements[at]) {
+            [true, true] => both,
+            [true, false] => first,
+            [false, true] if is_stamped(text) => second,
+            [false, _] => bare,
+        }
     }
-}
-
-fn has_digit(word: &[u8]) -> bool {
-    word.iter().any(u8::is_ascii_digit)
-}
-
-fn is_unit(letters: &[u8]) -> bool {
-    UNITS.iter().any(|unit| letters.eq_ignore_ascii_case(unit.as_bytes()))
-}
-
-fn has_between_digits(word: &[u8], marks: &[u8]) -> bool {
-    word.windows(3)
-        .any(|it| it[0].is_ascii_digit() && marks.contains(&it[1]) && it[2].is_ascii_digit())
-}
-
-fn is_measurement(word: &[u8], next: &[u8]) -> bool {
-    let has_unit = |word: &[u8]| word.split(|byte| !byte.is_ascii_alphabetic()).any(is_unit);
-    let is_fraction_or_clock = has_between_digits(word, b".:");
-    let is_date_of_clock = has_between_digits(word, b"-/") && has_between_digits(next, b":");
-    let is_timestamp =
-        word.split(|byte| !byte.is_ascii_digit()).any(|it| it.len() >= TIMESTAMP_DIGITS);
-    let is_quantity = has_unit(word) || (!has_digit(next) && has_unit(next));
-    is_fraction_or_clock || is_date_of_clock || is_timestamp || is_quantity
-}
-
-fn split(text: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
-    let words = text.split(|byte| byte.is_ascii_whitespace() || b",;|[]()".contains(byte));
-    words.filter(|word| !word.is_empty())
-}
-
-/// Whether it is like `time (us): 10123`, which ends with a unit and then its only number.
-fn is_timer(text: &[u8]) -> bool {
-    let parts = split(text).flat_map(|word| word.split(|byte| b":=".contains(byte)));
-    let mut parts = parts.filter(|part| !part.is_empty()).rev();
-    parts.next().is_some_and(has_digit)
-        && parts.next().is_some_and(is_unit)
-        && !parts.any(has_digit)
-}
-
-/// Each word, and whether it looks like a measurement.
-fn words(text: &[u8]) -> impl Iterator<Item = (&[u8], bool)> {
-    let (mut words, is_timer) = (split(text).peekable(), is_timer(text));
-    let with_next = std::iter::from_fn(move || Some((words.next()?, words.peek().copied())));
-    with_next.map(move |(word, next)| {
-        (word, has_digit(word) && (is_timer || is_measurement(word, next.unwrap_or_default())))
-    })
 }
 
 /// The gist's words, and whether lines are compared there: at the first, and at each with a number.
 fn landmarks(text: &[u8]) -> impl Iterator<Item = (&[u8], bool)> {
-    let gist = words(text).filter(|&(_, is_measurement)| !is_measurement);
+    let gist = words(text).filter(|(_, measure)| measure.is_none());
     gist.enumerate().map(|(at, (word, _))| (word, at == 0 || has_digit(word)))
 }
 
@@ -169,7 +123,7 @@ impl Evidence {
     /// Takes note of a replayed line, and returns the tickets of those that it refutes, in order.
     pub fn add_new(&mut self, at: Position, new: Outline, text: &[u8]) -> Vec<u64> {
         let (mut signs, mut refuted) = (vec![new.gist], Vec::new());
-        signs.extend(self.lists.add(at.0, new.names(at.0)));
+        signs.extend(self.lists.add(at.0, new.names(at.0), is_timer(text)));
         self.gists.entry(new.gist).and_modify(|seen| *seen = Some(at));
         for (beginning, word) in beginnings(at.0, text) {
             if self.beginnings.len() < BEGINNINGS_MAX {
@@ -204,8 +158,7 @@ impl Evidence {
         ticket: u64,
     ) -> bool {
         if self.gists.contains_key(&new.gist) {
-            let pairs = old.measurements.into_iter().zip(new.measurements);
-            let name = new.names(at.0)[pairs.take_while(|(old, new)| old == new).count()];
+            let name = new.shared_name(&old, at.0, text);
             let is_list = self.lists.note_difference(at.0, name);
             self.suspects.entry(name).or_default().extend((!is_list).then_some((at, ticket)));
             return is_list;
@@ -222,6 +175,14 @@ impl Evidence {
             self.suspects.entry(sign).or_default().push((at, ticket));
         }
         false
+    }
+
+    /// For the job's end: the tickets of the lines that may yet be a list, in order.
+    pub fn undecided(&self) -> Vec<u64> {
+        let suspects = self.lists.undecided().filter_map(|name| self.suspects.get(&name));
+        let mut tickets = Vec::from_iter(suspects.flatten().map(|it| it.1));
+        tickets.sort_unstable();
+        tickets
     }
 
     /// A word such as a host's name may differ from one timeline to the next.
