@@ -15,4 +15,4 @@
 
 ## Fix
 
-Only a cloud's agent now goes by itself, as its job has home to go back to. The test for Slurm was a guess at who signals all nodes, and is gone. [One home node's slow shutdown](a-slow-shutdown-of-a-home-node-ends-the-job.md) was mended later.
+Only a cloud's agent now goes by itself, as its job has home to go back to. The test for Slurm was a guess at who signals all nodes, and is gone. [One home node's slow shutdown](a-slow-shutdown-of-a-home-node-ends-the-job.md) stays open.

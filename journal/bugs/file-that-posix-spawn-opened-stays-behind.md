@@ -12,6 +12,6 @@
 ## The fix
 
 - Cause: The C library opens that file in the child without calling `open`, so the ledger never had it.
-- Fix: The library notes the name in `posix_spawn_file_actions_addopen`, if it is to be written.
+- Fix: The library notes the name in `posix_spawn_file_actions_addopen`, if it is [free and to be created](a-failed-posix-spawn-sends-an-outsiders-private-file-to-a-cloud.md).
 - Cost: One look-up of the name's directory for each such action.
 - Left: A relative name is taken from the rank's directory, even after an action that changes the child's.

@@ -53,7 +53,6 @@ async fn serve(agent: &Rc<Agent>) -> anyhow::Result<()> {
     let mut inquiries = node.mesh.listen(causeway_wire::inquiry::SERVICE);
     let mut questions = node.mesh.listen(causeway_wire::inquiry::NODE_SERVICE);
     let mut consoles = node.mesh.listen(consoles::SERVICE);
-    let mut endings = node.mesh.listen(ending::SERVICE);
     let (mut jobs, mut reach) = (node.follower.jobs(), node.mesh.reach());
     jobs.mark_changed();
     loop {
@@ -69,7 +68,6 @@ async fn serve(agent: &Rc<Agent>) -> anyhow::Result<()> {
             stream = images.accept() => attend(images::serve(node.clone(), stream)),
             stream = consoles.accept() => attend(consoles::serve(stream)),
             stream = turns.accept() => attend(services::turn(agent.clone(), stream)),
-            stream = endings.accept() => attend(ending::serve(agent.clone(), stream)),
             stream = keepers.accept() => attend(services::temporary::keeper(agent.clone(), stream)),
             stream = names.accept() => attend(services::temporary::node(agent.clone(), stream)),
             stream = inquiries.accept() => attend(inquiry::serve(agent.clone(), stream)),

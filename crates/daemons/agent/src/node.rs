@@ -58,8 +58,6 @@ pub struct Node {
     pub demand_changed: Notify,
     /// When a keeper last had a signal that was meant for its rank.
     pub keeper_signalled: Cell<Option<Instant>>,
-    /// The agent has had a signal to end, and stays only for its jobs.
-    pub is_ending: Cell<bool>,
 }
 
 impl Node {
@@ -95,7 +93,6 @@ impl Node {
             images: Images::default(),
             demand_changed: Notify::new(),
             keeper_signalled: Cell::default(),
-            is_ending: Cell::default(),
             topology: causeway_cores::Topology::detect(cores),
             cores,
             state,

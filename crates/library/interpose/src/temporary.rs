@@ -94,12 +94,15 @@ unsafe fn named(directory: c_int, path: Path) {
     }
 }
 
-/// The child of a `posix_spawn` opens its files without passing through `open`.
+/// The child of a `posix_spawn` opens its files without passing through `open`. It may never get so far,
+/// so a file that is there already is not taken for the rank's.
 ///
 /// # Safety
 /// `path` must be null or a C string.
 unsafe fn to_be_opened(path: Path, flags: c_int) {
-    if flags & libc::O_ACCMODE != libc::O_RDONLY {
+    // SAFETY: the caller vouches for it.
+    let is_free = || causeway_watch::lstat_unwatched(unsafe { CStr::from_ptr(path) }).is_err();
+    if flags & libc::O_CREAT != 0 && !path.is_null() && is_free() {
         // SAFETY: the caller vouches for it.
         unsafe { named(AT_FDCWD, path) }
     }

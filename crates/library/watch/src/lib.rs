@@ -38,4 +38,6 @@ pub use process::ProcessStatus;
 pub use remote::{RemoteEntry, RemoteStatus, is_among_remote};
 pub use shield::{is_shielded, shield_from_signals};
 pub use thread::Progress;
-pub use unwatched::{lstat_unwatched, protect_watched, read_link_unwatched, unwatched};
+pub use unwatched::{
+    lstat_unwatched, protect_watched, read_link_unwatched, stat_unwatched, unwatched,
+};

@@ -64,11 +64,15 @@ unsafe fn marked<const MARK: u32>(number: c_long, arguments: [usize; 5]) -> Resu
     usize::try_from(result).map_err(|_| Errno::from_raw_os_error(-result as i32))
 }
 
-#[allow(unsafe_code)]
 pub fn lstat_unwatched(path: &CStr) -> Result<Stat, Errno> {
+    stat_unwatched(libc::AT_FDCWD, path, libc::AT_SYMLINK_NOFOLLOW)
+}
+
+#[allow(unsafe_code)]
+pub fn stat_unwatched(directory: i32, path: &CStr, flags: i32) -> Result<Stat, Errno> {
     let mut status = std::mem::MaybeUninit::<Stat>::uninit();
     let (path, place) = (path.as_ptr() as usize, status.as_mut_ptr() as usize);
-    let arguments = [libc::AT_FDCWD as usize, path, place, libc::AT_SYMLINK_NOFOLLOW as usize, 0];
+    let arguments = [directory as usize, path, place, flags as usize, 0];
     // SAFETY: the kernel reads the path, and has filled the status if it succeeds.
     unsafe { unwatched(libc::SYS_newfstatat, arguments).map(|_| status.assume_init()) }
 }

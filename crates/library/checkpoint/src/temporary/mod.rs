@@ -106,14 +106,18 @@ pub fn note_renamed(old: (RawFd, &CStr), directory: RawFd, name: &CStr) {
 /// The directory is given as for `openat`.
 pub fn is_hidden(directory: (RawFd, &CStr), name: &CStr) -> bool {
     name.to_bytes().starts_with(causeway_watch::STORE_PREFIX.as_bytes())
-        && is_in_lasting_root(directory, name)
+        && is_lasting_root(directory)
 }
 
-/// Its paths take much stack, which other entries of a listing must not need.
+/// A path takes a page of stack, which other entries of a listing must not need.
 #[inline(never)]
-fn is_in_lasting_root((base, directory): (RawFd, &CStr), name: &CStr) -> bool {
-    let path = locate(base, store::join(directory.to_bytes(), name.to_bytes()).as_c_str());
-    path.is_some_and(|path| roots::lasting().any(|root| root == split(path.bytes()).0))
+fn is_lasting_root((base, directory): (RawFd, &CStr)) -> bool {
+    let identity = |base, path: &CStr| {
+        causeway_watch::stat_unwatched(base, path, 0).ok().map(|it| (it.st_dev, it.st_ino))
+    };
+    let of_root = |root| identity(libc::AT_FDCWD, PathText::from_bytes(root).as_c_str());
+    identity(base, directory)
+        .is_some_and(|it| roots::lasting().any(|root| of_root(root) == Some(it)))
 }
 
 /// Whether a descriptor may be open that is not the program's, and that will be closed in a moment.
