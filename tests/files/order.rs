@@ -174,13 +174,28 @@ fn a_program_meets_a_full_disk_in_its_write_and_can_cope() {
     assert_eq!(finished.stdout, "full_disk holds\nstatus 0\ngood");
 }
 
+/// No node can foresee the console's limit on a file's size.
 #[test]
 fn nothing_that_follows_a_lost_write_is_seen() {
+    let lab = lab_with_program();
+    let limit = "(read _; prlimit --fsize=131072 --pid $(pgrep -f '^causeway run'); echo)";
+    let job = on_small_disk(&lab, 32, "sudden_full_disk", limit);
+    job.wait_for("ready");
+    job.write_input("\n");
+    assert_eq!(job.wait().said("the job is stopped").stdout, "ready\nstatus 1\ngood");
+}
+
+/// A node asks for the room each second, and so may just have heard.
+#[test]
+fn a_disk_that_fills_at_once_fails_the_write_or_stops_the_job() {
     let lab = lab_with_program();
     let job = on_small_disk(&lab, 32, "sudden_full_disk", "(read _; cat /dev/zero > rest; echo)");
     job.wait_for("ready");
     job.write_input("\n");
-    assert_eq!(job.wait().said("the job is stopped").stdout, "ready\nstatus 1\ngood");
+    let finished = job.wait();
+    if finished.stdout != "ready\nsudden_full_disk holds\nstatus 0\ngood" {
+        assert_eq!(finished.said("the job is stopped").stdout, "ready\nstatus 1\ngood");
+    }
 }
 
 #[test]

@@ -395,7 +395,7 @@ static void full_disk(void) {
     if (rank == 0) REQUIRE(truncate("next", 0) == 0 && write(open("next", O_WRONLY), "less", 4) == 4 && rename("next", "summary") == 0);
 }
 
-/* The test fills the disk after the file is opened, so that no write can foresee its failure. */
+/* The test fills the disk after the file is opened, or limits its size. */
 static void sudden_full_disk(void) {
     int file = open("next", O_WRONLY | O_CREAT, 0644);
     if (rank == 0) pause_for_test();
