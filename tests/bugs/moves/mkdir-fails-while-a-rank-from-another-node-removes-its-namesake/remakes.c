@@ -1,16 +1,30 @@
-/* After a line of input, each rank keeps making and removing $TMPDIR/work, and prints the calls that fail. */
+/* After a line of input, each rank keeps making and removing $TMPDIR/work with a file of its own, and prints what fails. */
+#include <dirent.h>
+
 #include "case.h"
 
+static int count_names(const char *path) {
+    int count = 0;
+    DIR *stream = opendir(path);
+    for (struct dirent *entry; stream && (entry = readdir(stream));) count += entry->d_name[0] != '.';
+    closedir(stream);
+    return count;
+}
+
 int main(void) {
-    enum { ROUNDS = 2000 };
-    char name[4096];
+    enum { ROUNDS = 600 };
+    char work[4096], own[4200];
     begin();
-    snprintf(name, sizeof name, "%s/work", getenv("TMPDIR"));
+    snprintf(work, sizeof work, "%s/work", getenv("TMPDIR"));
+    snprintf(own, sizeof own, "%s/%d", work, rank);
     if (rank == 0) puts("ready"), getchar();
     MPI_Barrier(MPI_COMM_WORLD);
     for (int round = 0; round < ROUNDS; round++) {
-        if (mkdir(name, 0700)) printf("wrong: mkdir: %m\n");
-        else if (rmdir(name)) printf("wrong: rmdir: %m\n");
+        if (mkdir(work, 0700)) printf("wrong: mkdir: %m\n");
+        if (close(creat(own, 0600))) printf("wrong: creat: %m\n");
+        if (count_names(work) != 1) puts("wrong: listing");
+        if (unlink(own)) printf("wrong: unlink: %m\n");
+        if (rmdir(work)) printf("wrong: rmdir: %m\n");
     }
     MPI_Finalize();
 }
