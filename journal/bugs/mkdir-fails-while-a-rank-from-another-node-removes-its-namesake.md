@@ -13,5 +13,7 @@
 
 - Cause: The keeper first saw that the name was there, and then asked whether it was a stranger's. If the stranger removed it in between, it was nobody else's, and so was taken for the rank's own.
 - Fix: Both looks are made in the store's turn, which a removal also takes. A listing had the same gap, if the name went twice, and now looks until it has judged the file that is still there.
+- Second cause: The test then failed once more, with `ENOTEMPTY`, and the script, now with a file in the directory, once listed a stranger's file in 7,200 rounds. An unfinished record describes the file that is born just after it.
+  Its text and its age were read apart, and its keeper could complete it in between, so that the file had no author. A record that does not fit is now read again.
 - Cost: Two more `flock` calls for a `mkdir` in a temporary directory, once ranks have moved.
 - Not kept: Looking again, as a listing does. A directory that is remade within one step of the clock can have the same inode number and time of birth.

@@ -109,9 +109,15 @@ impl Journal {
 
     /// The record of this very file, without its path.
     pub(crate) fn author(&self, path: &Path, status: &Metadata) -> Option<JournalRecord<'static>> {
-        let text = self.read(path)?;
-        let record = JournalRecord::parse(&text).filter(|it| self.covers(it, status))?;
-        Some(JournalRecord { path: b"", ..record })
+        let mut text = self.read(path)?;
+        loop {
+            let record = JournalRecord::parse(&text)?;
+            if self.covers(&record, status) {
+                return Some(JournalRecord { path: b"", ..record });
+            }
+            // An unfinished record goes by its age, and its keeper may just have replaced it with a younger one.
+            text = self.read(path).filter(|newer| *newer != text)?;
+        }
     }
 
     pub(crate) fn write(&self, record: JournalRecord) -> io::Result<()> {
