@@ -36,6 +36,14 @@ impl Job {
     }
 }
 
+impl Job {
+    /// The hosts that have ranks. A node that was lost after it had finished keeps its seats, but is no host.
+    pub(crate) fn occupied_hosts(&self) -> BTreeSet<NodeId> {
+        let seated = self.map().seats().iter().map(|seat| seat.node);
+        seated.filter(|node| self.hosts().contains(node)).collect()
+    }
+}
+
 /// Those of `nodes`, which answer, that a job may use without a new offer. With no job, they are those
 /// on which one may start.
 pub fn usable_nodes(
@@ -43,8 +51,7 @@ pub fn usable_nodes(
     nodes: impl IntoIterator<Item = NodeId>,
     uses: &BTreeMap<NodeId, NodeUse>,
 ) -> BTreeSet<NodeId> {
-    let seated =
-        BTreeSet::from_iter(job.iter().flat_map(|job| job.map().seats()).map(|at| at.node));
+    let seated = job.map(Job::occupied_hosts).unwrap_or_default();
     let allocation = job.map(|job| &job.spec().allocation).filter(|nodes| !nodes.is_empty());
     let (mut usable, mut last_resort, unused) =
         (BTreeSet::new(), BTreeSet::new(), NodeUse::default());

@@ -407,8 +407,8 @@ impl Job {
             failed: Vec::new(),
             tokens: Vec::new(),
         });
-        let tries = if rollback.snapshot == plan.snapshot { rollback.tries } else { 0 };
-        rollback.tries = tries + u32::from(plan.failed.is_some());
+        let tries = rollback.tries + u32::from(plan.failed.is_some());
+        rollback.tries = if rollback.snapshot == plan.snapshot { tries } else { 0 };
         (rollback.snapshot, rollback.step) = (plan.snapshot, RollbackStep::Stopping);
         Arc::make_mut(&mut rollback.displaced).extend(plan.moves.iter().map(|&(member, _)| member));
         rollback.failed.extend(plan.failed);

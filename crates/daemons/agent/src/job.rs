@@ -222,6 +222,12 @@ impl LocalJob {
         terminal.as_ref().is_some_and(|terminal| terminal.silence() > CONSOLE_SILENCE_MAX)
     }
 
+    /// Whether a finished job loses nothing with this node, once its ranks have exited with 0.
+    fn is_dispensable(&self, job: &Job) -> bool {
+        let is_in_doubt = |process: &Process| process.shutdown.may_be_cut_short(job);
+        !self.processes.borrow().values().any(is_in_doubt) && !self.leaves_temporary_files()
+    }
+
     /// Former neighbours of this node's ranks may yet read those.
     fn leaves_temporary_files(&self) -> bool {
         let journal = |setting| self.temporary_journal(setting, &Default::default());
@@ -263,7 +269,7 @@ impl LocalJob {
             job.attempt().is_some() && self.processes.borrow().values().any(Process::is_flushing);
         review.report.findings.extend(is_unread.then_some(Finding::Unread));
         let finished = Finding::Finished(job.epoch());
-        review.report.findings.retain(|it| *it != finished || !self.leaves_temporary_files());
+        review.report.findings.retain(|it| *it != finished || self.is_dispensable(job));
         self.node.follower.report(self.id, review.report);
         for action in review.image_actions {
             match action {

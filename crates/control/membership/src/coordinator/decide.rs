@@ -221,6 +221,10 @@ impl Coordinator {
         let recovery =
             plan.flatten().map(|plan| plan.map_or_else(Protect::GiveUp, Protect::RollBack));
         let may_be_shutdown = recovery.is_none() && rollbacks::may_be_shutdown(job, dead);
+        // A node that does not answer may take longer than the wait to be found lost.
+        let mut seats = dead.iter().filter_map(|&(member, _)| job.seat_or_joiners(member));
+        let is_unheard = |node| self.domains.node(node, self.vigil.now()).is_none();
+        timers.terminated.take_if(|_| seats.any(|seat| is_unheard(seat.node)));
         timers.terminated = may_be_shutdown.then(|| timers.terminated.unwrap_or(self.vigil.now()));
         let is_awaited =
             timers.terminated.is_some_and(|at| self.vigil.watched(at) < SHUTDOWN_TIME_MAX);

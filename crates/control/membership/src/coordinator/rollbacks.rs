@@ -12,7 +12,7 @@ use crate::ending::SIGTERM;
 use crate::planted::{Bug, planted};
 use crate::{
     Cause, Exit, Finding, Job, NodeEntry, NodeInfo, Protect, Rollback, RollbackPlan, RollbackStep,
-    Token,
+    Snapshot, Token,
 };
 
 /// A snapshot is given up once this many nodes have failed to restart a rank from it, or one node this often.
@@ -138,6 +138,7 @@ fn list(job: &Job, nodes: &BTreeSet<NodeId>) -> String {
 /// Gives each displaced rank the node with the fewest of the job's ranks for each core: one of its own
 /// domain, or else of home, or else of another cloud. The ranks of a lost domain thus stay together.
 /// A node that fails gives up its newcomers at once, and its own ranks when it fails again.
+/// With an older snapshot it gets another try at the images that it made itself.
 pub(super) fn plan<'a>(
     job: &Job,
     loss: Loss,
@@ -151,16 +152,13 @@ pub(super) fn plan<'a>(
     let snapshot = snapshot.ok_or_else(|| Impasse::NoSnapshot(cause.clone()))?;
 
     // The node of ranks that have finished may have been released, or lost.
-    let seated = job.map().seats().iter().map(|seat| seat.node);
-    let occupied: BTreeSet<_> = seated.filter(|node| job.hosts().contains(node)).collect();
+    let occupied = job.occupied_hosts();
     let is_displaced = |seat: &&Seat| {
         let must_leave =
             |at: &Rollback| at.displaced.contains(&seat.member) || at.failed.contains(&seat.node);
         let has_failed = failed == Some(seat.node) && rollback.is_some_and(must_leave);
         lost.contains(&seat.node) || !occupied.contains(&seat.node) || has_failed
     };
-    let seats = job.seats_of(snapshot);
-    let (displaced, staying): (Vec<&Seat>, Vec<&Seat>) = seats.iter().partition(is_displaced);
     let mut seating = Seating {
         loads: BTreeMap::new(),
         proven: BTreeSet::new(),
@@ -169,6 +167,28 @@ pub(super) fn plan<'a>(
     if !seating.failed.is_empty() {
         seating.proven = snapshot.holders().collect();
     }
+
+    let candidates =
+        |domain| Vec::from_iter(usable(domain).into_iter().filter(|at| !lost.contains(&at.id)));
+    let (mut moves, mut targets) = (Vec::new(), BTreeMap::new());
+    let mut seats = job.seats_of(snapshot);
+    if let Some(rollback) = rollback.filter(|rollback| rollback.snapshot != snapshot.id) {
+        let nodes = job.domains().into_iter().flat_map(candidates);
+        let makers = makers(snapshot, nodes.filter(|node| seating.failed.contains(&node.id)));
+        seats.retain(|seat| {
+            let is_adrift = rollback.displaced.contains(&seat.member) || is_displaced(&seat);
+            let Some(&maker) = makers.get(&seat.member).filter(|_| is_adrift) else { return true };
+            moves.extend((seat.node != maker.id).then_some((seat.member, maker.id)));
+            targets.entry(maker.id).or_insert_with(|| NodeEntry::from(maker));
+            *seating.loads.entry(maker.id).or_default() += 1;
+            false
+        });
+    }
+    // A node that was lost as finished, and is back, no longer knows which temporary names to undo.
+    seating
+        .failed
+        .extend(job.map().seats().iter().map(|at| at.node).filter(|at| !occupied.contains(at)));
+    let (displaced, staying): (Vec<&Seat>, Vec<&Seat>) = seats.iter().partition(is_displaced);
     staying.iter().for_each(|seat| *seating.loads.entry(seat.node).or_default() += 1);
     let mut groups: BTreeMap<DomainId, Vec<Vec<MemberId>>> = BTreeMap::new();
     let mut positions = BTreeMap::new();
@@ -180,9 +200,6 @@ pub(super) fn plan<'a>(
         }
     }
 
-    let candidates =
-        |domain| Vec::from_iter(usable(domain).into_iter().filter(|at| !lost.contains(&at.id)));
-    let (mut moves, mut targets) = (Vec::new(), BTreeMap::new());
     for (domain, groups) in groups {
         let domains = [domain, DomainId::HOME].into_iter().chain(job.domains());
         let choices = domains.map(candidates).filter(|nodes| !nodes.is_empty());
@@ -197,10 +214,22 @@ pub(super) fn plan<'a>(
     Ok(RollbackPlan { snapshot: snapshot.id, lost, failed, moves, targets, cause, token })
 }
 
+/// The node on which each member's image was made, if that is one of `nodes`.
+fn makers<'a>(
+    snapshot: &Snapshot,
+    nodes: impl Iterator<Item = &'a NodeInfo>,
+) -> BTreeMap<MemberId, &'a NodeInfo> {
+    let members = |node: &'a NodeInfo| {
+        let sets = snapshot.sets.iter().filter(move |set| set.owner == node.id);
+        sets.flat_map(|set| &set.members).map(move |&member| (member, node))
+    };
+    nodes.flat_map(members).collect()
+}
+
 /// How many of the job's ranks each node has so far.
 struct Seating {
     loads: BTreeMap<NodeId, u64>,
-    /// These could not restore a rank, and are the last resort.
+    /// These could not restore a rank, or may not be able to, and are the last resort.
     failed: BTreeSet<NodeId>,
     /// Once one has failed, these come first, since they have shown that they can keep images.
     proven: BTreeSet<NodeId>,
@@ -257,7 +286,7 @@ impl Coordinator {
 
     /// The nodes of a domain that answer and run the job's ranks. Drained or not, none has been called free.
     fn occupied(&self, job: &Job, domain: DomainId) -> Vec<&NodeInfo> {
-        let seated = BTreeSet::from_iter(job.map().seats().iter().map(|seat| seat.node));
+        let seated = job.occupied_hosts();
         let mut nodes = self.domains.nodes(domain, self.vigil.now());
         nodes.retain(|node| seated.contains(&node.id));
         nodes

@@ -2,6 +2,7 @@
 //!
 //! So its failure is held back for a while. If the node does go, the job outlives that like any other loss.
 //! A rank that dies of the signal is waited for by the leader, which can see the cause.
+//! One that exits with 0 after `MPI_Finalize` may have left its work half done, so that is held back too.
 
 use std::time::{Duration, Instant};
 
@@ -23,10 +24,15 @@ pub struct Shutdown {
     pub signalled_at: Option<Instant>,
     pub holds_failure: bool,
     failed_at: Option<Instant>,
+    /// Known once it has ended. Its keeper may have a signal later, which says nothing of its work.
+    ended_after_signal: Option<bool>,
 }
 
 impl Shutdown {
     pub fn review(&mut self, job: &Job, stage: Option<Stage>, exit: Option<&Exit>) {
+        if exit.is_some() {
+            self.ended_after_signal.get_or_insert(self.signalled_at.is_some());
+        }
         let is_elastic = job.spec().settings.elastic;
         let has_failed = match (stage, exit) {
             (Some(Stage::Aborted(_)), _) => true,
@@ -35,7 +41,9 @@ impl Shutdown {
                 None | Some(Exit::Vanished | Exit::NotStarted(_) | Exit::Signal(libc::SIGTERM)),
             ) => false,
             (_, Some(Exit::Signal(libc::SIGKILL))) => !is_elastic,
-            (None | Some(Stage::Finalizing | Stage::Drained), Some(Exit::Code(0))) => false,
+            (None | Some(Stage::Finalizing | Stage::Drained), Some(Exit::Code(0))) => {
+                self.may_be_cut_short(job) && job.safe_snapshot().is_some()
+            }
             _ => true,
         };
         let patience = match (self.signalled_at.is_some(), exit) {
@@ -47,6 +55,11 @@ impl Shutdown {
             && (is_elastic || job.safe_snapshot().is_some())
             && !is_ending(job)
             && self.failed_at.get_or_insert_with(Instant::now).elapsed() < patience;
+    }
+
+    /// Whether a stray `SIGTERM` may have ended what the rank did after the job had finished.
+    pub fn may_be_cut_short(&self, job: &Job) -> bool {
+        self.ended_after_signal == Some(true) && job.ending().is_some() && !is_ending(job)
     }
 }
 
