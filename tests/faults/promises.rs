@@ -122,19 +122,26 @@ fn what_a_killed_rank_may_not_have_received_comes_back_and_what_it_sent_has_its_
     job.wait().succeeded().said("all are accounted for");
 }
 
-#[test]
-fn what_a_leaver_that_is_killed_after_the_commit_never_received_comes_back() {
+/// Gives whether the aim was good: the cut must come before the commit has reached east, or the ledger gets out.
+fn kills_a_leaver_before_its_ledger_is_out(rtt_ms: u32) -> bool {
     let lab = cluster::lab();
     lab.control("set --rtt-ms 2");
     let job = start(&lab, "--elastic --on home:1,east:1 -n 2", "bereaved", "leave");
     job.wait_for_lines("ready", 2);
     let node = &lab.seats("job")[1].node;
-    cluster::slow_down(&lab);
+    lab.control(&format!("set --rtt-ms {rtt_ms}"));
     let _command = cluster::resize_until(&lab, "leave job 1", "adopting");
-    // Its ledger cannot leave before it dies.
     lab.cut("east");
-    assert!(lab.signal_named(node, "bereaved", "KILL"));
+    let was_killed = lab.signal_named(node, "bereaved", "KILL");
     cluster::speed_up(&lab);
     lab.heal();
     job.wait().succeeded().said("all are accounted for");
+    let is_lost = job.lines_with("the ledger came").is_empty();
+    assert!(was_killed || !is_lost, "the leaver died by itself");
+    is_lost
+}
+
+#[test]
+fn what_a_leaver_that_is_killed_after_the_commit_never_received_comes_back() {
+    assert!([400, 800, 1200, 1600].into_iter().any(kills_a_leaver_before_its_ledger_is_out));
 }

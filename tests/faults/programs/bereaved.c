@@ -34,7 +34,8 @@ int main(int count, char **words) {
     while (rank == 1) pause();
 
     CHECK(MPI_Recv(NULL, 0, MPI_INT, 1, 99, old, &status) != MPI_SUCCESS);
-    CHECK(is_dead);
+    int has_ledger = !is_dead;
+    CHECK(leaves || is_dead);
     if (!leaves) {
         CHECK(MPI_Recv(NULL, 0, MPI_INT, 1, 0, WORLD, &status) == MPI_SUCCESS && status.MPI_SOURCE == 1);
         CHECK(MPI_Probe(1, 1, WORLD, &status) == MPI_SUCCESS && status.MPI_SOURCE == 1);
@@ -47,6 +48,11 @@ int main(int count, char **words) {
     }
     /* Receipts have come for all but the last few that were received. */
     CHECK(unknowns < MESSAGES / 2 + 64);
+    /* A leaver that was killed too late has given back exactly what it never received. */
+    if (has_ledger) {
+        CHECK(unknowns == 0);
+        puts("the ledger came");
+    }
     puts("all are accounted for");
     return MPI_Finalize();
 }
