@@ -49,6 +49,8 @@ pub enum Request {
     DoubtFiles,
     /// The rank is about to remove a name, which may be a lock. The answer is `()`.
     Vacate(OsString),
+    /// A rollback has restored this copy, and the journal now says which files it has written. The answer is `()`.
+    TakenOver { member: u32, made_by: u32 },
 }
 
 /// Asks what a rank's origin, and the nodes of its kin, have under a name.

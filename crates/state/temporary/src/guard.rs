@@ -281,6 +281,10 @@ impl Guard {
         let neighbours = here.iter().filter(|it| it.kind == Kind::NeighboursFile).map(|it| it.name);
         if self.plan.is_restored && self.inputs.is_none() {
             self.take_over(&bytes);
+            let Plan { member, made_by, .. } = self.plan;
+            if token < made_by && self.origin.is_some() {
+                self.plan.agent.ask::<()>(&Request::TakenOver { member, made_by });
+            }
         }
         self.unused.extend(offered(&bytes, &sites).map(PathHash::of));
         self.carried = paths(Entry::HeldOutput).chain(paths(Entry::HeldInput)).collect();

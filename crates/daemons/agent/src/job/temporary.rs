@@ -6,6 +6,7 @@ mod instances;
 mod leases;
 mod removals;
 mod sharers;
+mod takeovers;
 
 use std::cell::RefCell;
 use std::ffi::OsString;
@@ -50,6 +51,7 @@ pub struct Temporary {
     silent: inquiry::Silent,
     leases: RefCell<leases::Leases>,
     removals: removals::Removals,
+    takeovers: takeovers::Takeovers,
     /// The last attempt for which this node has had all the others guard their ranks.
     sharers_guarded: Mutex<Option<AttemptId>>,
 }

@@ -66,6 +66,7 @@ pub async fn keeper(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> 
         Request::Compare(comparison) => codec::frame(&job.compare(*comparison).await),
         Request::Read(reading) => codec::frame(&job.read_excerpt(*reading).await),
         Request::Vacate(path) => codec::frame(&job.note_removal(path).await),
+        Request::TakenOver { member, made_by } => codec::frame(&job.note_takeover(member, made_by)),
         Request::DoubtFiles => {
             job.doubt_input();
             codec::frame(&job.refresh_mappings().await)
@@ -138,6 +139,7 @@ async fn journal_for(
 ) -> anyhow::Result<Option<Journal>> {
     Ok(match job {
         Some(job) if job.replica().await.hosts().contains(&asker) => {
+            job.await_takeovers().await;
             Some(job.temporary_journal(job.setting().await?, &job.instances_for(roots)))
         }
         _ => None,
