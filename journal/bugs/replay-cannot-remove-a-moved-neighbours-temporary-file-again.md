@@ -19,3 +19,4 @@
 - Fix: the shared disk gets a notice for the absent writer before the file that it has left is removed or replaced: by a keeper's call, for another node, or because the writer has deleted its own.
 - Not chosen: notices for all of a mover's files as it leaves. That would lengthen the stop, and miss a rank that a rollback has moved.
 - Cost: two empty files in the job's store for each such name. On a full disk a removal runs without its notice.
+- Unexplained: with the fix, the script has shown the old answer once in 223 runs, on a loaded machine. The search for its cause found [another bug](a-replay-misses-the-temporary-file-of-a-neighbour-that-resumes-later.md), but there both ranks see the file, and here rank 0 waits for rank 1 first.
