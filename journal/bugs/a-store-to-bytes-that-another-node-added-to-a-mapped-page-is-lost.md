@@ -13,7 +13,7 @@
 
 - Cause: The kernel writes nothing back past the size that it knows. A refresh asked home for the size only if a mapping had whole pages past the end, and otherwise used whatever it knew.
   A refresh by the timer or for a neighbour could so write the page back with a size from before the growth, and drop it.
-- Fix: The rounding to pages has gone. Home is asked whenever a mapping reaches past the known end, so the kernel has the size before the rank hears of the growth.
+- Fix: The rounding to pages has gone, [for a file that is open for writing](a-moved-ranks-idle-mapped-input-makes-each-message-wait-for-home.md). Home is asked whenever a mapping reaches past the known end, so the kernel has the size before the rank hears of the growth.
 - Cost: The round trip for each message, and the wait in a cut, now also meet a mapping that ends within the file's last page but past its end. A move or `mremap` rounds a mapping up to such a one. A lease spares both.
   The test's 41 barriers take 4 s at a round trip of 10 ms, 13 s at 60 ms and 42 s at 150 ms.
 - Wrong guess: With six labs on two cores the fixed test did not end in 45 s, and one stack showed the library's thread in a refresh. That looked like a storm of probes, each causing a refresh.

@@ -20,10 +20,11 @@ use causeway_fence::Horizon;
 use fuser::INodeNo;
 
 use super::errands::Refresh;
-use super::inodes::Inode;
 use super::knowledge::{Asked, TRUST_TIME};
 use super::volume::{State, Volume};
 use crate::protocol::{Answer, BlobId, Handle, LeaseKind, Outcome, Stat, Stores};
+
+const PAGE_BYTES: u64 = 4096;
 
 /// What the kernel's pages of one file held when they were last read or written. It lies on the node's
 /// disk, since a mapping may be larger than memory.
@@ -90,7 +91,7 @@ impl Volume {
         let mut state = self.state();
         let inode = state.inodes.get(number);
         inode.mapped_end = inode.mapped_end.max(end);
-        let is_covered = inode.covering_stat().is_some();
+        let is_covered = state.covering_stat(number).is_some();
         drop(state);
         self.run(async move {
             // No page of it may be read before another node has moved the end.
@@ -115,11 +116,11 @@ impl Volume {
         then: impl FnOnce(Outcome) + Send + 'static,
     ) {
         let mut state = self.state();
-        let inode = state.inodes.get(number);
-        if let Some(stat) = inode.covering_stat() {
+        if let Some(stat) = state.covering_stat(number) {
             drop(state);
             return then(Ok(Answer::Stat(stat)));
         }
+        let inode = state.inodes.get(number);
         let is_unchanging = inode.knowledge.as_ref().is_some_and(|known| known.blob.is_some());
         if let Some(&handle) = inode.handles.first().filter(|_| is_unchanging) {
             self.seek_lease(&mut state, number, handle, LeaseKind::Shared);
@@ -231,22 +232,23 @@ impl Volume {
     /// Gives the kernel a file's size, if its own may hide a part of a mapping.
     fn renew_size(&self, number: INodeNo) {
         let ((errands, volume), mut state) = (&self.errands, self.state());
-        let Some(inode) = state.inodes.find(number) else { return };
-        let wanted = inode.mapped_end.min(inode.covering_stat().map_or(u64::MAX, |stat| stat.size));
+        let Some(end) = state.inodes.find(number).map(|inode| inode.mapped_end) else { return };
+        let wanted = end.min(state.covering_stat(number).map_or(u64::MAX, |stat| stat.size));
         drop(state);
         errands.refresh(*volume, number, Refresh::SizeBelow(wanted));
     }
 }
 
-impl Inode {
-    /// What is known of it, however old, if by that it has every byte that is mapped. Growth then takes no question.
-    fn covering_stat(&self) -> Option<Stat> {
-        let stat = self.knowledge.as_ref()?.stat;
-        (stat.size >= self.mapped_end).then_some(stat)
-    }
-}
-
 impl State {
+    /// What is known of a file, however old, if by that it has all that is mapped. Growth then takes no question.
+    fn covering_stat(&mut self, number: INodeNo) -> Option<Stat> {
+        let inode = self.inodes.find(number)?;
+        let (stat, mapped_end) = (inode.knowledge.as_ref()?.stat, inode.mapped_end);
+        // Loads reach all of the last page, whatever the kernel's size.
+        let unit = if self.is_open_for_writing(number) { 1 } else { PAGE_BYTES };
+        (stat.size.next_multiple_of(unit) >= mapped_end).then_some(stat)
+    }
+
     /// With none, the file's watcher must end.
     fn paged_handle(&mut self, number: INodeNo) -> Option<Handle> {
         let inode = self.inodes.find(number)?;

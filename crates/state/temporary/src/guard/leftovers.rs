@@ -70,13 +70,10 @@ impl Guard {
         let left = record(self).filter(|it| self.is_by_kin(it));
         let Some((left, origin)) = left.zip(self.origin.clone()) else { return };
         let inquiry = Inquiry {
-            origin: origin.clone(),
-            topic: self.topic(name, false),
             writer: Some(left.member),
             // A copy may be that of a staged directory.
             needs_origin: left.deed == Deed::Placed,
-            may_lease: false,
-            is_urgent: false,
+            ..Inquiry::new(origin.clone(), self.topic(name, false))
         };
         let ask = |this: &Self| this.ask_after(None, inquiry.clone());
         let (_claim, testimony) = self.claim(name, true, ask, |_, _| false);

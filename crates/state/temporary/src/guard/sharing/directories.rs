@@ -29,12 +29,9 @@ impl Guard {
         let status = self.status(name).filter(|_| self.is_here(name));
         let record = status.and_then(|status| self.journal.author(name, &status));
         self.ask(Inquiry {
-            origin,
-            topic,
-            writer: None,
             needs_origin: record.is_some_and(|it| it.deed == Deed::Placed),
             may_lease: !lists && name.parent().is_some_and(Path::is_dir),
-            is_urgent: false,
+            ..Inquiry::new(origin, topic)
         })
     }
 

@@ -1,0 +1,18 @@
+# A mapped input never gets a lease after its ranks have left home
+
+- Status: open
+- Test: `tests/bugs/moves/a-mapped-input-never-gets-a-lease-after-its-ranks-have-left-home`
+- Rank: 2 (model-labelled)
+- Kind: a lasting slowdown of 50 times, in plain use
+- Takes: ranks that read a mapped input in each step, and a move of the whole job to one cloud
+- Promise: docs/files.md, Leases: a shared one is granted if no other node is changing the file and no rank at home uses it
+- Shows: 11 exchanges a second at 80 ms, still 80 s after the move. The same job makes 540 if it starts in the cloud. It also stands still during a cut from home
+- Repeats: 4 of 4; the control passes (2 of 2). With an input written just before the start it shows only now and then
+- The tester's cause: a target node seeks the lease during the move, while the old copies at home still have the file. `Table::clash` in home/leases.rs then puts it in `used_directly`, which nothing clears (read, not proved)
+- The tester's idea for a fix: clear `used_directly` when a rank leaves home
+- Regression: no: 3256a696 is wrong too. But since 70fe10a3 a mapping that is never touched pays as well (4 of 5 runs, and 0 of 5 on e5adb7ec)
+- Found by: the review4b tester (a model)
+
+## Why it is open
+
+It was found late, and costs only time. No fix was tried. A mapping that is never touched [no longer pays](a-moved-ranks-idle-mapped-input-makes-each-message-wait-for-home.md).
