@@ -33,6 +33,19 @@ fn an_agent_whose_data_path_fails_ends_and_its_successor_has_the_ranks() {
     witness.finish();
 }
 
+/// A killed agent stays listed for some seconds, so a lab that looks ready may not have heard the new one yet.
+fn move_once_agents_answer(lab: &Lab, line: &str) {
+    eventually("the restarted agents answer", || {
+        lab.wait_until_ready();
+        let resized = lab.resize(line);
+        let is_early = resized.0.code == 3 && resized.0.stderr.contains("does not answer");
+        if !is_early {
+            resized.done();
+        }
+        !is_early
+    });
+}
+
 #[test]
 fn an_agent_that_returns_with_an_empty_or_old_disk_keeps_its_ranks() {
     let lab = Lab::up(&format!("{LAB} --private-files ."));
@@ -43,8 +56,7 @@ fn an_agent_that_returns_with_an_empty_or_old_disk_keeps_its_ranks() {
     lab.kill_daemon("home-0");
     lab.exec("home-0", &format!("cp -a {home} {home}.old")).succeeded();
     lab.start("home-0");
-    lab.wait_until_ready();
-    lab.resize("move job 0:east 2:home-0").done();
+    move_once_agents_answer(&lab, "move job 0:east 2:home-0");
     for host in ["home-0", "east-0"] {
         lab.kill_daemon(host);
         lab.control(&format!("start {host} --wipe"));
@@ -59,8 +71,7 @@ fn an_agent_that_returns_with_an_empty_or_old_disk_keeps_its_ranks() {
         lab.start(host);
         witness.progresses();
     }
-    lab.wait_until_ready();
-    lab.resize("move job 2:east").done();
+    move_once_agents_answer(&lab, "move job 2:east");
     witness.progresses();
     lab.resize("move job 0,2,3:home-0").done();
     eventually("the job has left east", || lab.processes("east-0") == 0);
