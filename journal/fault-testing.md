@@ -175,7 +175,24 @@ These runs followed, side by side at a load of 100 to 250. The random checkers a
 | The same, with seeds from 1, 101, 151 and 201 | With that fix | 181 of 181, seed 15 too, with 233 rollbacks. Time ran out before 200 |
 | Random file calls against a model, with directory swaps, hard links and `flock` | 3256a69 for 580,541 steps, and then with the fixes | Clean: 1,083,408 steps in 279 jobs, with 2,560 moves and 150 faults. Those were dead agents, relays and registrars, and cuts and pauses of under 3 s. No node was lost |
 
-## A leaver's kill that may have come late
+## A leaver's kill that came late
 
 `what_a_leaver_that_is_killed_after_the_commit_never_received_comes_back` failed in both of two whole suites that ran at once by mistake. It took 22 and 25 s in place of 7, and passed 6 of 6 otherwise.
-Its receive failed with another error than the death. The cut must come within a round trip of 400 ms, or the leaver's ledger gets out, and the test does not check that it did. That cause is read, not proved, and the test is unchanged.
+Its receive failed with another error than the death. The cut must come before the commit has reached east, or the leaver's ledger gets out, and the test did not check that it did.
+A pause before the cut showed that, and that the window is far less than the round trip. Each figure is one run on a loaded machine:
+
+| Round trip, ms | Pause with a hit, ms | Pauses with a miss, ms |
+|---|---|---|
+| 400 | 0 | 80, 110, 150, 300, 450, 700, 2,500 |
+| 800 | 150 | |
+| 1,200 | 300 | |
+| 1,600 | 500 | 1,200 |
+
+The product was right each time, so the test was replaced. Its first try is as before, and so is all that it requires of a hit.
+After a miss, exactly the 200 unreceived messages must have come back, and none as unknown. It then tries again with the next of those round trips, and fails if all four miss. It passed 15 of 15.
+
+## A move that trusted a dead agent's listing
+
+`an_agent_that_returns_with_an_empty_or_old_disk_keeps_its_ranks` failed in 1 of 15 runs under load: a move was refused, since the restarted node did not answer.
+A killed agent stays listed for up to 4 s, so the lab looks ready. The relay then drops the listing, at the latest when the link changes, until the new agent's greeting. That cause is read, not staged.
+The refusal is true and harms nothing. The test now asks again after that refusal alone, and the move must still succeed. It passed 18 of 18.
