@@ -80,3 +80,28 @@ So a release build did not bring the test within its limit: the time goes to syn
 ## Left
 
 An `O_PATH` descriptor makes no call when it is opened, so the mount cannot hold its file. Once another node has renamed that, calls on it fail with `ESTALE`. They used to act on whatever had the name.
+
+### On several machines
+
+The test has changed, and has still not passed whole. Each version of NFS now gets four machines side by side, each with the old limit of 30 minutes. Only the shell's loop of that layout was run.
+
+The slow case moves the same words in the same runs, stripes and calls, and makes the same checks. On NFS its two shortest lengths of run have at most 2,000 holes each, for 262,144 and 17,476. A hole after every third word
+is still tried there by the case of 5,000 holes, and at full size by `tests/mpi`.
+
+All runs were on 32 cores at a load of 120 to 870. The idle daemons alone then took about two of a machine's four cores. With the HPET a rollback's case did not reach its loss in 9 minutes, and with `tsc=reliable` in under 3, at other
+loads, so that is back. One of about 30 boots hung in the kernel's second second.
+
+| Part | Result |
+|---|---|
+| Two whole runs, on four machines in all | Failed. In the first, with a release build, all four ran the units' job, and relays or nodes did not answer in time. In the second, with a debug build, a snapshot was refused after its 15 s; the other three were ended by hand after 25 minutes |
+| The units | Passed twice, and failed seven times for want of an answer |
+| MPI-IO at home | All 11 cases passed on both versions, in under 3 minutes each |
+| MPI-IO with a cloud rank | Ten passed on 4.2 and six on 3, before they were ended. The slow case took 7 minutes on 4.2, and had not ended after 13 on 3 |
+| The replaced file | Passed on both |
+| The rollback | Passed twice on 3, and once on 4.2 before the test had its two first looks at names. Twice on 4.2 its snapshot was refused as too slow |
+| Order | On 4.2 `in_place` **read a wrong value**, which led to [a bug in leases](bugs/a-lease-that-begins-during-a-slow-write-hides-it.md). With that fixed, it and `passed_on` held on 3. The rest was not reached |
+| Moves | Five passed, and each of three tries ended at a move that was refused at its deadline |
+
+On an emulated processor without XSAVE an agent dies of an illegal instruction at its start. The manual now names that need.
+
+A snapshot that meets a rank's short command can fail with `cannot read /proc/PID/root/PROGRAM`. By reading, `rank_pid` takes the command for the rank. The job runs on.

@@ -6,7 +6,8 @@
 - Kind: wrong answer
 - Takes: an ordinary fault (a cloud is lost), with home's nodes and the console on different NFS clients
 - Shows: three ranks each remove a file after a snapshot, and the job is rolled back. In the replay two get `rm: cannot remove 'gone': No such file or directory`, though the server has both files. The job ends with status 0.
-- Repeats: at first in 1 of 2 tries, since a slow rollback outlasts the caches. The test now mounts with `actimeo=3600`. Without the fix the replay then also found old sizes, modes and bytes.
+- Repeats: at first in 1 of 2 tries, since a slow rollback outlasts the caches. The test now mounts with `actimeo=3600`. In one run without the fix all three ranks then found old sizes and modes, and one old bytes.
+  Their listing had cleared the names, so the replay now looks at two names first. That form has passed with the fix, but no run of it without has reached its end. The script without NFS shows the bug at once.
 - Found by: a fixer (a model), in a shortened copy of `tests/site/boot`
 
 ## The cause
