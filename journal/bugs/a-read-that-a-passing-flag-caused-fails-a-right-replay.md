@@ -1,6 +1,6 @@
 # A read that a passing flag caused fails a right replay
 
-- Status: fixed
+- Status: open
 - Test: `tests/bugs/rollback/a-read-that-a-passing-flag-caused-fails-a-right-replay`
 - Rank: 2 (model-labelled)
 - Kind: false failure
@@ -10,19 +10,12 @@
 - Regression: yes, from 89c3f05e
 - Found by: the review tester of locks, feeds and scratch (a model)
 
-## The fix
+## So far
 
-The check for [a replay that takes the newest file](replay-silently-takes-the-newest-forcing-for-an-earlier-step.md) wanted every file read again that the job had read beside a newcomer. But a job can only have chosen a newcomer from a listing that showed it.
-A listing now notes its directory's version, as a read does a file's. If all listings saw one version, the job knew the newcomer's name or counted on from another. Then the replay owes only the newcomers, and files whose names differ from theirs in numbers alone.
-
-Other test: `a_replay_may_leave_out_an_unlike_file_if_no_listing_had_shown_the_newcomer`.
+The replay reads the newcomer and not the earlier file, just as [one that takes the newest](replay-silently-takes-the-newest-forcing-for-an-earlier-step.md) does. Without the check that one is silently wrong, which is worse.
 
 | Option | Verdict |
 |---|---|
+| Owe only files with names like the newcomer's, if all listings saw one version of the directory | Built in b4dd50a1, and undone: [two wrong replays succeeded](replay-takes-the-newest-forcing-too-soon-when-tar-stages-it.md) |
 | Go by the names alone | The newest of `monday` and `friday` would be silently wrong |
 | Pass a replay that writes the same bytes again | So does a wrong one whose forcing has not yet reached its output |
-
-It costs up to two more records for each listed directory in an interval, and a look at them for each listing.
-
-What is left: a job that lists the directory again after the newcomer has come is still failed for a flag's read, since it makes the calls of one that takes the newest.
-One that lists once, takes the newest, and goes on by names such as `jan` and `feb` is no longer caught.

@@ -30,5 +30,5 @@ Other test: `a_replay_departs_if_it_goes_back_to_archived_numbers_before_it_has_
 
 The costs: a snapshot after each such archiving, and one listing of each directory that the job lists and writes in, at each of the console's looks.
 
-What is left, for a node that is lost in those seconds: the check comes every 5 s, so an archiver can take a misnumbered file first. Names that count in letters are not checked.
+What is left, for a node that is lost in those seconds: the check comes every 5 s, so an archiver can take a misnumbered file first. Names that count in letters are not checked, and [dates can be missed](replay-silently-reuses-archived-dates-across-a-new-year.md).
 A right replay is failed if the job was just about to use an archived name again, and its ranks come in another order.

@@ -3,7 +3,7 @@
 //! A model that waits for each file makes the same calls as one that takes the newest, so no rollback can tell
 //! them apart. Their replays differ: the second passes over files that it had read before.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::tolerate;
 use crate::inputs::Version;
-use crate::listings::numbering::{self, Numbering, pattern};
-use crate::listings::{has_shown_more, listed_without};
+use crate::listings::listed_without;
+use crate::listings::numbering::{self, Numbering};
 use crate::past::Past;
 use crate::record::{Key, NameId};
 use crate::store::Store;
@@ -62,14 +62,6 @@ impl Series {
             }
         }
         let in_order = |mut series: Vec<Reading>| {
-            // A job that no listing has shown a newcomer knew its name, or has counted on from a like one.
-            let newcomers =
-                || series.iter().filter(|it| it.is_newcomer).map(|it| Path::new(&it.name));
-            let mut directories = newcomers().filter_map(|name| listed_without(name, pasts));
-            if !directories.any(|directory| has_shown_more(directory, pasts)) {
-                let patterns: HashSet<_> = newcomers().map(pattern).collect();
-                series.retain(|it| patterns.contains(&pattern(it.name.as_ref())));
-            }
             series.sort_by_key(|reading| reading.first_at);
             while series.pop_if(|reading| !reading.is_newcomer).is_some() {}
             Self(series)
@@ -171,7 +163,8 @@ impl Course {
             course.save(store).ok();
         }
         let in_reading = course.series.iter().find_map(|(_, series)| series.departure(patience));
-        Ok(in_reading.or_else(|| course.numberings.iter().find_map(|(_, it)| it.departure())))
+        let in_numbering = || course.numberings.iter().find_map(|(_, it)| it.departure(patience));
+        Ok(in_reading.or_else(in_numbering))
     }
 
     fn save(&mut self, store: &Store) -> io::Result<()> {

@@ -53,7 +53,6 @@ pub struct Version {
     /// The hash of a small file's bytes, or of a link's text.
     contents: Option<u128>,
     pub is_link: bool,
-    pub is_directory: bool,
     pub read_at: SystemTime,
 }
 
@@ -72,11 +71,10 @@ impl Version {
         };
         let contents = bytes.map(|bytes| hash(&bytes));
         let is_link = file.kind() == FileType::Symlink;
-        let is_directory = file.kind() == FileType::Directory;
-        Self { stamp: Stamp::of(file), contents, is_link, is_directory, read_at: SystemTime::now() }
+        Self { stamp: Stamp::of(file), contents, is_link, read_at: SystemTime::now() }
     }
 
-    pub fn equals(&self, other: &Self) -> bool {
+    fn equals(&self, other: &Self) -> bool {
         self.stamp == other.stamp || self.contents.is_some() && self.contents == other.contents
     }
 
@@ -127,9 +125,9 @@ pub fn on_the_way_to(file: &Found) -> Vec<Found> {
     inputs
 }
 
-/// Notes that the job is about to read what has this `name`.
-pub fn note(interval: &Interval, input: &Found, name: &Path) -> io::Result<()> {
-    let id = NameId::of(name);
+/// Notes that the job is about to read this.
+pub fn note(interval: &Interval, input: &Found) -> io::Result<()> {
+    let (name, id) = (&input.path, NameId::of(&input.path));
     let is_known = interval.has(Key::Input(id))?
         && (interval.has(Key::OtherInput(id))?
             || interval.read::<Version>(Key::Input(id))?.0.describes(input));

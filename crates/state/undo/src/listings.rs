@@ -14,7 +14,6 @@ use causeway_watch::{Found, is_dead_end};
 use serde::{Deserialize, Serialize};
 
 use crate::account::History;
-use crate::inputs;
 use crate::interval::Interval;
 use crate::past::Past;
 use crate::record::{Key, NameId, Was};
@@ -34,7 +33,6 @@ impl Listing {
 
 /// Notes that the job is about to list a directory, which has this `name`.
 pub fn note(interval: &Interval, directory: &Found, name: &Path) -> io::Result<()> {
-    inputs::note(interval, directory, name)?;
     let key = Key::Listing(NameId::of(name));
     if interval.has(key)? {
         return Ok(());
@@ -45,12 +43,6 @@ pub fn note(interval: &Interval, directory: &Found, name: &Path) -> io::Result<(
 fn first<'a>(directory: &Path, pasts: &[&'a Past]) -> Option<&'a Listing> {
     let id = NameId::of(directory);
     pasts.iter().find_map(|past| past.listings.get(&id))
-}
-
-/// Whether a later listing may have shown the job other names than the first.
-pub fn has_shown_more(directory: &Path, pasts: &[&Past]) -> bool {
-    let mut all = pasts.iter().filter_map(|past| past.listed.get(directory));
-    all.any(|versions| versions.iter().any(|it| !it.equals(&versions[0])))
 }
 
 /// Whether the job itself has put something under this name.

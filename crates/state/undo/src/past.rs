@@ -34,8 +34,6 @@ pub struct Past {
     directory_times: HashMap<Key, PathBuf>,
     /// What the job has read under each name.
     pub inputs: BTreeMap<PathBuf, Vec<Version>>,
-    /// The same for the directories that it has listed.
-    pub listed: BTreeMap<PathBuf, Vec<Version>>,
     /// By directory.
     pub listings: HashMap<NameId, Listing>,
     pub account: Account,
@@ -159,8 +157,7 @@ impl Past {
             }
         }
         for (version, name) in read_inputs(interval, &keys)? {
-            let versions = if version.is_directory { &mut self.listed } else { &mut self.inputs };
-            versions.entry(name).or_default().push(version);
+            self.inputs.entry(name).or_default().push(version);
         }
         let listed = keys.iter().filter_map(|key| match key {
             Key::Listing(id) if !self.listings.contains_key(id) => Some(*id),

@@ -269,7 +269,7 @@ impl Writer {
         let Some(interval) = interval.filter(|_| !self.inputs.has(file)) else { return Ok(()) };
         for input in inputs::on_the_way_to(file) {
             if self.may_be_input(&input.path) {
-                inputs::note(&interval, &input, &input.path).map_err(irreversible(&input.path))?;
+                inputs::note(&interval, &input).map_err(irreversible(&input.path))?;
             }
         }
         self.inputs.add(file);

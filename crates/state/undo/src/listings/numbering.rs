@@ -8,17 +8,18 @@ use std::ffi::{OsStr, OsString};
 use std::io;
 use std::iter::zip;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 
+use super::Listing;
 use crate::disk;
 use crate::interval::Interval;
 use crate::past::Past;
 use crate::record::{Key, Was};
 
 /// A name with one zero in the place of each number.
-pub fn pattern(name: &Path) -> Vec<u8> {
+fn pattern(name: &Path) -> Vec<u8> {
     let blank = |&byte: &u8| if byte.is_ascii_digit() { b'0' } else { byte };
     let mut pattern = Vec::from_iter(name.as_os_str().as_encoded_bytes().iter().map(blank));
     pattern.dedup_by(|one, other| (*one, *other) == (b'0', b'0'));
@@ -34,6 +35,17 @@ fn family(name: &Path) -> (&Path, Vec<u8>) {
     (disk::parent(name), pattern(name))
 }
 
+/// Whether one of these numbers counts on: some `known` names share all the others, and each has a lower one.
+fn counts_on(new: &[u128], known: &[Vec<u128>]) -> bool {
+    (0..new.len()).any(|count| {
+        let is_like = |old: &&Vec<_>| {
+            zip(new, *old).enumerate().all(|(at, (new, old))| at == count || new == old)
+        };
+        let highest = known.iter().filter(is_like).filter_map(|old| old.get(count)).max();
+        highest.is_some_and(|&highest| highest < new[count])
+    })
+}
+
 /// A [`family`] in a directory that the job has listed.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Numbering {
@@ -41,8 +53,12 @@ pub struct Numbering {
     gone: Vec<OsString>,
     /// Those that the job has made, and when a replay did.
     made: BTreeMap<OsString, Option<SystemTime>>,
+    /// The numbers of all that the job has listed or made.
+    known: Vec<Vec<u128>>,
     /// The first that only a replay has made, with no higher numbers than one that has gone.
     reused: Option<(SystemTime, OsString)>,
+    /// Such a name is here instead if it [`counts_on`], as that of an ensemble's slower member does.
+    doubtful: Option<(SystemTime, OsString)>,
 }
 
 impl Numbering {
@@ -53,13 +69,14 @@ impl Numbering {
             families.entry(family(name)).or_default().insert(name.into(), None);
         }
         for directory in BTreeSet::from_iter(families.keys().map(|&(directory, _)| directory)) {
-            let mut gone = BTreeMap::<_, Vec<_>>::new();
-            for name in taken_from(directory, pasts)? {
-                gone.entry(pattern(&name)).or_default().push(name.into());
+            let Some(listing) = super::first(directory, pasts) else { continue };
+            let mut listed = by_pattern(listing.0.iter().map(|last| directory.join(last)));
+            for (pattern, gone) in by_pattern(taken_from(directory, listing, pasts)?) {
+                let listed = listed.remove(&pattern).unwrap_or_default();
+                let Some(made) = families.remove(&(directory, pattern)) else { continue };
+                let known = listed.iter().chain(made.keys()).map(|name| numbers(name)).collect();
+                found.push(Self { gone, made, known, reused: None, doubtful: None });
             }
-            found.extend(gone.into_iter().filter_map(|(pattern, gone)| {
-                Some(Self { gone, made: families.remove(&(directory, pattern))?, reused: None })
-            }));
         }
         Ok(found)
     }
@@ -82,19 +99,28 @@ impl Numbering {
                 && family(name.as_ref()) == ours
                 && is_spent(numbers(name))
             {
-                self.reused = Some((*time, name.clone()));
+                let is_doubtful = counts_on(&numbers(name), &self.known);
+                let first = if is_doubtful { &mut self.doubtful } else { &mut self.reused };
+                first.get_or_insert_with(|| (*time, name.clone()));
             }
         }
     }
 
     pub fn is_open(&self) -> bool {
-        self.made.values().any(Option::is_none) || self.departure().is_some()
+        self.made.values().any(Option::is_none) || self.departure(Duration::MAX).is_some()
     }
 
     /// Once a replay has caught up, it may use any name, as the job might have.
-    pub fn departure(&self) -> Option<String> {
-        let (reused_at, reused) = self.reused.as_ref()?;
-        let (due, _) = self.made.iter().find(|(_, at)| at.is_none_or(|at| at > *reused_at))?;
+    /// After a doubtful name it has so long to catch up.
+    pub fn departure(&self, patience: Duration) -> Option<String> {
+        let certain = self.reused.as_ref().and_then(|(time, name)| {
+            Some((name, self.made.iter().find(|(_, at)| at.is_none_or(|at| at > *time))?.0))
+        });
+        let (reused, due) = certain.or_else(|| {
+            let (time, name) = self.doubtful.as_ref()?;
+            let (due, _) = self.made.iter().find(|(_, at)| at.is_none())?;
+            (time.elapsed().unwrap_or_default() >= patience).then_some((name, due))
+        })?;
         Some(format!(
             "its replay did not find {}, and has made {} where the job made {} before the rollback",
             self.gone[0].display(),
@@ -104,10 +130,17 @@ impl Numbering {
     }
 }
 
+fn by_pattern(names: impl IntoIterator<Item = PathBuf>) -> BTreeMap<Vec<u8>, Vec<OsString>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for name in names {
+        groups.entry(pattern(&name)).or_default().push(name.into());
+    }
+    groups
+}
+
 /// The names that the job has listed there, and another process has since taken away.
-fn taken_from(directory: &Path, pasts: &[&Past]) -> io::Result<Vec<PathBuf>> {
-    let Some(listing) = super::first(directory, pasts) else { return Ok(Vec::new()) };
-    let now = super::Listing::of(directory)?.unwrap_or_default();
+fn taken_from(directory: &Path, listing: &Listing, pasts: &[&Past]) -> io::Result<Vec<PathBuf>> {
+    let now = Listing::of(directory)?.unwrap_or_default();
     let gone = listing.0.difference(&now.0).map(|last| directory.join(last));
     Ok(gone.filter(|name| !pasts.iter().any(|past| past.names.contains_key(name))).collect())
 }

@@ -209,10 +209,8 @@ fn a_replay_departs_if_it_takes_a_newcomer_and_passes_over_an_earlier_file() {
 }
 
 #[test]
-fn a_replay_may_leave_out_an_unlike_file_if_no_listing_had_shown_the_newcomer() {
-    for (listing, newcomer, departs) in
-        [("true", "day", false), ("ls 1", "day", true), ("true", "f10", true)]
-    {
+fn a_replay_may_not_leave_out_an_earlier_file_whatever_the_names_and_listings() {
+    for (listing, newcomer) in [("true", "day"), ("ls 1", "day"), ("true", "f10")] {
         let mut job = Job::new("mkdir 1; echo 9 > 1/f9; touch -d yesterday 1");
         job.run("(ls 1; cat 1/f9; ls 1) > /dev/null");
         job.outside(&format!("echo 10 > 1/{newcomer}"));
@@ -223,7 +221,7 @@ fn a_replay_may_leave_out_an_unlike_file_if_no_listing_had_shown_the_newcomer() 
         job.roll_back(1).unwrap();
         job.run(&format!("(ls 1; cat 1/{newcomer}) > /dev/null"));
         let departure = job.journal.departure(Duration::ZERO).unwrap();
-        assert_eq!(departure.is_some(), departs, "{listing}; cat {newcomer}");
+        assert!(departure.is_some(), "{listing}; cat {newcomer}");
     }
 }
 
@@ -249,6 +247,30 @@ fn a_replay_departs_if_it_goes_back_to_archived_numbers_before_it_has_caught_up(
         job.mark(2);
         job.journal.keep_only(&[SnapshotId(2)].into()).unwrap();
         assert_eq!(job.journal.departure(Duration::MAX).unwrap().is_some(), departs, "{replayed}");
+    }
+}
+
+#[test]
+fn a_slower_member_may_count_on_while_a_faster_one_catches_up() {
+    let cases = [
+        ("m1.day[5-7]", "m0.day3 m0.day4 m1.day9", false, false),
+        ("m?.day[25-8]", "m0.day3 m0.day4 m1.day9", false, false),
+        ("m1.day[5-7]", "m0.day3 m0.day4", false, true),
+        ("m1.day[5-8]", "m0.day3 m0.day4 m1.day1 m1.day9", true, true),
+        ("m?.day[25-8]", "m0.day2", true, true),
+    ];
+    for made in ["m1.day9", "m0.day3 m1.day9"] {
+        for (archived, replayed, at_once, at_the_end) in cases {
+            let mut job = Job::new("touch m0.day2 m1.day{5..8}");
+            job.run(&format!("ls > /dev/null; touch {made}"));
+            job.outside(&format!("gzip {archived}"));
+            job.roll_back(1).unwrap();
+            // The disk's clock must tick between two names.
+            job.run(&format!("for name in {replayed}; do touch $name; sleep 0.05; done"));
+            let departs = [Duration::MAX, Duration::ZERO]
+                .map(|patience| job.journal.departure(patience).unwrap().is_some());
+            assert_eq!(departs, [at_once, at_the_end], "{made}, {archived}, {replayed}");
+        }
     }
 }
 
