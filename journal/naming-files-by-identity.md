@@ -100,7 +100,7 @@ loads, so that is back. One of about 30 boots hung in the kernel's second second
 | The replaced file | Passed on both |
 | The rollback | Passed twice on 3, and once on 4.2 before the test had its two first looks at names. Twice on 4.2 its snapshot was refused as too slow |
 | Order | On 4.2 `in_place` **read a wrong value**, which led to [a bug in leases](bugs/a-lease-that-begins-during-a-slow-write-hides-it.md). With that fixed, it and `passed_on` held on 3. The rest was not reached |
-| Moves | Five passed, and each of three tries ended at a move that was refused at its deadline |
+| Moves | Six passed, and each of three tries ended at a move that was refused at its deadline |
 
 On an emulated processor without XSAVE an agent dies of an illegal instruction at its start. The manual now names that need.
 
