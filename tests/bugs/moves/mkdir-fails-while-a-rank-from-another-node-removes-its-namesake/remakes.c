@@ -1,4 +1,4 @@
-/* After a line of input, each rank keeps making and removing $TMPDIR/work with a file of its own, and prints what fails. */
+/* After a line of input, each rank keeps making and removing $TMPDIR/work, at first with a file in it, and prints what fails. */
 #include <dirent.h>
 
 #include "case.h"
@@ -12,7 +12,7 @@ static int count_names(const char *path) {
 }
 
 int main(void) {
-    enum { ROUNDS = 600 };
+    enum { ROUNDS = 2000, FILLED_ROUNDS = 600 };
     char work[4096], own[4200];
     begin();
     snprintf(work, sizeof work, "%s/work", getenv("TMPDIR"));
@@ -21,9 +21,11 @@ int main(void) {
     MPI_Barrier(MPI_COMM_WORLD);
     for (int round = 0; round < ROUNDS; round++) {
         if (mkdir(work, 0700)) printf("wrong: mkdir: %m\n");
-        if (close(creat(own, 0600))) printf("wrong: creat: %m\n");
-        if (count_names(work) != 1) puts("wrong: listing");
-        if (unlink(own)) printf("wrong: unlink: %m\n");
+        if (round < FILLED_ROUNDS) {
+            if (close(creat(own, 0600))) printf("wrong: creat: %m\n");
+            if (count_names(work) != 1) puts("wrong: listing");
+            if (unlink(own)) printf("wrong: unlink: %m\n");
+        }
         if (rmdir(work)) printf("wrong: rmdir: %m\n");
     }
     MPI_Finalize();
