@@ -28,3 +28,16 @@ These changes have had no second reading. No check, limit or fault is changed.
 | `a-cut-after-a-nodes-shutdown-ends-the-job`, `two-nodes-that-shut-down-seconds-apart-end-the-job` | None seen. They read a cloud rank's pid from the output, where rank 0's "running" can come first | They wait for all four pids |
 | `one-interruption-keeps-grow-from-stopping-the-nodes-that-it-started` | None seen. The ranks had to open their sockets in the time that a node takes to start | The node starts when both have |
 | `open-directory-that-a-cloud-lacks-stops-snapshots-and-moves` | None seen. Its set-up gave three ranks' lines under a second to arrive | It waits up to 30 s |
+
+## Changes that a second reader has judged since e5adb7ec
+
+Each reader was a tester (a model) that wrote none of them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `nothing_that_follows_a_lost_write_is_seen` | A node asks for the disk's room each second, and could hear of the full disk before the write, which then failed as at home. The fault is now a limit on file size, which no node can foresee. The full disk has its own test, with both exact outcomes | Accepted by two readers |
+| `a_file_that_came_after_a_listing_counts_if_the_job_has_read_it` | One `cp` became `mv`, since a freshly written input now brings a snapshot | Weaker: the input is easier |
+| `run/output/comparison.rs` | Two forms of log must only lose nothing, and may now be doubled | Weaker. It is [an open bug](bugs/piped-logs-that-name-their-steps-come-twice-after-a-rollback.md) |
+| `tests/site/boot` | Its parts run on four machines, each with the old limit. The MPI-IO case has 2,000 holes for each length of run | The parts are accepted, and the smaller workload only as a cost |
+| The two shutdown scripts, `one-interruption-keeps-grow...` and `open-directory-that-a-cloud-lacks...` | They wait for their set-up | Accepted |
+| Five scripts on finished nodes | They wait until only home's ranks are left | Accepted |

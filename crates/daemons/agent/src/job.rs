@@ -244,9 +244,14 @@ impl LocalJob {
         {
             self.dismiss_keeper(copy, &process);
         }
-        processes.iter().for_each(|(copy, process)| process.hurry_commands(job, copy.member));
+        let mut repeat = false;
+        for (copy, process) in processes.iter().filter(|(_, process)| process.lingers()) {
+            process.hurry_commands(job, copy.member, self.node.follower.has_drained_itself());
+            // A drain need not change the job.
+            repeat = true;
+        }
         let holds = processes.values_mut().map(|process| process.holds_failure(job));
-        let mut repeat = holds.filter(|&holds| holds).count() > 0;
+        repeat |= holds.filter(|&holds| holds).count() > 0;
         let known = processes.iter().filter(|(_, process)| !process.forgotten);
         let known: Vec<_> = known.map(|(&copy, process)| process.facts(copy)).collect();
         let unwritten = processes.values().any(|process| process.has_ended() && !process.finished);

@@ -26,7 +26,8 @@ pub use handle::{Keeper, Report, living_tag};
 pub use pids::PidRule;
 pub use process::keep;
 pub use protocol::{
-    Channel, Chunk, Ending, FromKeeper, INPUT_BYTES_IN_FLIGHT_MAX, Input, Launch, Limits, ToKeeper,
+    Channel, Chunk, Ending, FromKeeper, Haste, INPUT_BYTES_IN_FLIGHT_MAX, Input, Launch, Limits,
+    ToKeeper,
 };
 pub use script::check_line_ends;
 pub use signals::{RANKS_SIGNALS, block_ranks_signals, is_ignored};

@@ -260,7 +260,7 @@ impl Keeper {
                 child::kill_descendants();
             }
             ToKeeper::Taken(before) => self.outputs.confirm(before),
-            ToKeeper::Hurry => self.commands.iter_mut().for_each(Commands::hurry),
+            ToKeeper::Hurry(haste) => self.commands.iter_mut().for_each(|it| it.hurry(haste)),
             ToKeeper::Repeat => self.repeat(),
             ToKeeper::InputFrom(offset) => {
                 self.input.iter_mut().for_each(|input| input.start_at(offset))

@@ -130,7 +130,15 @@ pub enum ToKeeper {
     /// Kills whatever still runs, drops its output, and ends the keeper.
     Quit,
     /// The job cannot wait long for the commands that the ended process has left running.
-    Hurry,
+    Hurry(Haste),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Haste {
+    /// Holding the output no longer buys them time.
+    Some,
+    /// They get no more than after a failure.
+    Great,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,10 +6,10 @@ use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use causeway_keeper::{Ending, FromKeeper, Keeper, Launch, Report, ToKeeper};
+use causeway_keeper::{Ending, FromKeeper, Haste, Keeper, Launch, Report, ToKeeper};
 use causeway_membership::{Bookmark, CopyId, Exit, Job};
 use causeway_wire::local::{Question, RankState, SpawnRequest, Stage};
-use causeway_wire::{AttemptId, Change, MemberId, codec};
+use causeway_wire::{AttemptId, Change, MemberId, WorldId, codec};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -122,7 +122,7 @@ impl Process {
     /// Decides whether its next [`Self::facts`] leave a failure out.
     pub fn holds_failure(&mut self, job: &Job) -> bool {
         let exit = self.is_outlived.then_some(&Exit::Code(0)).or(self.ending.as_ref());
-        self.shutdown.review(job, self.tag.state.map(|state| state.stage), exit);
+        self.shutdown.review(job, self.tag.state.map(|state| state.stage), exit, self.finished);
         self.shutdown.holds_failure &= !self.killed;
         self.shutdown.holds_failure
     }
@@ -170,18 +170,23 @@ impl Process {
         }
     }
 
-    /// Shortens the wait for the commands that it has left, if its leave, its failure or an interrupt waits too.
-    pub fn hurry_commands(&self, job: &Job, member: MemberId) {
-        if !self.has_ended() || self.finished {
-            return;
-        }
+    /// Whether it has ended, and its commands or its writes have not.
+    pub fn lingers(&self) -> bool {
+        self.has_ended() && !self.finished
+    }
+
+    /// Shortens the wait for the commands that it has left, if anything but the job's end waits too.
+    pub fn hurry_commands(&self, job: &Job, member: MemberId, is_node_going: bool) {
         let stage = self.tag.state.map(|state| state.stage);
         let has_failed = !matches!(stage, None | Some(Stage::Finalizing | Stage::Drained));
         let change = job.attempt().map(|attempt| &attempt.resize.change);
         let is_leaving = matches!(change, Some(Change::Leave(all)) if all.contains(&member));
         let is_interrupted = job.signals().any(|it| [libc::SIGINT, libc::SIGTERM].contains(&it));
-        if has_failed || is_leaving || is_interrupted {
-            self.send(ToKeeper::Hurry);
+        // No snapshot or shrink can pass a spawned rank that has ended.
+        if job.seat(member).is_some_and(|seat| seat.world != WorldId(0)) {
+            self.send(ToKeeper::Hurry(Haste::Great));
+        } else if has_failed || is_leaving || is_interrupted || is_node_going {
+            self.send(ToKeeper::Hurry(Haste::Some));
         }
     }
 

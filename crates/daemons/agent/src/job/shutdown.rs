@@ -24,14 +24,26 @@ pub struct Shutdown {
     pub signalled_at: Option<Instant>,
     pub holds_failure: bool,
     failed_at: Option<Instant>,
-    /// Known once it has ended. Its keeper may have a signal later, which says nothing of its work.
-    ended_after_signal: Option<bool>,
+    /// Whether the job had finished by then. A rank that calls `MPI_Finalize` after the signal has dealt with it.
+    was_signalled_late: Option<bool>,
+    ended_after_late_signal: bool,
+    /// Its commands have ended too. Its keeper may have a signal later, which says nothing of their work.
+    has_finished: bool,
 }
 
 impl Shutdown {
-    pub fn review(&mut self, job: &Job, stage: Option<Stage>, exit: Option<&Exit>) {
-        if exit.is_some() {
-            self.ended_after_signal.get_or_insert(self.signalled_at.is_some());
+    pub fn review(
+        &mut self,
+        job: &Job,
+        stage: Option<Stage>,
+        exit: Option<&Exit>,
+        has_finished: bool,
+    ) {
+        if self.signalled_at.is_some() {
+            self.was_signalled_late.get_or_insert(job.ending().is_some());
+        }
+        if exit.is_some() && !std::mem::replace(&mut self.has_finished, has_finished) {
+            self.ended_after_late_signal = self.was_signalled_late == Some(true);
         }
         let is_elastic = job.spec().settings.elastic;
         let has_failed = match (stage, exit) {
@@ -59,7 +71,7 @@ impl Shutdown {
 
     /// Whether a stray `SIGTERM` may have ended what the rank did after the job had finished.
     pub fn may_be_cut_short(&self, job: &Job) -> bool {
-        self.ended_after_signal == Some(true) && job.ending().is_some() && !is_ending(job)
+        self.ended_after_late_signal && !is_ending(job)
     }
 }
 

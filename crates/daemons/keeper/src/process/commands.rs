@@ -10,7 +10,7 @@ use rustix::process::{WaitOptions, wait};
 
 use crate::child::{children, kill_descendants};
 use crate::pipes::Outputs;
-use crate::protocol::{Channel, Ending};
+use crate::protocol::{Channel, Ending, Haste};
 
 const TIME_AFTER_FAILURE: Duration = Duration::from_secs(2);
 const TIME_AFTER_SUCCESS: Duration = Duration::from_secs(20);
@@ -33,9 +33,11 @@ impl Commands {
         Self { deaths, since: Instant::now(), follow_success, limit, are_announced: false }
     }
 
-    /// Holding the output no longer buys them time.
-    pub fn hurry(&mut self) {
-        self.limit = self.limit.min(TIME_AFTER_SUCCESS);
+    pub fn hurry(&mut self, haste: Haste) {
+        self.limit = self.limit.min(match haste {
+            Haste::Some => TIME_AFTER_SUCCESS,
+            Haste::Great => TIME_AFTER_FAILURE,
+        });
     }
 
     pub fn give_up(&mut self) {

@@ -1,0 +1,18 @@
+# A spot notice fails a finished job whose rank left a monitor
+
+- Status: fixed
+- Test: `tests/bugs/operations/a-spot-notice-fails-a-finished-job-whose-rank-left-a-monitor`
+- Rank: 3 (model-labelled)
+- Kind: false failure
+- Takes: a wrapper with `vmstat 5 >log &`, and a spot notice in the 10 minutes after its rank has exited with 0
+- Promise: at a notice "there is nothing to do" (docs/a-day.md); a finished node may be lost (docs/epochs.md)
+- Shows: the node drains itself, and still waits for `vmstat`. When it goes off the job fails with "rank 1 was lost with its node", though all ranks exited with 0. Such a rank has a child, so the job has no snapshot
+- Repeats: 2 of 2 on c8f6a766. The control passes
+- The tester's cause: `hurry_commands` does not look at the node's drain. `>log &` keeps standard error, so this common monitor gets 600 s, not 20 s
+- The tester's idea for a fix: hurry when the node is drained, and by its deadline
+- Regression: yes, from 2de3da2a. Build a passes. MPICH would wait for the monitor too
+- Found by: the review4d tester (a model)
+
+## The fix
+
+On a node that has drained itself, commands get 20 s from their rank's exit. A shorter notice just after the exit can still find one running. It costs a look at the job for each tick of the agent while a rank lingers.
