@@ -244,17 +244,16 @@ impl LocalJob {
         {
             self.dismiss_keeper(copy, &process);
         }
-        let mut repeat = false;
         for (copy, process) in processes.iter().filter(|(_, process)| process.lingers()) {
             process.hurry_commands(job, copy.member, self.node.follower.has_drained_itself());
-            // A drain need not change the job.
-            repeat = true;
         }
         let holds = processes.values_mut().map(|process| process.holds_failure(job));
-        repeat |= holds.filter(|&holds| holds).count() > 0;
+        let mut repeat = holds.filter(|&holds| holds).count() > 0;
         let known = processes.iter().filter(|(_, process)| !process.forgotten);
         let known: Vec<_> = known.map(|(&copy, process)| process.facts(copy)).collect();
-        let unwritten = processes.values().any(|process| process.has_ended() && !process.finished);
+        let unwritten = processes.values().any(Process::lingers);
+        // A drain hurries their commands, and need not change the job.
+        repeat |= unwritten;
         drop(processes);
 
         let moving =
