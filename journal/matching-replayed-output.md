@@ -85,7 +85,7 @@ Eight farms, with four forms like those of the last column, now lose nothing. Fo
 ## Equal by chance
 
 An old line that has had a second version stays spare, since a farm may yet write it. But `dynamics 11 ms` also comes in a later step, and was skipped there. Past the end of its member's old course, such a line is now printed
-if it is a timer's that has come before, or if lines that differ from it only in numbers have both varied and recurred. A timer's line has one measurement, a duration.
+if it is a timer's that has come before. A timer's line has one measurement, a duration. Doing so for any line whose numbers recur [doubled a farm's results](bugs/an-untimed-farms-piped-results-are-counted-twice.md).
 
 The lines that were withheld under a timer may still be results, as `dt 30 s` is. Printing them at the first equal line would double a fine timer's replay whenever one reading recurs. A farm, though, writes every old line again,
 and seldom one twice. So they are printed once all the old ones have come, unless 8 lines have recurred.

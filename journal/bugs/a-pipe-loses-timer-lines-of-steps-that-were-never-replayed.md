@@ -16,10 +16,10 @@
 ## Fix
 
 The tester's cause was right. There was a second: a reading that equalled another step's made the rank seem out of step, unless its unit came first.
-Past the end of a member's old course, a line is now printed if it may be equal by chance. [Matching replayed output](../matching-replayed-output.md#equal-by-chance) has the rule.
+Past the end of a member's old course, a timer's line is now printed if it may be equal by chance. [Matching replayed output](../matching-replayed-output.md#equal-by-chance) has the rule.
 `the_steps_after_a_replay_keep_their_coarse_readings` shows it too.
 
 - The tester's idea would lose results: a farm that replays `a` as `b`, `a` has also passed all its places in step.
-- Cost: a result that only a duration names may come twice. So may a line whose values recur, such as `status 0`, if its rank writes more lines in the replay than before.
+- Cost: a result that only a duration names may come twice.
   `run` splits each line into words a few more times once a replay has differed.
 - Left: [what has the very bytes of a farm](timed-results-under-a-counter-are-missing-from-a-pipe.md#the-same-doubt-without-a-time).

@@ -24,4 +24,4 @@ If they are a step and two timers, it must not. The bytes are the same.
 ## The same doubt without a time
 
 - Results under a counter that only a duration names (`dt 30 s`) are taken for a timer's readings if they recur 8 times, or if some old one never comes again.
-- A reading with no unit of time (`iterations 31`), or one of several in a line, is taken for a result until some such line has come twice since the rollback. Till then, a new step's line is skipped for an equal old one.
+- A reading with no unit of time (`iterations 31`), or one of several in a line, is taken for a result. A new step's line is skipped for an equal old one that the replay has not written. Printing it [doubled a farm's results](an-untimed-farms-piped-results-are-counted-twice.md).

@@ -1,14 +1,14 @@
-//! Evidence that a line equals an old one by chance, as `dynamics 11 ms` does in every third step.
+//! Evidence that a timer's line equals an old one by chance, as `dynamics 11 ms` does in every third step.
 //!
 //! A farm writes each result once on a timeline, and every old one again. Readings recur within a timeline if
-//! they are coarse, and most never come again if they are fine.
+//! they are coarse, and most never come again if they are fine. Other lines are not followed, since results
+//! such as `hits 785` recur too.
 
 use std::collections::{HashMap, HashSet};
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::take;
 
 use super::replay::Line;
-use super::words::{has_digit, is_timer, split};
+use super::words::is_timer;
 
 /// After so many lines, the series that have ended are forgotten.
 const LINES_MAX: usize = 1 << 17;
@@ -19,10 +19,9 @@ const VALUES_MAX: usize = 1 << 12;
 /// A sweep may try a duration again, but lines that recur this often are a timer's.
 const TIMER_REPEATS: u32 = 8;
 
-/// The lines of one timer, or other lines that differ only in their numbers.
+/// The lines of one timer.
 #[derive(Default)]
 pub struct Series {
-    pub is_timer: bool,
     count: u64,
     /// [`Readings::lines`] at its latest line.
     latest: usize,
@@ -40,7 +39,7 @@ pub struct Series {
 impl Series {
     /// Whether a new step may well write one of its old lines.
     pub fn recurs_by_chance(&self) -> bool {
-        if self.is_timer { self.count > 1 } else { self.repeats > 0 && self.values.len() > 1 }
+        self.count > 1
     }
 
     pub fn pass(&mut self, old_hash: u64) {
@@ -62,34 +61,29 @@ pub struct Readings {
 }
 
 impl Readings {
-    /// Takes note of a line in or after a replay.
-    pub fn add(&mut self, line: &Line) -> &mut Series {
+    /// Takes note of a line in or after a replay, if it is a timer's.
+    pub fn add(&mut self, line: &Line) -> Option<&mut Series> {
+        if !is_timer(&line.text) {
+            return None;
+        }
         self.lines += 1;
         if self.lines.is_multiple_of(LINES_MAX) {
             let since = self.lines - LINES_MAX;
             self.series
                 .retain(|_, it| it.count > 1 && (it.latest > since || !it.tickets.is_empty()));
         }
-        let is_timer = is_timer(&line.text);
-        let key = if is_timer { line.outline.gist } else { hash_without_numbers(&line.text) };
-        let series = self.series.entry(key).or_default();
-        (series.is_timer, series.count, series.latest) = (is_timer, series.count + 1, self.lines);
+        let series = self.series.entry(line.outline.gist).or_default();
+        (series.count, series.latest) = (series.count + 1, self.lines);
         series.missing.remove(&line.hash);
         if series.values.contains(&line.hash) {
             series.repeats = series.repeats.saturating_add(1);
         } else if series.values.len() < VALUES_MAX {
             series.values.insert(line.hash);
         }
-        series
+        Some(series)
     }
 
     pub fn begin_timeline(&mut self) {
         self.series.values_mut().for_each(|series| series.values.clear());
     }
-}
-
-fn hash_without_numbers(text: &[u8]) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    split(text).for_each(|word| (!has_digit(word)).then_some(word).hash(&mut hasher));
-    hasher.finish()
 }

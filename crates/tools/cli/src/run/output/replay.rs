@@ -8,7 +8,7 @@
 //! withheld. If the spare ones are then written after all, or its member turns out to be out of step with
 //! its old course, or [other lines refute it](super::versions), it was none, and is printed late.
 //!
-//! Past the end of its member's old course, no line is skipped that [may be equal by chance](super::readings).
+//! Past the end of its member's old course, no timer's line is skipped that [may be equal by chance](super::readings).
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
@@ -229,9 +229,9 @@ impl Replay {
     ) {
         let (course, withheld) = (self.courses.entry(member).or_default(), &mut self.withheld);
         let number = course.count - course.doubtful.len() as u64;
-        let series = self.readings.add(&line);
+        let mut series = self.readings.add(&line);
         let is_same_timer =
-            series.is_timer && place.is_some_and(|(_, old)| old.gist == line.outline.gist);
+            series.is_some() && place.is_some_and(|(_, old)| old.gist == line.outline.gist);
         let is_old = self.spare.has(line.hash);
         let is_in_place = is_same_timer
             || place.is_some_and(|(hash, _)| hash == line.hash)
@@ -247,10 +247,13 @@ impl Replay {
         }
         withheld.release(self.evidence.add_new((member, number), line.outline, &line.text), due);
         if is_old {
-            withheld.release(series.note_old(is_in_place), due);
-            let may_be_new = number > course.old_count && series.recurs_by_chance();
+            if let Some(series) = &mut series {
+                withheld.release(series.note_old(is_in_place), due);
+            }
+            let may_be_new = number > course.old_count
+                && series.as_ref().is_some_and(|it| it.recurs_by_chance());
             // A timer's series decides by itself which withheld lines are due.
-            if !(may_be_new && series.is_timer) {
+            if !may_be_new {
                 self.spare.take(line.hash);
             }
             if withheld.count > self.spare.total {
@@ -270,7 +273,7 @@ impl Replay {
             withheld.count += 1;
             course.superseded.insert((number, old_hash));
             if !self.shares_standard_error {
-                let tickets = if is_same_timer {
+                let tickets = if is_same_timer && let Some(series) = &mut series {
                     &mut series.tickets
                 } else {
                     withheld.successors.entry(old_hash).or_default()
@@ -282,7 +285,7 @@ impl Replay {
         } else {
             due.push((member, line.text));
         }
-        if is_same_timer && let Some((old_hash, _)) = place {
+        if is_same_timer && let Some((series, (old_hash, _))) = series.zip(place) {
             series.pass(old_hash);
         }
     }

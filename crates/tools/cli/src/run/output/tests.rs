@@ -183,15 +183,9 @@ fn a_timer_comes_once_though_its_reading_equals_another_steps() {
 #[test]
 fn the_steps_after_a_replay_keep_their_coarse_readings() {
     let (old, new, later) = ([1, 1, 2].repeat(5), [2, 3, 3].repeat(5), [1, 2, 3].repeat(5));
-    let output = |form| {
+    for form in TIMERS {
         let [output, _] = replay(&log(form, &old), &log(form, &[&new[..], &later].concat()));
-        [output, log(form, &[&old[..], &later].concat())]
-    };
-    for [output, whole] in TIMERS.map(output) {
-        assert_eq!(output, whole);
-    }
-    for [output, whole] in ["step ID\niterations VALUE\n", "step ID\nwall 0.VALUE\n"].map(output) {
-        assert!(output.ends_with(&whole[whole.find("step 15").unwrap()..]), "{output}");
+        assert_eq!(output, log(form, &[&old[..], &later].concat()));
     }
 }
 
