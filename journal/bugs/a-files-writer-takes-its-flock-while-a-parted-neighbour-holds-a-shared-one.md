@@ -12,3 +12,8 @@
 - The tester's idea for a fix: Set the mark for a shared lock too, where the file has a writer
 - Regression: No. It fails on e5adb7ec and the last landed code too
 - Found by: the review4c tester (a model)
+
+## Why it is open
+
+No fix was tried. By reading, the tester's idea would work, but the mark is never cleared. Once a neighbour had read an HDF5 file, each later open by its writer would wait through a cut.
+No tester had time for such a change.

@@ -1,6 +1,6 @@
 # A home rank's read of an unchanged staged input waits for the cloud
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-home-ranks-read-of-an-unchanged-staged-input-waits-for-the-cloud`
 - Rank: 2 (model-labelled)
 - Kind: Far slower
@@ -12,3 +12,10 @@
 - The tester's idea for a fix: Lease the answer for read-only opens, and revoke it at an open for writing
 - Regression: Yes, about 800 times slower. The last landed code takes 8 ms (0bdefb1b)
 - Found by: the review4c tester (a model)
+
+## The fix
+
+Forks were [undone](parted-neighbours-that-both-change-a-staged-file-each-read-their-own.md#why-it-is-open). A lease on them would have been a new mechanism, which no tester had time for.
+The tester's script timed 100 opens. It now has the home rank read while the cloud is cut off.
+
+- Cost: that bug is open again, and so is [this one](a-shared-scratch-file-that-two-ranks-wrote-before-a-move-silently-comes-apart.md).

@@ -1,6 +1,6 @@
 # A leaver that used an empty lock file stops the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-leaver-that-used-an-empty-lock-file-stops-the-job`
 - Rank: 2 (model-labelled)
 - Kind: The job is stopped
@@ -12,3 +12,10 @@
 - The tester's idea for a fix: Compare the copies, or note a digest, as the rank leaves
 - Regression: Yes. Both ways pass on e5adb7ec, and the first was also tried and passes on the last landed code (9e196426)
 - Found by: the review4c tester (a model)
+
+## The fix
+
+The tester's cause was right, and the check was narrowed (crates/state/temporary/src/guard/leavers.rs). An `open` counts as a change only if it is for writing only,
+neither empties the file nor makes it exclusively, and some copy has bytes. So [a lost append](a-moved-ranks-append-to-a-shared-scratch-file-is-lost-when-it-leaves-the-job.md) still stops the job.
+
+- Cost: [a leaver's rewrite with other bytes](a-moved-ranks-rewrite-of-a-shared-scratch-file-is-lost-when-it-leaves-the-job.md) is missed, as it was before 9e196426.

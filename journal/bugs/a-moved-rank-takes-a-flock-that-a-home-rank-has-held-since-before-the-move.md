@@ -12,3 +12,8 @@
 - The tester's idea for a fix: Mark a file as soon as a second rank is known to have opened it for writing, whichever of them moves
 - Regression: No. It fails on e5adb7ec and the last landed code too
 - Found by: the review4c tester (a model)
+
+## Why it is open
+
+No fix was tried. It is a case of [a file that two ranks wrote before a move](a-shared-scratch-file-that-two-ranks-wrote-before-a-move-silently-comes-apart.md). Since that fix was undone, it does not matter which of them moves.
+To ask about every file that a mover has brought would make a rank's private HDF5 file wait for home at each open.

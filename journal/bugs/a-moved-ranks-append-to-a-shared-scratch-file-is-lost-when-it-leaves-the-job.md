@@ -12,8 +12,8 @@
 
 ## The fix
 
-The shared disk notes each rank that replaces its copy elsewhere, or opens it for writing only. It forgets those once a read finds all copies equal, or the file is replaced.
-A reader is stopped if such a rank has left.
+The shared disk notes each rank that opens its copy elsewhere for writing only, without emptying it, while some copy has bytes. It forgets those once a read finds all copies equal, or the file is replaced.
+A reader is stopped if such a rank has left. The first version also counted replacements and empty files, and [stopped ordinary jobs](a-leaver-that-used-an-empty-lock-file-stops-the-job.md).
 
-- Cost: one more round trip for such an open. A job is also stopped if all its ranks staged equal bytes, and none read them before the leave.
-- Left: [a change through `O_RDWR`](a-moved-ranks-update-of-a-shared-scratch-file-is-lost-when-it-leaves-the-job.md).
+- Cost: one more round trip for such an open. By reading, a job is also stopped if such an open left the copies equal, as `touch` does, and none read them before the leave.
+- Left: [a rewrite](a-moved-ranks-rewrite-of-a-shared-scratch-file-is-lost-when-it-leaves-the-job.md), [a file that both wrote before the move](a-shared-scratch-file-that-two-ranks-wrote-before-a-move-silently-comes-apart.md), and [a change through `O_RDWR`](a-moved-ranks-update-of-a-shared-scratch-file-is-lost-when-it-leaves-the-job.md).

@@ -1,6 +1,6 @@
 # Parted neighbours that have both opened a staged file for writing each read their own
 
-- Status: fixed
+- Status: open
 - Test: `tests/bugs/moves/parted-neighbours-that-both-change-a-staged-file-each-read-their-own`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
@@ -11,10 +11,16 @@
 - Regression: no. On 3256a696 the script also reads the old bytes, with status 0.
 - Found by: a fixer (a model)
 
-## The fix
+## Why it is open
 
-A rank that opens a staged file for writing tells its former neighbours' nodes which version it took. The name is then *forked* there (crates/state/temporary/src/guard/forks.rs).
-A writer of a forked file asks at each later use, and is stopped if another copy has changed to bytes that its own lacks.
+0bdefb1b fixed it, and was undone. A rank that opened a staged file for writing told its former neighbours' nodes which version it took, and the name was then *forked* there.
+A writer of a forked file asked at each later `open`, and was stopped if another copy had changed. That broke plain use:
+
+- [Three ranks that stage a file again were stopped](three-ranks-that-stage-a-file-again-after-a-move-stop-the-job.md).
+- [Each read of an unchanged input at home waited for the cloud](a-home-ranks-read-of-an-unchanged-staged-input-waits-for-the-cloud.md).
+- [A removed file came back at home](unlink-succeeds-and-leaves-a-file-that-all-ranks-staged-before-a-move.md).
+
+Those are worse than this bug, which takes ranks that work together in one temporary file. No narrowing would do: the read that stalled is the very call that must be checked.
 
 | Way | Why not |
 |---|---|
@@ -22,5 +28,4 @@ A writer of a forked file asks at each later use, and is stopped if another copy
 | Mark the name where it is opened | A file that only one rank writes would wait through a cut |
 | Stop at any difference | The rank that alone has changed the file reads the right bytes |
 
-- Cost: each use of a forked file but `stat` and `unlink` asks the nodes that have it, and waits through a cut.
-- Left, by reading: `stat` and a descriptor that is open already show the node's own copy, and `unlink` removes only that. Off a shared disk, a rank that moves on is not checked until another has used the name.
+To try next: forks with a lease for readers, which a removal clears and an overwrite turns into twins. Test with three ranks.

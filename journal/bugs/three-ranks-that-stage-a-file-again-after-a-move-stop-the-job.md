@@ -1,6 +1,6 @@
 # Three ranks that stage a file again after a move stop the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/three-ranks-that-stage-a-file-again-after-a-move-stop-the-job`
 - Rank: 1 (model-labelled)
 - Kind: The job is stopped
@@ -12,3 +12,9 @@
 - The tester's idea for a fix: Twin a forked name at its first overwrite, or in `begins_twinning`. Test with three ranks
 - Regression: Yes. It passes on e5adb7ec and the last landed code (0bdefb1b, by reading)
 - Found by: the review4c tester (a model)
+
+## The fix
+
+Forks were [undone](parted-neighbours-that-both-change-a-staged-file-each-read-their-own.md#why-it-is-open). To twin them would have been a new mechanism, which no tester had time for.
+
+- Cost: that bug is open again, and so is [this one](a-shared-scratch-file-that-two-ranks-wrote-before-a-move-silently-comes-apart.md).

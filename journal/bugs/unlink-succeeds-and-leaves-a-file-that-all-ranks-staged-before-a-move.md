@@ -12,3 +12,8 @@
 - The tester's idea for a fix: A removal of a forked name calls `remove_elsewhere`, and clears the mark. Check `rename` too
 - Regression: Partly. On e5adb7ec and the last landed code only the moved rank still had the file. Now it comes back at home too (0bdefb1b, by reading)
 - Found by: the review4c tester (a model)
+
+## Why it is open
+
+The regression is gone, since forks were [undone](parted-neighbours-that-both-change-a-staged-file-each-read-their-own.md#why-it-is-open): the file stays removed at home.
+The older part is left. The moved rank still finds its copy, because [each of the two takes the file for its own](a-shared-scratch-file-that-two-ranks-wrote-before-a-move-silently-comes-apart.md).

@@ -2,7 +2,6 @@
 
 mod asking;
 mod claims;
-mod forks;
 mod kin;
 mod leavers;
 mod leftovers;

@@ -245,9 +245,6 @@ impl Journal {
         let paths = || records(&bytes).filter_map(written).map(path_of);
         if let Some(origin) = records(&bytes).find_map(Origin::parse) {
             self.post_directories(member, &origin, paths());
-            BTreeSet::from_iter(paths())
-                .iter()
-                .try_for_each(|it| self.fork(member, &origin, it))?;
         }
         let Some(path) = paths().find(|path| self.holder(path).is_some()) else { return Ok(()) };
         fs::write(self.make_store(path)?.join(format!("{LEDGER_PREFIX}{member}")), &bytes)

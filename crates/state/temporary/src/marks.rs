@@ -1,7 +1,7 @@
 //! Marks in the store for the few names that a rank must ask about although it has written the file itself.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -15,8 +15,6 @@ pub enum Mark {
     Twinned,
     /// Several of those twins have been open for writing at once, so none need hold what one file would.
     Overlapped,
-    /// Ranks on several nodes count as writers of copies that were equal. It lists the [ancestors](Journal::ancestors).
-    Forked,
     /// The file has come with an image, which does not say whether it is twinned.
     Arrived,
     /// Ranks on several nodes may lock their copies.
@@ -41,21 +39,6 @@ impl Journal {
 
     pub(crate) fn has_mark(&self, mark: Mark, path: &Path) -> bool {
         self.store_of(path).is_some_and(|store| place(&store, mark, path).exists())
-    }
-
-    /// The versions that a forked file here has had in common with other nodes, oldest first. Other files have none.
-    pub(crate) fn ancestors(&self, path: &Path) -> Vec<u64> {
-        let read = |store: PathBuf| fs::read(place(&store, Mark::Forked, path)).ok();
-        let bytes = self.store_of(path).and_then(read).unwrap_or_default();
-        bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect()
-    }
-
-    pub(crate) fn add_ancestor(&self, path: &Path, version: u64) -> io::Result<()> {
-        if self.ancestors(path).contains(&version) {
-            return Ok(());
-        }
-        let mark = place(&self.make_store(path)?, Mark::Forked, path);
-        File::options().create(true).append(true).open(mark)?.write_all(&version.to_le_bytes())
     }
 
     pub(crate) fn clear_mark(&self, mark: Mark, path: &Path) {

@@ -10,10 +10,10 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use causeway_checkpoint::temporary::{Deed, Site};
+use causeway_checkpoint::temporary::Site;
 use serde::{Deserialize, Serialize};
 
-use crate::counted::{PathHash, version};
+use crate::counted::PathHash;
 use crate::origin::site_of;
 use crate::testimony::way;
 use crate::{Journal, Origin, Topic};
@@ -111,23 +111,6 @@ impl Journal {
         for path in directories {
             let _ = self.post_absent(member, origin, path);
         }
-    }
-
-    /// Marks a file that a mover takes as its own, if the shared disk knows another rank as its writer.
-    pub(crate) fn fork(&self, member: u32, origin: &Origin, path: &Path) -> io::Result<()> {
-        let site = || site_of(&self.reach(self.root_of(path)?));
-        let is_shared = origin.shared_site(path).is_some_and(|it| Some(it) == site());
-        let Some(Ok(status)) = is_shared.then(|| self.reach(path).symlink_metadata()) else {
-            return Ok(());
-        };
-        let record = self.author(path, &status).filter(|it| it.member != member);
-        if status.is_file()
-            && record.is_some_and(|it| matches!(it.deed, Deed::Made | Deed::Changed))
-        {
-            self.post_absent(member, origin, path)?;
-            self.add_ancestor(path, version(&status))?;
-        }
-        Ok(())
     }
 
     /// Tells a shared disk that `member` has the name elsewhere. The record of the file that it has left says so too,

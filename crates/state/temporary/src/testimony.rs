@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::census::list;
 use crate::counted::{PathHash, version};
-use crate::holders::{Hold, carries_data};
+use crate::holders::{Hold, carries_data, has_bytes};
 use crate::journal::{identity, is_users};
 use crate::marks::Mark;
 use crate::notices::Intention;
@@ -32,8 +32,6 @@ pub struct Topic {
     pub digest: Option<[u8; 32]>,
     pub timeline: u32,
     pub interest: Option<Interest>,
-    /// Present if the asker may change a copy that has had this version, as may the one there.
-    pub ancestor: Option<u64>,
 }
 
 /// Why an asker needs to know who holds the file.
@@ -78,12 +76,10 @@ pub struct Report {
     hold: Option<Hold>,
     is_twinned: bool,
     pub(crate) is_overlapped: bool,
-    /// See [`Journal::ancestors`]. They are from before this question.
-    pub(crate) ancestors: Vec<u64>,
     /// See [`Journal::changers`].
     pub(crate) changers: Vec<u32>,
+    /// These two are told only to the user of a twin.
     pub(crate) has_bytes: bool,
-    /// This is told only to the user of a twin.
     pub(crate) carries_data: bool,
     /// Whether the file there holds something else than the digest says.
     is_unlike: bool,
@@ -182,22 +178,20 @@ impl Journal {
             Report { site, claimants, writers, is_whole: site.is_some(), ..Report::default() };
         report.is_twinned = self.has_mark(Mark::Twinned, path);
         report.is_overlapped = self.has_mark(Mark::Overlapped, path);
-        (report.ancestors, report.changers) = (self.ancestors(path), self.changers(path));
-        // A full disk here must not stop a rank that opens its input elsewhere.
-        let _ = topic.ancestor.map(|version| self.add_ancestor(path, version));
+        report.changers = self.changers(path);
         let is_directory =
             |step: &Path| self.reach(step).symlink_metadata().is_ok_and(|it| it.is_dir());
         let has_way = || way(root, path).into_iter().all(|step| step == path || is_directory(step));
         report.hold = topic.interest.filter(|_| has_way()).and_then(|it| self.hold(path, it));
         if matches!(topic.interest, Some(Interest::Twin { .. })) && has_way() {
-            report.carries_data = carries_data(&self.reach(path));
+            let file = self.reach(path);
+            (report.has_bytes, report.carries_data) = (has_bytes(&file), carries_data(&file));
         }
         for step in way(root, path) {
             let (sighting, status) = sight(step).unzip();
             if step == path && sighting.is_some_and(|it| it.is_users && it.is_written_file()) {
                 report.status = status.as_ref().map(RemoteStatus::of);
             }
-            report.has_bytes = status.is_some_and(|it| it.is_file() && it.len() > 0);
             report.sightings.extend(sighting);
             // A claim to make a file lasts until its maker's next call.
             if let Some(Sighting { found: Found::File { .. }, writer, .. }) = sighting

@@ -54,7 +54,6 @@ impl Guard {
         let is_alone = record
             .is_some_and(|it| it.member == self.plan.member && it.deed != Deed::Placed)
             && !self.journal.has_mark(Mark::Locked, name)
-            && !self.journal.has_mark(Mark::Forked, name)
             && !self.is_twinned(name);
         if is_alone || !can_hold_callers() {
             return;

@@ -13,7 +13,6 @@ use causeway_watch::{
 };
 use rustix::io::Errno;
 
-use super::forks::version_taken;
 use super::twins::is_written_here;
 use super::{Guard, Objection, stayed};
 use crate::Origin;
@@ -84,7 +83,6 @@ impl Guard {
             writer = None;
         }
         self.check_arrival(name).map_err(|_| parted(name))?;
-        writer.map_or(Ok(()), |writer| self.check_fork(call, (name, need), writer))?;
         // Its kin are stopped before they make a name that the rank has written, so its own files need no question.
         let is_in_doubt = match &status {
             Some(status) if status.is_dir() => {
@@ -150,10 +148,8 @@ impl Guard {
         let writes = !matches!(call.intent, Intent::Look | Intent::List | Intent::Remove);
         let is_twinned = !is_directory && self.is_twinned(name);
         let notice = (writes || is_twinned).then(|| self.notice(name, is_tree)).flatten();
-        let ancestor = version_taken(call, name, writer);
         let topic = Topic {
             digest,
-            ancestor,
             interest: is_twinned
                 .then(|| Interest::Twin { is_overlapped: self.is_overlapped(name) }),
             ..self.topic(name, lists)
@@ -167,7 +163,7 @@ impl Guard {
                 || is_directory
                 || !has_way
                 || self.is_left_to_writer(call, name),
-            may_lease: !lists && digest.is_none() && has_way && !is_twinned && ancestor.is_none(),
+            may_lease: !lists && digest.is_none() && has_way && !is_twinned,
             is_urgent: has_way && call.intent == Intent::Make && !call.is_for_directory,
         };
         let ask = |this: &Self| this.ask_after(notice.clone(), inquiry.clone());
@@ -281,10 +277,7 @@ impl Guard {
         self.check_way(call, (root, name), need, &mut binding, status)?;
         // Others may open their equal copies for writing too, as they would a lock file, and take those for their own.
         if ours.is_some() && call.kind.opens() && call.intent != Intent::Look {
-            let is_forked = other.is_some() || testimony.any(|it| !it.ancestors.is_empty());
-            let ancestor = version_taken(call, name, writer).filter(|_| is_forked);
-            let forked = ancestor.map_or(Ok(()), |it| self.journal.add_ancestor(name, it));
-            let marked = forked.and(self.journal.set_mark(Mark::Locked, name));
+            let marked = self.journal.set_mark(Mark::Locked, name);
             if marked.is_err() && other.is_some() {
                 return Err(parted(name));
             }
@@ -387,7 +380,7 @@ impl Guard {
 }
 
 /// Whether the call uses what the name holds, and does not only replace it, remove it or want it free.
-pub fn reads(call: &Naming, need: Need) -> bool {
+fn reads(call: &Naming, need: Need) -> bool {
     need == Need::Content && call.intent != Intent::Remove || call.intent == Intent::MakeOrChange
 }
 

@@ -35,7 +35,7 @@ impl Guard {
         self.is_on_shared_disk(name) && self.journal.has_mark(Mark::Twinned, name)
     }
 
-    /// Asks the shared disk whether a file that has come with an image is twinned or forked. No other node need know.
+    /// Asks the shared disk whether a file that has come with an image is twinned. No other node need know.
     pub(super) fn check_arrival(&self, name: &Path) -> io::Result<()> {
         if !self.is_on_shared_disk(name) || !self.journal.has_mark(Mark::Arrived, name) {
             return Ok(());
@@ -44,7 +44,6 @@ impl Guard {
         if testimony.is_twinned() {
             self.journal.mark_twinned(name, testimony.any(|it| it.is_overlapped))?;
         }
-        self.inherit_ancestors(name, &testimony)?;
         self.journal.clear_mark(Mark::Arrived, name);
         Ok(())
     }
@@ -136,7 +135,7 @@ impl Guard {
     }
 
     /// Whether all twins are equal. They then get the latest one's time, so that they are one version.
-    pub(super) fn reconcile(&self, name: &Path, twins: &Twins, testimony: &Testimony) -> bool {
+    fn reconcile(&self, name: &Path, twins: &Twins, testimony: &Testimony) -> bool {
         if self.is_current(name, twins) {
             return true;
         }
