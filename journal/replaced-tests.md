@@ -41,3 +41,5 @@ Each reader was a tester (a model) that wrote none of them.
 | `tests/site/boot` | Its parts run on four machines, each with the old limit. The MPI-IO case has 2,000 holes for each length of run | The parts are accepted, and the smaller workload only as a cost |
 | The two shutdown scripts, `one-interruption-keeps-grow...` and `open-directory-that-a-cloud-lacks...` | They wait for their set-up | Accepted |
 | Five scripts on finished nodes | They wait until only home's ranks are left | Accepted |
+| `what_a_leaver_that_is_killed_after_the_commit...` | [It aims again after a miss](fault-testing.md#a-leavers-kill-that-came-late) | Accepted |
+| `a-replay-misses-the-temporary-file-of-a-neighbour-that-resumes-later` | New | Accepted, but it passes if its hold misses the rank |
