@@ -10,8 +10,8 @@
 - Repeats: 4 of 4; the control passes
 - The tester's cause: `check_not_shutting_down` (agent/src/job/shutdown.rs) guards snapshots but not moves, and the new copy has no `signalled_at`
 - The tester's idea for a fix: Refuse the move by the same test, so that the loss rolls back
-- Regression: no; builds/before does the same
-- Found by: the operator4 tester (a model)
+- Regression: no; 3256a696 does the same
+- Found by: the operator tester (a model)
 
 ## The fix
 

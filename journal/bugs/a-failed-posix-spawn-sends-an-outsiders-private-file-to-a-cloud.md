@@ -11,7 +11,7 @@
 - The tester's cause: `posix_spawn_file_actions_addopen` notes the name as written when the action is added, whatever becomes of the spawn.
 - The tester's idea for a fix: keep the names with the actions, and note them once posix_spawn has succeeded. At least skip an existing name under O_EXCL.
 - Regression: yes, from 7448187c. e5adb7ec and 3256a696 pass.
-- Found by: the review4a tester (a model)
+- Found by: a review tester (a model)
 
 ## The fix
 

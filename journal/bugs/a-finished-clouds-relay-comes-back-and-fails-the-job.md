@@ -10,8 +10,8 @@
 - Repeats: 3 of 3; the control passes
 - The tester's cause: `Finding::Finished` lives only in the relays' memory until the node is silent (128b2be6). Akin to messages/a-finished-nodes-reboot-fails-an-elastic-job
 - The tester's idea for a fix: Log that a node has finished when it says so. That would mend both, and let `drain` free such a node
-- Regression: no; builds/before does the same
-- Found by: the operator4 tester (a model)
+- Regression: no; 3256a696 does the same
+- Found by: the operator tester (a model)
 
 ## The fix
 

@@ -9,8 +9,8 @@
 - Shows: a cloud rank makes a temporary directory and exits. Its node is paused, is given up as finished, and returns. Rank 0's node is then lost. The rollback puts the cloud rank on its old node, where the abandoned timeline's directory still is. Its `mkdir` fails with `EEXIST`, and so does the job.
 - Repeats: 3 of 3. The control, with no pause, passes.
 - The tester's cause: from reading. After `LostFinished` the agent disowns a job that is ending, so `discard_temporary_journal` drops its records, which 8ea8be4d keeps only for an abandoned timeline. The rollback may still choose that node.
-- Regression: no. builds/before fails too, but on another node, as in `a-rollback-after-finalize-leaves-temporary-files`.
-- Found by: the core4 tester (a model)
+- Regression: no. 3256a696 fails too, but on another node, as in `a-rollback-after-finalize-leaves-temporary-files`.
+- Found by: the core tester (a model)
 
 ## The cause and the fix
 

@@ -10,8 +10,8 @@
 - Repeats: 3 of 3 for the reboot, and 2 of 2 for the relay. The control, in which the node only goes off, passes.
 - The tester's cause: 128b2be6 keeps `Finding::Finished` only in a relay's copy of the node's last report, and sends it only if the node falls silent. A rebooted agent finds no process and reports `Exit::Vanished` (participant.rs, `review_members`). A restarted relay has no last report.
 - The tester's idea for a fix: log which nodes have finished, in batches, while a finished job lingers.
-- Regression: no. builds/before fails too.
-- Found by: the core4 tester (a model)
+- Regression: no. 3256a696 fails too.
+- Found by: the core tester (a model)
 
 ## The fix
 

@@ -7,11 +7,11 @@
 - Takes: Plain use: neighbours that have parted each open a staged input once with O_RDWR, as Fortran does by default. $TMPDIR need not be shared. On a shared one, an input that all staged before the move does it too
 - Promise: docs/moving.md: "A rank that is on its first node soon stops asking about a name that it keeps using". A later paragraph now states the cost
 - Shows: 100 read-only opens at home take 10.7 s at 100 ms, against 13 ms on e5adb7ec. By the code each would also wait through a cut
-- Repeats: 3 of 3 on 383e3f13. The control passes
+- Repeats: 3 of 3 on 77174377. The control passes
 - The tester's cause: Read from the code, not proved. `check_fork` asks all kin without a lease at every open, and the mark is never cleared
 - The tester's idea for a fix: Lease the answer for read-only opens, and revoke it at an open for writing
 - Regression: Yes, about 800 times slower. The last landed code takes 8 ms (0bdefb1b)
-- Found by: the review4c tester (a model)
+- Found by: a review tester (a model)
 
 ## The fix
 

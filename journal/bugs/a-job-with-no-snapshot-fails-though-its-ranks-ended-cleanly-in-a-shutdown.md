@@ -11,7 +11,7 @@
 - The tester's cause: `is_dispensable` withholds `Finished` for good if the keeper ever had a SIGTERM, even one that the rank answered by calling `MPI_Finalize`.
 - The tester's idea for a fix: that of rollback/a-shutdown-of-all-nodes-undoes-the-checkpoint-of-a-job-that-ended-cleanly.
 - Regression: yes, from 42c35d5c. c8f6a766 gives 0. 3256a696 gives 1 too, so it is not one against the last landed code.
-- Found by: the review4e tester (a model)
+- Found by: a review tester (a model)
 
 ## The fix
 

@@ -7,11 +7,11 @@
 - Takes: An elastic job, a shared $TMPDIR, and a moved rank that runs `(flock 9) 9>lock` and leaves. Or one that stages the same input as the others (WAY=stage)
 - Promise: docs/moving.md: ranks may all stage a file, and `flock` holds among its copies. The manual now allows a stop after a leaver has replaced a copy, but no bytes differ here
 - Shows: Rank 0 is stopped at `flock lock true`, or at a read of its equal copy. Status 137
-- Repeats: 3 of 3 on 383e3f13. The control passes
+- Repeats: 3 of 3 on 77174377. The control passes
 - The tester's cause: Read from the code, not proved. `check_leavers` counts every truncation or write-only open as a change, and never compares bytes
 - The tester's idea for a fix: Compare the copies, or note a digest, as the rank leaves
 - Regression: Yes. Both ways pass on e5adb7ec, and the first was also tried and passes on the last landed code (9e196426)
-- Found by: the review4c tester (a model)
+- Found by: a review tester (a model)
 
 ## The fix
 

@@ -9,8 +9,8 @@
 - Shows: a cloud rank gets `SIGTERM`, and its node is off a second later. The job has a safe snapshot, and fails with "killed by signal 15". If the node goes off with no signal, the job rolls back.
 - Repeats: 3 of 3. The control passes.
 - The tester's cause: the leader waits a fixed `SHUTDOWN_TIME_MAX` of 20 s (coordinator/decide.rs, `after_faults`), but finds a node lost only after 35% of the node time-out and 1 s. From about 54 s no shutdown can be survived, and shorter settings leave a node less time to go off.
-- Regression: no. builds/before fails too.
-- Found by: the core4 tester (a model)
+- Regression: no. 3256a696 fails too.
+- Found by: the core tester (a model)
 
 ## The cause and the fix
 

@@ -11,7 +11,7 @@
 - The tester's cause: a target node seeks the lease during the move, while the old copies at home still have the file. `Table::clash` in home/leases.rs then puts it in `used_directly`, which nothing clears (read, not proved)
 - The tester's idea for a fix: clear `used_directly` when a rank leaves home
 - Regression: no: 3256a696 is wrong too. But since 70fe10a3 a mapping that is never touched pays as well (4 of 5 runs, and 0 of 5 on e5adb7ec)
-- Found by: the review4b tester (a model)
+- Found by: a review tester (a model)
 
 ## Why it is open
 

@@ -11,7 +11,7 @@
 - The tester's cause: a restored mapping is announced with its length in whole pages, and `covering_stat` (70fe10a3) no longer rounds the size up. So each refresh asks home for the size (read; the control agrees)
 - The tester's idea for a fix: the lost store needs a writable file. Round the size up as before unless the file is open for writing on this node
 - Regression: yes, from 70fe10a3: e5adb7ec and 3256a696 are right
-- Found by: the review4b tester (a model)
+- Found by: a review tester (a model)
 
 ## The fix
 

@@ -11,7 +11,7 @@
 - The tester's cause: `Replay::decide` leaves a superseded line among the spare ones for good. Any later equal line is skipped for it, on both streams, and some withheld line may be printed in its place.
 - The tester's idea for a fix: once a member has passed all its places in step, let no line be skipped for its superseded ones.
 - Regression: no: 3256a696 has it. But 227c2070 widens it to `dyn (ms): 11`, which was 7 lines short, against one too many on e5adb7ec.
-- Found by: the review4a tester (a model)
+- Found by: a review tester (a model)
 
 ## Fix
 

@@ -10,8 +10,8 @@
 - Repeats: 2 of 2, and in 6 of 6 variants; the control (MPICH) passes
 - The tester's cause: The keeper stays only while the output pipes are open, and at most `LINGER_TIME_MAX`, 2 s (keeper/src/process.rs). What is left is then killed; I did not trace by whom
 - The tester's idea for a fix: After an exit with 0, keep the node occupied until the rank's commands end, at least those that hold its output. Name on standard error any that is killed
-- Regression: no; builds/before does the same
-- Found by: the operator4 tester (a model)
+- Regression: no; 3256a696 does the same
+- Found by: the operator tester (a model)
 
 ## The fix
 

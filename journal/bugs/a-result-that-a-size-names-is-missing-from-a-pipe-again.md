@@ -11,7 +11,7 @@
 - The tester's cause: `is_timer` makes it a second version of `: 64`. When `: 64` comes after all, the oldest withheld line is printed, and that is the timed heading.
 - The tester's idea for a fix: when an old line comes after all, print the line that took its place, and not the oldest.
 - Regression: yes against e5adb7ec, from 227c2070. 3256a696 loses it too.
-- Found by: the review4a tester (a model)
+- Found by: a review tester (a model)
 
 ## Fix
 

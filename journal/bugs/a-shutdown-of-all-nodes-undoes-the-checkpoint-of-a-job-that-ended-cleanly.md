@@ -11,7 +11,7 @@
 - The tester's cause: `may_be_cut_short` holds back the exit of any rank whose keeper has had a SIGTERM, even before `MPI_Finalize`. The cloud's agent then ends by itself, which brings the rollback.
 - The tester's idea for a fix: doubt only a rank whose signal came once it was in `MPI_Finalize` or past it. One that called it after the signal has chosen to end.
 - Regression: yes, from 42c35d5c. c8f6a766 and 3256a696 keep both checkpoints.
-- Found by: the review4e tester (a model)
+- Found by: a review tester (a model)
 
 ## The fix
 

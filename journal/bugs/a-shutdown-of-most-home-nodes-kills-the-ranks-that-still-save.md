@@ -11,7 +11,7 @@
 - The tester's cause: `can_outlive` in agent/src/daemon/ending.rs takes one unsignalled neighbour for proof that the job can go on. It does not ask whether the images outlive all the signalled nodes.
 - The tester's idea for a fix: leave only if the safe snapshot can be restored without every node that is ending. That means asking the holders of each signalled node's images, and not any eight.
 - Regression: yes, from d2c897ce. e5adb7ec and 3256a696 keep all six.
-- Found by: the review4a tester (a model)
+- Found by: a review tester (a model)
 
 ## The fix
 

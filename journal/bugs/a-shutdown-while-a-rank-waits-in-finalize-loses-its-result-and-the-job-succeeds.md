@@ -10,8 +10,8 @@
 - Repeats: 3 of 3; the control, with no handler, rolls back and passes
 - The tester's cause: since b761a685, `was_signalled_late` asks whether the whole job had finished. This rank had called `MPI_Finalize` before the signal, so it had not dealt with it
 - The tester's idea for a fix: also count the signal as late if the rank's own stage was already `Finalizing` or `Drained`
-- Regression: of b761a685: builds/f rolls back and is right, 2 of 2. builds/a and builds/before are wrong too
-- Found by: the review4f tester (a model)
+- Regression: of b761a685: 32cc6048 rolls back and is right, 2 of 2. e5adb7ec and 3256a696 are wrong too
+- Found by: a review tester (a model)
 
 ## Why it is open
 

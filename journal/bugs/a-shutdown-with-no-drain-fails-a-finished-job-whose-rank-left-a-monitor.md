@@ -10,8 +10,8 @@
 - Repeats: 2 of 2, and each variant 1 of 1; the control passes
 - The tester's cause: the monitor holds standard error, so its rank has no exit for 600 s. b761a685 hurries it only on `has_drained_itself()`. This is what is left of `a-spot-notice-fails-a-finished-job-whose-rank-left-a-monitor`
 - The tester's idea for a fix: hurry on the operator's drain too. Tell the leader of the rank's exit with 0 and of its commands; if the node then goes and there is no snapshot, name the lost commands, as when they are killed, and let the other ranks finish
-- Regression: yes, against builds/a, which gives 0, 2 of 2. builds/before fails too
-- Found by: the review4f tester (a model)
+- Regression: yes, against e5adb7ec, which gives 0, 2 of 2. 3256a696 fails too
+- Found by: a review tester (a model)
 
 ## Why it is open
 

@@ -10,8 +10,8 @@
 - Repeats: 3 of 3 on c8f6a766, one of them with ssh-agent. The control passes
 - The tester's cause: the helper stays a departing member until its commands are gone. `hurry_commands` knows only `Change::Leave`, and a shrink, drain or snapshot does not hurry it
 - The tester's idea for a fix: give a rank's commands 20 s at most while the job runs on, and let a shrink wait for a departing member until its deadline
-- Regression: yes, from 2de3da2a. Build a passes
-- Found by: the review4d tester (a model)
+- Regression: yes, from 2de3da2a. e5adb7ec passes
+- Found by: a review tester (a model)
 
 ## The fix
 

@@ -10,8 +10,8 @@
 - Repeats: 2 of 2 on c8f6a766. The control passes
 - The tester's cause: `hurry_commands` does not look at the node's drain. `>log &` keeps standard error, so this common monitor gets 600 s, not 20 s
 - The tester's idea for a fix: hurry when the node is drained, and by its deadline
-- Regression: yes, from 2de3da2a. Build a passes. MPICH would wait for the monitor too
-- Found by: the review4d tester (a model)
+- Regression: yes, from 2de3da2a. e5adb7ec passes. MPICH would wait for the monitor too
+- Found by: a review tester (a model)
 
 ## The fix
 

@@ -10,8 +10,8 @@
 - Repeats: 3 of 3; the control passes 3 of 3
 - The tester's cause: `awaits_node` in the coordinator leaves out nodes that have drained themselves, though that mark ends at the next boot
 - The tester's idea for a fix: Give a self-drained cloud the same 120 s
-- Regression: no; builds/before does the same
-- Found by: the operator4 tester (a model)
+- Regression: no; 3256a696 does the same
+- Found by: the operator tester (a model)
 
 ## The fix
 

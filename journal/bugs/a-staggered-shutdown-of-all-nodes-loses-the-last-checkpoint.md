@@ -11,7 +11,7 @@
 - The tester's cause: home-0 leaves after 5 s, since home-1 has had no signal yet. The rollback then kills rank 1 while it saves, and its restored copy never gets the SIGTERM.
 - The tester's idea for a fix: at home, wait almost the whole 20 s before leaving, and do not roll back onto nodes that are all ending. Or give a rank that is restored on an ending node the signal again.
 - Regression: yes, from d2c897ce. e5adb7ec and 3256a696 keep both.
-- Found by: the review4a tester (a model)
+- Found by: a review tester (a model)
 
 ## The fix
 

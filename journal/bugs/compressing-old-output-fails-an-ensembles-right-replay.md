@@ -11,7 +11,7 @@
 - The tester's cause: `Numbering::follow` calls a name spent if each of its numbers is at most that of any name that has gone, so (0, 4) is spent by (1, 6). The bug's page admits only a job that was about to use an archived name again (read, not proved)
 - The tester's idea for a fix: compare only names that differ in one number, and only in a number in which the job's own made names exceed those that have gone. Or fail only for a name that the listing had
 - Regression: yes, from b4dd50a1: e5adb7ec and 3256a696 are right
-- Found by: the review4b tester (a model)
+- Found by: a review tester (a model)
 
 ## The fix
 

@@ -9,8 +9,8 @@
 - Shows: rank 0 fails twice on home-0, and then on two other nodes, which lack its input. The job goes back to home's copy, which home-0 could restore, but tries it only on two more strangers, and fails. The manual allows three.
 - Repeats: 3 of 3. The control, in which every node has the input, passes.
 - The tester's cause: since 128b2be6 a node's own ranks leave it at its second failure. `Rollback::failed` and the new seats outlast the change of snapshot, so the own node stays the last resort (coordinator/rollbacks.rs, `plan`). The failure that spent the first snapshot also counts against the second (protection.rs, `roll_back`).
-- Regression: yes. builds/before restores home's copy on home-0, and ends with 0, 2 of 2.
-- Found by: the core4 tester (a model)
+- Regression: yes. 3256a696 restores home's copy on home-0, and ends with 0, 2 of 2.
+- Found by: the core tester (a model)
 
 ## The cause and the fix
 

@@ -11,7 +11,7 @@
 - The tester's cause: a name has only the measurements before the first that differs, so a leading clock hides the model time. `5 min` counts as a measurement. Two like timers under one heading count as a list. Without `skip(1)`, a first word that differs is refuted by any other line.
 - The tester's idea for a fix: name a line by the measurements that both versions share, wherever they stand. If a heading came in step, take the lines under it for a list only when their number differs from the old course's.
 - Regression: yes, from 227c2070. e5adb7ec and 3256a696 pass.
-- Found by: the review4a tester (a model)
+- Found by: a review tester (a model)
 
 ## Three of the four forms are mended
 

@@ -11,7 +11,7 @@
 - The tester's cause: `is_in_lasting_root` and `locate` keep several whole paths on the stack.
 - The tester's idea for a fix: compare the directory's device and inode with the roots', which needs no path.
 - Regression: yes, from 2ceeb929. e5adb7ec and 3256a696 pass.
-- Found by: the review4a tester (a model)
+- Found by: a review tester (a model)
 
 ## The fix
 

@@ -11,7 +11,7 @@
 - The tester's cause: `Numbering::follow` wants each number to be no higher, and month 9 is higher than month 1 (read, not proved)
 - The tester's idea for a fix: order the numbers as one tuple. That alone would widen `compressing-old-output-fails-an-ensembles-right-replay`. For both, judge as `Series` does: by whether the replay still makes the names that are due
 - Regression: no: b4dd50a1 leaves this case. e5adb7ec and 3256a696 are wrong too
-- Found by: the review4b tester (a model)
+- Found by: a review tester (a model)
 
 ## Why it is open
 

@@ -11,7 +11,7 @@
 - The tester's cause: `has_shown_more` knows a directory by inode, size and mtime. Those are equal at both listings, so the job is taken never to have listed the newcomer, and `jan.nc` leaves the series (read; with `cp`, which leaves the new time, it is caught)
 - The tester's idea for a fix: add a directory's ctime to its `Version`, for instance as its `contents`
 - Regression: yes, from b4dd50a1: e5adb7ec fails the job with both names. 3256a696 had no check, and is wrong too
-- Found by: the review4b tester (a model)
+- Found by: a review tester (a model)
 
 The same commit lets another replay through, which a ctime would not catch. A job lists `forcing` once, and in each step reads `analysis` if that exists, or else `climatology`.
 Its wrong replay ends with 1 on e5adb7ec and now with 0 (one run each). The manual's limits cover that, but the fix's page does not name it as a cost.

@@ -9,8 +9,8 @@
 - Shows: a cloud rank gets `SIGTERM` and its node goes off. The link is then down for 3 s and up for 1 s, six times. The job has a safe snapshot, and ends with 143. It outlives one cut of 28 s.
 - Repeats: 5 of 5. The control, with no signal, passes.
 - The tester's cause: 4c9c97bf restarts the wait of 20 s only while `Domains::cut` reports a cut. But `Domains::lost` needs a relay's answer to a ping from after the node's grace. Short cuts seem to hold that back without counting as a cut.
-- Regression: no. builds/before fails too.
-- Found by: the core4 tester (a model)
+- Regression: no. 3256a696 fails too.
+- Found by: the core tester (a model)
 
 ## The cause and the fix
 

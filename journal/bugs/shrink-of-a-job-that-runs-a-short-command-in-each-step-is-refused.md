@@ -10,8 +10,8 @@
 - Repeats: 2 of 2, and 11 of 12 shrinks by hand; the control passes
 - The tester's cause: `check_process` (checkpoint/src/survey.rs) refuses at any child, and commands are slow in a cloud, so some rank nearly always has one
 - The tester's idea for a fix: Wait for a young child, and hold a rank's next fork back while a resize is staged
-- Regression: no; builds/before does the same
-- Found by: the operator4 tester (a model)
+- Regression: no; 3256a696 does the same
+- Found by: the operator tester (a model)
 
 ## What a fix needs
 

@@ -7,11 +7,11 @@
 - Takes: Plain use: three home nodes with a shared $TMPDIR, `cp table $TMPDIR` by each rank before and after a move of any rank but 0. `(flock 9) 9>lock` does it too (WAY=lock)
 - Promise: docs/moving.md: "Such ranks may all stage a file there under one name"
 - Shows: Status 137, "a moved rank is stopped: it used .../table". With two ranks, as in the tests, it passes
-- Repeats: 3 of 3 on 383e3f13. The control passes
+- Repeats: 3 of 3 on 77174377. The control passes
 - The tester's cause: Read from the code, not proved. Rank 0 and the mover each overwrite their fork as their own, so the name is never twinned. Rank 2 now hears of the mover through the notice that `Journal::fork` posts. `begins_twinning` declines since `is_written_here`, so the other copy stops it
 - The tester's idea for a fix: Twin a forked name at its first overwrite, or in `begins_twinning`. Test with three ranks
 - Regression: Yes. It passes on e5adb7ec and the last landed code (0bdefb1b, by reading)
-- Found by: the review4c tester (a model)
+- Found by: a review tester (a model)
 
 ## The fix
 

@@ -7,11 +7,11 @@
 - Takes: Plain use: a shared $TMPDIR, a file that all ranks stage or open as Fortran does, a move, and its removal by rank 0
 - Promise: docs/moving.md: "`unlink` removes it there as well"
 - Shows: After `unlink` returns 0, every rank finds the file and reads its old bytes, the remover too. Status 0. So "stage it if it is absent" would keep the old input
-- Repeats: 3 of 3 on 383e3f13. The control passes
+- Repeats: 3 of 3 on 77174377. The control passes
 - The tester's cause: Read from the code, not proved. The record names rank 0, so `check_sharing` has no doubt, and `check_fork` returns at `Intent::Remove`. The fork stays in the cloud. The notice that `Journal::fork` posts then has home fetch it back
 - The tester's idea for a fix: A removal of a forked name calls `remove_elsewhere`, and clears the mark. Check `rename` too
 - Regression: Partly. On e5adb7ec and the last landed code only the moved rank still had the file. Now it comes back at home too (0bdefb1b, by reading)
-- Found by: the review4c tester (a model)
+- Found by: a review tester (a model)
 
 ## Why it is open
 
