@@ -196,3 +196,27 @@ After a miss, exactly the 200 unreceived messages must have come back, and none 
 `an_agent_that_returns_with_an_empty_or_old_disk_keeps_its_ranks` failed in 1 of 15 runs under load: a move was refused, since the restarted node did not answer.
 A killed agent stays listed for up to 4 s, so the lab looks ready. The relay then drops the listing, at the latest when the link changes, until the new agent's greeting. That cause is read, not staged.
 The refusal is true and harms nothing. The test now asks again after that refusal alone, and the move must still succeed. It passed 18 of 18.
+
+## Tests that passed here and failed in CI
+
+Two tests passed on e5adb7ec on a quiet machine, and failed in CI. Both had met real races: [a lost store](bugs/a-store-to-bytes-that-another-node-added-to-a-mapped-page-is-lost.md), and [a stranger's directory](bugs/mkdir-fails-while-a-rank-from-another-node-removes-its-namesake.md).
+One pass had said little. Six labs on two cores showed the first in 12 of 12 runs, and a longer round trip at once. The second needed a loop in C in place of the shell's.
+So repeat a new test under load, and at another round trip.
+
+## The last long runs
+
+They ran side by side, at a load of 100 to 340. The product's code last changed in 1dc7519a.
+
+| Run | Build | Result |
+|---|---|---|
+| The fault matrix on QUIC | 1dc7519a | 339 of 339 |
+| The same on TCP | 89de3728 | 339 of 339 |
+| The soak, seeds 0 and 1, 25 minutes each | 89de3728 | Clean: 98 jobs, 47 million messages, 1,081 faults |
+| The independent check, seed 0, 15 minutes | 89de3728 | **Not clean**: [one call failed in an abort](bugs/another-threads-call-fails-while-its-rank-aborts.md). 8 jobs, 141 faults, 560,914 messages |
+| The simulator, 4,000 seeds with snapshots and 4,000 without | 1dc7519a | None failed |
+| Random file calls through lost nodes, against stock MPICH | 1dc7519a | 88 of 89, until time ran out. Seed 48 **passed its 60 s limit** while it was still printing |
+| The demo, and MITgcm through two bursts with two lost nodes | 1dc7519a | Passed, and all 6,602 data and meta files equal stock MPICH's |
+| The upgrade from 4d4e689, and the scripts in `apart.tsv` | c8f6a766 | Passed, and 11 of 11 |
+| `tests/site/boot` | Around ce18dce4 | **Failed** twice on its deadlines. Its present division among machines has not been run |
+
+Seed 48 also warned that one of the job's own files had come from another process, which rules out a rollback until the next snapshot. That has not been traced.

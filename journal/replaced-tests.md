@@ -43,3 +43,5 @@ Each reader was a tester (a model) that wrote none of them.
 | Five scripts on finished nodes | They wait until only home's ranks are left | Accepted |
 | `what_a_leaver_that_is_killed_after_the_commit...` | [It aims again after a miss](fault-testing.md#a-leavers-kill-that-came-late) | Accepted |
 | `a-replay-misses-the-temporary-file-of-a-neighbour-that-resumes-later` | New | Accepted, but it passes if its hold misses the rank |
+| `an_agent_that_returns_with_an_empty_or_old_disk...`, `a_replay_may_not_leave_out_an_earlier_file...`, and the scripts of the staged input and the untimed farm | A wait for the agent; an expectation that follows an undone fix; events in place of times | Accepted |
+| `the_steps_after_a_replay_keep_their_coarse_readings` | Two forms were dropped | Weaker. They are now a test that is expected to fail |

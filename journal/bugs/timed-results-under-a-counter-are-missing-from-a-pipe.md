@@ -25,3 +25,5 @@ If they are a step and two timers, it must not. The bytes are the same.
 
 - Results under a counter that only a duration names (`dt 30 s`) are taken for a timer's readings if they recur 8 times, or if some old one never comes again.
 - A reading with no unit of time (`iterations 31`), or one of several in a line, is taken for a result. A new step's line is skipped for an equal old one that the replay has not written. Printing it [doubled a farm's results](an-untimed-farms-piped-results-are-counted-twice.md).
+  `the_steps_after_a_replay_keep_their_readings_that_have_no_unit` shows it, and is expected to fail.
+- So is `so_has_one_in_which_a_worker_overtakes_another`: in 6 of 200 seeds a farm's result comes twice, since it must be judged while its first writer is still on its old course.

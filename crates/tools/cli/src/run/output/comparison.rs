@@ -171,8 +171,17 @@ fn a_timed_farm_loses_no_result() {
 
 #[test]
 fn an_untimed_farm_has_each_result_once_though_their_values_recur() {
-    /// A result comes twice if it must be judged while its first writer is still on its old course.
-    const OVERTAKING_SEEDS: [u64; 6] = [63, 116, 122, 173, 187, 199];
+    check_untimed_farms(&[63, 116, 122, 173, 187, 199]);
+}
+
+/// An open bug: a result comes twice if it must be judged while its first writer is still on its old course.
+#[test]
+#[should_panic = "seed 63"]
+fn so_has_one_in_which_a_worker_overtakes_another() {
+    check_untimed_farms(&[]);
+}
+
+fn check_untimed_farms(overtaking_seeds: &[u64]) {
     let forms = ["hits ID", "ID", "pi 3.ID", "size ID kB", "status ID of 3"];
     for (form, seed) in forms.iter().flat_map(|form| (0..SEEDS).map(move |seed| (form, seed))) {
         let (mut random, mut sink) = (StdRng::seed_from_u64(seed), Sink::new(Vec::new(), false));
@@ -195,7 +204,7 @@ fn an_untimed_farm_has_each_result_once_though_their_values_recur() {
         let mut printed = Vec::from_iter(output.split_inclusive('\n'));
         printed.sort_unstable();
         results.sort_unstable();
-        if OVERTAKING_SEEDS.contains(&seed) {
+        if overtaking_seeds.contains(&seed) {
             printed.dedup();
             results.dedup();
         }

@@ -190,6 +190,17 @@ fn the_steps_after_a_replay_keep_their_coarse_readings() {
 }
 
 #[test]
+#[should_panic = "an open bug"]
+fn the_steps_after_a_replay_keep_their_readings_that_have_no_unit() {
+    let (old, new, later) = ([1, 1, 2].repeat(5), [2, 3, 3].repeat(5), [1, 2, 3].repeat(5));
+    for form in ["step ID\niterations VALUE\n", "step ID\nwall 0.VALUE\n"] {
+        let second = log(form, &[&new[..], &later].concat());
+        let [output, _] = replay(&log(form, &old), &second);
+        assert!(output.ends_with(&second[second.find("step 15").unwrap()..]), "an open bug");
+    }
+}
+
+#[test]
 fn results_that_a_quantity_names_all_come_under_their_timed_counter() {
     for result in ["size (kB): VALUE", "size VALUE kB", "dt (s): VALUE", "dt VALUE s", "a 0.VALUE"]
     {
