@@ -1,6 +1,6 @@
 # A replay cannot remove a moved neighbour's temporary file again
 
-- Status: fixed
+- Status: open
 - Test: `tests/bugs/rollback/replay-cannot-remove-a-moved-neighbours-temporary-file-again`
 - Rank: 2 (model-labelled)
 - Kind: a silent wrong answer
@@ -13,10 +13,11 @@
 - Regression: no, the last landed code gives the same answer
 - Found by: the review tester of dc1cbc21 and 03d27dbb (a model)
 
-## The fix
+## A fix that is not whole
 
 - Cause: as the tester read it.
 - Fix: the shared disk gets a notice for the absent writer before the file that it has left is removed or replaced: by a keeper's call, for another node, or because the writer has deleted its own.
 - Not chosen: notices for all of a mover's files as it leaves. That would lengthen the stop, and miss a rank that a rollback has moved.
 - Cost: two empty files in the job's store for each such name. On a full disk a removal runs without its notice.
 - Unexplained: with the fix, the script has shown the old answer once in 223 runs, on a loaded machine. The search for its cause found [another bug](a-replay-misses-the-temporary-file-of-a-neighbour-that-resumes-later.md), but there both ranks see the file, and here rank 0 waits for rank 1 first.
+- It then showed again, in a run of all scripts on 27ef211e, which has that other fix. So the bug is open, though its script is nearly always right. A missing notice on the shared disk would give this answer.
