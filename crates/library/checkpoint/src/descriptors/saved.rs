@@ -137,7 +137,10 @@ impl Descriptors {
             }
             let lasting_inode = lasting_inode(number, descriptor.inode.1);
             let mut recipe = this.recipe(descriptor, kind, &path, &all[..at])?;
-            if let Recipe::Named { is_unique, opens_late, spare, .. } = &mut recipe {
+            // Each machine makes its own devices at boot, so there is nothing to compare.
+            if let Recipe::Named { is_unique, opens_late, spare, .. } = &mut recipe
+                && kind != Kind::Device
+            {
                 if temporary.carries(path.bytes()) {
                     (*is_unique, *opens_late) = (false, true);
                 } else {
