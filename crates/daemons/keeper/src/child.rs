@@ -56,7 +56,9 @@ impl Child {
         let child =
             Self::spawn(launch, share, stdio, passed, (witness, covered.unwrap_or_default()))
                 .map_err(|error| {
-                    crate::check_line_ends(launch.program.as_ref()).err().unwrap_or(error)
+                    causeway_process::check_line_ends(launch.program.as_ref())
+                        .err()
+                        .unwrap_or(error)
                 })
                 .map_err(|error| format!("cannot run {}: {error}", launch.program.display()));
         // The keeper must not keep the job's directory busy.

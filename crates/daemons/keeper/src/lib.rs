@@ -15,7 +15,6 @@ mod pipes;
 mod pmi;
 mod process;
 mod protocol;
-mod script;
 mod signals;
 mod witness;
 
@@ -29,7 +28,6 @@ pub use protocol::{
     Channel, Chunk, Ending, FromKeeper, Haste, INPUT_BYTES_IN_FLIGHT_MAX, Input, Launch, Limits,
     ToKeeper,
 };
-pub use script::check_line_ends;
 pub use signals::{RANKS_SIGNALS, block_ranks_signals, is_ignored};
 pub use witness::WatchPlan;
 

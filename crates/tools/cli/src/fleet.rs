@@ -1,25 +1,18 @@
-//! The commands that take nodes out of service, and the means to start and stop them.
+//! The commands that take nodes out of service.
 
 mod drain;
-mod file;
-mod hostlist;
-mod names;
 mod own;
-mod power;
-pub mod reach;
 mod spot;
-mod watchdog;
 
 use std::process::ExitCode;
 use std::time::Duration;
 
+use causeway_fleet::{Fleets, watchdog};
 use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
+use causeway_resize::seconds;
 
-pub use self::file::{Fleet, Fleets};
-pub use self::power::{Starts, Stopped, stop};
 use crate::Globals;
-use crate::resize::seconds;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -12,14 +12,14 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
+use causeway_fleet::Fleets;
 use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
+use causeway_resize::PENDING;
 use serde::Serialize;
 
 use self::status::Status;
 use crate::Globals;
-use crate::fleet::Fleets;
-use crate::resize::PENDING;
 
 /// Longer than it takes, by default, to give up on a dead node.
 const CANCEL_WAIT: Duration = Duration::from_secs(20);

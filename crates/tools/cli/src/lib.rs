@@ -4,7 +4,7 @@
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 #[macro_use]
-mod print;
+extern crate causeway_process;
 
 mod check;
 mod fleet;
@@ -62,7 +62,7 @@ enum Command {
     #[command(flatten)]
     Run(run::Command),
     #[command(flatten)]
-    Resize(resize::Command),
+    Resize(causeway_resize::Command),
     /// Take a snapshot of a job now, and return when it is safe
     Snapshot { job: String },
     /// Change a running job's options
@@ -112,7 +112,7 @@ pub fn main() -> ExitCode {
         eprintln!("causeway: {error:#}");
         ExitCode::FAILURE
     });
-    let Some(error) = print::failure() else { return status };
+    let Some(error) = causeway_process::print::failure() else { return status };
     eprintln!("causeway: the command has ended, but its output could not be written: {error}");
     if status == ExitCode::SUCCESS { ExitCode::FAILURE } else { status }
 }

@@ -1,15 +1,14 @@
 //! `causeway set`: changes a running job's options.
 
 use std::process::ExitCode;
-use std::time::Duration;
 
+use causeway_console::{Sends, snapshot_policy};
 use causeway_membership::messages::ProtectionRequest;
 use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
 use causeway_wire::{SendMode, SnapshotPolicy};
 
 use crate::Globals;
-use crate::run::Sends;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -25,20 +24,8 @@ struct Changes {
     #[arg(long, value_enum)]
     sends: Option<Sends>,
     /// When to take snapshots, as for `run`
-    #[arg(long, value_name = "auto|off|SECONDS", value_parser = policy)]
+    #[arg(long, value_name = "auto|off|SECONDS", value_parser = snapshot_policy)]
     snapshots: Option<SnapshotPolicy>,
-}
-
-/// Reads the value of `--snapshots`.
-pub fn policy(text: &str) -> Result<SnapshotPolicy, &'static str> {
-    match (text, text.parse()) {
-        ("auto", _) => Ok(SnapshotPolicy::Auto),
-        ("off", _) => Ok(SnapshotPolicy::Off),
-        (_, Ok(seconds @ 0.001..=1e6)) => {
-            Ok(SnapshotPolicy::Every(Duration::from_secs_f64(seconds)))
-        }
-        _ => Err("expected auto, off, or a number of seconds from 0.001 to 1000000"),
-    }
 }
 
 pub fn execute(options: Options, globals: &Globals) -> anyhow::Result<ExitCode> {

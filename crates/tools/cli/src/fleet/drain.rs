@@ -6,16 +6,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use causeway_fleet::{Directory, Fleets, NodeList, Stopped, stop};
 use causeway_membership::{DomainView, Job, Life, Outcome};
 use causeway_membership_driver::Client;
+use causeway_resize::{PENDING, REFUSED, Report, UNSTOPPED};
 use causeway_wire::JobId;
 use causeway_wire::inquiry::NodeQuestion;
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
-
-use super::names::Directory;
-use super::{Fleets, Stopped, stop};
-use crate::resize::{self, NodeList, PENDING, REFUSED, Report, UNSTOPPED};
 
 /// How long a job that is ending may keep a node, which is as long as `cancel` waits.
 const ENDING_WAIT: Duration = Duration::from_secs(20);
@@ -139,8 +137,10 @@ async fn drain_job(
             println!("job {name}:");
         }
         let mut report = Report::new(json, began);
-        let options = resize::Options::for_drain(&name, arguments.deadline, arguments.dry_run);
-        let outcome = resize::drain(client, job, &held, &options, began, &mut report).await?;
+        let options =
+            causeway_resize::Options::for_drain(&name, arguments.deadline, arguments.dry_run);
+        let outcome =
+            causeway_resize::drain(client, job, &held, &options, began, &mut report).await?;
         let is_planned = outcome.is_none();
         if matches!(outcome, Some(Outcome::JobEnded(_)))
             || client.job_by_id(id).await?.life() != Life::Running
@@ -203,7 +203,7 @@ pub async fn undrain(
     let forget = async {
         for node in own.ids() {
             let answer: Result<(), String> =
-                resize::ask_agent(client.mesh(), node, NodeQuestion::Undrain).await?;
+                causeway_resize::ask_agent(client.mesh(), node, NodeQuestion::Undrain).await?;
             answer.map_err(anyhow::Error::msg)?;
         }
         while !is_open().await? {

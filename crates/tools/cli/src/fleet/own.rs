@@ -6,11 +6,10 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use causeway_membership_driver::drain::{Visit, agents};
+use causeway_resize::PENDING;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout};
-
-use crate::resize::PENDING;
 
 /// The longest notice that a cloud gives of an eviction.
 const DEADLINE: Duration = Duration::from_secs(120);

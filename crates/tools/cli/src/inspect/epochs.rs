@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use causeway_membership::{Account, History};
 use causeway_mesh::Cluster;
+use causeway_resize::rank_lists::{in_worlds, ranks};
 use causeway_wire::{Change, Digest, DomainId, Epoch, RankMap, WorldId};
 use serde::{Serialize, Serializer};
 use serde_json::{Value, json};
 
 use super::report::{brief, timestamp};
-use super::table::{runs, table};
+use super::table::table;
 
 /// Written one epoch at a time, since all of them together can be large.
 pub struct Json<'a>(pub &'a History, pub Option<&'a Account>, pub &'a Cluster);
@@ -81,26 +82,6 @@ fn epochs(history: &History) -> impl Iterator<Item = (RankMap, (&'static str, us
             Some(Change::Failure(members)) => ("failure", members.len()),
         };
         (map, change)
-    })
-}
-
-/// Such as `0-3,8 w1/0-1`, for ranks of the first world and of a spawned one.
-pub fn in_worlds(ranks: impl IntoIterator<Item = (WorldId, u32)>) -> String {
-    let mut worlds: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    ranks.into_iter().for_each(|(world, rank)| worlds.entry(world).or_default().push(rank));
-    let words = worlds.into_iter().map(|(world, ranks)| match world {
-        WorldId(0) => runs(&ranks),
-        _ => format!("{world}/{}", runs(&ranks)),
-    });
-    Vec::from_iter(words).join(" ")
-}
-
-/// Each seat's rank in its own world.
-pub fn ranks(map: &RankMap) -> impl Iterator<Item = u32> {
-    let mut sizes: BTreeMap<WorldId, u32> = BTreeMap::new();
-    map.seats().iter().map(move |seat| {
-        let size = sizes.entry(seat.world).or_default();
-        std::mem::replace(size, *size + 1)
     })
 }
 

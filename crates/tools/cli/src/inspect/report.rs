@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
+use causeway_fleet::Fleets;
 use causeway_membership::{Account, AccountPhase, Job, PhaseKind, WallTime};
 use causeway_mesh::Cluster;
 use indicatif::DecimalBytes;
 use serde::Serialize;
 
 use super::table::{plain, table};
-use crate::fleet::Fleets;
 
 #[derive(Serialize)]
 pub struct Report {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use causeway_fleet::NodeList;
 use causeway_membership::{
     DomainView, EndedJob, Footprint, Job, JobView, Life, Overview, Phase, Verdict,
 };
@@ -12,7 +13,6 @@ use causeway_wire::{DomainId, HostId};
 use serde::Serialize;
 
 use super::waits::{self, RankWait};
-use crate::resize::NodeList;
 
 /// Over three times the longest round trip that Causeway is made for.
 const LINKS_WAIT: Duration = Duration::from_millis(600);

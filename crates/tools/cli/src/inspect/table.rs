@@ -21,15 +21,6 @@ pub fn plain(text: &str) -> String {
     text.chars().map(|letter| if letter.is_control() { ' ' } else { letter }).collect()
 }
 
-/// Ascending numbers as runs: `0-3,7`.
-pub fn runs(numbers: &[u32]) -> String {
-    let runs = numbers.chunk_by(|&first, &second| first + 1 == second).map(|run| match run {
-        [first, .., last] => format!("{first}-{last}"),
-        _ => run[0].to_string(),
-    });
-    runs.collect::<Vec<_>>().join(",")
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -38,6 +29,5 @@ mod tests {
     fn cells_line_up_and_stay_text() {
         let rows = [vec!["long name".into(), "\x1b[2J".into()]];
         assert_eq!(table("A|B", rows), "A          B\nlong name   [2J\n");
-        assert_eq!(runs(&[0, 1, 2, 5, 7, 8]), "0-2,5,7-8");
     }
 }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use causeway_resize::rank_lists::in_worlds;
 use indicatif::{DecimalBytes, HumanBytes};
 
-use super::epochs::in_worlds;
 use super::status::{Domain, Host, JobStatus, Link, Snapshots, Status};
 use super::table::{plain, table};
 

@@ -5,14 +5,13 @@ use std::time::Duration;
 
 use causeway_membership::Job;
 use causeway_mesh::Mesh;
+use causeway_resize::inquire;
+use causeway_resize::rank_lists::ranks;
 use causeway_wire::local::{Question, Wait};
 use causeway_wire::{DomainId, WorldId, codec};
 use futures::future::join_all;
 use serde::Serialize;
 use tokio::time::timeout;
-
-use super::epochs::ranks;
-use crate::resize::inquire;
 
 /// An agent waits 3 s for its ranks.
 const ANSWER_WAIT: Duration = Duration::from_secs(4);

@@ -10,11 +10,11 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use causeway_fleet::Fleets;
 use causeway_mesh::Cluster;
 use serde::Serialize;
 
 use crate::Globals;
-use crate::fleet::Fleets;
 
 #[derive(clap::Args)]
 pub struct Arguments {

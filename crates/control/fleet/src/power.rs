@@ -6,20 +6,20 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use causeway_keeper::check_line_ends;
 use causeway_membership::{DomainView, Switch, Switched, Token};
 use causeway_membership_driver::Client;
+use causeway_process::check_line_ends;
 use futures::future::join_all;
 use serde::Serialize;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::NodeList;
 use super::file::Program;
 use super::names::Machine;
 use super::reach::Reach;
 use super::watchdog::Watched;
 use super::{Fleet, Fleets};
-use crate::resize::NodeList;
 
 const POLL_PERIOD: Duration = Duration::from_millis(500);
 

@@ -10,6 +10,7 @@ use causeway_agent::console::{
     REPLACED_SERVICE, TARGETS_SERVICE, TERMINAL_SERVICE, ToConsole,
 };
 use causeway_files::{LEASE_SERVICE, Marker, SESSION_SERVICE, Server, Share};
+use causeway_fleet::reach;
 use causeway_membership::Job;
 use causeway_membership_driver::Client;
 use causeway_mesh::{Mesh, Stream};
@@ -25,7 +26,6 @@ use super::pids::Pids;
 use super::scope::Served;
 use super::tenure::Tenure;
 use super::transcript::Entry;
-use crate::fleet::reach;
 
 /// How far the console's view of the job may lag a node's.
 const LOG_DELAY_MAX: Duration = Duration::from_secs(60);

@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use causeway_fleet::NodeList;
 use causeway_membership::{Job, Life, Outcome};
 use causeway_membership_driver::Client;
 use causeway_wire::{JobId, NodeId};
 use tokio::time::sleep;
 
 use super::plan::{Extent, evacuate};
-use super::{NodeList, Options, Report, Scene, refusal_as_outcome, submit, turn};
+use super::{Options, Report, Scene, refusal_as_outcome, submit, turn};
 
 /// A cloud evicts many machines together, and each hears of it within a second. So warnings are gathered
 /// until none has come for a little longer, but not for so long that a notice of 30 s runs out.

@@ -1,6 +1,7 @@
 //! `run --detach`: leaving a job to a console on one of home's nodes.
 
 use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::fs::{DirBuilder, File};
 use std::io::{self, IsTerminal};
 use std::os::unix::fs::DirBuilderExt;
@@ -39,6 +40,7 @@ const POLL_PERIOD: Duration = Duration::from_millis(50);
 /// Returns the exit status of `run`.
 pub async fn start(
     client: &Client,
+    arguments: Vec<OsString>,
     program: &Program,
     hosts: &[Host],
     allocation: &BTreeSet<NodeId>,
@@ -48,7 +50,6 @@ pub async fn start(
     let spool = Path::new(&program.directory).join(tenure::new_store_name());
     let made = DirBuilder::new().mode(0o700).create(&spool);
     made.with_context(|| format!("cannot make {}, for the job's output", spool.display()))?;
-    let arguments = super::as_mpiexec(std::env::args_os().collect());
     let duty = Duty {
         arguments,
         hosts: hosts.into(),
@@ -135,7 +136,7 @@ fn save_input(path: &Path) -> io::Result<()> {
 async fn until_ranks_answer(client: &Client, job: &Job) {
     let nodes: BTreeSet<_> = job.map().seats().iter().map(|seat| seat.node).collect();
     let answers = async |&node: &NodeId| {
-        let ask = || crate::resize::inquire(client.mesh(), job.id(), node, Question::Waits);
+        let ask = || causeway_resize::inquire(client.mesh(), job.id(), node, Question::Waits);
         while !ask().await.is_ok_and(|answers| !answers.is_empty()) {
             sleep(POLL_PERIOD).await;
         }

@@ -5,16 +5,15 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
+use causeway_fleet::{NodeList, Starts, Stopped};
 use causeway_membership::Outcome;
 use causeway_placement::Standing;
 use causeway_wire::{Change, NodeId, Seat};
 use serde::Serialize;
 
-use super::node_list::NodeList;
 use super::plan::Plan;
 use super::scene::Scene;
-use crate::fleet::{Starts, Stopped};
-use crate::inspect::epochs::{in_worlds, ranks};
+use crate::rank_lists::{in_worlds, ranks};
 
 pub const REFUSED: u8 = 3;
 pub const PENDING: u8 = 4;

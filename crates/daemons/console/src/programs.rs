@@ -58,7 +58,7 @@ pub fn find(part: &Part, number: u32) -> anyhow::Result<Program> {
     let found = found.with_context(|| {
         format!("cannot run {}: no executable file has that name", name.display())
     })?;
-    let checked = real_path(&found).and_then(|_| causeway_keeper::check_line_ends(&found));
+    let checked = real_path(&found).and_then(|_| causeway_process::check_line_ends(&found));
     checked.with_context(|| format!("cannot run {}", name.display()))?;
     // Nodes know home's directories by their real paths. The name stays, since a program may act on it.
     let path = found

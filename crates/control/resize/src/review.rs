@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::plan::{Moves, Plan};
 use super::ranks::Ranks;
-use super::{Options, Report, Scene, advice, refusal_as_outcome, refuse, submit, turn};
+use super::{Options, Report, Scene, refusal_as_outcome, refuse, submit, turn};
 
 /// `grow` sends a [`Review`], and gets `()`.
 pub const SERVICE: &str = "review";
@@ -184,7 +184,7 @@ async fn next_review(listener: &mut Listener) -> Review {
 async fn profiles(mesh: &Mesh, job: &Job) -> Option<Vec<Profile>> {
     let sample = || Speed::sample(job.map().seats());
     let nodes = Vec::from_iter(BTreeSet::from_iter(sample().map(|seat| seat.node)));
-    let mut profiles = advice::profiles(mesh, job, &nodes).await;
+    let mut profiles = super::profiles(mesh, job, &nodes).await;
     sample().map(|seat| profiles.remove(&seat.member)).collect()
 }
 

@@ -1,30 +1,22 @@
-//! `snapshot` and `shrink --abandon`, which need no plan and end as a resize does.
+//! `shrink --abandon`, which needs no plan and ends as a resize does.
 
 use std::collections::BTreeSet;
-use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
+use causeway_fleet::NodeList;
 use causeway_membership::{Job, Outcome};
 use causeway_membership_driver::Client;
 use causeway_placement::Share;
 use causeway_wire::{DomainId, Lane};
 
-use super::node_list::NodeList;
 use super::report::Report;
-use crate::Globals;
 
 /// `shrink --abandon` sends the console a snapshot's id, and gets what would stop a rollback to it, if anything.
 pub const OBSTACLE_SERVICE: &str = "obstacle";
 
 /// The console must read the whole journal. If it has not answered by then, the rollback will find out.
 const OBSTACLE_WAIT: Duration = Duration::from_secs(60);
-
-pub fn snapshot(job: &str, globals: &Globals) -> anyhow::Result<ExitCode> {
-    super::conclude(globals, false, async |client, _, _, _| {
-        Ok(Some(client.snapshot(client.job(job).await?.id()).await))
-    })
-}
 
 /// There is no outcome in a dry run.
 pub async fn abandon(

@@ -12,6 +12,7 @@ use causeway_membership::messages::{ConsoleRequest, ProtectionRequest};
 use causeway_membership::{Job, Outcome, RollbackStep, Snapshot, SnapshotStep};
 use causeway_membership_driver::Client;
 use causeway_mesh::Listener;
+use causeway_resize::OBSTACLE_SERVICE;
 use causeway_undo::{Journal, Places};
 use causeway_wire::{Change, Role, SnapshotId, Timeline};
 use tokio::sync::watch;
@@ -22,7 +23,6 @@ use super::book::Book;
 use super::input::Feeder;
 use super::tenure::Tenure;
 use super::transcript::Entry;
-use crate::resize::OBSTACLE_SERVICE;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 

@@ -1,34 +1,9 @@
-//! `causeway run`: starts a job, and stays as its console until it has ended or leaves it to a daemon.
-
-mod attach;
-mod attendant;
-mod book;
-mod console;
-mod daemon;
-mod detach;
-mod hosts;
-mod hydra;
-mod input;
-mod libraries;
-mod meter;
-mod options;
-mod output;
-mod patient;
-mod pids;
-mod programs;
-mod protection;
-mod scope;
-mod spool;
-mod supervise;
-mod tenure;
-mod transcript;
-mod waiting;
+//! Starts a job, and stays as its console until it has ended or leaves it to a daemon.
 
 use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::path::Path;
-use std::process::ExitCode;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context as _;
 use causeway_agent::console::Context;
@@ -39,102 +14,63 @@ use causeway_membership::{ConsoleSite, Job, Life, name_taken};
 use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
 use causeway_wire::{DomainId, JobSpec, NodeId, Program, RankSettings, Seat, SendMode};
-use clap::Parser;
-pub use hydra::as_mpiexec;
-pub use options::Sends;
 
-use crate::{Arguments, Globals};
-use console::Console;
-use daemon::{Daemon, Duty};
-use options::{Options, Part};
-use protection::Protector;
-use scope::Served;
-use supervise::Signals;
-use tenure::Tenure;
-use transcript::Entry;
-use waiting::Waiting;
+use crate::console::Console;
+use crate::daemon::{Daemon, Duty};
+use crate::options::{Options, Part};
+use crate::protection::Protector;
+use crate::scope::Served;
+use crate::supervise::Signals;
+use crate::tenure::Tenure;
+use crate::transcript::Entry;
+use crate::waiting::Waiting;
+use crate::{advice, attendant, detach, hosts, programs, supervise};
 
-#[derive(clap::Subcommand)]
-pub enum Command {
-    /// Start a job, print its output, and exit with its status (also as `mpiexec` and `mpirun`)
-    Run(Box<Options>),
-    /// Print a detached job's output from its start, and exit with its status
-    Attach {
-        /// The job's name or id
-        job: String,
-        /// Start each line of output with its rank's member number [default: as the job was started]
-        #[arg(long)]
-        label: bool,
-    },
-    #[command(hide = true)]
-    Console,
+/// A job that is ready to start, or a detached one whose console this process may become.
+pub struct Launch<'a> {
+    options: &'a Options,
+    parts: Vec<Part>,
+    programs: Vec<Program>,
+    limits: Limits,
+    duty: Option<Duty>,
 }
 
-pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> {
-    match command {
-        Command::Run(mut options) => {
-            if let Some(file) = &options.hostfile {
-                options.hosts = hosts::read(file)?;
-            }
-            start(&options, globals, None)
-        }
-        Command::Attach { job, label } => {
-            let cluster = Cluster::load(globals.cluster_file()?)?;
-            with_client(&cluster, async |client| attach::attach(client, &job, label).await)
-        }
-        Command::Console => {
-            rustix::process::setsid()?;
-            let duty = Duty::assume()?;
-            let Arguments { globals, command } = Arguments::try_parse_from(&duty.arguments)?;
-            let crate::Command::Run(Command::Run(mut options)) = command else {
-                anyhow::bail!("a console takes the command line of `run`");
-            };
-            options.hosts.clone_from(&duty.hosts);
-            start(&options, &globals, Some(duty))
-        }
+impl<'a> Launch<'a> {
+    /// With a duty, this is a detached job's console or a standby. Call it before this process changes its own limits.
+    pub fn prepare(
+        options: &'a Options,
+        parts: Vec<Part>,
+        duty: Option<Duty>,
+    ) -> anyhow::Result<Self> {
+        let limits = duty.as_ref().map_or_else(Limits::current, |duty| duty.limits.clone());
+        let to_find =
+            if duty.as_ref().is_some_and(|duty| duty.job.is_some()) { &[] } else { &parts[..] };
+        let programs = (0..).zip(to_find).map(|(number, part)| programs::find(part, number));
+        let programs = programs.collect::<anyhow::Result<Vec<_>>>()?;
+        Ok(Self { options, parts, programs, limits, duty })
     }
-}
 
-fn with_client(
-    cluster: &Cluster,
-    work: impl AsyncFnOnce(&Client) -> anyhow::Result<u8>,
-) -> anyhow::Result<ExitCode> {
-    // Every file that a remote rank has open is open in the console.
-    crate::raise_descriptor_limit()?;
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
-    let status = runtime.block_on(async {
-        let client = Client::connect(cluster).await?;
-        let status = work(&client).await;
-        client.mesh().close().await;
-        status
-    });
-    // Removes the markers, and does not wait for a write that nobody reads.
-    runtime.shutdown_timeout(Duration::from_millis(200));
-    status.map(ExitCode::from)
-}
-
-/// With a duty, this is a detached job's console or a standby.
-fn start(options: &Options, globals: &Globals, duty: Option<Duty>) -> anyhow::Result<ExitCode> {
-    let parts = options.parts().unwrap_or_else(|error| error.exit());
-    let cluster = Cluster::load(globals.cluster_file()?)?;
-    let limits = duty.as_ref().map_or_else(Limits::current, |duty| duty.limits.clone());
-    let to_find =
-        if duty.as_ref().is_some_and(|duty| duty.job.is_some()) { &[] } else { &parts[..] };
-    let programs = (0..).zip(to_find).map(|(number, part)| programs::find(part, number));
-    let programs = programs.collect::<anyhow::Result<Vec<_>>>()?;
-    with_client(&cluster, async |client| {
+    /// Returns the exit status. A detached job's consoles are given `arguments`, the command line of `run`.
+    pub async fn start(
+        self,
+        client: &Client,
+        cluster: &Cluster,
+        arguments: Vec<OsString>,
+        json: bool,
+    ) -> anyhow::Result<u8> {
+        let Self { options, parts, programs, limits, duty } = self;
         let tenure = match duty {
             None if options.detach => {
                 let waiting = &mut Waiting::begin(options.wait);
-                let (_, allocation) = place(client, &cluster, options, &parts, waiting).await?;
+                let (_, allocation) = place(client, cluster, options, &parts, waiting).await?;
                 return detach::start(
                     client,
+                    arguments,
                     &programs[0],
                     &options.hosts,
                     &allocation,
                     limits,
-                    globals.json,
+                    json,
                 )
                 .await;
             }
@@ -146,12 +82,12 @@ fn start(options: &Options, globals: &Globals, duty: Option<Duty>) -> anyhow::Re
         };
         let programs =
             tenure.inherited.as_ref().map_or(programs, |job| job.spec().programs.clone());
-        let status = run(client, &cluster, options, &parts, programs, limits, &tenure).await;
+        let status = run(client, cluster, options, &parts, programs, limits, &tenure).await;
         match &tenure.daemon {
             Some(daemon) => daemon.leave(&tenure.book, status),
             None => status,
         }
-    })
+    }
 }
 
 /// Is the job's console until the job has ended, and returns its exit status.
@@ -246,11 +182,7 @@ async fn run(
         Some(job) => job.clone(),
     };
     let attendant = attendant::Attendant::start(client, &job, console.parted.clone())?;
-    tokio::spawn(crate::resize::advice::watch(
-        client.mesh().clone(),
-        client.watch(job.clone()),
-        files,
-    ));
+    tokio::spawn(advice::watch(client.mesh().clone(), client.watch(job.clone()), files));
     console.follow(&job);
     protector.inherit(client, &job).await;
     tenure.take_office(client, &job).await?;
@@ -288,7 +220,7 @@ async fn place(
             Some(name) => is_running(client, name).await.then(|| name_taken(name)),
             None => None,
         };
-        let pool = crate::resize::pool(&client.domains(&wanted).await?, None);
+        let pool = causeway_fleet::pool(&client.domains(&wanted).await?, None);
         let seats = match hosts.is_empty() && options.ppn.is_none() {
             true => pool.first_seats(&options.on, &sizes).map_err(Into::into),
             false => hosts::deal(&pool, hosts, options.ppn, &sizes),

@@ -8,13 +8,12 @@ use causeway_membership::{Job, Life, Measure};
 use causeway_membership_driver::Client;
 use causeway_mesh::{Payer, RelayReport};
 use causeway_placement::Speed;
+use causeway_resize::{LINKS_WAIT, inquire};
 use causeway_wire::local::Question;
 use causeway_wire::{DomainId, Epoch, HostId, MemberId, codec};
 use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::time::timeout;
-
-use crate::resize::{LINKS_WAIT, inquire};
 
 /// The pause between readings doubles from the first to the longest, so that a short epoch is
 /// measured and a long one costs the log little.

@@ -4,15 +4,15 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use causeway_fleet::reach::Reach;
+use causeway_fleet::{Fleet, Fleets, NodeList, pool};
 use causeway_membership::{DomainView, Job};
 use causeway_membership_driver::Client;
 use causeway_placement::{Node, Place, Pool, Share, Standing};
 use futures::future::try_join_all;
 
 use super::plan::Plan;
-use super::{Grow, NodeList, Report, Scene, pool};
-use crate::fleet::reach::Reach;
-use crate::fleet::{Fleet, Fleets};
+use super::{Grow, Report, Scene};
 
 const POLL_PERIOD: Duration = Duration::from_millis(500);
 

@@ -64,7 +64,7 @@ pub struct Options {
     #[arg(long, value_name = "NAME=VALUE", value_parser = variable())]
     pub genv: Vec<(OsString, OsString)>,
     /// When to copy the job, so that it outlives its nodes: from its first rank outside home, never, or at this period
-    #[arg(long, value_name = "auto|off|SECONDS", default_value = "auto", value_parser = crate::set::policy)]
+    #[arg(long, value_name = "auto|off|SECONDS", default_value = "auto", value_parser = snapshot_policy)]
     pub snapshots: SnapshotPolicy,
     /// Print the job's name and exit once it runs; `attach` shows its output
     #[arg(long)]
@@ -142,6 +142,18 @@ impl Options {
             ));
         }
         std::iter::once(Ok(first)).chain(pieces.map(Part::try_parse_from)).collect()
+    }
+}
+
+/// Reads the value of `--snapshots`.
+pub fn snapshot_policy(text: &str) -> Result<SnapshotPolicy, &'static str> {
+    match (text, text.parse()) {
+        ("auto", _) => Ok(SnapshotPolicy::Auto),
+        ("off", _) => Ok(SnapshotPolicy::Off),
+        (_, Ok(seconds @ 0.001..=1e6)) => {
+            Ok(SnapshotPolicy::Every(Duration::from_secs_f64(seconds)))
+        }
+        _ => Err("expected auto, off, or a number of seconds from 0.001 to 1000000"),
     }
 }
 

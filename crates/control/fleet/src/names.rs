@@ -8,7 +8,7 @@ use causeway_placement::{Node, PlacementError, Pool};
 use causeway_wire::NodeId;
 
 use super::{Fleet, Fleets};
-use crate::resize::{NodeList, pool_of_names};
+use crate::{NodeList, pool_of_names};
 
 /// Every node that is live, silent, drained or in the cluster file.
 pub struct Directory {

@@ -1,5 +1,5 @@
 //! Printing that cannot end the work. The standard macros panic when a pipe is closed or a disk is
-//! full, so these take their names in this crate.
+//! full, so these take their names in a crate that imports them with `#[macro_use]`.
 
 use std::fmt::Arguments;
 use std::io::{self, ErrorKind, Write};
@@ -7,22 +7,26 @@ use std::sync::OnceLock;
 
 static FIRST_FAILURE: OnceLock<io::Error> = OnceLock::new();
 
+#[macro_export]
 macro_rules! print {
     ($($words:tt)*) => { $crate::print::to_output(format_args!($($words)*)) };
 }
 
+#[macro_export]
 macro_rules! println {
-    () => { print!("\n") };
-    ($($words:tt)*) => { print!("{}\n", format_args!($($words)*)) };
+    () => { $crate::print!("\n") };
+    ($($words:tt)*) => { $crate::print!("{}\n", format_args!($($words)*)) };
 }
 
+#[macro_export]
 macro_rules! eprint {
     ($($words:tt)*) => { $crate::print::to_errors(format_args!($($words)*)) };
 }
 
+#[macro_export]
 macro_rules! eprintln {
-    () => { eprint!("\n") };
-    ($($words:tt)*) => { eprint!("{}\n", format_args!($($words)*)) };
+    () => { $crate::eprint!("\n") };
+    ($($words:tt)*) => { $crate::eprint!("{}\n", format_args!($($words)*)) };
 }
 
 pub fn to_output(words: Arguments) {

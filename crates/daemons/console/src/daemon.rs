@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use causeway_agent::consoles::{self, Invocation, Outcome};
+use causeway_fleet::reach::identity;
 use causeway_keeper::Limits;
 use causeway_membership::messages::ConsoleRequest;
 use causeway_membership::timing::CONSOLE_SUSPECT;
@@ -36,7 +37,6 @@ use super::scope::Served;
 use super::spool::{self, Reader, Writer};
 use super::tenure::Tenure;
 use super::transcript::{Entry, Transcript};
-use crate::fleet::reach::identity;
 
 /// With the console itself they outlast the loss of any two nodes, as a snapshot does.
 const STANDBYS: usize = 2;

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use causeway_membership::Job;
 use causeway_membership_driver::Client;
+use causeway_resize::{heed_warnings, reunite_on_request, review};
 use tokio::sync::{Notify, oneshot};
 
 use super::meter;
-use crate::resize::{heed_warnings, reunite_on_request, review};
 
 /// Time for the last reading of the links, even with a relay dead, and for logging it.
 const LAST_READING_WAIT: Duration = Duration::from_secs(1);

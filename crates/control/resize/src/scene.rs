@@ -15,7 +15,7 @@ use causeway_placement::{
 };
 use causeway_wire::inquiry::{self, Answers, Inquiry, NodeQuestion};
 use causeway_wire::local::Question;
-use causeway_wire::{DomainId, JobId, Lane, NodeId, SendMode, codec};
+use causeway_wire::{DomainId, JobId, Lane, MemberId, NodeId, SendMode, codec};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all, try_join_all};
 use serde::de::DeserializeOwned;
@@ -106,7 +106,7 @@ impl<'a> Scene<'a> {
         let processors = nodes
             .filter_map(|node| Some((node.id, codec::decode(&node.cpu_features).ok()?)))
             .collect();
-        let pool = super::pool(&domains, Some(&job));
+        let pool = causeway_fleet::pool(&domains, Some(&job));
         let scene = Self { client, mesh, options, job, domains, pool, links, processors };
         let is_cut_off =
             |domain: &&DomainView| wanted.contains(&domain.id) && !domain.is_reachable();
@@ -119,8 +119,10 @@ impl<'a> Scene<'a> {
     /// The node of this name, if it does not answer and no live node or domain has the name.
     pub fn silent_node(&self, name: &str) -> Option<NodeId> {
         self.pool.place(name).err()?;
-        let silent =
-            super::pool_of_names(&self.domains, self.domains.iter().flat_map(|at| &at.silent));
+        let silent = causeway_fleet::pool_of_names(
+            &self.domains,
+            self.domains.iter().flat_map(|at| &at.silent),
+        );
         silent.node_named(name).ok().map(|node| node.id)
     }
 
@@ -299,4 +301,14 @@ impl<'a> Scene<'a> {
             }
         }
     }
+}
+
+/// The counters of the ranks on those nodes that answer in time.
+pub async fn profiles(mesh: &Mesh, job: &Job, nodes: &[NodeId]) -> BTreeMap<MemberId, Profile> {
+    const PROFILE_WAIT: Duration = Duration::from_secs(5);
+    let asked = nodes.iter().map(|&node| {
+        tokio::time::timeout(PROFILE_WAIT, inquire(mesh, job.id(), node, Question::Profile))
+    });
+    let answers = join_all(asked).await.into_iter().flatten().flatten().flatten();
+    answers.filter_map(|(member, answer)| Some((member, codec::decode(&answer).ok()?))).collect()
 }

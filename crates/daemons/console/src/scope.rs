@@ -4,13 +4,13 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use causeway_files::Scope;
+use causeway_fleet::{Fleets, reach};
 use causeway_mesh::Cluster;
 use causeway_wire::{DomainId, Program, Seat};
 use serde::{Deserialize, Serialize};
 
 use super::options::Options;
 use super::programs::directory;
-use crate::fleet::{Fleets, reach};
 
 /// Its paths are canonical. The secrets are also there as the user named them, since the links on that way are guarded too.
 #[derive(Clone, Serialize, Deserialize)]

@@ -1,7 +1,6 @@
 //! Tells the user of `run`, once each, if the job spends its time waiting for sends to be confirmed,
 //! or for its files.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,20 +8,15 @@ use causeway_files::Server;
 use causeway_membership::Job;
 use causeway_mesh::Mesh;
 use causeway_placement::{Observation, Profile};
-use causeway_wire::local::Question;
-use causeway_wire::{DomainId, MemberId, NodeId, Rank, SendMode, codec};
-use futures::future::join_all;
+use causeway_resize::{LINKS_WAIT, profiles};
+use causeway_wire::{DomainId, MemberId, NodeId, Rank, SendMode};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
-
-use super::inquire;
-use super::progress::LINKS_WAIT;
+use tokio::time::sleep;
 
 /// The pause before each look doubles from the first to the longest.
 const PAUSE_FIRST: Duration = Duration::from_secs(5);
 const PAUSE_MAX: Duration = Duration::from_secs(600);
 const WATCH: Duration = Duration::from_secs(2);
-const INQUIRY_WAIT: Duration = Duration::from_secs(5);
 
 /// Only so many nodes are asked, whatever the size of the job.
 const NODES_MAX: usize = 16;
@@ -108,16 +102,4 @@ async fn look(mesh: &Mesh, job: &Job, files: &Server) -> Vec<Waits> {
         })
     };
     after.into_iter().filter_map(waits).collect()
-}
-
-pub(super) async fn profiles(
-    mesh: &Mesh,
-    job: &Job,
-    nodes: &[NodeId],
-) -> BTreeMap<MemberId, Profile> {
-    let asked = nodes
-        .iter()
-        .map(|&node| timeout(INQUIRY_WAIT, inquire(mesh, job.id(), node, Question::Profile)));
-    let answers = join_all(asked).await.into_iter().flatten().flatten().flatten();
-    answers.filter_map(|(member, answer)| Some((member, codec::decode(&answer).ok()?))).collect()
 }

@@ -1,0 +1,22 @@
+//! The cluster's machines: their names, who may use them, and the operator's commands that start and stop them.
+
+// The standard macros panic when a pipe is closed or a disk is full.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
+#[macro_use]
+extern crate causeway_process;
+
+mod file;
+mod hostlist;
+mod names;
+mod node_list;
+mod pool;
+mod power;
+pub mod reach;
+pub mod watchdog;
+
+pub use file::{Fleet, Fleets};
+pub use names::Directory;
+pub use node_list::NodeList;
+pub use pool::{pool, pool_of_names};
+pub use power::{Starts, Stopped, stop};

@@ -1,0 +1,36 @@
+//! The resize engine. For a command or a console, it looks at a job, makes a plan, asks for one epoch and reports the outcome.
+
+// The standard macros panic when a pipe is closed or a disk is full.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
+#[macro_use]
+extern crate causeway_process;
+
+mod drain;
+mod perform;
+mod plan;
+mod progress;
+pub mod rank_lists;
+mod ranks;
+mod recovery;
+mod refusal;
+mod report;
+mod request;
+mod reunion;
+pub mod review;
+mod scene;
+mod start;
+mod turn;
+
+pub use drain::{drain, heed_warnings};
+pub use perform::perform;
+use perform::submit;
+pub use progress::LINKS_WAIT;
+pub use recovery::OBSTACLE_SERVICE;
+pub use refusal::refusal_as_outcome;
+use refusal::{Refusal, refuse};
+pub use report::{PENDING, REFUSED, Report, UNSTOPPED};
+pub use request::{Command, Grow, Options, seconds};
+pub use reunion::reunite_on_request;
+use scene::Scene;
+pub use scene::{ask_agent, inquire, profiles};

@@ -1,0 +1,133 @@
+//! From a request to its outcome: a look at the job, a plan, and one epoch.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::Context;
+use causeway_fleet::Fleets;
+use causeway_history::ResizeOutcome;
+use causeway_membership::{Job, Outcome, Resize};
+use causeway_membership_driver::Client;
+use causeway_wire::WorldId;
+
+use crate::plan::Plan;
+use crate::review::Review;
+use crate::{Command, Grow, Report, Scene, progress, recovery, refuse, start, turn};
+
+/// There is no outcome in a dry run.
+pub async fn perform(
+    command: &Command,
+    client: &Client,
+    fleets: &Fleets,
+    began: Instant,
+    report: &mut Report,
+) -> anyhow::Result<Option<Outcome>> {
+    let options = command.options();
+    let mut first = client.job(&options.job).await?;
+    anyhow::ensure!(!first.is_closed(), "job {:?} has ended", options.job);
+    if let Command::Shrink { nodes, abandon: true, .. } = command {
+        return recovery::abandon(client, &first, nodes, options.dry_run, report).await;
+    }
+    let (mut command, mut turn_began, grown) = (command, began, std::cell::OnceCell::new());
+    if let Command::Grow(grow) = command {
+        let Some(nodes) = start::gather(client, fleets, &first, grow, report).await? else {
+            return Ok(None);
+        };
+        command = grown.get_or_init(|| Command::Grow(Grow { nodes, ..grow.clone() }));
+        if grow.wait.is_some() || fleets.can_start() {
+            first = client.job_by_id(first.id()).await?;
+            turn_began = if options.deadline.is_some() { began } else { Instant::now() };
+        }
+    }
+    let members = |job: &Job| Vec::from_iter(job.map().world(WorldId(0)).map(|seat| seat.member));
+    let attempt = async |job: Arc<Job>| {
+        if command.names_ranks() && members(&job) != members(&first) {
+            return refuse("ranks joined or left meanwhile, so their numbers changed; try again");
+        }
+        let scene = Scene::look(client, job, options, &command.targets()).await?;
+        let mut attempt =
+            async |scene: &Scene<'_>| carry_out(command, scene, client, began, report).await;
+        match command {
+            Command::Grow(_) | Command::Shrink { .. } => {
+                turn::around_faulty_targets(scene, attempt).await
+            }
+            _ => attempt(&scene).await,
+        }
+    };
+    turn::in_turn(client, first.clone(), options, turn_began, attempt).await
+}
+
+async fn carry_out(
+    command: &Command,
+    scene: &Scene<'_>,
+    client: &Client,
+    began: Instant,
+    report: &mut Report,
+) -> anyhow::Result<Option<Outcome>> {
+    let plan = Plan::make(command, scene).await?;
+    let may_go_back = matches!(command, Command::Grow(Grow { stay: false, .. }));
+    let way_back = if may_go_back { plan.way_back(scene.job.map()) } else { Vec::new() };
+    let expectation = plan.expectation;
+    let outcome = submit(plan, scene, client, began, report).await?;
+    if let (Some(Outcome::Done { epoch, stall }), Some(mut expectation)) = (&outcome, expectation) {
+        expectation.stall = stall.unwrap_or(expectation.stall);
+        Review { epoch: *epoch, expectation, way_back }.hand_over(client.mesh(), &scene.job).await;
+    }
+    Ok(outcome)
+}
+
+pub async fn submit(
+    plan: Plan,
+    scene: &Scene<'_>,
+    client: &Client,
+    began: Instant,
+    report: &mut Report,
+) -> anyhow::Result<Option<Outcome>> {
+    let (options, mesh) = (scene.options, client.mesh());
+    report.plan(&plan, scene);
+    let deadline = plan.time_allowed(options.deadline, began.elapsed(), scene)?;
+    if options.dry_run {
+        return Ok(None);
+    }
+
+    let map = scene.job.map();
+    let history = scene.job.spec().settings.history.as_ref().map(|directory| {
+        causeway_history::command::Resize::asked(directory, map, &plan.map)
+            .with_context(|| format!("cannot add to the job's history in {}", directory.display()))
+    });
+    let history = history.transpose()?;
+    let Plan { change, offer, release, .. } = plan;
+    let request = Resize { base: map.epoch(), change, offer, release, deadline };
+    let outcome = tokio::select! {
+        outcome = client.resize(scene.job.id(), request) => outcome,
+        never = async { progress::show(mesh, &scene.links().await, plan.transfer.wide_area_bytes).await } => match never {},
+    };
+    report.ended();
+    if let Some(history) = history
+        && let Err(error) = record(history, &outcome, &scene.job, client).await
+    {
+        eprintln!("causeway: the outcome is missing from the job's history: {error}");
+    }
+    report.wide_area_bytes = progress::bytes_since(mesh, &scene.links().await).await;
+    Ok(Some(outcome))
+}
+
+/// Adds the outcome of a request that was planned from `base` to the job's history.
+async fn record(
+    mut history: causeway_history::command::Resize,
+    outcome: &Outcome,
+    base: &Job,
+    client: &Client,
+) -> anyhow::Result<()> {
+    if let Outcome::Done { epoch, .. } = *outcome
+        && epoch > base.epoch().next()
+    {
+        let made = client.job_by_id(base.id()).await?.map_in(epoch);
+        history.omit_ended_worlds(&made.context("the registrars have forgotten its epoch")?)?;
+    }
+    Ok(history.ended(match *outcome {
+        Outcome::Done { epoch, .. } => ResizeOutcome::Done(epoch),
+        Outcome::Refused(_) => ResizeOutcome::Refused,
+        Outcome::Pending { .. } | Outcome::JobEnded(_) => ResizeOutcome::Pending,
+    })?)
+}

@@ -1,0 +1,6 @@
+//! What the command's processes have in common: how they print, and how they check a script before they start it.
+
+pub mod print;
+mod script;
+
+pub use script::check_line_ends;

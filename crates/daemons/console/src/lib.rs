@@ -1,0 +1,40 @@
+//! A job's console. It starts the job, and holds its streams, environment and files until the end.
+//!
+//! It runs in `causeway run`, or for a detached job as a daemon on a home node, with standbys on others.
+
+// The standard macros panic when a pipe is closed or a disk is full.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
+#[macro_use]
+extern crate causeway_process;
+
+mod advice;
+mod attach;
+mod attendant;
+mod book;
+mod console;
+mod daemon;
+mod detach;
+mod hosts;
+mod input;
+mod libraries;
+mod meter;
+mod options;
+mod output;
+mod patient;
+mod pids;
+mod programs;
+mod protection;
+mod scope;
+mod spool;
+mod start;
+mod supervise;
+mod tenure;
+mod transcript;
+mod waiting;
+
+pub use attach::attach;
+pub use daemon::Duty;
+pub use hosts::read as read_host_file;
+pub use options::{Options, Sends, snapshot_policy};
+pub use start::Launch;
