@@ -25,7 +25,7 @@ impl Agent {
 
     /// Has every job reviewed, because a fact of the node has changed.
     pub fn touch(&self) {
-        self.jobs.borrow().values().for_each(|job| job.touch());
+        self.jobs.borrow().values().for_each(|job| job.scope.touch());
     }
 
     pub fn has_jobs(&self) -> bool {
@@ -64,19 +64,18 @@ impl Agent {
             .for_each(|(_, job)| job.disown());
         self.node.retain_images(|id| jobs.contains_key(&id));
         for (&id, replica) in jobs {
-            let older = self.find(id).filter(|job| job.is_superseded_by(replica));
+            let older = self.find(id).filter(|job| job.recovery.is_superseded_by(replica));
             older.iter().for_each(|_| drop(self.jobs.borrow_mut().remove(&id)));
             let job = self.job(id);
-            older.into_iter().for_each(|older| job.succeed(older));
-            job.replica.send_replace(Some(replica.clone()));
-            job.touch();
+            older.into_iter().for_each(|older| job.replace(&older));
+            job.scope.set_replica(replica.clone());
         }
     }
 
     /// Tells each rank whose allotment has changed. A rank that is stopped keeps its share until it ends.
     pub fn deal_cores(&self) {
         let jobs = self.jobs.borrow();
-        let mut tables: Vec<_> = jobs.values().map(|job| job.processes.borrow_mut()).collect();
+        let mut tables: Vec<_> = jobs.values().map(|job| job.processes.table_mut()).collect();
         let processes = tables.iter_mut().flat_map(|table| table.values_mut());
         let (demands, links): (Vec<_>, Vec<_>) = processes
             .filter(|process| !process.has_ended())

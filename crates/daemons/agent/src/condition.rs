@@ -30,7 +30,7 @@ pub async fn read(agent: &Agent, asker: JobId) -> NodeReading {
     let measure = async || {
         tokio::task::spawn_blocking(|| (model(), runs_per_second())).await.unwrap_or_default()
     };
-    let others = agent.all_jobs().into_iter().map(|job| job.id).filter(|&job| job != asker);
+    let others = agent.all_jobs().into_iter().map(|job| job.scope.id).filter(|&job| job != asker);
     let loads = join_all(others.map(|job| timeout(WATCH_MAX, busy_threads(agent, job))));
     let (loads, (model, rate)) = tokio::join!(loads, PROCESSOR.get_or_init(measure));
     let foreign_threads = loads.into_iter().flatten().sum();

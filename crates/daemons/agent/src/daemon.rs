@@ -26,8 +26,8 @@ pub async fn run(
     node.recover_images().await;
     for (job, kept) in node.state.keepers()? {
         match kept {
-            Kept::Rank(copy) => agent.job(job).recover(copy),
-            Kept::Mount => agent.job(job).recover_mount()?,
+            Kept::Rank(copy) => agent.job(job).keepers.recover(copy),
+            Kept::Mount => agent.job(job).adopt_old_mount()?,
         }
     }
     let data_path = tokio::spawn(node.switch.clone().pump(node.mesh.clone()));

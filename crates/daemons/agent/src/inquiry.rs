@@ -39,13 +39,13 @@ pub async fn serve_node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> 
 pub async fn ask(agent: &Agent, Inquiry { job, question }: Inquiry) -> Answers {
     let mut asked = Vec::new();
     if let Some(job) = agent.find(job) {
-        job.touch();
+        job.scope.touch();
         if question == Question::Survey {
-            job.doubt_input();
+            job.mount.doubt_input();
         }
-        let replica = job.replica.borrow().clone();
+        let replica = job.scope.known_replica();
         let resize = replica.as_ref().and_then(|replica| Some(replica.attempt()?.id));
-        for (copy, process) in job.processes.borrow_mut().iter_mut() {
+        for (copy, process) in job.processes.table_mut().iter_mut() {
             // One that stands still for a snapshot answers in a moment, and a mover may never.
             let is_moving =
                 process.tag().stopped_for.is_some_and(|attempt| Some(attempt) == resize);
@@ -69,7 +69,7 @@ pub async fn ask(agent: &Agent, Inquiry { job, question }: Inquiry) -> Answers {
     let mut answers: Answers =
         join_all(asked.into_iter().map(wait)).await.into_iter().flatten().collect();
     if let Some(job) = agent.find(job).filter(|_| question == Question::Survey) {
-        job.add_ties(&mut answers);
+        job.processes.add_ties(&mut answers);
     }
     answers
 }

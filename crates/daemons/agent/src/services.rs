@@ -23,10 +23,10 @@ pub async fn rank(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> {
     let mut reader = MessageReader::new(reader);
     match reader.expect().await? {
         ToAgent::Hello { ticket, state } if let Some(job) = agent.find(ticket.job) => {
-            job.serve_rank((ticket, state), reader, writer).await
+            job.ranks.serve((ticket, state), reader, writer).await
         }
         ToAgent::FenceWanted(job) if let Some(job) = agent.find(job) => {
-            Ok(job.lend_fence(writer).await?)
+            Ok(job.ranks.lend_fence(writer).await?)
         }
         ToAgent::Hello { .. } | ToAgent::FenceWanted(_) => {
             Ok(writer.write_all(&codec::frame(&ToRank::Orphaned)).await?)
@@ -45,7 +45,7 @@ pub async fn mount(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> {
     | MountRequest::Recall(id, _)
     | MountRequest::Ready(id)) = request;
     if let Some(job) = agent.find(id) {
-        job.clone().spawn(async move { job.serve_mount(request, stream, &early).await });
+        job.scope.clone().spawn(async move { job.mount.serve(request, stream, &early).await });
     }
     Ok(())
 }
@@ -57,7 +57,7 @@ pub async fn key(agent: Rc<Agent>, mut stream: Stream) -> anyhow::Result<()> {
         stream.read_exact(&mut context).await?;
         let scope: KeyScope = codec::decode(&context)?;
         let job = agent.find(scope.job).context("a key is wanted for a job that is not here")?;
-        job.accept_key(stream, scope, &context).await
+        job.ranks.accept_key(stream, scope, &context).await
     };
     timeout(HANDSHAKE_TIME_MAX, accept).await.context("a handshake for a key took too long")?
 }
@@ -66,7 +66,7 @@ pub async fn key(agent: Rc<Agent>, mut stream: Stream) -> anyhow::Result<()> {
 pub async fn turn(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
     let (mut asks, _answers) = stream.messages::<(JobId, AttemptId), ()>();
     if let Some((job, attempt)) = asks.receive().await?
-        && let Some(end) = agent.find(job).and_then(|job| job.end_of_turn(attempt))
+        && let Some(end) = agent.find(job).and_then(|job| job.moves.end_of_turn(attempt))
     {
         end.await;
     }

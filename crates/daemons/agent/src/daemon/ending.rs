@@ -52,7 +52,7 @@ fn is_needed(agent: &Agent, signalled: Instant) -> bool {
     let is_in_cloud = agent.node.follower.node().domain() != DomainId::HOME;
     let may_be_shutdown = signalled.elapsed() > LOGGING_TIME_MAX && is_in_cloud;
     agent.node.keeper_signalled.get() > Some(signalled)
-        && agent.all_jobs().iter().any(|job| !(may_be_shutdown && job.awaits_shutdown()))
+        && agent.all_jobs().iter().any(|job| !(may_be_shutdown && job.processes.awaits_shutdown()))
 }
 
 #[allow(unsafe_code)]

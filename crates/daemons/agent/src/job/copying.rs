@@ -1,7 +1,5 @@
 //! What moves and snapshots share: stopping a rank for its image, and starting a copy from one.
 
-mod ties;
-
 use std::collections::HashMap;
 use std::ffi::OsString;
 use std::io;
@@ -18,18 +16,27 @@ use causeway_wire::local::{Question, ToRank};
 use causeway_wire::{AttemptId, DomainId, MemberId, NodeId, codec};
 use serde::{Deserialize, Serialize};
 
-pub use self::ties::tie;
-use crate::job::LocalJob;
-use crate::job::process::{Process, Tag};
-use crate::job::surroundings::Surroundings;
+use crate::job::keepers::Keepers;
+use crate::job::launch::Launcher;
+use crate::job::mount::Mount;
+use crate::job::processes::{Process, Processes, Tag};
+use crate::job::scope::Scope;
+use crate::job::setup::{Setup, Surroundings};
+use crate::job::temporary::Temporary;
+use crate::job::terminal::Terminal;
+use crate::job::turns::Turn;
 
 /// A running rank, as the source of an image.
 pub struct Original<'a> {
-    pub job: &'a Rc<LocalJob>,
+    pub copier: &'a Copier,
     pub copy: CopyId,
     pub attempt: AttemptId,
     /// For a move: its target, and all of the attempt's moves.
     pub departure: Option<(NodeId, &'a [(MemberId, NodeId)])>,
+    /// How many of this node's ranks are copied with it, to the same place.
+    pub company: usize,
+    /// For a move: this node's turn to send.
+    pub turn: Option<&'a Turn>,
 }
 
 /// What the target's agent needs to go on where the source's stopped.
@@ -53,21 +60,23 @@ pub fn ended() -> io::Error {
     io::Error::other("it has ended")
 }
 
-impl Original<'_> {
-    /// How many of this node's ranks are copied with it, to the same place.
-    async fn company(&self) -> usize {
-        let Some((target, moves)) = self.departure else { return self.job.captured_ranks() };
-        let (job, own) = (self.job.replica().await, self.job.node.follower.node());
-        let is_here = |member| job.seat(member).is_some_and(|seat| seat.node == own);
-        moves.iter().filter(|&&(member, node)| node == target && is_here(member)).count()
+impl causeway_mover::Turn for Original<'_> {
+    async fn wait(&self) {
+        if let Some(turn) = self.turn {
+            turn.wait().await;
+        }
+    }
+
+    fn pass_on(&self) {
+        self.turn.inspect(|turn| turn.count_sent());
     }
 }
 
 impl Source for Original<'_> {
     fn pid(&self) -> u32 {
-        self.job
+        self.copier
             .processes
-            .borrow()
+            .table()
             .get(&self.copy)
             .and_then(|process| process.pid)
             .unwrap_or_default()
@@ -80,11 +89,11 @@ impl Source for Original<'_> {
     }
 
     fn baggage(&self) -> Option<Baggage> {
-        self.job.processes.borrow().get(&self.copy)?.baggage.clone()
+        self.copier.processes.table().get(&self.copy)?.baggage.clone()
     }
 
     fn is_at_home(&self) -> bool {
-        self.job.node.follower.node().0.domain() == DomainId::HOME
+        self.copier.scope.node.follower.node().0.domain() == DomainId::HOME
     }
 
     async fn survey(&self) -> io::Result<Vec<u8>> {
@@ -92,38 +101,47 @@ impl Source for Original<'_> {
         if let Some((target, moves)) = self.departure {
             companions.extend(moves.iter().filter(|it| it.1 == target).map(|it| it.0));
             // What it makes after the census is then known too. A move does not depend on that.
-            let _ = self.job.watch_ranks(&[self.copy]).await;
-            self.job.guard_for_departure(self.attempt).await.map_err(io::Error::other)?;
+            let _ = self.copier.processes.watch_ranks(&[self.copy]).await;
+            self.copier
+                .temporary
+                .guard_for_departure(self.attempt)
+                .await
+                .map_err(io::Error::other)?;
         }
-        self.job.count_temporary_files(self.copy, self.attempt, companions).await?;
+        self.copier.temporary.count_files(self.copy, self.attempt, companions).await?;
         // Somebody may just have replaced a file that the rank has mapped, or renamed its directory.
-        self.job.doubt_input();
-        let answer = self.job.with_process(self.copy, |process| process.ask(Question::Survey));
+        self.copier.mount.doubt_input();
+        let answer = self.copier.processes.with(self.copy, |process| process.ask(Question::Survey));
         let answer = answer.ok_or_else(ended)?.await.map_err(|_| ended())?;
         // A snapshot parts no ranks, and must not keep the others frozen while it waits for a command.
         let Some((target, moves)) = self.departure else { return Ok(answer) };
         let mut survey: Survey = codec::decode(&answer)?;
-        let job = self.job.replica().await;
+        let job = self.copier.scope.replica().await;
         let is_parted = |member| {
             let new_node = moves.iter().find(|it| it.0 == member).map(|it| it.1);
             new_node.or_else(|| Some(job.seat(member)?.node)) != Some(target)
         };
-        survey.obstacles.extend(self.job.broken_tie(self.copy, &survey, is_parted).await);
+        survey
+            .obstacles
+            .extend(self.copier.processes.broken_tie(self.copy, &survey, is_parted).await);
         if survey.obstacles.is_empty() {
-            survey.obstacles.extend(self.job.outwait_commands(self.copy).await);
+            survey.obstacles.extend(self.copier.processes.outwait_commands(self.copy).await);
         }
         Ok(codec::encode(&survey))
     }
 
     async fn freeze(&self, image: OwnedFd) -> io::Result<()> {
         let target = self.departure.map(|(target, _)| target);
-        self.job.stop_in_company(self.copy, (self.attempt, target), self.company().await).await?;
+        self.copier
+            .temporary
+            .stop_in_company(self.copy, (self.attempt, target), self.company)
+            .await?;
         let is_between_connections =
             |process: &Process| process.link.is_none() && !process.has_ended();
         let is_settled =
-            || !self.job.processes.borrow().get(&self.copy).is_some_and(is_between_connections);
-        self.job.until(|| is_settled().then_some(())).await;
-        let sent = self.job.with_process(self.copy, |process| {
+            || !self.copier.processes.table().get(&self.copy).is_some_and(is_between_connections);
+        self.copier.scope.until(|| is_settled().then_some(())).await;
+        let sent = self.copier.processes.with(self.copy, |process| {
             process.retag(|tag| tag.stopped_for = Some(self.attempt));
             let link = process.link.as_mut()?;
             link.frozen = true;
@@ -137,45 +155,81 @@ impl Source for Original<'_> {
     /// copy's output and home has its writes, so both stay in order.
     async fn note(&self) -> Vec<u8> {
         let note = async {
-            self.job.running_command(self.copy).map_or(Ok(()), Err)?;
+            self.copier.processes.running_command(self.copy).map_or(Ok(()), Err)?;
             let stopped = self
-                .job
-                .with_process(self.copy, |process| (process.flush(), process.tag().clone()));
-            let setting = self.job.setting.get().ok_or("its node is not ready")?;
+                .copier
+                .processes
+                .with(self.copy, |process| (process.flush(), process.tag().clone()));
+            let setting = self.copier.setup.known_setting().ok_or("its node is not ready")?;
             let (flushed, tag) = stopped.ok_or("it has ended")?;
-            self.job.sync_files().await?;
-            let footprint = self.job.footprint(setting, self.copy).await;
+            self.copier.mount.sync_files().await?;
+            let footprint = self.copier.temporary.footprint(setting, self.copy).await;
             Ok::<_, String>(Note {
                 footprint: footprint
                     .map_err(|error| format!("cannot list its temporary files: {error}"))?,
                 input_offset: flushed.await.map_err(|_| "it has ended")?,
                 signals: tag.signals,
-                surroundings: self.job.surroundings(setting, &tag),
-                own_pid: self.job.own_pid(self.copy),
+                surroundings: self.copier.setup.surroundings(setting, &tag),
+                own_pid: self.copier.processes.own_pid(self.copy),
             })
         };
         codec::encode(&note.await)
     }
 
     fn serves(&self, path: &Path) -> bool {
-        self.job.serves(path)
+        self.copier.setup.serves(path)
     }
 
     async fn look_in_view(&self, paths: Vec<OsString>) -> io::Result<HashMap<OsString, Shown>> {
-        self.job.look_in_view(paths).await
+        self.copier.setup.look_in_view(paths).await
     }
 }
 
-impl LocalJob {
+/// Takes ranks apart and puts them together, with the help of the parts that hold their state.
+pub struct Copier {
+    scope: Rc<Scope>,
+    processes: Rc<Processes>,
+    mount: Rc<Mount>,
+    terminal: Rc<Terminal>,
+    keepers: Rc<Keepers>,
+    setup: Rc<Setup>,
+    temporary: Rc<Temporary>,
+    launcher: Rc<Launcher>,
+}
+
+impl Copier {
+    #[allow(clippy::too_many_arguments)]
+    pub fn new(
+        scope: &Rc<Scope>,
+        processes: &Rc<Processes>,
+        mount: &Rc<Mount>,
+        terminal: &Rc<Terminal>,
+        keepers: &Rc<Keepers>,
+        setup: &Rc<Setup>,
+        temporary: &Rc<Temporary>,
+        launcher: &Rc<Launcher>,
+    ) -> Rc<Self> {
+        Rc::new(Self {
+            scope: scope.clone(),
+            processes: processes.clone(),
+            mount: mount.clone(),
+            terminal: terminal.clone(),
+            keepers: keepers.clone(),
+            setup: setup.clone(),
+            temporary: temporary.clone(),
+            launcher: launcher.clone(),
+        })
+    }
+
     /// Gets this node ready to run a copy of a member.
     pub async fn ready_for(self: &Rc<Self>, member: MemberId) -> Result<(), String> {
-        let setting = self.setting().await.map_err(|error| format!("{error:#}"))?;
-        self.check_mount().map_err(|error| error.to_string())?;
-        self.forget_undone_files(setting).await.map_err(|error| error.to_string())?;
-        self.ready_temporary_files(setting).await.map_err(|error| error.to_string())?;
+        let setting = self.setup.setting().await.map_err(|error| format!("{error:#}"))?;
+        self.mount.check().map_err(|error| error.to_string())?;
+        self.setup.forget_undone_files(setting).await.map_err(|error| error.to_string())?;
+        self.temporary.make_ready(setting).await.map_err(|error| error.to_string())?;
         // From the domain's cache. Whatever is still missing then comes with the image.
-        if let Some(seat) = self.replica().await.seat(member) {
-            let _ = self.fetch_program(setting, seat.program.index()).await;
+        if let Some(seat) = self.scope.replica().await.seat(member) {
+            let _ = self.setup.fetch_program(setting, seat.program.index()).await;
         }
         Ok(())
     }
@@ -188,11 +242,14 @@ impl LocalJob {
         restorer: Restorer,
         instances: Instances,
     ) -> io::Result<()> {
-        let setting = self.setting().await.map_err(io::Error::other)?;
+        let setting = self.setup.setting().await.map_err(io::Error::other)?;
         let is_rollback = taken_in != copy.made_by;
-        let rollback =
-            if is_rollback { Some(rollback_value(self.replaced_files().await?)) } else { None };
-        if self.is_disowned() || self.processes.borrow().contains_key(&copy) {
+        let rollback = if is_rollback {
+            Some(rollback_value(self.setup.replaced_files().await?))
+        } else {
+            None
+        };
+        if self.scope.is_disowned() || self.processes.table().contains_key(&copy) {
             return Err(io::Error::other("it has arrived already, or is no longer wanted"));
         }
         let secret = rand::random();
@@ -203,11 +260,11 @@ impl LocalJob {
             instances,
             ..Tag::default()
         };
-        let mut launch = self.bare_launch(setting, copy, &tag);
-        self.processes.borrow_mut().insert(copy, Process::new(tag));
+        let mut launch = self.launcher.bare_launch(setting, copy, &tag);
+        self.processes.table_mut().insert(copy, Process::new(tag));
         (launch.program, launch.arguments) = (restorer.program.into(), restorer.arguments);
         launch.environment.extend(rollback.map(|value| (ROLLBACK_VARIABLE.into(), value.into())));
-        self.start_keeper(copy, launch, Some(restorer.image), None);
+        self.keepers.start(copy, launch, Some(restorer.image), None);
         Ok(())
     }
 
@@ -218,44 +275,20 @@ impl LocalJob {
         note: &[u8],
     ) -> Result<(), String> {
         let Note { input_offset, signals, own_pid, surroundings, footprint } = Note::decode(note)?;
-        if taken_in == copy.made_by && !self.instances_for(&footprint.roots).is_empty() {
+        if taken_in == copy.made_by && !self.temporary.instances_for(&footprint.roots).is_empty() {
             let cause = "a rollback has given the ranks that it began with temporary directories of their own there";
             return Err(format!("{cause}; choose another node"));
         }
-        let setting = self.setting.get().ok_or("its new copy has ended")?;
-        self.provide(setting, &surroundings).map_err(|error| format!("{error:#}"))?;
-        let taken = self.with_process(copy, |process| {
+        let setting = self.setup.known_setting().ok_or("its new copy has ended")?;
+        self.setup.provide(setting, &surroundings).map_err(|error| format!("{error:#}"))?;
+        let taken = self.processes.with(copy, |process| {
             process.retag(|tag| {
                 (tag.signals, tag.own_pid) = (signals, own_pid);
                 tag.library = Some(surroundings.library);
             });
             process.send(ToKeeper::InputFrom(input_offset));
         });
-        self.report_pid(copy);
+        self.terminal.report_pid(copy);
         taken.ok_or_else(|| "its new copy has ended".into())
-    }
-
-    /// Lets a stopped copy run. Says whether to do this again, because it has not called back yet.
-    pub fn release(&self, copy: CopyId) -> bool {
-        let mut processes = self.processes.borrow_mut();
-        let process = processes.get_mut(&copy).expect("the review names only listed processes");
-        if process.link.as_ref().is_some_and(|link| !link.frozen) {
-            process.retag(|tag| tag.stopped_for = None);
-            process.baggage.iter_mut().for_each(Baggage::note_release);
-            self.touch();
-            return false;
-        }
-        if let Some((pid, attempt)) = process.pid.zip(process.tag().stopped_for)
-            && let Err(error) = causeway_mover::release(pid, attempt)
-        {
-            tracing::debug!("cannot release {} of job {}: {error}", copy.member, self.id);
-        }
-        true
-    }
-
-    pub fn serves(&self, path: &Path) -> bool {
-        self.setting
-            .get()
-            .is_some_and(|setting| setting.served.iter().any(|root| path.starts_with(root)))
     }
 }

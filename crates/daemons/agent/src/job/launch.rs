@@ -1,6 +1,7 @@
 //! Starting a rank: its command line and environment.
 
 mod pids;
+mod watching;
 
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
@@ -14,10 +15,14 @@ use causeway_wire::environment::{LAUNCHER_VARIABLES, PMI_DESCRIPTOR_TEXT, PMI_VA
 use causeway_wire::local::{TICKET_VARIABLE, Ticket};
 use causeway_wire::{DomainId, MemberId, Seat};
 
-pub use self::pids::TakenPids;
-use crate::job::LocalJob;
-use crate::job::process::{Process, Tag};
-use crate::job::setting::Setting;
+use self::pids::TakenPids;
+use crate::job::keepers::Keepers;
+use crate::job::leases::Leases;
+use crate::job::mount::Mount;
+use crate::job::processes::{Process, Processes, Tag};
+use crate::job::scope::Scope;
+use crate::job::setup::{Setting, Setup};
+use crate::job::temporary::Temporary;
 
 /// The member that gets the `run` command's standard input.
 const READER: MemberId = MemberId(0);
@@ -29,22 +34,57 @@ fn is_spawned_into_home(job: &Job, copy: CopyId, seat: Seat) -> bool {
     is_spawned && is_home(&seat) && !job.map().seats().iter().any(is_home)
 }
 
-impl LocalJob {
+/// Describes a process to its keeper.
+pub struct Launcher {
+    scope: Rc<Scope>,
+    processes: Rc<Processes>,
+    mount: Rc<Mount>,
+    keepers: Rc<Keepers>,
+    leases: Rc<Leases>,
+    setup: Rc<Setup>,
+    temporary: Rc<Temporary>,
+    taken_pids: TakenPids,
+}
+
+impl Launcher {
+    pub fn new(
+        scope: &Rc<Scope>,
+        processes: &Rc<Processes>,
+        mount: &Rc<Mount>,
+        keepers: &Rc<Keepers>,
+        leases: &Rc<Leases>,
+        setup: &Rc<Setup>,
+        temporary: &Rc<Temporary>,
+    ) -> Rc<Self> {
+        Rc::new(Self {
+            scope: scope.clone(),
+            processes: processes.clone(),
+            mount: mount.clone(),
+            keepers: keepers.clone(),
+            leases: leases.clone(),
+            setup: setup.clone(),
+            temporary: temporary.clone(),
+            taken_pids: Default::default(),
+        })
+    }
+
     pub fn start(self: &Rc<Self>, job: &Arc<Job>, copy: CopyId, seat: Seat) {
-        if self.processes.borrow().is_empty() {
-            self.node.starts.note(self.id);
+        if self.processes.table().is_empty() {
+            self.scope.node.starts.note(self.scope.id);
         }
         let secret = rand::random();
         let signals = if copy.made_by.0 == 0 { 0 } else { job.signals().len() };
         let tag = Tag { secret, signals, ..Tag::default() };
-        self.processes.borrow_mut().insert(copy, Process::new(tag.clone()));
+        self.processes.table_mut().insert(copy, Process::new(tag.clone()));
         let (local, job) = (self.clone(), job.clone());
-        self.spawn(async move {
+        self.scope.spawn(async move {
             match local.describe(&job, copy, seat, &tag).await {
-                Ok(launch) => local.start_keeper(copy, launch, None, Some(0)),
-                Err(error) => drop(local.with_process(copy, |process| {
-                    process.end(Exit::NotStarted(format!("{error:#}")))
-                })),
+                Ok(launch) => local.keepers.start(copy, launch, None, Some(0)),
+                Err(error) => drop(
+                    local
+                        .processes
+                        .with(copy, |process| process.end(Exit::NotStarted(format!("{error:#}")))),
+                ),
             }
         });
     }
@@ -52,8 +92,8 @@ impl LocalJob {
     /// What a new rank and a restorer have in common.
     pub fn bare_launch(&self, setting: &Setting, copy: CopyId, tag: &Tag) -> Launch {
         let (member, secret) = (copy.member, tag.secret);
-        let socket = self.node.state.rank_socket().display().to_string();
-        let ticket = Ticket { job: self.id, member, copy: secret, socket };
+        let socket = self.scope.node.state.rank_socket().display().to_string();
+        let ticket = Ticket { job: self.scope.id, member, copy: secret, socket };
         Launch {
             environment: vec![(TICKET_VARIABLE.into(), ticket.to_text().into())],
             directory: "/".into(),
@@ -73,16 +113,17 @@ impl LocalJob {
         tag: &Tag,
     ) -> anyhow::Result<Launch> {
         let program = job.program(seat.program).context("the job has no such program")?;
-        let (setting, pids) = tokio::join!(self.setting(), self.pid_rule(job, copy, seat.node));
+        let (setting, pids) =
+            tokio::join!(self.setup.setting(), self.pid_rule(job, copy, seat.node));
         let (setting, pids) = (setting?, pids.context("the job's `run` command does not answer")?);
         ensure!(
             setting.context.began_at_home || !is_spawned_into_home(job, copy, seat),
             "a job that was given only clouds may not spawn at home; start it with a rank at home, or join or move one there"
         );
-        self.check_mount()?;
-        self.forget_undone_files(setting).await?;
-        self.undo_temporary_files(setting).await?;
-        let shipment = self.land_program(setting, seat.program.index()).await?;
+        self.mount.check()?;
+        self.setup.forget_undone_files(setting).await?;
+        self.temporary.undo(setting).await?;
+        let shipment = self.setup.land_program(setting, seat.program.index()).await?;
         let bare = self.bare_launch(setting, copy, tag);
 
         let own = setting
@@ -125,7 +166,7 @@ impl LocalJob {
             variables.remove(OsStr::new(name));
             variables.extend((!value.is_empty()).then(|| (name.into(), value)));
         }
-        variables.extend(self.temporary_directories(setting).environment(seat.member.0));
+        variables.extend(self.temporary.directories(setting).environment(seat.member.0));
         variables.entry("GFORTRAN_UNBUFFERED_PRECONNECTED".into()).or_insert_with(|| "y".into());
         variables.extend(
             [("MPI_APPNUM", program.number.to_string().into()), ("PWD", program.directory.clone())]

@@ -1,6 +1,9 @@
 //! The process that mounts a job's directories on this node, and its way to home.
 
-use std::collections::VecDeque;
+mod fence;
+mod service;
+
+use std::cell::RefCell;
 use std::ffi::OsString;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
@@ -10,23 +13,18 @@ use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
 use causeway_fence::Fence;
-use causeway_files::{MountRequest, SESSION_SERVICE, write_block};
 use causeway_keeper::{EXTRA_DESCRIPTOR, Ending, FromKeeper, Keeper, Launch, Report, ToKeeper};
-use causeway_wire::Lane;
-use tokio::io::AsyncWriteExt;
-use tokio::net::UnixStream;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 
-use crate::job::LocalJob;
-use crate::job::process::Process;
+pub use self::fence::Changes;
+use crate::job::processes::{Process, Processes};
+use crate::job::scope::Scope;
 use crate::state::Kept;
-
-const SPLICE_BYTES: usize = 256 << 10;
 
 type SyncRequest = oneshot::Sender<Result<(), String>>;
 
-pub struct Mount {
+struct Server {
     keeper: Keeper,
     fence: Arc<Fence>,
     status: watch::Sender<Status>,
@@ -48,17 +46,36 @@ fn held_fence(mount_pid: u32) -> PathBuf {
     format!("/proc/{mount_pid}/fd/{EXTRA_DESCRIPTOR}").into()
 }
 
-impl LocalJob {
+/// The job's mount on this node, if it needs one, and the fence that orders its writes.
+pub struct Mount {
+    scope: Rc<Scope>,
+    processes: Rc<Processes>,
+    server: RefCell<Option<Server>>,
+}
+
+impl Mount {
+    pub fn new(scope: &Rc<Scope>, processes: &Rc<Processes>) -> Rc<Self> {
+        Rc::new(Self {
+            scope: scope.clone(),
+            processes: processes.clone(),
+            server: Default::default(),
+        })
+    }
+
+    pub fn view_directory(&self) -> PathBuf {
+        self.scope.node.state.directory().join(format!("view-{}", self.scope.id.0))
+    }
+
     /// Mounts the directories, unless that is done, and returns the process whose namespaces hold them.
     /// Of the node's own directories, ranks there can write only in temporary ones and the `writable`.
     /// The `covered` roots are those that the node has as well.
-    pub async fn mount(
+    pub async fn ensure(
         self: &Rc<Self>,
         (roots, covered): (&[PathBuf], &[&Path]),
         writable: &[&Path],
         has_view: bool,
     ) -> anyhow::Result<u32> {
-        if self.mount.borrow().is_some() {
+        if self.server.borrow().is_some() {
             // It is from the agent's last life, and may have died with the node.
             let found = self.await_mount().await;
             let is_real =
@@ -69,14 +86,17 @@ impl LocalJob {
                 && writable.iter().all(is_real)
                 && let Err(error) = self.mend_stranded(pid).await
             {
-                tracing::warn!("cannot show job {} the new state directory: {error}", self.id);
+                tracing::warn!(
+                    "cannot show job {} the new state directory: {error}",
+                    self.scope.id
+                );
             }
-            if found.is_ok() || self.processes.borrow().values().any(|it| it.pid.is_some()) {
+            if found.is_ok() || self.processes.table().values().any(|it| it.pid.is_some()) {
                 return found;
             }
-            self.stop_mount();
+            self.stop();
         }
-        if !self.is_disowned() {
+        if !self.scope.is_disowned() {
             self.start_mount((roots, covered), writable, has_view)?;
         }
         self.await_mount().await
@@ -84,7 +104,7 @@ impl LocalJob {
 
     async fn await_mount(&self) -> anyhow::Result<u32> {
         let mut status =
-            self.mount.borrow().as_ref().context("the job is ending")?.status.subscribe();
+            self.server.borrow().as_ref().context("the job is ending")?.status.subscribe();
         let status = status
             .wait_for(|status| status.ended || status.syncs.is_some() && status.pid.is_some())
             .await?;
@@ -98,15 +118,19 @@ impl LocalJob {
         writable: &[&Path],
         has_view: bool,
     ) -> anyhow::Result<()> {
-        let node = &self.node;
-        let mut arguments: Vec<OsString> =
-            vec!["mount".into(), self.id.0.to_string().into(), node.state.mount_socket().into()];
-        let fence = Fence::create(&node.state.fence(self.id))?;
-        arguments.push(node.state.fence(self.id).into());
+        let node = &self.scope.node;
+        let mut arguments: Vec<OsString> = vec![
+            "mount".into(),
+            self.scope.id.0.to_string().into(),
+            node.state.mount_socket().into(),
+        ];
+        let fence = Fence::create(&node.state.fence(self.scope.id))?;
+        arguments.push(node.state.fence(self.scope.id).into());
         for local in [node.state.directory(), &node.library_directory] {
             arguments.extend(["--local".into(), local.into()]);
         }
-        let timeline = self.replica.borrow().as_ref().map(|job| job.timeline()).unwrap_or_default();
+        let timeline =
+            self.scope.known_replica().as_ref().map(|job| job.timeline()).unwrap_or_default();
         arguments.extend(["--timeline".into(), timeline.0.to_string().into()]);
         arguments.extend(writable.iter().flat_map(|path| ["--writable".into(), path.into()]));
         arguments.extend(covered.iter().flat_map(|path| ["--covered".into(), path.into()]));
@@ -122,21 +146,24 @@ impl LocalJob {
             directory: "/".into(),
             ..Launch::default()
         };
-        let socket = node.state.keeper_socket(self.id, Kept::Mount);
+        let socket = node.state.keeper_socket(self.scope.id, Kept::Mount);
         // The process holds the fence open, for an agent that finds the file gone.
-        let held = Some(std::fs::File::open(node.state.fence(self.id))?.into());
+        let held = Some(std::fs::File::open(node.state.fence(self.scope.id))?.into());
         self.adopt_mount(fence, |listener| Ok(Keeper::start(&socket, launch, held, listener)?))
     }
 
-    pub fn recover_mount(self: &Rc<Self>) -> anyhow::Result<()> {
+    pub fn recover(self: &Rc<Self>) -> anyhow::Result<()> {
         // If it is missing, one that no rank can find stands in until the keeper has named the process.
-        let path = self.node.state.fence(self.id);
+        let path = self.scope.node.state.fence(self.scope.id);
         let fence = Fence::open(&path).or_else(|_| {
             let path = path.with_extension("stand-in");
             Fence::create(&path).inspect(|_| _ = std::fs::remove_file(&path))
         })?;
         self.adopt_mount(fence, |listener| {
-            Ok(Keeper::find(self.node.state.keeper_socket(self.id, Kept::Mount), listener))
+            Ok(Keeper::find(
+                self.scope.node.state.keeper_socket(self.scope.id, Kept::Mount),
+                listener,
+            ))
         })
     }
 
@@ -159,14 +186,12 @@ impl LocalJob {
                 job.lose_mount();
             }
         }))?;
-        self.mount.replace(Some(Mount {
+        self.server.replace(Some(Server {
             keeper,
             fence: Arc::new(fence),
             status,
             is_stranded: false,
         }));
-        // Whether the console still answers decides when to give up on unwritten files.
-        self.open_terminal();
         Ok(())
     }
 
@@ -174,8 +199,9 @@ impl LocalJob {
     fn find_fence(&self, pid: u32) {
         let held = held_fence(pid);
         let identity = |path: &Path| path.metadata().map(|at| (at.dev(), at.ino())).ok();
-        if identity(&held) != identity(&self.node.state.fence(self.id))
-            && let (Ok(fence), Some(mount)) = (Fence::open(&held), self.mount.borrow_mut().as_mut())
+        if identity(&held) != identity(&self.scope.node.state.fence(self.scope.id))
+            && let (Ok(fence), Some(mount)) =
+                (Fence::open(&held), self.server.borrow_mut().as_mut())
         {
             (mount.fence, mount.is_stranded) = (Arc::new(fence), true);
             // A restored socket would hide its twin.
@@ -185,30 +211,32 @@ impl LocalJob {
 
     /// Has a stranded mount show the new state directory, where an empty fence makes ranks ask for the true one.
     async fn mend_stranded(&self, pid: u32) -> std::io::Result<()> {
-        if self.check_mount().is_ok() {
+        if self.check().is_ok() {
             return Ok(());
         }
-        let (fence, directory) =
-            (self.node.state.fence(self.id), self.node.state.directory().to_owned());
+        let (fence, directory) = (
+            self.scope.node.state.fence(self.scope.id),
+            self.scope.node.state.directory().to_owned(),
+        );
         // A copy that was set back may still be mapped, so it is not cut short.
         let _ = std::fs::remove_file(&fence);
         std::fs::File::create_new(fence)?;
         spawn_blocking(move || causeway_files::renew_local(pid, &directory)).await??;
-        self.mount.borrow_mut().iter_mut().for_each(|mount| mount.is_stranded = false);
+        self.server.borrow_mut().iter_mut().for_each(|mount| mount.is_stranded = false);
         Ok(())
     }
 
     /// The fence that the mount holds, once its keeper has answered. Nothing if the mount is gone.
     pub async fn open_mounts_fence(&self) -> Option<OwnedFd> {
-        let mut status = self.mount.borrow().as_ref()?.status.subscribe();
+        let mut status = self.server.borrow().as_ref()?.status.subscribe();
         let pid = status.wait_for(|status| status.ended || status.pid.is_some()).await.ok()?.pid?;
         Some(std::fs::File::options().read(true).write(true).open(held_fence(pid)).ok()?.into())
     }
 
     /// Fails if a new rank could not share the mount's fence, and so would not keep its writes in order.
-    pub fn check_mount(&self) -> anyhow::Result<()> {
+    pub fn check(&self) -> anyhow::Result<()> {
         anyhow::ensure!(
-            self.mount.borrow().as_ref().is_none_or(|mount| !mount.is_stranded),
+            self.server.borrow().as_ref().is_none_or(|mount| !mount.is_stranded),
             "the node lost its state directory while it served the job's files, and takes no more \
              of the job's ranks until the job has left it"
         );
@@ -218,42 +246,44 @@ impl LocalJob {
     /// Writes that ranks believe done may have died with the mount, so those ranks must not succeed.
     fn lose_mount(&self) {
         self.fence().inspect(|fence| fence.fail());
-        let mut processes = self.processes.borrow_mut();
+        let mut processes = self.processes.table_mut();
         processes
             .values_mut()
             .filter(|process| process.pid.is_some() || process.unknown)
             .for_each(Process::kill);
-        self.touch();
+        self.scope.touch();
     }
 
-    pub fn has_live_mount(&self) -> bool {
-        self.mount.borrow().as_ref().is_some_and(|mount| !mount.status.borrow().ended)
+    pub fn is_live(&self) -> bool {
+        self.server.borrow().as_ref().is_some_and(|mount| !mount.status.borrow().ended)
     }
 
     pub fn fence(&self) -> Option<Arc<Fence>> {
-        self.mount.borrow().as_ref().map(|mount| mount.fence.clone())
+        self.server.borrow().as_ref().map(|mount| mount.fence.clone())
     }
 
-    pub fn stop_mount(&self) {
-        if let Some(mount) = self.mount.take() {
+    pub fn stop(&self) {
+        if let Some(mount) = self.server.take() {
             mount.keeper.send(ToKeeper::Quit);
             mount.fence.fail();
-            let _ = std::fs::remove_file(self.node.state.fence(self.id));
-            let _ = std::fs::remove_file(self.node.state.keeper_socket(self.id, Kept::Mount));
+            let _ = std::fs::remove_file(self.scope.node.state.fence(self.scope.id));
+            let _ = std::fs::remove_file(
+                self.scope.node.state.keeper_socket(self.scope.id, Kept::Mount),
+            );
         }
     }
 
     /// This takes the mounts from under any rank that still runs, which would find its files absent.
     /// If the job has a fence here, it has come back to the node, and the view is a newer mount's.
     pub fn remove_view(&self) {
-        if !self.node.state.fence(self.id).exists() {
+        if !self.scope.node.state.fence(self.scope.id).exists() {
             let _ = std::fs::remove_dir_all(self.view_directory());
         }
     }
 
     /// Waits until all that ranks here have written so far is home.
     pub async fn sync_files(&self) -> Result<(), String> {
-        let Some(mut status) = self.mount.borrow().as_ref().map(|mount| mount.status.subscribe())
+        let Some(mut status) = self.server.borrow().as_ref().map(|mount| mount.status.subscribe())
         else {
             return Ok(());
         };
@@ -277,64 +307,5 @@ impl Status {
             Some(FromKeeper::Ended(_)) | None => self.ended = true,
             Some(_) => {}
         }
-    }
-}
-
-impl LocalJob {
-    /// Serves a connection from the mount. `early` came after its request.
-    pub async fn serve_mount(
-        &self,
-        request: MountRequest,
-        mut stream: UnixStream,
-        early: &[u8],
-    ) -> std::io::Result<()> {
-        let console = self.replica().await.console();
-        match request {
-            MountRequest::Session(_) => {
-                let mut home = self.node.mesh.connect(console, SESSION_SERVICE, Lane::Bulk);
-                home.write_all(early).await?;
-                tokio::io::copy_bidirectional_with_sizes(
-                    &mut stream,
-                    &mut home,
-                    SPLICE_BYTES,
-                    SPLICE_BYTES,
-                )
-                .await?;
-            }
-            MountRequest::Block(_, key) => {
-                write_block(stream, self.node.fetcher.fetch(console, key).await).await?;
-            }
-            MountRequest::Code(_, cargo) => {
-                let landed = self.node.warehouse.land(&self.node.fetcher, console, &cargo).await;
-                causeway_mesh::MessageWriter::new(stream).send(&landed.ok()).await?;
-            }
-            MountRequest::Recall(_, touch) => {
-                self.with_console(async |console| self.recall_lease(console, touch).await).await?;
-                stream.write_all(&[0]).await?;
-            }
-            MountRequest::Ready(_) => {
-                let (syncs, mut requests) = mpsc::unbounded_channel::<SyncRequest>();
-                self.mount.borrow().iter().for_each(|mount| {
-                    mount.status.send_modify(|status| status.syncs = Some(syncs.clone()))
-                });
-                let (mut reader, mut writer) = causeway_mesh::messages(stream);
-                // Each answer takes a round trip home, so no rank's request waits for another's.
-                let mut waiters = VecDeque::new();
-                loop {
-                    tokio::select! {
-                        request = requests.recv() => {
-                            let Some(waiter) = request else { break };
-                            waiters.push_back(waiter);
-                            writer.send(&()).await?;
-                        }
-                        outcome = reader.expect() => {
-                            let outcome = outcome?;
-                            waiters.pop_front().map(|waiter| waiter.send(outcome));
-                        }
-                    }
-                }
-            }
-        }
-        Ok(())
     }
 }

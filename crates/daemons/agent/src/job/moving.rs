@@ -14,8 +14,11 @@ use futures::future::{join_all, try_join, try_join_all};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::job::LocalJob;
-use crate::job::copying::Original;
+use crate::job::copying::{Copier, Original};
+use crate::job::processes::Processes;
+use crate::job::scope::Scope;
+use crate::job::setup::Setup;
+use crate::job::temporary::Temporary;
 use crate::job::turns::Turn;
 use crate::unfinished::Unfinished;
 
@@ -23,9 +26,9 @@ use crate::unfinished::Unfinished;
 const TRIM_DELAY: Duration = Duration::from_millis(500);
 
 /// The attempt that this node works on. Dropping it stops the work.
-pub struct Move {
-    pub attempt: AttemptId,
-    pub step: MoveStep,
+struct Move {
+    attempt: AttemptId,
+    step: MoveStep,
     ledger: Rc<Ledger>,
     _work: AbortOnDropHandle<()>,
 }
@@ -51,8 +54,44 @@ impl Drop for Ledger {
     }
 }
 
-impl LocalJob {
-    pub fn stage_move(self: &Rc<Self>, transfer: Transfer) {
+/// Sends and receives the ranks of one attempt at a time.
+pub struct Moves {
+    scope: Rc<Scope>,
+    processes: Rc<Processes>,
+    setup: Rc<Setup>,
+    temporary: Rc<Temporary>,
+    copier: Rc<Copier>,
+    moving: RefCell<Option<Move>>,
+}
+
+impl Moves {
+    pub fn new(
+        scope: &Rc<Scope>,
+        processes: &Rc<Processes>,
+        setup: &Rc<Setup>,
+        temporary: &Rc<Temporary>,
+        copier: &Rc<Copier>,
+    ) -> Rc<Self> {
+        Rc::new(Self {
+            scope: scope.clone(),
+            processes: processes.clone(),
+            setup: setup.clone(),
+            temporary: temporary.clone(),
+            copier: copier.clone(),
+            moving: Default::default(),
+        })
+    }
+
+    /// The attempt that this node works on, and how far it is.
+    pub fn step(&self) -> Option<(AttemptId, MoveStep)> {
+        self.moving.borrow().as_ref().map(|moving| (moving.attempt, moving.step.clone()))
+    }
+
+    pub fn end(&self) {
+        self.moving.take();
+    }
+
+    pub fn stage(self: &Rc<Self>, transfer: Transfer) {
         let arrivals = Arc::new(Arrivals::new(transfer.incoming.len()));
         let ledger = Rc::new(Ledger {
             staged: RefCell::default(),
@@ -67,12 +106,13 @@ impl LocalJob {
             MoveStep::Staging,
             MoveStep::Staged,
             async move {
-                job.setting().await.map_err(|error| format!("{error:#}"))?;
+                job.setup.setting().await.map_err(|error| format!("{error:#}"))?;
                 let unlike = job.unlike_targets(&transfer).await;
-                job.each_outgoing(&transfer, async |passage, source, stream| {
+                job.each_outgoing(&transfer, &ledger.turn, async |passage, source, stream| {
                     let may_share =
                         source.departure.is_some_and(|(target, _)| !unlike.contains(&target));
-                    let staged = job.node.mover.stage(passage, &source, may_share, stream).await?;
+                    let staged =
+                        job.scope.node.mover.stage(passage, &source, may_share, stream).await?;
                     tracing::debug!("staged {passage:?}: {:?}", staged.sent);
                     ledger.staged.borrow_mut().insert(passage.member, staged);
                     Ok(())
@@ -86,14 +126,15 @@ impl LocalJob {
     async fn unlike_targets(&self, transfer: &Transfer) -> BTreeSet<NodeId> {
         let mut groups: BTreeMap<NodeId, Vec<u32>> = BTreeMap::new();
         for Mover { copy, target, .. } in &transfer.outgoing {
-            let pid = self.processes.borrow().get(copy).and_then(|process| process.pid);
+            let pid = self.processes.table().get(copy).and_then(|process| process.pid);
             groups.entry(*target).or_default().extend(pid);
         }
-        let judge = async |(target, pids)| self.node.mover.are_unlike(pids).await.then_some(target);
+        let judge =
+            async |(target, pids)| self.scope.node.mover.are_unlike(pids).await.then_some(target);
         join_all(groups.into_iter().map(judge)).await.into_iter().flatten().collect()
     }
 
-    pub fn prepare_move(self: &Rc<Self>, transfer: Transfer) {
+    pub fn prepare(self: &Rc<Self>, transfer: Transfer) {
         let ledger = self.ledger(transfer.attempt).expect("a move is staged before it is prepared");
         let job = self.clone();
         self.work_on(
@@ -102,14 +143,16 @@ impl LocalJob {
             MoveStep::Preparing,
             MoveStep::Prepared,
             async move {
-                let send = job.each_outgoing(&transfer, async |passage, source, stream| {
-                    let staged =
-                        ledger.staged.borrow_mut().remove(&passage.member).unwrap_or_default();
-                    let sent = job.node.mover.prepare(passage, &source, staged, stream).await?;
-                    tracing::debug!("prepared {passage:?}: {sent:?}");
-                    job.keep_ledger(source.copy).await?;
-                    Ok(())
-                });
+                let send =
+                    job.each_outgoing(&transfer, &ledger.turn, async |passage, source, stream| {
+                        let staged =
+                            ledger.staged.borrow_mut().remove(&passage.member).unwrap_or_default();
+                        let sent =
+                            job.scope.node.mover.prepare(passage, &source, staged, stream).await?;
+                        tracing::debug!("prepared {passage:?}: {sent:?}");
+                        job.temporary.keep_ledger(source.copy).await?;
+                        Ok(())
+                    });
                 let receive = async {
                     let mut arrived = ledger.arrived.subscribe();
                     let all =
@@ -117,8 +160,9 @@ impl LocalJob {
                     all.map(drop).map_err(|_| "the move has ended".to_owned())
                 };
                 let queue = async {
-                    let (replica, own) = (job.replica().await, job.node.follower.node());
-                    ledger.turn.queue(&job.node.mesh, job.id, &replica, own).await;
+                    let (replica, own) =
+                        (job.scope.replica().await, job.scope.node.follower.node());
+                    ledger.turn.queue(&job.scope.node.mesh, job.scope.id, &replica, own).await;
                     std::future::pending().await
                 };
                 tokio::select! {
@@ -141,11 +185,11 @@ impl LocalJob {
         let task = tokio::task::spawn_local(async move {
             let step = work.await.map_or_else(MoveStep::Refused, |()| after);
             job.moving.borrow_mut().iter_mut().for_each(|moving| moving.step = step.clone());
-            job.touch();
+            job.scope.touch();
         });
         let _work = AbortOnDropHandle::new(task);
         self.moving.replace(Some(Move { attempt, step: during, ledger, _work }));
-        self.touch();
+        self.scope.touch();
     }
 
     fn ledger(&self, attempt: AttemptId) -> Option<Rc<Ledger>> {
@@ -161,14 +205,14 @@ impl LocalJob {
         &self,
         attempt: AttemptId,
     ) -> (Arc<Arrivals>, watch::Receiver<BTreeSet<MemberId>>) {
-        let ledger = self.until(|| self.ledger(attempt)).await;
+        let ledger = self.scope.until(|| self.ledger(attempt)).await;
         (ledger.arrivals.clone(), ledger.arrived.subscribe())
     }
 
     pub fn note_arrival(&self, passage: Passage, baggage: Baggage) {
         if let Some(ledger) = self.ledger(passage.attempt) {
             let copy = CopyId { member: passage.member, made_by: passage.attempt };
-            self.with_process(copy, |process| process.baggage = Some(baggage));
+            self.processes.with(copy, |process| process.baggage = Some(baggage));
             ledger.arrived.send_modify(|arrived| _ = arrived.insert(passage.member));
         }
     }
@@ -181,42 +225,43 @@ impl LocalJob {
     async fn each_outgoing(
         self: &Rc<Self>,
         transfer: &Transfer,
+        turn: &Turn,
         phase: impl AsyncFn(Passage, Original<'_>, Stream) -> Result<(), Refusal>,
     ) -> Result<(), String> {
-        let (job, attempt) = (self.replica().await, transfer.attempt);
+        let (job, attempt) = (self.scope.replica().await, transfer.attempt);
         let moves = match job.attempt().map(|open| &open.resize.change) {
             Some(Change::Move(moves)) => &moves[..],
             _ => &[],
         };
+        let is_here =
+            |member| job.seat(member).is_some_and(|it| it.node == self.scope.node.follower.node());
         let one = async |&Mover { copy, target, .. }: &Mover| {
             let stream = self
+                .scope
                 .node
                 .mesh
                 .connect(target.0, causeway_mover::SERVICE, Lane::Bulk)
-                .for_job(self.id);
+                .for_job(self.scope.id);
             let unfinished = Unfinished::new(&stream);
-            let passage = Passage { job: self.id, attempt, member: copy.member };
-            let source = Original { job: self, copy, attempt, departure: Some((target, moves)) };
+            let passage = Passage { job: self.scope.id, attempt, member: copy.member };
+            let company = moves.iter().filter(|&&(member, node)| node == target && is_here(member));
+            let source = Original {
+                copier: &self.copier,
+                copy,
+                attempt,
+                departure: Some((target, moves)),
+                company: company.count(),
+                turn: Some(turn),
+            };
             let outcome = phase(passage, source, stream).await;
             unfinished.finish();
-            let staying = self.check_not_shutting_down(&*self.replica().await, copy);
+            let staying =
+                self.processes.check_not_shutting_down(&*self.scope.replica().await, copy);
             outcome.map_err(|cause| cause.0).and(staying).map_err(|cause| {
                 let rank = job.map().rank(copy.member).unwrap_or_default();
                 format!("rank {rank} cannot move to {}: {cause}", job.node_name(target))
             })
         };
         try_join_all(transfer.outgoing.iter().map(one)).await.map(drop)
-    }
-}
-
-impl causeway_mover::Turn for Original<'_> {
-    async fn wait(&self) {
-        if let Some(ledger) = self.job.ledger(self.attempt) {
-            ledger.turn.wait().await;
-        }
-    }
-
-    fn pass_on(&self) {
-        self.job.ledger(self.attempt).inspect(|ledger| ledger.turn.count_sent());
     }
 }

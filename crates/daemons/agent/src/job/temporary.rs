@@ -13,11 +13,11 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_membership::{CopyId, Job};
-use causeway_mover::children;
 use causeway_temporary::{
     AgentPlan, Census, Directories, Instances, Journal, Ledger, Origin, Ticket,
 };
@@ -29,8 +29,10 @@ use tokio::sync::{Mutex, OnceCell};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::timeout;
 
-use crate::job::LocalJob;
-use crate::job::setting::Setting;
+use crate::job::mount::Mount;
+use crate::job::processes::Processes;
+use crate::job::scope::Scope;
+use crate::job::setup::{Setting, Setup};
 
 /// Besides those that the job names.
 const COMMON: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
@@ -40,8 +42,21 @@ const WATCH_PATIENCE: Duration = Duration::from_secs(3);
 
 type Counting = Shared<LocalBoxFuture<'static, Result<Arc<Census>, String>>>;
 
-#[derive(Default)]
+impl Setting {
+    /// Tells the temporary files that must stay on their node. See [`Census::take`].
+    pub fn secrecy(&self) -> impl Fn(&Path, &Path) -> bool + use<> {
+        let home = self.context.environment.iter().rfind(|(name, _)| name == "HOME");
+        let home = home.and_then(|(_, path)| PathBuf::from(path).canonicalize().ok());
+        move |path, reached| is_secret(home.as_deref(), path, reached)
+    }
+}
+
+/// All that the agent does about the job's temporary files.
 pub struct Temporary {
+    scope: Rc<Scope>,
+    processes: Rc<Processes>,
+    mount: Rc<Mount>,
+    setup: Rc<Setup>,
     /// One serves all the ranks that an attempt copies, and that have the same instances.
     censuses: RefCell<Vec<(AttemptId, Instances, Counting)>>,
     footprints: instances::Footprints,
@@ -56,17 +71,37 @@ pub struct Temporary {
     sharers_guarded: Mutex<Option<AttemptId>>,
 }
 
-impl Setting {
-    /// Tells the temporary files that must stay on their node. See [`Census::take`].
-    pub fn secrecy(&self) -> impl Fn(&Path, &Path) -> bool + use<> {
-        let home = self.context.environment.iter().rfind(|(name, _)| name == "HOME");
-        let home = home.and_then(|(_, path)| PathBuf::from(path).canonicalize().ok());
-        move |path, reached| is_secret(home.as_deref(), path, reached)
+impl Temporary {
+    pub fn new(
+        scope: &Rc<Scope>,
+        processes: &Rc<Processes>,
+        mount: &Rc<Mount>,
+        setup: &Rc<Setup>,
+    ) -> Rc<Self> {
+        Rc::new(Self {
+            scope: scope.clone(),
+            processes: processes.clone(),
+            mount: mount.clone(),
+            setup: setup.clone(),
+            censuses: Default::default(),
+            footprints: Default::default(),
+            undone: Default::default(),
+            companies: Default::default(),
+            silent: Default::default(),
+            leases: Default::default(),
+            removals: Default::default(),
+            takeovers: Default::default(),
+            sharers_guarded: Default::default(),
+        })
     }
-}
 
-impl LocalJob {
-    pub fn temporary_directories(&self, setting: &Setting) -> Directories {
+    /// Former neighbours of this node's ranks may yet read those.
+    pub fn leaves_files(&self) -> bool {
+        let journal = |setting| self.journal(setting, &Default::default());
+        self.setup.known_setting().is_some_and(|setting| journal(setting).has_files())
+    }
+
+    pub fn directories(&self, setting: &Setting) -> Directories {
         let real =
             |path: &Path| OsString::from(path.canonicalize().unwrap_or_else(|_| path.into()));
         let common = Vec::from(COMMON.map(|path| real(path.as_ref())));
@@ -76,8 +111,8 @@ impl LocalJob {
         named.sort();
         named.dedup();
         let shares = setting.context.shares.iter().map(|share| share.path());
-        let own = [self.node.state.directory(), &self.node.library_directory];
-        let processes = self.processes.borrow();
+        let own = [self.scope.node.state.directory(), &self.scope.node.library_directory];
+        let processes = self.processes.table();
         let libraries = processes.values().filter_map(|it| it.tag().library.as_ref());
         let lasting = shares
             .chain(own)
@@ -94,46 +129,28 @@ impl LocalJob {
         Directories { common, named, lasting, store: setting.context.places.store.clone() }
     }
 
-    /// The process of each running copy.
-    fn rank_pids(&self) -> Vec<(CopyId, u32)> {
-        let processes = self.processes.borrow();
-        let running = processes.iter().filter(|(_, process)| !process.has_ended());
-        let pids = running.filter_map(|(&copy, process)| {
-            let started = process.pid?;
-            // A restorer's last child is the rank.
-            let restored = process.tag().restored.then(|| children(started).pop());
-            Some((copy, restored.flatten().unwrap_or(started)))
-        });
-        pids.collect()
-    }
-
-    fn rank_pid(&self, copy: CopyId) -> Option<u32> {
-        self.rank_pids().into_iter().find(|(other, _)| *other == copy).map(|(_, pid)| pid)
-    }
-
     /// The running copies that began here, and have never been restored.
     fn natives(&self) -> Vec<(CopyId, u32)> {
-        let (mut pids, processes) = (self.rank_pids(), self.processes.borrow());
+        let (mut pids, processes) = (self.processes.rank_pids(), self.processes.table());
         pids.retain(|(copy, _)| !processes[copy].tag().restored);
         pids
     }
 
     /// The running copies that have just these instances.
     fn ranks_with(&self, instances: &Instances) -> Vec<(CopyId, u32)> {
-        let mut pids = self.rank_pids();
-        pids.retain(|&(copy, _)| self.instances(copy) == *instances);
+        let mut pids = self.processes.rank_pids();
+        pids.retain(|&(copy, _)| self.processes.instances(copy) == *instances);
         pids
     }
 
-    pub fn temporary_journal(&self, setting: &Setting, instances: &Instances) -> Journal {
-        Journal::new(self.temporary_directories(setting))
-            .beside(setting.mounted_by, instances.clone())
+    pub fn journal(&self, setting: &Setting, instances: &Instances) -> Journal {
+        Journal::new(self.directories(setting)).beside(setting.mounted_by, instances.clone())
     }
 
     pub fn agent_plan(&self) -> AgentPlan {
-        let state = &self.node.state;
-        let origin = state.directory().join(format!("origin-{}", self.id.0));
-        AgentPlan { job: self.id, socket: state.temporary_socket(), origin }
+        let state = &self.scope.node.state;
+        let origin = state.directory().join(format!("origin-{}", self.scope.id.0));
+        AgentPlan { job: self.scope.id, socket: state.temporary_socket(), origin }
     }
 
     /// This node, for the ranks that began on it.
@@ -142,18 +159,18 @@ impl LocalJob {
         let (mut kin, mut pids) = earlier.map(|it| (it.kin, it.pids)).unwrap_or_default();
         for (copy, _) in self.natives() {
             kin.insert(copy.member.0);
-            pids.extend(self.own_pid(copy).map(|pid| (pid, copy.member.0)));
+            pids.extend(self.processes.own_pid(copy).map(|pid| (pid, copy.member.0)));
         }
         let is_other = |job: &Job| job.map().seats().iter().any(|it| !kin.contains(&it.member.0));
-        let has_others = self.replica.borrow().as_ref().is_some_and(|job| is_other(job));
-        let key = self.node.state.ticket_key()?;
+        let has_others = self.scope.known_replica().as_ref().is_some_and(|job| is_other(job));
+        let key = self.scope.node.state.ticket_key()?;
         Ok(Origin {
-            node: self.node.follower.node(),
-            ticket: Ticket::issue(self.temporary_directories(setting), &key),
+            node: self.scope.node.follower.node(),
+            ticket: Ticket::issue(self.directories(setting), &key),
             shared: if has_others { self.shared_directories(setting)? } else { Vec::new() },
             kin,
             pids,
-            sites: self.temporary_journal(setting, &Instances::default()).sites(),
+            sites: self.journal(setting, &Instances::default()).sites(),
         })
     }
 
@@ -167,16 +184,15 @@ impl LocalJob {
         if Origin::load(&path).as_ref() != Some(&origin) {
             origin.store(&path)?;
         }
-        copies.retain(|copy| self.processes.borrow()[copy].link.is_some());
-        let watch = async |copy| timeout(WATCH_PATIENCE, self.watch_ranks(&[copy])).await;
+        copies.retain(|copy| self.processes.table()[copy].link.is_some());
+        let watch = async |copy| timeout(WATCH_PATIENCE, self.processes.watch_ranks(&[copy])).await;
         join_all(copies.into_iter().map(watch)).await;
         Ok(())
     }
 
     /// Records what the ranks that began here have written before they were watched.
-    fn adopt_temporary_files(&self, setting: &Setting) -> JoinHandle<io::Result<()>> {
-        let (journal, natives) =
-            (self.temporary_journal(setting, &Instances::default()), self.natives());
+    fn adopt_files(&self, setting: &Setting) -> JoinHandle<io::Result<()>> {
+        let (journal, natives) = (self.journal(setting, &Instances::default()), self.natives());
         spawn_blocking(move || {
             let mut ledgers = ledgers(&natives).into_iter();
             ledgers.try_for_each(|(member, ledger)| journal.adopt(member, ledger))
@@ -184,18 +200,19 @@ impl LocalJob {
     }
 
     /// Tells a rank that is about to be copied what else its temporary directories hold.
-    pub async fn count_temporary_files(
+    pub async fn count_files(
         &self,
         copy: CopyId,
         attempt: AttemptId,
         companions: Vec<MemberId>,
     ) -> io::Result<()> {
-        let Some((setting, pid)) = self.setting.get().zip(self.rank_pid(copy)) else {
+        let Some((setting, pid)) = self.setup.known_setting().zip(self.processes.rank_pid(copy))
+        else {
             return Ok(());
         };
-        let census = self.census(setting, attempt, self.instances(copy));
+        let census = self.census(setting, attempt, self.processes.instances(copy));
         let census = census.await.map_err(io::Error::other)?;
-        let is_native = self.processes.borrow().get(&copy).is_some_and(|it| !it.tag().restored);
+        let is_native = self.processes.table().get(&copy).is_some_and(|it| !it.tag().restored);
         let origin = is_native.then(|| self.origin(setting)).transpose()?;
         let comes_along = move |member| companions.contains(&MemberId(member));
         // A rank that has closed its ledger says so itself.
@@ -207,14 +224,14 @@ impl LocalJob {
     }
 
     /// Whether the latest census has found that a rank writes temporary files here.
-    pub fn has_temporary_writer(&self) -> bool {
-        let censuses = self.temporary.censuses.borrow();
+    pub fn has_writer(&self) -> bool {
+        let censuses = self.censuses.borrow();
         let mut taken = censuses.iter().filter_map(|(.., counting)| counting.peek()?.as_ref().ok());
         taken.any(|census| census.has_been_written)
     }
 
     fn census(&self, setting: &Setting, attempt: AttemptId, instances: Instances) -> Counting {
-        let mut censuses = self.temporary.censuses.borrow_mut();
+        let mut censuses = self.censuses.borrow_mut();
         censuses.retain(|(counted_for, ..)| *counted_for == attempt);
         if let Some((.., counting)) = censuses.iter().find(|(_, it, _)| *it == instances) {
             return counting.clone();
@@ -225,11 +242,10 @@ impl LocalJob {
     }
 
     fn take_census(&self, setting: &Setting, instances: &Instances) -> Counting {
-        let (journal, pids) =
-            (self.temporary_journal(setting, instances), self.ranks_with(instances));
+        let (journal, pids) = (self.journal(setting, instances), self.ranks_with(instances));
         let is_secret = setting.secrecy();
         let take = move || Census::take(&journal, ledgers(&pids), is_secret).map(Arc::new);
-        let adopted = self.adopt_temporary_files(setting);
+        let adopted = self.adopt_files(setting);
         let counted = async {
             adopted.await??;
             spawn_blocking(take).await?
@@ -239,40 +255,43 @@ impl LocalJob {
 
     /// For a mover that has stopped, and may be about to end here.
     pub async fn keep_ledger(&self, copy: CopyId) -> io::Result<()> {
-        let Some((setting, pid)) = self.setting.get().zip(self.rank_pid(copy)) else {
+        let Some((setting, pid)) = self.setup.known_setting().zip(self.processes.rank_pid(copy))
+        else {
             return Ok(());
         };
-        let journal = self.temporary_journal(setting, &self.instances(copy));
+        let journal = self.journal(setting, &self.processes.instances(copy));
         let keep =
             move || Ledger::of(pid).map_or(Ok(()), |it| journal.keep_ledger(copy.member.0, it));
         spawn_blocking(keep).await?
     }
 
     /// For before a rank is restored here.
-    pub async fn ready_temporary_files(&self, setting: &Setting) -> io::Result<()> {
-        self.undo_temporary_files(setting).await?;
+    pub async fn make_ready(&self, setting: &Setting) -> io::Result<()> {
+        self.undo(setting).await?;
         self.guard_natives(setting).await?;
-        self.adopt_temporary_files(setting).await?
+        self.adopt_files(setting).await?
     }
 
     /// Removes what abandoned timelines have made in this node's temporary directories. No rank may start before.
-    pub async fn undo_temporary_files(&self, setting: &Setting) -> io::Result<()> {
-        let job = self.replica().await;
+    pub async fn undo(&self, setting: &Setting) -> io::Result<()> {
+        let job = self.scope.replica().await;
         if job.recoveries().is_empty() {
             return Ok(());
         }
-        let journal = Journal::new(self.temporary_directories(setting));
+        let journal = Journal::new(self.directories(setting));
         let undo = move || journal.undo(|timeline, since| is_undone(&job, timeline, since));
-        self.temporary.undone.get_or_try_init(async || spawn_blocking(undo).await?).await.map(drop)
+        self.undone.get_or_try_init(async || spawn_blocking(undo).await?).await.map(drop)
     }
 
     /// While the job runs elsewhere, a rollback may yet need the records, and other nodes may share them.
-    pub fn discard_temporary_journal(&self) {
+    pub fn discard_journal(&self) {
         let _ = std::fs::remove_file(self.agent_plan().origin);
-        let is_over = self.replica.borrow().as_ref().is_some_and(|job| job.ending().is_some());
+        let is_over = self.scope.known_replica().as_ref().is_some_and(|job| job.ending().is_some());
         // A rollback may take a finished job back.
-        if let Some(setting) = self.setting.get().filter(|_| is_over && !self.abandoned.get()) {
-            let journal = Journal::new(self.temporary_directories(setting));
+        if let Some(setting) =
+            self.setup.known_setting().filter(|_| is_over && !self.scope.is_abandoned())
+        {
+            let journal = Journal::new(self.directories(setting));
             spawn_blocking(move || journal.discard());
         }
     }

@@ -7,18 +7,18 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use causeway_keeper::ToKeeper;
+use causeway_membership::CopyId;
 use causeway_mesh::Stream;
-use causeway_wire::{HostId, Lane};
+use causeway_wire::Lane;
 use tokio::sync::mpsc;
 
 use crate::console::{FromConsole, TERMINAL_SERVICE, ToConsole};
-use crate::job::LocalJob;
-use crate::job::fence::Changes;
-
-const RECONNECT_DELAY: Duration = Duration::from_millis(200);
+use crate::job::mount::{Changes, Mount};
+use crate::job::processes::Processes;
+use crate::job::scope::{RECONNECT_DELAY, Scope};
 
 /// The way to the console. Its queue is bounded by what the keepers may have unconfirmed.
-pub struct Terminal {
+struct Connection {
     outgoing: mpsc::UnboundedSender<(ToConsole, Changes)>,
     contact: Rc<RefCell<Contact>>,
 }
@@ -29,63 +29,61 @@ struct Contact {
     failing_since: Option<Instant>,
 }
 
-impl Terminal {
-    /// How long the console has not been heard from.
-    pub fn silence(&self) -> Duration {
+impl Connection {
+    fn silence(&self) -> Duration {
         let contact = self.contact.borrow();
         let failing = contact.failing_since.map(|since| since.elapsed());
         failing.max(contact.stream.as_ref().map(Stream::silence)).unwrap_or_default()
     }
 }
 
-pub trait Failure {
-    /// Whether the peer does not listen, or has no room for another stream.
-    fn is_refusal(&self) -> bool;
+/// This node's one stream to the console, for all of the job's ranks.
+pub struct Terminal {
+    scope: Rc<Scope>,
+    processes: Rc<Processes>,
+    mount: Rc<Mount>,
+    connection: RefCell<Option<Connection>>,
 }
 
-impl Failure for io::Error {
-    fn is_refusal(&self) -> bool {
-        self.kind() == io::ErrorKind::ConnectionRefused
-    }
-}
-
-impl Failure for anyhow::Error {
-    fn is_refusal(&self) -> bool {
-        self.downcast_ref().is_some_and(io::Error::is_refusal)
-    }
-}
-
-impl LocalJob {
-    /// Does something that needs the console, and begins it again if the console is replaced meanwhile,
-    /// or turns the call away, as a standby does until it serves.
-    pub async fn with_console<T, E: Failure>(
-        &self,
-        work: impl AsyncFn(HostId) -> Result<T, E>,
-    ) -> Result<T, E> {
-        loop {
-            let console = self.replica().await.console();
-            tokio::select! {
-                done = work(console) => match done {
-                    Err(error) if error.is_refusal() => tokio::time::sleep(RECONNECT_DELAY).await,
-                    done => return done,
-                },
-                _ = self.replica_when(|job| job.console() != console) => {}
-            }
-        }
+impl Terminal {
+    pub fn new(scope: &Rc<Scope>, processes: &Rc<Processes>, mount: &Rc<Mount>) -> Rc<Self> {
+        Rc::new(Self {
+            scope: scope.clone(),
+            processes: processes.clone(),
+            mount: mount.clone(),
+            connection: Default::default(),
+        })
     }
 
-    pub fn tell_console(self: &Rc<Self>, message: ToConsole) {
-        let _ = self.open_terminal().send((message, self.changes_so_far()));
+    pub fn is_open(&self) -> bool {
+        self.connection.borrow().is_some()
+    }
+
+    pub fn close(&self) {
+        self.connection.take();
+    }
+
+    /// How long the console has not been heard from, since the terminal was opened.
+    pub fn silence(&self) -> Duration {
+        self.connection.borrow().as_ref().map(Connection::silence).unwrap_or_default()
+    }
+
+    pub fn report_pid(self: &Rc<Self>, copy: CopyId) {
+        self.processes.own_pid(copy).inspect(|&pid| self.tell(ToConsole::Pid(copy, pid)));
+    }
+
+    pub fn tell(self: &Rc<Self>, message: ToConsole) {
+        let _ = self.open().send((message, self.mount.changes_so_far()));
     }
 
     /// Connects to the console, unless that is done.
-    pub fn open_terminal(self: &Rc<Self>) -> mpsc::UnboundedSender<(ToConsole, Changes)> {
-        let mut terminal = self.terminal.borrow_mut();
+    pub fn open(self: &Rc<Self>) -> mpsc::UnboundedSender<(ToConsole, Changes)> {
+        let mut terminal = self.connection.borrow_mut();
         let terminal = terminal.get_or_insert_with(|| {
             let (outgoing, queue) = mpsc::unbounded_channel();
             let contact = Rc::new(RefCell::default());
-            self.spawn(self.clone().keep_terminal(queue, Rc::clone(&contact)));
-            Terminal { outgoing, contact }
+            self.scope.spawn(self.clone().keep_terminal(queue, Rc::clone(&contact)));
+            Connection { outgoing, contact }
         });
         terminal.outgoing.clone()
     }
@@ -98,8 +96,8 @@ impl LocalJob {
         // What followed a gap would be spliced to what came before it.
         let mut cut_short = BTreeSet::new();
         loop {
-            let console = self.replica().await.console();
-            let stream = self.node.mesh.connect(console, TERMINAL_SERVICE, Lane::Small);
+            let console = self.scope.replica().await.console();
+            let stream = self.scope.node.mesh.connect(console, TERMINAL_SERVICE, Lane::Small);
             contact.borrow_mut().stream = Some(stream.clone());
             let (mut reader, mut writer) = stream.clone().messages();
             let send = async {
@@ -113,7 +111,7 @@ impl LocalJob {
                     }
                     // A call that cannot be undone waits until the console has confirmed its notice,
                     // so none runs unheard.
-                    if !self.abandoned.get() {
+                    if !self.scope.is_abandoned() {
                         writer.send(&message).await?;
                     }
                 }
@@ -128,14 +126,14 @@ impl LocalJob {
             tokio::select! {
                 _ = send => {}
                 () = receive => {}
-                _ = self.replica_when(|job| job.console() != console) => {}
+                _ = self.scope.replica_when(|job| job.console() != console) => {}
             }
             stream.abort();
             contact.borrow_mut().failing_since.get_or_insert_with(Instant::now);
             tokio::time::sleep(RECONNECT_DELAY).await;
             while queue.try_recv().is_ok() {}
-            self.processes.borrow().values().for_each(|process| process.send(ToKeeper::Repeat));
-            self.own_pids().into_iter().for_each(|(copy, _)| self.report_pid(copy));
+            self.processes.tell_keepers(ToKeeper::Repeat);
+            self.processes.own_pids().into_iter().for_each(|(copy, _)| self.report_pid(copy));
         }
     }
 
@@ -143,11 +141,11 @@ impl LocalJob {
         let (copy, message) = match message {
             FromConsole::Taken(copy, before) => (copy, ToKeeper::Taken(before)),
             FromConsole::Input(copy, input) => {
-                self.doubt_input();
+                self.mount.doubt_input();
                 (copy, ToKeeper::Input(input))
             }
         };
-        if let Some(process) = self.processes.borrow().get(&copy) {
+        if let Some(process) = self.processes.table().get(&copy) {
             process.send(message);
         }
     }

@@ -35,7 +35,7 @@ impl Arriving {
                 job.decided() >= passage.attempt
                     || job.attempt().is_some_and(|open| open.id == passage.attempt)
             };
-            (local.replica_when(begun).await, local)
+            (local.scope.replica_when(begun).await, local)
         };
         let (job, local) = tokio::time::timeout(LOG_DELAY_MAX, heard)
             .await
@@ -59,11 +59,11 @@ impl Arriving {
 impl Target for Arriving {
     async fn admit(&self, passage: Passage) -> Result<Arc<Arrivals>, String> {
         let job = self.expected(passage).await?;
-        job.ready_for(passage.member).await?;
+        job.copier.ready_for(passage.member).await?;
         // This node begins its own part once its outgoing ranks can be surveyed.
-        let decided = job.replica_when(|job| job.decided() >= passage.attempt);
+        let decided = job.scope.replica_when(|job| job.decided() >= passage.attempt);
         let (arrivals, arrived) = tokio::select! {
-            begun = job.arrivals(passage.attempt) => begun,
+            begun = job.moves.arrivals(passage.attempt) => begun,
             _ = decided => return Err("the target expects no such move".into()),
         };
         let _ = self.admitted.set(arrived);
@@ -73,20 +73,21 @@ impl Target for Arriving {
     async fn start(&self, passage: Passage, restorer: Restorer) -> io::Result<()> {
         let job = self.expected(passage).await.map_err(io::Error::other)?;
         let copy = CopyId { member: passage.member, made_by: passage.attempt };
-        job.start_restorer(copy, passage.attempt, restorer, Default::default()).await
+        job.copier.start_restorer(copy, passage.attempt, restorer, Default::default()).await
     }
 
     async fn take_note(&self, passage: Passage, note: Vec<u8>) -> Result<(), String> {
         let copy = CopyId { member: passage.member, made_by: passage.attempt };
         let job = self.expected(passage).await?;
-        job.take_note(copy, passage.attempt, &note)?;
+        job.copier.take_note(copy, passage.attempt, &note)?;
         // Jobs can have a pid in common if they started together and pids were scarce.
-        let pid = job.own_pid(copy);
+        let pid = job.processes.own_pid(copy);
         for other in self.agent.all_jobs() {
-            let is_another_rank = |held: CopyId| (other.id, held.member) != (job.id, copy.member);
-            let mut held = other.own_pids().into_iter();
+            let is_another_rank =
+                |held: CopyId| (other.scope.id, held.member) != (job.scope.id, copy.member);
+            let mut held = other.processes.own_pids().into_iter();
             if held.any(|(held, its_pid)| Some(its_pid) == pid && is_another_rank(held)) {
-                let id = other.id;
+                let id = other.scope.id;
                 return Err(format!(
                     "a rank of job {id} there has the same pid; choose another node"
                 ));
@@ -96,7 +97,7 @@ impl Target for Arriving {
     }
 
     fn serves(&self, job: JobId, path: &Path) -> bool {
-        self.agent.find(job).is_some_and(|job| job.serves(path))
+        self.agent.find(job).is_some_and(|job| job.setup.serves(path))
     }
 
     async fn look_in_view(
@@ -104,7 +105,7 @@ impl Target for Arriving {
         job: JobId,
         paths: Vec<OsString>,
     ) -> io::Result<HashMap<OsString, Shown>> {
-        self.agent.find(job).ok_or_else(ended)?.look_in_view(paths).await
+        self.agent.find(job).ok_or_else(ended)?.setup.look_in_view(paths).await
     }
 }
 
@@ -124,7 +125,7 @@ pub async fn serve(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
     if let Served::Arrived(passage, baggage) = served
         && let Some(job) = agent.find(passage.job)
     {
-        job.note_arrival(passage, baggage);
+        job.moves.note_arrival(passage, baggage);
     }
     Ok(())
 }

@@ -58,21 +58,25 @@ pub async fn keeper(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> 
     let job = agent.find(id).context("a keeper asks about a job that is not here")?;
     let answer = match request {
         Request::Inquire(inquiry, intention) => {
-            codec::frame(&job.inquire(*inquiry, intention).await)
+            codec::frame(&job.temporary.inquire(*inquiry, intention).await)
         }
-        Request::Revoke(holder, path) => codec::frame(&job.revoke_name(holder, path).await),
-        Request::Remove(removal) => codec::frame(&job.remove_elsewhere(*removal).await),
-        Request::Lives(member) => codec::frame(&job.lives_anywhere(member).await),
-        Request::Compare(comparison) => codec::frame(&job.compare(*comparison).await),
-        Request::Read(reading) => codec::frame(&job.read_excerpt(*reading).await),
-        Request::Vacate(path) => codec::frame(&job.note_removal(path).await),
-        Request::TakenOver { member, made_by } => codec::frame(&job.note_takeover(member, made_by)),
+        Request::Revoke(holder, path) => {
+            codec::frame(&job.temporary.revoke_name(holder, path).await)
+        }
+        Request::Remove(removal) => codec::frame(&job.temporary.remove_elsewhere(*removal).await),
+        Request::Lives(member) => codec::frame(&job.temporary.lives_anywhere(member).await),
+        Request::Compare(comparison) => codec::frame(&job.temporary.compare(*comparison).await),
+        Request::Read(reading) => codec::frame(&job.temporary.read_excerpt(*reading).await),
+        Request::Vacate(path) => codec::frame(&job.temporary.note_removal(path).await),
+        Request::TakenOver { member, made_by } => {
+            codec::frame(&job.temporary.note_takeover(member, made_by))
+        }
         Request::DoubtFiles => {
-            job.doubt_input();
-            codec::frame(&job.refresh_mappings().await)
+            job.mount.doubt_input();
+            codec::frame(&job.mount.refresh_mappings().await)
         }
         Request::AccessList(message, instances) => {
-            let journal = job.temporary_journal(job.setting().await?, &instances);
+            let journal = job.temporary.journal(job.setup.setting().await?, &instances);
             codec::frame(&spawn_blocking(move || journal.serve_access_list(&message)).await?)
         }
     };
@@ -91,10 +95,10 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
             let (report, is_leased) = report(&agent, job.clone(), NodeId(peer), *question).await?;
             let changes = match job {
                 Some(job) if report.yields_lock(&topic) => {
-                    job.refresh_mappings().await;
-                    Some(job.changes_so_far())
+                    job.mount.refresh_mappings().await;
+                    Some(job.mount.changes_so_far())
                 }
-                job => job.and_then(|job| job.changes_before_removal(&topic.path)),
+                job => job.and_then(|job| job.temporary.changes_before_removal(&topic.path)),
             };
             if let Some(changes) = changes {
                 ensure!(changes.settled().await, "this node's changes are not home");
@@ -115,18 +119,20 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
         Question::Read(reading) => {
             let journal = journal_for(job.clone(), NodeId(peer), &reading.origin.sites).await?;
             let is_secret = match job.filter(|_| journal.is_some()) {
-                Some(job) => Some(job.setting().await?.secrecy()),
+                Some(job) => Some(job.setup.setting().await?.secrecy()),
                 None => None,
             };
             codec::encode(&spawn_blocking(move || journal?.excerpt(&reading, is_secret?)).await?)
         }
         Question::Revoke(path) => {
-            codec::encode(&job.iter().for_each(|job| job.give_up_name(&path)))
+            codec::encode(&job.iter().for_each(|job| job.temporary.give_up_name(&path)))
         }
-        Question::Lives(member) => codec::encode(&job.is_some_and(|job| job.lives_here(member))),
-        Question::Guard(all) => {
-            codec::encode(&job.context("the job is not here yet")?.guard_sharers(all).await)
+        Question::Lives(member) => {
+            codec::encode(&job.is_some_and(|job| job.temporary.lives_here(member)))
         }
+        Question::Guard(all) => codec::encode(
+            &job.context("the job is not here yet")?.temporary.guard_sharers(all).await,
+        ),
     };
     Ok(writer.send(&answer).await?)
 }
@@ -138,9 +144,12 @@ async fn journal_for(
     roots: &[Root],
 ) -> anyhow::Result<Option<Journal>> {
     Ok(match job {
-        Some(job) if job.replica().await.hosts().contains(&asker) => {
-            job.await_takeovers().await;
-            Some(job.temporary_journal(job.setting().await?, &job.instances_for(roots)))
+        Some(job) if job.scope.replica().await.hosts().contains(&asker) => {
+            job.temporary.await_takeovers().await;
+            Some(
+                job.temporary
+                    .journal(job.setup.setting().await?, &job.temporary.instances_for(roots)),
+            )
         }
         _ => None,
     })

@@ -11,7 +11,7 @@ use causeway_temporary::{Gate, Ledger};
 use causeway_wire::{AttemptId, NodeId};
 use tokio::time::{sleep, timeout};
 
-use crate::job::LocalJob;
+use super::Temporary;
 
 /// The ranks of one attempt that go to one node, or that are in one snapshot.
 #[derive(Default)]
@@ -22,7 +22,7 @@ pub struct Company {
 
 pub type Companies = RefCell<BTreeMap<(AttemptId, Option<NodeId>), Company>>;
 
-impl LocalJob {
+impl Temporary {
     /// Returns once all of a company of `size` are about to be stopped.
     pub async fn stop_in_company(
         self: &Rc<Self>,
@@ -34,11 +34,11 @@ impl LocalJob {
             return Ok(());
         }
         // A rank that has closed its ledger says so itself.
-        let ledger = self.rank_pid(copy).and_then(Ledger::of);
+        let ledger = self.processes.rank_pid(copy).and_then(Ledger::of);
         let (gate, key) = (ledger.map(Ledger::close_gate).transpose()?, (attempt, target));
-        let companies = &self.temporary.companies;
+        let companies = &self.companies;
         if !companies.borrow().contains_key(&key) {
-            self.spawn(self.clone().open_gates(key, size));
+            self.scope.spawn(self.clone().open_gates(key, size));
         }
         {
             let mut companies = companies.borrow_mut();
@@ -46,20 +46,20 @@ impl LocalJob {
             company.arrived += 1;
             company.gates.extend(gate);
         }
-        self.touch();
-        self.until(|| self.has_gathered(key, size).then_some(())).await;
+        self.scope.touch();
+        self.scope.until(|| self.has_gathered(key, size).then_some(())).await;
         Ok(())
     }
 
     /// A company that is no longer listed has been let go.
     fn has_gathered(&self, key: (AttemptId, Option<NodeId>), size: usize) -> bool {
-        self.temporary.companies.borrow().get(&key).is_none_or(|it| it.arrived >= size)
+        self.companies.borrow().get(&key).is_none_or(|it| it.arrived >= size)
     }
 
     async fn open_gates(self: Rc<Self>, key: (AttemptId, Option<NodeId>), size: usize) {
-        let companies = &self.temporary.companies;
+        let companies = &self.companies;
         let stand_still = async {
-            self.until(|| self.has_gathered(key, size).then_some(())).await;
+            self.scope.until(|| self.has_gathered(key, size).then_some(())).await;
             let are_reached = || companies.borrow()[&key].gates.iter().all(Gate::is_reached);
             let reach = async {
                 while !are_reached() {
@@ -71,10 +71,10 @@ impl LocalJob {
         };
         tokio::select! {
             () = stand_still => {}
-            _ = self.replica_when(|job| !is_open(job, key.0)) => {}
+            _ = self.scope.replica_when(|job| !is_open(job, key.0)) => {}
         }
         companies.borrow_mut().remove(&key);
-        self.touch();
+        self.scope.touch();
     }
 }
 

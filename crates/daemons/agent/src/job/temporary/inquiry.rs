@@ -14,7 +14,7 @@ use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::job::LocalJob;
+use super::Temporary;
 use crate::services::temporary::{NameQuestion, Question, SERVICE};
 
 /// A node that the job has left may have been switched off. It is taken to be after this silence, which is longer
@@ -25,11 +25,11 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The nodes that are taken to be switched off, until they answer.
 pub type Silent = RefCell<BTreeSet<NodeId>>;
 
-impl LocalJob {
+impl Temporary {
     pub async fn inquire(self: &Rc<Self>, inquiry: Inquiry, mut intention: Intention) -> Testimony {
         let Inquiry { origin, topic, writer, needs_origin, may_lease, is_urgent } = inquiry;
-        let job = self.replica().await;
-        let (own, seats) = (self.node.follower.node(), seats(&job, &origin.kin));
+        let job = self.scope.replica().await;
+        let (own, seats) = (self.scope.node.follower.node(), seats(&job, &origin.kin));
         let shared = origin.shared_site(topic.path.as_ref());
         // Only the ranks on the origin read its notices, unless other nodes share it.
         intention
@@ -40,8 +40,8 @@ impl LocalJob {
         if writer.and_then(|writer| seats.get(&writer)).is_some_and(|seat| seat[0] == own) {
             nodes.clear();
         }
-        nodes.retain(|node| *node != own && !self.temporary.silent.borrow().contains(node));
-        let leases = &self.temporary.leases;
+        nodes.retain(|node| *node != own && !self.silent.borrow().contains(node));
+        let leases = &self.leases;
         // A job script may change the origin unseen, so a rank that has left it must ask in any case.
         let may_lease = may_lease && own == origin.node;
         let round = may_lease.then(|| leases.borrow_mut().want(job.epoch(), &topic.path)).flatten();
@@ -58,7 +58,7 @@ impl LocalJob {
                 intention: intention.clone(),
                 wants_lease,
             };
-            let mut reach = self.node.mesh.reach();
+            let mut reach = self.scope.node.mesh.reach();
             let cut = reach.wait_for(|reach| reach.unreachable.contains(&node.domain()));
             let (report, is_leased) = tokio::select! {
                 answer = self.ask_while_there(node, Question::Name(question.into())) => answer?,
@@ -72,7 +72,7 @@ impl LocalJob {
         let mut reports: Vec<_> =
             join_all(nodes.into_iter().map(&ask)).await.into_iter().flatten().collect();
         // Any node that shares the origin's directory can answer for one that is switched off.
-        let is_gone = self.temporary.silent.borrow().contains(&origin.node);
+        let is_gone = self.silent.borrow().contains(&origin.node);
         let others = job.hosts().iter().filter(|it| it.domain() == origin.node.domain());
         for &node in others.filter(|&&it| is_gone && needs_origin && shared.is_some() && it != own)
         {
@@ -95,18 +95,18 @@ impl LocalJob {
         };
         let mut was_there = false;
         loop {
-            let job = self.replica_when(is_calm).await;
+            let job = self.scope.replica_when(is_calm).await;
             let seated = seats(&job, &removal.origin.kin);
             let mut nodes: BTreeSet<_> = seated.values().flatten().copied().collect();
             nodes.extend(removal.is_on_origin.then_some(removal.origin.node));
-            nodes.remove(&self.node.follower.node());
+            nodes.remove(&self.scope.node.follower.node());
             let ask = async |node| {
                 let members = seated.iter().filter(|(_, nodes)| nodes.contains(&node));
                 let members = members.map(|(&member, _)| member).collect();
                 self.ask_while_there(node, Question::Remove(removal.clone().into(), members)).await
             };
             was_there |= join_all(nodes.into_iter().map(ask)).await.contains(&Some(true));
-            if seats(&*self.replica().await, &removal.origin.kin) == seated {
+            if seats(&*self.scope.replica().await, &removal.origin.kin) == seated {
                 return was_there;
             }
         }
@@ -114,9 +114,9 @@ impl LocalJob {
 
     /// Asks the writer's node, and then its target.
     pub async fn compare(self: &Rc<Self>, comparison: Comparison) -> Option<SystemTime> {
-        let seats = seats(&*self.replica().await, &[comparison.writer].into());
+        let seats = seats(&*self.scope.replica().await, &[comparison.writer].into());
         let mut time = None;
-        for &node in seats.values().flatten().filter(|&&it| it != self.node.follower.node()) {
+        for &node in seats.values().flatten().filter(|&&it| it != self.scope.node.follower.node()) {
             let question = Question::Compare(comparison.clone().into());
             time = self.ask_while_there(node, question).await.flatten().or(time);
         }
@@ -125,8 +125,10 @@ impl LocalJob {
 
     /// Asks the writer's target, and then its node.
     pub async fn read_excerpt(self: &Rc<Self>, reading: Reading) -> Option<Excerpt> {
-        let seats = seats(&*self.replica().await, &[reading.writer].into());
-        for &node in seats.values().flatten().rev().filter(|&&it| it != self.node.follower.node()) {
+        let seats = seats(&*self.scope.replica().await, &[reading.writer].into());
+        for &node in
+            seats.values().flatten().rev().filter(|&&it| it != self.scope.node.follower.node())
+        {
             let question = Question::Read(reading.clone().into());
             if let Some(excerpt) = self.ask_while_there(node, question).await.flatten() {
                 return Some(excerpt);
@@ -138,22 +140,24 @@ impl LocalJob {
     /// Ends a lease that this node has granted.
     pub async fn revoke_name(self: &Rc<Self>, holder: NodeId, path: OsString) {
         // A node that shares this directory may have granted it, but its reports do not count here.
-        if holder != self.node.follower.node() && self.replica().await.hosts().contains(&holder) {
+        if holder != self.scope.node.follower.node()
+            && self.scope.replica().await.hosts().contains(&holder)
+        {
             self.ask_while_there::<()>(holder, Question::Revoke(path)).await;
         }
     }
 
     pub fn give_up_name(&self, path: &OsStr) {
-        self.temporary.leases.borrow_mut().revoke(path);
+        self.leases.borrow_mut().revoke(path);
     }
 
     pub async fn lives_anywhere(self: &Rc<Self>, member: u32) -> bool {
-        let ask = async |&node: &NodeId| match node == self.node.follower.node() {
+        let ask = async |&node: &NodeId| match node == self.scope.node.follower.node() {
             true => Some(self.lives_here(member)),
             false => self.ask_while_there(node, Question::Lives(member)).await,
         };
         let places = async || {
-            let job = self.replica().await;
+            let job = self.scope.replica().await;
             (job.epoch(), seats(&job, &[member].into()).remove(&member).unwrap_or_default())
         };
         loop {
@@ -167,7 +171,7 @@ impl LocalJob {
     }
 
     pub fn lives_here(&self, member: u32) -> bool {
-        self.rank_pids().iter().any(|(copy, _)| copy.member.0 == member)
+        self.processes.rank_pids().iter().any(|(copy, _)| copy.member.0 == member)
     }
 
     /// Waits through a cut, and for as long as the job counts on the node.
@@ -181,18 +185,18 @@ impl LocalJob {
             if let Ok(report) = timeout(RETRY_DELAY, &mut answer).await {
                 return Some(report);
             }
-            let (job, domain) = (self.replica().await, node.domain());
-            let is_cut_off = self.node.mesh.reach().borrow().unreachable.contains(&domain);
+            let (job, domain) = (self.scope.replica().await, node.domain());
+            let is_cut_off = self.scope.node.mesh.reach().borrow().unreachable.contains(&domain);
             let is_needed = domain == DomainId::HOME || job.domains().contains(&domain);
             if job.hosts().contains(&node) || is_cut_off && is_needed {
                 since = Instant::now();
             }
         }
-        if self.temporary.silent.borrow_mut().insert(node) {
+        if self.silent.borrow_mut().insert(node) {
             let (job, question) = (self.clone(), question.clone());
-            self.spawn(async move {
+            self.scope.spawn(async move {
                 job.ask_node::<T>(node, &question).await;
-                job.temporary.silent.borrow_mut().remove(&node);
+                job.silent.borrow_mut().remove(&node);
             });
         }
         None
@@ -200,9 +204,9 @@ impl LocalJob {
 
     async fn ask_node<T: DeserializeOwned>(&self, node: NodeId, question: &Question) -> T {
         let once = async || {
-            let stream = self.node.mesh.connect(node.0, SERVICE, Lane::Small);
+            let stream = self.scope.node.mesh.connect(node.0, SERVICE, Lane::Small);
             let (mut reader, mut writer) = stream.messages();
-            writer.send(&(self.id, question)).await?;
+            writer.send(&(self.scope.id, question)).await?;
             let answer: Vec<u8> = reader.expect().await?;
             codec::decode(&answer)
         };

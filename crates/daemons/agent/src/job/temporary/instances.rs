@@ -10,28 +10,24 @@ use causeway_temporary::{Footprint, Instances, Ledger, Root};
 use causeway_wire::MemberId;
 use tokio::task::spawn_blocking;
 
-use crate::job::LocalJob;
-use crate::job::setting::Setting;
+use super::Temporary;
+use crate::job::setup::Setting;
 
 /// Those of the ranks that are being restored here.
 pub type Footprints = RefCell<BTreeMap<MemberId, Footprint>>;
 
-impl LocalJob {
-    pub fn instances(&self, copy: CopyId) -> Instances {
-        self.processes.borrow().get(&copy).map(|it| it.tag().instances.clone()).unwrap_or_default()
-    }
-
+impl Temporary {
     /// What the ranks here that began with these roots have.
     pub fn instances_for(&self, roots: &[Root]) -> Instances {
-        let processes = self.processes.borrow();
+        let processes = self.processes.table();
         let living = processes.values().filter(|process| !process.has_ended());
         Instances::for_origin(roots, living.map(|process| &process.tag().instances))
     }
 
     /// For a rank that has stopped.
     pub async fn footprint(&self, setting: &Setting, copy: CopyId) -> io::Result<Footprint> {
-        let journal = self.temporary_journal(setting, &self.instances(copy));
-        let Some(pid) = self.rank_pid(copy) else { return Ok(Footprint::default()) };
+        let journal = self.journal(setting, &self.processes.instances(copy));
+        let Some(pid) = self.processes.rank_pid(copy) else { return Ok(Footprint::default()) };
         let take = move || Ledger::of(pid).map(|ledger| Footprint::take(&journal, ledger));
         spawn_blocking(take).await?.unwrap_or_else(|| Ok(Footprint::default()))
     }
@@ -42,18 +38,18 @@ impl LocalJob {
         member: MemberId,
         footprint: Footprint,
     ) -> anyhow::Result<Instances> {
-        let footprints = &self.temporary.footprints;
+        let footprints = &self.footprints;
         footprints.borrow_mut().insert(member, footprint.clone());
-        self.touch();
-        let (job, node) = (self.replica().await, self.node.follower.node());
+        self.scope.touch();
+        let (job, node) = (self.scope.replica().await, self.scope.node.follower.node());
         let here = job.map().seats().iter().filter(|seat| seat.node == node);
         let mut members: Vec<_> = here.map(|seat| seat.member).collect();
         members
             .sort_by_key(|member| job.rollback().is_some_and(|it| it.displaced.contains(member)));
         let all = || members.iter().map(|it| footprints.borrow().get(it).cloned()).collect();
         let is_complete = || footprints.borrow().len() >= members.len();
-        let all: Vec<_> = self.until(|| is_complete().then(all)?).await;
-        let own = self.temporary_journal(self.setting().await?, &Instances::default()).sites();
+        let all: Vec<_> = self.scope.until(|| is_complete().then(all)?).await;
+        let own = self.journal(self.setup.setting().await?, &Instances::default()).sites();
         Ok(Instances::assign(&footprint, &all, (node, &own), job.timeline().0))
     }
 }

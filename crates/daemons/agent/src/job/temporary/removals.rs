@@ -5,17 +5,17 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ffi::{OsStr, OsString};
 
-use crate::job::LocalJob;
-use crate::job::fence::Changes;
+use super::Temporary;
+use crate::job::mount::Changes;
 
 /// Oldest first.
 pub type Removals = RefCell<VecDeque<(OsString, Changes)>>;
 
-impl LocalJob {
+impl Temporary {
     pub async fn note_removal(&self, path: OsString) {
-        self.refresh_mappings().await;
-        let mut removals = self.temporary.removals.borrow_mut();
-        removals.push_back((path, self.changes_so_far()));
+        self.mount.refresh_mappings().await;
+        let mut removals = self.removals.borrow_mut();
+        removals.push_back((path, self.mount.changes_so_far()));
         while removals.front().is_some_and(|(_, changes)| changes.are_home()) {
             removals.pop_front();
         }
@@ -23,7 +23,7 @@ impl LocalJob {
 
     /// Those before the name's last removal here, unless they are known to be home.
     pub fn changes_before_removal(&self, path: &OsStr) -> Option<Changes> {
-        let removals = self.temporary.removals.borrow();
+        let removals = self.removals.borrow();
         removals.iter().rfind(|(removed, _)| removed == path).map(|(_, changes)| changes.clone())
     }
 }

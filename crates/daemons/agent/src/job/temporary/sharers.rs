@@ -9,14 +9,14 @@ use causeway_files::MountTable;
 use causeway_wire::{AttemptId, NodeId};
 use futures::future::join_all;
 
-use crate::job::LocalJob;
-use crate::job::setting::Setting;
+use super::Temporary;
+use crate::job::setup::Setting;
 use crate::services::temporary::Question;
 
-impl LocalJob {
+impl Temporary {
     pub(super) fn shared_directories(&self, setting: &Setting) -> io::Result<Vec<OsString>> {
         let is_container = setting.context.mount_table == MountTable::of_this_host()?;
-        Ok(self.temporary_directories(setting).shared(is_container))
+        Ok(self.directories(setting).shared(is_container))
     }
 
     fn shares_with_others(&self, setting: &Setting) -> io::Result<bool> {
@@ -25,7 +25,7 @@ impl LocalJob {
 
     /// One node asks the others for all, or each of a burst's sources would ask each.
     pub async fn guard_for_departure(self: &Rc<Self>, attempt: AttemptId) -> anyhow::Result<()> {
-        let setting = self.setting().await?;
+        let setting = self.setup.setting().await?;
         self.guard_natives(setting).await?;
         if self.shares_with_others(setting)? {
             let first = self.nodes_of_domain().await.pop_first();
@@ -38,7 +38,7 @@ impl LocalJob {
     pub async fn guard_sharers(self: &Rc<Self>, all: Option<AttemptId>) -> Result<(), String> {
         let Some(attempt) = all else {
             let guard = async {
-                let setting = self.setting().await?;
+                let setting = self.setup.setting().await?;
                 if self.shares_with_others(setting)? {
                     self.guard_natives(setting).await?;
                 }
@@ -46,7 +46,7 @@ impl LocalJob {
             };
             return guard.await.map_err(|error| format!("{error:#}"));
         };
-        let mut guarded = self.temporary.sharers_guarded.lock().await;
+        let mut guarded = self.sharers_guarded.lock().await;
         if *guarded < Some(attempt) {
             self.ask_to_guard(self.nodes_of_domain().await, None).await?;
             *guarded = Some(attempt);
@@ -59,7 +59,7 @@ impl LocalJob {
         nodes: impl IntoIterator<Item = NodeId>,
         all: Option<AttemptId>,
     ) -> Result<(), String> {
-        let ask = async |node| match node == self.node.follower.node() {
+        let ask = async |node| match node == self.scope.node.follower.node() {
             true => Some(Box::pin(self.guard_sharers(all)).await),
             false => self.ask_while_there(node, Question::Guard(all)).await,
         };
@@ -72,7 +72,7 @@ impl LocalJob {
 
     /// Those in this domain that run ranks.
     async fn nodes_of_domain(&self) -> BTreeSet<NodeId> {
-        let (job, domain) = (self.replica().await, self.node.follower.node().domain());
+        let (job, domain) = (self.scope.replica().await, self.scope.node.follower.node().domain());
         job.map().seats().iter().map(|seat| seat.node).filter(|it| it.domain() == domain).collect()
     }
 }

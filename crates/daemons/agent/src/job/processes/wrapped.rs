@@ -12,8 +12,7 @@ use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use crate::job::LocalJob;
-use crate::job::process::Process;
+use super::{Process, Processes};
 
 /// A wrapper that ends this soon gives the job the rank's own status.
 const WRAPPER_GRACE: Duration = Duration::from_secs(2);
@@ -24,24 +23,24 @@ fn register(pidfd: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
     Ok(unsafe { AsyncFd::register_with_interest(pidfd, Interest::READABLE) }?)
 }
 
-impl LocalJob {
-    pub(in crate::job) fn watch_wrapped_rank(self: &Rc<Self>, copy: CopyId) {
+impl Processes {
+    pub fn watch_wrapped_rank(self: &Rc<Self>, copy: CopyId) {
         let wrapped = |process: &mut Process| {
             let tag = process.tag();
             tag.holder.filter(|&pid| !tag.restored && process.pid != Some(pid as u32))
         };
-        let Some(pid) = self.with_process(copy, wrapped).flatten().and_then(Pid::from_raw) else {
+        let Some(pid) = self.with(copy, wrapped).flatten().and_then(Pid::from_raw) else {
             return;
         };
         let (job, rank) = (self.clone(), pidfd_open(pid, PidfdFlags::NONBLOCK));
-        self.spawn(async move {
+        self.scope.spawn(async move {
             match rank.map(register) {
                 Ok(Ok(rank)) if rank.readable().await.is_ok() => {}
                 Err(Errno::SRCH) => {}
                 _ => return tracing::warn!("cannot watch {} inside its wrapper", copy.member),
             }
             tokio::time::sleep(WRAPPER_GRACE).await;
-            job.with_process(copy, |process| {
+            job.with(copy, |process| {
                 let stage = process.tag().state.map(|state| state.stage);
                 let has_finished = matches!(stage, Some(Stage::Finalizing | Stage::Drained));
                 if !has_finished && !process.has_ended() {

@@ -12,8 +12,8 @@ use causeway_program_store::{Shown, is_library};
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared, join_all};
 
-use crate::job::LocalJob;
-use crate::job::setting::Setting;
+use super::{Setting, Setup};
+use crate::node::Node;
 
 /// A longer file would push itself out of the mount's cache.
 const WARMED_BYTES_MAX: u64 = 96 << 20;
@@ -27,12 +27,12 @@ pub struct View {
 }
 
 impl View {
-    pub fn new(job: &LocalJob, roots: &[PathBuf], writable: &[&Path]) -> Self {
-        let local = [job.node.state.directory(), &job.node.library_directory];
+    pub fn new(node: &Node, directory: &Path, roots: &[PathBuf], writable: &[&Path]) -> Self {
+        let local = [node.state.directory(), &node.library_directory];
         let own = writable.iter().map(|&path| path.canonicalize().unwrap_or_else(|_| path.into()));
         let own = own.chain(local.map(PathBuf::from)).collect();
         Self {
-            socket: job.view_directory().join(causeway_files::VIEW_SOCKET),
+            socket: directory.join(causeway_files::VIEW_SOCKET),
             roots: roots.into(),
             own,
             warmed: RefCell::default(),
@@ -81,11 +81,7 @@ impl Setting {
     }
 }
 
-impl LocalJob {
-    pub fn view_directory(&self) -> PathBuf {
-        self.node.state.directory().join(format!("view-{}", self.id.0))
-    }
-
+impl Setup {
     /// Has the view fetch the code among these paths, and says what it shows at each one that it covers.
     /// Those in the job's directories must be files that an arriving rank has mapped.
     pub async fn look_in_view(&self, paths: Vec<OsString>) -> io::Result<HashMap<OsString, Shown>> {

@@ -13,7 +13,7 @@ use causeway_wire::{MemberId, codec};
 use futures::future::join_all;
 use tokio::time::Instant;
 
-use crate::job::LocalJob;
+use super::Processes;
 
 /// A move waits this long for a command to end. That covers compressing or copying a step's output.
 const COMMAND_PATIENCE: Duration = Duration::from_secs(20);
@@ -61,9 +61,9 @@ fn status(pid: u32) -> Option<(String, Vec<String>)> {
     Some((name.to_owned(), rest.split(' ').map(str::to_owned).collect()))
 }
 
-impl LocalJob {
+impl Processes {
     fn background_command(&self, copy: CopyId) -> Option<BackgroundCommand> {
-        let processes = self.processes.borrow();
+        let processes = self.table();
         let process = processes.get(&copy)?;
         BackgroundCommand::oldest(process.pid?, process.tag().restored)
     }
@@ -92,7 +92,7 @@ impl LocalJob {
         survey: &Survey,
         is_parted: impl Fn(MemberId) -> bool,
     ) -> Option<String> {
-        let job = self.replica().await;
+        let job = self.scope.replica().await;
         let parted = |member| job.map().rank(member).filter(|_| is_parted(member));
         if let Some(rank) = survey.companions.iter().find_map(|&member| parted(MemberId(member))) {
             return Some(format!(
@@ -121,14 +121,14 @@ impl LocalJob {
         wanted: impl Fn(MemberId, &Instances) -> bool,
     ) -> Vec<(MemberId, Survey)> {
         let mut asked = Vec::new();
-        for (copy, process) in self.processes.borrow_mut().iter_mut() {
+        for (copy, process) in self.table_mut().iter_mut() {
             if wanted(copy.member, &process.tag().instances)
                 && process.link.as_ref().is_some_and(|link| !link.frozen)
             {
                 asked.push((copy.member, process.ask(Question::Survey)));
             }
         }
-        self.touch();
+        self.scope.touch();
         let wait = async |(member, answer)| {
             let answer: Result<Vec<u8>, _> =
                 tokio::time::timeout(NEIGHBOUR_PATIENCE, answer).await.ok()?;
@@ -140,8 +140,7 @@ impl LocalJob {
     /// Adds to the surveys of a node's ranks what only their agent can see, for a planner.
     pub fn add_ties(&self, answers: &mut [(MemberId, Vec<u8>)]) {
         let decode = |(member, answer): &(_, Vec<u8>)| Some((*member, codec::decode(answer).ok()?));
-        let copy_of =
-            |member| self.processes.borrow().keys().copied().rfind(|it| it.member == member);
+        let copy_of = |member| self.table().keys().copied().rfind(|it| it.member == member);
         let instances = |member| copy_of(member).map(|copy| self.instances(copy));
         let mut untied: Vec<_> = answers.iter().filter_map(decode).collect();
         let mut surveys = BTreeMap::new();
@@ -150,7 +149,7 @@ impl LocalJob {
             tie(&mut group);
             surveys.extend(group);
         }
-        let pid_of = |member| self.processes.borrow().get(&copy_of(member)?)?.pid;
+        let pid_of = |member| self.table().get(&copy_of(member)?)?.pid;
         let pids = Vec::from_iter(answers.iter().map(|it| pid_of(it.0).unwrap_or_default()));
         for ((member, answer), semaphore) in answers.iter_mut().zip(shared_semaphores(&pids)) {
             let Some(mut survey) = surveys.remove(member) else { continue };

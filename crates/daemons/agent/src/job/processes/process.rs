@@ -2,25 +2,17 @@
 
 use std::collections::VecDeque;
 use std::ffi::OsString;
-use std::os::fd::OwnedFd;
-use std::rc::Rc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use causeway_keeper::{Ending, FromKeeper, Haste, Keeper, Launch, Report, ToKeeper};
+use causeway_keeper::{Ending, FromKeeper, Haste, Keeper, Report, ToKeeper};
 use causeway_membership::{Bookmark, CopyId, Exit, Job};
-use causeway_wire::local::{Question, RankState, SpawnRequest, Stage};
+use causeway_wire::local::{Question, RankState, SpawnRequest, Stage, ToAgent};
 use causeway_wire::{AttemptId, Change, MemberId, WorldId, codec};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use crate::console::ToConsole;
-use crate::job::LocalJob;
-use crate::job::rank::Link;
-use crate::job::shutdown::Shutdown;
-use crate::state::{Kept, State};
-
-/// How long a starting agent waits for its keepers' tags. They renew lost sockets in a tenth of it.
-const RECALL_TIME_MAX: Duration = Duration::from_millis(2500);
+use super::link::Link;
+use super::shutdown::Shutdown;
 
 /// What the agent's next life must know. The keeper holds a copy.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -42,17 +34,6 @@ pub struct Tag {
     pub signals: usize,
     /// How much of the log the agent had seen when it started the process.
     pub bookmark: Bookmark,
-}
-
-/// What running ranks' keepers know of the log. With an empty or old disk, an agent would otherwise
-/// believe a relay that has not heard of those ranks, and kill them.
-pub async fn recall_bookmarks(state: &State) -> std::io::Result<Vec<Bookmark>> {
-    let recall = async |socket: &std::path::PathBuf| {
-        let tag = tokio::time::timeout(RECALL_TIME_MAX, causeway_keeper::living_tag(socket)).await;
-        Some(codec::decode::<Tag>(&tag.ok()??).ok()?.bookmark)
-    };
-    let found = futures::future::join_all(state.running_keepers()?.iter().map(recall)).await;
-    Ok(found.into_iter().flatten().collect())
 }
 
 #[derive(Default)]
@@ -90,6 +71,49 @@ pub struct Process {
 impl Process {
     pub fn new(tag: Tag) -> Self {
         Self { tag, ..Self::default() }
+    }
+
+    /// One that an earlier life of the agent started.
+    pub fn found(keeper: Keeper) -> Self {
+        Self { keeper: Some(keeper), unknown: true, ..Self::default() }
+    }
+
+    pub fn set_keeper(&mut self, keeper: Keeper) {
+        self.keeper = Some(keeper);
+    }
+
+    pub fn hear_keeper(&mut self, report: Report) {
+        match report {
+            Some(FromKeeper::Hello { tag, pid }) => {
+                self.pid = pid;
+                if std::mem::take(&mut self.unknown) {
+                    self.tag = codec::decode(&tag).unwrap_or_default();
+                }
+                if !self.tag.restored {
+                    self.tag.own_pid = pid;
+                }
+            }
+            Some(FromKeeper::Terminated) => self.shutdown.signalled_at = Some(Instant::now()),
+            Some(FromKeeper::InputBegun) => self.has_input = true,
+            Some(FromKeeper::Flushed { input_offset }) => {
+                self.flushes.pop_front().map(|waiter| waiter.send(input_offset));
+            }
+            Some(FromKeeper::Ended(ending)) => {
+                self.pid = None;
+                self.ending = Some(match ending {
+                    Ending::Exited(code) => Exit::Code(code),
+                    Ending::Signalled(signal) => Exit::Signal(signal),
+                    Ending::NotStarted(cause) => Exit::NotStarted(cause),
+                });
+            }
+            _ => self.end(Exit::Vanished),
+        }
+    }
+
+    /// Ends a process whose last writes are home, or never will be.
+    pub fn finish_writing(&mut self, are_home: bool) {
+        self.ending.take_if(|exit| *exit == Exit::Code(0) && !are_home);
+        self.end(Exit::Vanished);
     }
 
     pub fn tag(&self) -> &Tag {
@@ -203,113 +227,48 @@ impl Process {
     }
 }
 
-impl LocalJob {
-    /// Starts a listed process under a keeper, unless it was killed meanwhile.
-    pub fn start_keeper(
-        self: &Rc<Self>,
-        copy: CopyId,
-        mut launch: Launch,
-        extra: Option<OwnedFd>,
-        input_offset: Option<u64>,
-    ) {
-        let socket = self.node.state.keeper_socket(self.id, Kept::Rank(copy));
-        self.with_process(copy, |process| {
-            if process.has_ended() {
-                return;
-            }
-            process.tag.bookmark = self.node.follower.bookmark();
-            launch.tag = codec::encode(&process.tag);
-            match Keeper::start(&socket, launch, extra, self.listener(copy)) {
-                Ok(keeper) => {
-                    process.keeper = Some(keeper);
-                    input_offset.inspect(|&offset| process.send(ToKeeper::InputFrom(offset)));
-                }
-                Err(error) => {
-                    process.end(Exit::NotStarted(format!("cannot start its keeper: {error}")))
-                }
-            }
-        });
+impl Process {
+    /// Resolves to the rank's answer. A rank that is between connections is asked when it is back.
+    pub fn ask(&mut self, question: Question) -> oneshot::Receiver<Vec<u8>> {
+        let (sender, receiver) = oneshot::channel();
+        self.questions.retain(|(_, waiter)| !waiter.is_closed());
+        if self.questions.iter().all(|(open, _)| *open != question)
+            && !self.unasked.contains(&question)
+        {
+            self.unasked.push(question);
+        }
+        self.questions.push((question, sender));
+        receiver
     }
 
-    /// Takes over a process from an earlier life of the agent.
-    pub fn recover(self: &Rc<Self>, copy: CopyId) {
-        let keeper = Keeper::find(
-            self.node.state.keeper_socket(self.id, Kept::Rank(copy)),
-            self.listener(copy),
-        );
-        self.processes
-            .borrow_mut()
-            .insert(copy, Process { keeper: Some(keeper), unknown: true, ..Process::default() });
-    }
-
-    fn listener(self: &Rc<Self>, copy: CopyId) -> impl Fn(Report) + use<> {
-        let job = Rc::downgrade(self);
-        move |report| {
-            job.upgrade().into_iter().for_each(|job| job.hear_keeper(copy, report.clone()))
+    /// Questions and answers are lost with a connection.
+    pub fn ask_again(&mut self) {
+        for (question, waiter) in &self.questions {
+            if !waiter.is_closed() && !self.unasked.contains(question) {
+                self.unasked.push(*question);
+            }
         }
     }
 
-    /// A rank's `close` does not wait for home, so its end does. It has not succeeded if a write was lost.
-    fn finish_writing(self: &Rc<Self>, copy: CopyId) {
-        let (job, changes) = (self.clone(), self.changes_so_far());
-        self.spawn(async move {
-            let are_home = changes.settled().await;
-            job.with_process(copy, |process| {
-                process.ending.take_if(|exit| *exit == Exit::Code(0) && !are_home);
-                process.end(Exit::Vanished);
-            });
-        });
-    }
-
-    fn hear_keeper(self: &Rc<Self>, copy: CopyId, report: Report) {
-        match report {
-            Some(FromKeeper::Output(chunk)) => {
-                return self.tell_console(ToConsole::Output(copy, chunk));
+    pub fn hear(&mut self, message: ToAgent) {
+        match message {
+            ToAgent::Hello { state, .. } | ToAgent::State(state) => {
+                self.retag(|tag| tag.state = Some(state))
             }
-            Some(FromKeeper::InputWanted(offset)) => {
-                return self.tell_console(ToConsole::InputWanted(copy, offset));
+            ToAgent::Cores(demand) => self.demand = Some(demand),
+            ToAgent::Spawn(request) => {
+                self.spawns.retain(|known| known.serial != request.serial);
+                self.spawns.push(request);
             }
-            Some(FromKeeper::Finished) if self.fence().is_some() => {
-                return self.finish_writing(copy);
+            ToAgent::FenceWanted(_) => {}
+            ToAgent::Key(_) | ToAgent::Parted => {
+                unreachable!("it concerns the job, and no process")
             }
-            Some(FromKeeper::Signalled) => {
-                return self.node.keeper_signalled.set(Some(tokio::time::Instant::now()));
-            }
-            _ => {}
-        }
-        let greets = matches!(report, Some(FromKeeper::Hello { .. }));
-        let ends = matches!(report, None | Some(FromKeeper::Ended(_)));
-        self.with_process(copy, |process| match report {
-            Some(FromKeeper::Hello { tag, pid }) => {
-                process.pid = pid;
-                if std::mem::take(&mut process.unknown) {
-                    process.tag = codec::decode(&tag).unwrap_or_default();
-                }
-                if !process.tag.restored {
-                    process.tag.own_pid = pid;
+            ToAgent::Answer { question, answer } => {
+                for (_, waiter) in self.questions.extract_if(.., |(open, _)| *open == question) {
+                    let _ = waiter.send(answer.clone());
                 }
             }
-            Some(FromKeeper::Terminated) => process.shutdown.signalled_at = Some(Instant::now()),
-            Some(FromKeeper::InputBegun) => process.has_input = true,
-            Some(FromKeeper::Flushed { input_offset }) => {
-                process.flushes.pop_front().map(|waiter| waiter.send(input_offset));
-            }
-            Some(FromKeeper::Ended(ending)) => {
-                process.pid = None;
-                process.ending = Some(match ending {
-                    Ending::Exited(code) => Exit::Code(code),
-                    Ending::Signalled(signal) => Exit::Signal(signal),
-                    Ending::NotStarted(cause) => Exit::NotStarted(cause),
-                });
-            }
-            _ => process.end(Exit::Vanished),
-        });
-        if greets {
-            self.report_pid(copy);
-            self.watch_wrapped_rank(copy);
-        }
-        if ends {
-            self.node.demand_changed.notify_one();
         }
     }
 }

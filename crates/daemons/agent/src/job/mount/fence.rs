@@ -8,8 +8,8 @@ use causeway_fence::{Fence, Mark};
 use causeway_membership::CopyId;
 use rustix::process::Pid;
 
-use crate::job::LocalJob;
-use crate::job::process::Process;
+use super::Mount;
+use crate::job::processes::Process;
 
 /// How often to look at a fence that is not settled. It is small beside a wide-area round trip.
 const LOOK_PERIOD: Duration = Duration::from_millis(1);
@@ -34,7 +34,7 @@ impl Changes {
     }
 }
 
-impl LocalJob {
+impl Mount {
     pub fn changes_so_far(&self) -> Changes {
         Changes(self.fence().map(|fence| (fence.clone(), fence.raised())))
     }
@@ -52,14 +52,14 @@ impl LocalJob {
     }
 
     /// Tells the fence of a new version of the job, and of the ranks here.
-    pub fn doubt_files(&self) {
+    pub fn doubt_files(&self, is_moving: bool) {
         let Some(fence) = self.fence() else { return };
-        let processes = self.processes.borrow();
-        if let Some(job) = &*self.replica.borrow() {
+        let processes = self.processes.table();
+        if let Some(job) = &self.scope.known_replica() {
             // Snapshots also make new versions, and tell a program nothing.
             let ranks: Vec<_> =
                 processes.keys().map(|copy| (copy, job.notice(copy.member).dismissed)).collect();
-            let moving = self.moving.borrow().is_some().then(|| job.version());
+            let moving = is_moving.then(|| job.version());
             let news = (job.epoch(), job.signals().len(), ranks, moving);
             fence.doubt_at_version(BuildHasherDefault::<DefaultHasher>::default().hash_one(news));
         }

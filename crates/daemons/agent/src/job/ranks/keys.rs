@@ -15,7 +15,7 @@ use causeway_wire::{HostId, Lane, MemberId, codec};
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 
-use crate::job::LocalJob;
+use super::Ranks;
 use crate::node::Node;
 
 pub const SERVICE: &str = "key";
@@ -34,14 +34,14 @@ fn ends(job: &Job, scope: &KeyScope) -> Option<(HostId, HostId)> {
     (is_current && from != to && from.domain() == to.domain()).then_some((from, to))
 }
 
-impl LocalJob {
+impl Ranks {
     /// Acts on a rank's request, in the background.
     pub fn fetch_key(self: &Rc<Self>, from: MemberId, request: KeyRequest) {
-        if self.is_disowned() {
+        if self.scope.is_disowned() {
             return;
         }
         let local = self.clone();
-        self.spawn(timeout(HANDSHAKE_TIME_MAX, async move {
+        self.scope.spawn(timeout(HANDSHAKE_TIME_MAX, async move {
             if let Err(error) = local.offer_key(from, request).await {
                 tracing::debug!("{from} gets no direct session to {}: {error:#}", request.to);
             }
@@ -49,13 +49,13 @@ impl LocalJob {
     }
 
     async fn offer_key(&self, from: MemberId, request: KeyRequest) -> anyhow::Result<()> {
-        let job = self.replica().await;
-        let scope = KeyScope { job: self.id, timeline: job.timeline(), from, request };
+        let job = self.scope.replica().await;
+        let scope = KeyScope { job: self.scope.id, timeline: job.timeline(), from, request };
         let (_, target) = ends(&job, &scope).context("they are not in one domain")?;
         let context = codec::encode(&scope);
-        let mut stream = self.node.mesh.connect(target, SERVICE, Lane::Small);
+        let mut stream = self.scope.node.mesh.connect(target, SERVICE, Lane::Small);
         stream.write_all(&[&[u8::try_from(context.len())?], &context[..]].concat()).await?;
-        let secret = export(&self.node, stream, Side::Client, &context).await?;
+        let secret = export(&self.scope.node, stream, Side::Client, &context).await?;
         self.give_key(from, scope, secret);
         Ok(())
     }
@@ -67,16 +67,16 @@ impl LocalJob {
         scope: KeyScope,
         context: &[u8],
     ) -> anyhow::Result<()> {
-        let is_allowed =
-            ends(&*self.replica().await, &scope) == Some((stream.peer(), self.node.mesh.id()));
+        let is_allowed = ends(&*self.scope.replica().await, &scope)
+            == Some((stream.peer(), self.scope.node.mesh.id()));
         ensure!(is_allowed, "{:?} wants a key that does not fit the job: {scope:?}", stream.peer());
-        let secret = export(&self.node, stream, Side::Server, context).await?;
+        let secret = export(&self.scope.node, stream, Side::Server, context).await?;
         self.give_key(scope.request.to, scope, secret);
         Ok(())
     }
 
     fn give_key(&self, member: MemberId, scope: KeyScope, secret: Secret) {
-        let processes = self.processes.borrow();
+        let processes = self.processes.table();
         let copies = processes.iter().filter(|(copy, _)| copy.member == member);
         if let Some(link) = copies.filter_map(|(_, it)| it.link.as_ref()).find(|it| !it.frozen) {
             link.send(ToRank::Key(scope, secret), None);

@@ -6,8 +6,7 @@ use causeway_keeper::ToKeeper;
 use causeway_membership::Job;
 use causeway_watch::ProcessStatus;
 
-use crate::job::LocalJob;
-use crate::job::process::Process;
+use super::{Process, Processes};
 
 /// The least time between the signals that a rank is behind with. Its handler may only set a flag.
 const GAP: Duration = Duration::from_millis(250);
@@ -15,11 +14,11 @@ const GAP: Duration = Duration::from_millis(250);
 /// A rank that leaves a signal pending for this long has blocked it, and would have merged the others anyway.
 const PENDING_TIME_MAX: Duration = Duration::from_secs(3);
 
-impl LocalJob {
+impl Processes {
     /// A stopped copy gets its signals when it runs again, and only the copy that lives ever does.
     /// Says whether some are left for later.
     pub fn pass_signals(&self, job: &Job) -> bool {
-        let mut processes = self.processes.borrow_mut();
+        let mut processes = self.table_mut();
         processes.values_mut().map(|process| process.pass_signals(job)).filter(|&it| it).count() > 0
     }
 }

@@ -9,9 +9,9 @@ use anyhow::{Context, ensure};
 use rustix::fs::Access;
 use serde::{Deserialize, Serialize};
 
-use crate::job::LocalJob;
-use crate::job::process::Tag;
-use crate::job::setting::Setting;
+use super::Setting;
+use super::Setup;
+use crate::job::processes::Tag;
 use crate::state::private_directory;
 
 #[derive(Serialize, Deserialize)]
@@ -40,11 +40,11 @@ pub fn check_scratch_under_view(scratch: &[OsString]) -> anyhow::Result<()> {
     present.try_for_each(|directory| check_writable(directory).context(unwritable(directory)))
 }
 
-impl LocalJob {
+impl Setup {
     pub fn surroundings(&self, setting: &Setting, tag: &Tag) -> Surroundings {
         let mut scratch = setting.context.scratch.clone();
         scratch.retain(|path| setting.view.is_some() || check_writable(path.as_ref()).is_ok());
-        let own = || self.node.library_directory.clone().into();
+        let own = || self.scope.node.library_directory.clone().into();
         Surroundings { library: tag.library.clone().unwrap_or_else(own), scratch }
     }
 
@@ -56,7 +56,7 @@ impl LocalJob {
             made.and_then(|()| check_writable(directory)).context(unwritable(directory))?;
         }
         let library = Path::new(&wanted.library);
-        if library == self.node.library_directory {
+        if library == self.scope.node.library_directory {
             return Ok(());
         }
         let install = || {

@@ -1,5 +1,8 @@
 //! Getting a node ready for a job's ranks: their environment, the MPI library, directories and programs.
 
+mod surroundings;
+mod view;
+
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 use std::io;
@@ -12,14 +15,17 @@ use causeway_embedded_library::Installed;
 use causeway_files::{Cargo, Landed, MountTable, Share};
 use causeway_keeper::{Places, forget_undone};
 use causeway_wire::{DomainId, HostId, Lane};
-use serde::de::DeserializeOwned;
 use tokio::sync::OnceCell;
 use tokio::task::spawn_blocking;
 
+pub use self::surroundings::Surroundings;
+use self::surroundings::check_scratch_under_view;
+use self::view::View;
 use crate::console::{CONTEXT_SERVICE, Context, ProgramContext, REPLACED_SERVICE, TARGETS_SERVICE};
-use crate::job::LocalJob;
-use crate::job::surroundings::check_scratch_under_view;
-use crate::job::view::View;
+use crate::job::leases::Leases;
+use crate::job::mount::Mount;
+use crate::job::scope::Scope;
+use crate::job::terminal::Terminal;
 use crate::state::private_directory;
 
 /// How a job's ranks start on this node.
@@ -68,23 +74,60 @@ impl Shipment {
     }
 }
 
-impl LocalJob {
+/// Makes the [`Setting`] once, and what else the node needs of the console before a rank starts.
+pub struct Setup {
+    scope: Rc<Scope>,
+    mount: Rc<Mount>,
+    terminal: Rc<Terminal>,
+    leases: Rc<Leases>,
+    setting: OnceCell<Setting>,
+}
+
+impl Setup {
+    pub fn new(
+        scope: &Rc<Scope>,
+        mount: &Rc<Mount>,
+        terminal: &Rc<Terminal>,
+        leases: &Rc<Leases>,
+    ) -> Rc<Self> {
+        Rc::new(Self {
+            scope: scope.clone(),
+            mount: mount.clone(),
+            terminal: terminal.clone(),
+            leases: leases.clone(),
+            setting: Default::default(),
+        })
+    }
+
+    /// The setting, if it has been made.
+    pub fn known_setting(&self) -> Option<&Setting> {
+        self.setting.get()
+    }
+
+    pub fn serves(&self, path: &Path) -> bool {
+        self.known_setting()
+            .is_some_and(|setting| setting.served.iter().any(|root| path.starts_with(root)))
+    }
+
     pub async fn setting(self: &Rc<Self>) -> anyhow::Result<&Setting> {
         self.setting
-            .get_or_try_init(|| self.with_console(async |console| self.make_setting(console).await))
+            .get_or_try_init(|| {
+                self.scope.with_console(async |console| self.make_setting(console).await)
+            })
             .await
     }
 
     async fn make_setting(self: &Rc<Self>, console: HostId) -> anyhow::Result<Setting> {
         let (mut reader, mut writer) =
-            self.node.mesh.connect(console, CONTEXT_SERVICE, Lane::Control).messages();
+            self.scope.node.mesh.connect(console, CONTEXT_SERVICE, Lane::Control).messages();
         writer.send(&()).await?;
         // A cleaner of /var/tmp may have removed it since the last job, and another user made it anew.
-        let library =
-            causeway_embedded_library::install(&private_directory(&self.node.library_directory)?)?;
+        let library = causeway_embedded_library::install(&private_directory(
+            &self.scope.node.library_directory,
+        )?)?;
         let silence = "the job's `run` command does not answer";
         let mut context: Context = reader.expect().await.context(silence)?;
-        let in_home_domain = self.node.follower.node().domain() == DomainId::HOME;
+        let in_home_domain = self.scope.node.follower.node().domain() == DomainId::HOME;
         if context.shares.iter().any(|share| share.needs_marker(in_home_domain)) {
             writer.send(&()).await?;
             context = reader.expect().await.context(silence)?;
@@ -106,13 +149,16 @@ impl LocalJob {
             .collect();
         let sees_all = context.mount_table == MountTable::of_this_host()?;
         let is_own_world = writable.contains(&Path::new("/")) || sees_all && served.is_empty();
-        let view = (!is_own_world).then(|| View::new(self, &served, &writable));
+        let view = (!is_own_world)
+            .then(|| View::new(&self.scope.node, &self.mount.view_directory(), &served, &writable));
         if view.is_some() {
             check_scratch_under_view(&context.scratch)?;
         }
         let mut mounted_by = None;
         if view.is_some() || !served.is_empty() {
-            let mounted = self.mount((&served, &covered), &writable, view.is_some()).await;
+            // Whether the console still answers decides when to give up on unwritten files.
+            self.terminal.open();
+            let mounted = self.mount.ensure((&served, &covered), &writable, view.is_some()).await;
             mounted_by = Some(mounted.with_context(|| {
                 match served.first() {
                     Some(first) if in_home_domain && own_user != context.user => format!(
@@ -133,7 +179,7 @@ impl LocalJob {
             })?);
         }
         if in_home_domain || !shared.is_empty() {
-            self.await_watchlist().await;
+            self.leases.await_watchlist().await;
         }
         Ok(Setting {
             context,
@@ -151,14 +197,17 @@ impl LocalJob {
     /// timeline's files are in place.
     pub async fn replaced_files(self: &Rc<Self>) -> io::Result<&[u64]> {
         let setting = self.setting().await.map_err(io::Error::other)?;
-        let ask =
-            || self.with_console(async |console| self.ask_console(console, REPLACED_SERVICE).await);
+        let ask = || {
+            self.scope.with_console(async |console| {
+                self.scope.ask_console(console, REPLACED_SERVICE).await
+            })
+        };
         setting.replaced.get_or_try_init(ask).await.map(Vec::as_slice)
     }
 
     /// Clears this node's caches of the files that rollbacks have changed. No rank may start before.
     pub async fn forget_undone_files(&self, setting: &Setting) -> io::Result<()> {
-        if self.replica().await.recoveries().is_empty() {
+        if self.scope.replica().await.recoveries().is_empty() {
             return Ok(());
         }
         let places = setting.direct_places();
@@ -166,19 +215,8 @@ impl LocalJob {
         setting.forgotten.get_or_try_init(forget).await.map(drop)
     }
 
-    async fn ask_console<T: DeserializeOwned>(
-        &self,
-        console: HostId,
-        service: &str,
-    ) -> io::Result<T> {
-        let (mut reader, mut writer) =
-            self.node.mesh.connect(console, service, Lane::Control).messages();
-        writer.send(&()).await?;
-        reader.expect().await
-    }
-
     async fn sees_link_targets(&self, console: HostId) -> anyhow::Result<bool> {
-        let targets: Vec<OsString> = self.ask_console(console, TARGETS_SERVICE).await?;
+        let targets: Vec<OsString> = self.scope.ask_console(console, TARGETS_SERVICE).await?;
         Ok(targets.iter().all(|target| Path::new(target).exists()))
     }
 
@@ -200,8 +238,9 @@ impl LocalJob {
             return Ok(shipment.clone());
         }
         let land = async |cargo: &Cargo| match self
+            .scope
             .with_console(async |console| {
-                self.node.warehouse.land(&self.node.fetcher, console, cargo).await
+                self.scope.node.warehouse.land(&self.scope.node.fetcher, console, cargo).await
             })
             .await
         {

@@ -10,7 +10,7 @@ use causeway_membership::timing::SHUTDOWN_TIME_MAX;
 use causeway_membership::{CopyId, Exit, Job};
 use causeway_wire::local::Stage;
 
-use super::LocalJob;
+use super::Processes;
 
 /// A rank tells of its abort before it exits, and only its exit shows whether it was in the signal's handler.
 const EXIT_TIME_MAX: Duration = Duration::from_secs(1);
@@ -75,10 +75,10 @@ impl Shutdown {
     }
 }
 
-impl LocalJob {
+impl Processes {
     /// A rank's image would keep what its handler has done, and replace one from before the signal.
-    pub(super) fn check_not_shutting_down(&self, job: &Job, copy: CopyId) -> Result<(), String> {
-        let signalled = self.processes.borrow().get(&copy).and_then(|it| it.shutdown.signalled_at);
+    pub fn check_not_shutting_down(&self, job: &Job, copy: CopyId) -> Result<(), String> {
+        let signalled = self.table().get(&copy).and_then(|it| it.shutdown.signalled_at);
         let is_recent = signalled.is_some_and(|at| at.elapsed() < LINGER_TIME_MAX);
         if is_recent && job.safe_snapshot().is_some() && !is_ending(job) {
             return Err("it has had a SIGTERM, and its node may be shutting down".into());
@@ -88,8 +88,8 @@ impl LocalJob {
 
     /// Whether the job loses nothing if this node goes now: it has no rank here, or would end if the node stayed.
     pub fn awaits_shutdown(&self) -> bool {
-        let processes = self.processes.borrow();
-        self.replica.borrow().as_deref().filter(|job| !is_ending(job)).is_some_and(|job| {
+        let processes = self.table();
+        self.scope.known_replica().as_deref().filter(|job| !is_ending(job)).is_some_and(|job| {
             let has_failed = processes.values().any(|process| process.awaits_shutdown(job));
             let is_over = processes.values().all(|process| process.finished);
             processes.is_empty() || has_failed && (is_over || job.safe_snapshot().is_some())

@@ -1,0 +1,139 @@
+//! Starts ranks' keepers, and hears what they say.
+
+use crate::console::ToConsole;
+use crate::job::mount::Mount;
+use crate::job::processes::{Process, Processes, Tag};
+use crate::job::scope::Scope;
+use crate::job::terminal::Terminal;
+use crate::state::{Kept, State};
+use causeway_keeper::{FromKeeper, Keeper, Launch, Report, ToKeeper};
+use causeway_membership::{Bookmark, CopyId, Exit};
+use causeway_wire::codec;
+use std::os::fd::OwnedFd;
+use std::rc::Rc;
+use std::time::Duration;
+
+/// How long a starting agent waits for its keepers' tags. They renew lost sockets in a tenth of it.
+const RECALL_TIME_MAX: Duration = Duration::from_millis(2500);
+
+/// What running ranks' keepers know of the log. With an empty or old disk, an agent would otherwise
+/// believe a relay that has not heard of those ranks, and kill them.
+pub async fn recall_bookmarks(state: &State) -> std::io::Result<Vec<Bookmark>> {
+    let recall = async |socket: &std::path::PathBuf| {
+        let tag = tokio::time::timeout(RECALL_TIME_MAX, causeway_keeper::living_tag(socket)).await;
+        Some(codec::decode::<Tag>(&tag.ok()??).ok()?.bookmark)
+    };
+    let found = futures::future::join_all(state.running_keepers()?.iter().map(recall)).await;
+    Ok(found.into_iter().flatten().collect())
+}
+
+/// Passes on what keepers say, to the table of processes and to the console.
+pub struct Keepers {
+    scope: Rc<Scope>,
+    processes: Rc<Processes>,
+    mount: Rc<Mount>,
+    terminal: Rc<Terminal>,
+}
+
+impl Keepers {
+    pub fn new(
+        scope: &Rc<Scope>,
+        processes: &Rc<Processes>,
+        mount: &Rc<Mount>,
+        terminal: &Rc<Terminal>,
+    ) -> Rc<Self> {
+        Rc::new(Self {
+            scope: scope.clone(),
+            processes: processes.clone(),
+            mount: mount.clone(),
+            terminal: terminal.clone(),
+        })
+    }
+
+    pub fn dismiss(&self, copy: CopyId, process: &Process) {
+        process.send(ToKeeper::Quit);
+        let _ = std::fs::remove_file(
+            self.scope.node.state.keeper_socket(self.scope.id, Kept::Rank(copy)),
+        );
+    }
+
+    /// Starts a listed process under a keeper, unless it was killed meanwhile.
+    pub fn start(
+        self: &Rc<Self>,
+        copy: CopyId,
+        mut launch: Launch,
+        extra: Option<OwnedFd>,
+        input_offset: Option<u64>,
+    ) {
+        let socket = self.scope.node.state.keeper_socket(self.scope.id, Kept::Rank(copy));
+        self.processes.with(copy, |process| {
+            if process.has_ended() {
+                return;
+            }
+            process.retag(|tag| tag.bookmark = self.scope.node.follower.bookmark());
+            launch.tag = codec::encode(process.tag());
+            match Keeper::start(&socket, launch, extra, self.listener(copy)) {
+                Ok(keeper) => {
+                    process.set_keeper(keeper);
+                    input_offset.inspect(|&offset| process.send(ToKeeper::InputFrom(offset)));
+                }
+                Err(error) => {
+                    process.end(Exit::NotStarted(format!("cannot start its keeper: {error}")))
+                }
+            }
+        });
+    }
+
+    /// Takes over a process from an earlier life of the agent.
+    pub fn recover(self: &Rc<Self>, copy: CopyId) {
+        let keeper = Keeper::find(
+            self.scope.node.state.keeper_socket(self.scope.id, Kept::Rank(copy)),
+            self.listener(copy),
+        );
+        self.processes.table_mut().insert(copy, Process::found(keeper));
+    }
+
+    fn listener(self: &Rc<Self>, copy: CopyId) -> impl Fn(Report) + use<> {
+        let job = Rc::downgrade(self);
+        move |report| {
+            job.upgrade().into_iter().for_each(|job| job.hear_keeper(copy, report.clone()))
+        }
+    }
+
+    /// A rank's `close` does not wait for home, so its end does. It has not succeeded if a write was lost.
+    fn finish_writing(self: &Rc<Self>, copy: CopyId) {
+        let (job, changes) = (self.clone(), self.mount.changes_so_far());
+        self.scope.spawn(async move {
+            let are_home = changes.settled().await;
+            job.processes.with(copy, |process| process.finish_writing(are_home));
+        });
+    }
+
+    fn hear_keeper(self: &Rc<Self>, copy: CopyId, report: Report) {
+        match report {
+            Some(FromKeeper::Output(chunk)) => {
+                return self.terminal.tell(ToConsole::Output(copy, chunk));
+            }
+            Some(FromKeeper::InputWanted(offset)) => {
+                return self.terminal.tell(ToConsole::InputWanted(copy, offset));
+            }
+            Some(FromKeeper::Finished) if self.mount.fence().is_some() => {
+                return self.finish_writing(copy);
+            }
+            Some(FromKeeper::Signalled) => {
+                return self.scope.node.keeper_signalled.set(Some(tokio::time::Instant::now()));
+            }
+            _ => {}
+        }
+        let greets = matches!(report, Some(FromKeeper::Hello { .. }));
+        let ends = matches!(report, None | Some(FromKeeper::Ended(_)));
+        self.processes.with(copy, |process| process.hear_keeper(report));
+        if greets {
+            self.terminal.report_pid(copy);
+            self.processes.watch_wrapped_rank(copy);
+        }
+        if ends {
+            self.scope.node.demand_changed.notify_one();
+        }
+    }
+}

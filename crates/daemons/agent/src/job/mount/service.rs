@@ -1,0 +1,81 @@
+//! The mount's way to home.
+
+use super::{Mount, SyncRequest};
+use causeway_files::{Inquiry, LEASE_SERVICE, MountRequest, SESSION_SERVICE, Touch, write_block};
+use causeway_wire::{HostId, Lane};
+use std::collections::VecDeque;
+use std::io;
+use tokio::io::AsyncWriteExt;
+use tokio::net::UnixStream;
+use tokio::sync::mpsc;
+
+const SPLICE_BYTES: usize = 256 << 10;
+
+impl Mount {
+    /// Serves a connection from the mount. `early` came after its request.
+    pub async fn serve(
+        &self,
+        request: MountRequest,
+        mut stream: UnixStream,
+        early: &[u8],
+    ) -> std::io::Result<()> {
+        let console = self.scope.replica().await.console();
+        match request {
+            MountRequest::Session(_) => {
+                let mut home = self.scope.node.mesh.connect(console, SESSION_SERVICE, Lane::Bulk);
+                home.write_all(early).await?;
+                tokio::io::copy_bidirectional_with_sizes(
+                    &mut stream,
+                    &mut home,
+                    SPLICE_BYTES,
+                    SPLICE_BYTES,
+                )
+                .await?;
+            }
+            MountRequest::Block(_, key) => {
+                write_block(stream, self.scope.node.fetcher.fetch(console, key).await).await?;
+            }
+            MountRequest::Code(_, cargo) => {
+                let landed =
+                    self.scope.node.warehouse.land(&self.scope.node.fetcher, console, &cargo).await;
+                causeway_mesh::MessageWriter::new(stream).send(&landed.ok()).await?;
+            }
+            MountRequest::Recall(_, touch) => {
+                self.scope
+                    .with_console(async |console| self.recall_lease(console, touch).await)
+                    .await?;
+                stream.write_all(&[0]).await?;
+            }
+            MountRequest::Ready(_) => {
+                let (syncs, mut requests) = mpsc::unbounded_channel::<SyncRequest>();
+                self.server.borrow().iter().for_each(|mount| {
+                    mount.status.send_modify(|status| status.syncs = Some(syncs.clone()))
+                });
+                let (mut reader, mut writer) = causeway_mesh::messages(stream);
+                // Each answer takes a round trip home, so no rank's request waits for another's.
+                let mut waiters = VecDeque::new();
+                loop {
+                    tokio::select! {
+                        request = requests.recv() => {
+                            let Some(waiter) = request else { break };
+                            waiters.push_back(waiter);
+                            writer.send(&()).await?;
+                        }
+                        outcome = reader.expect() => {
+                            let outcome = outcome?;
+                            waiters.pop_front().map(|waiter| waiter.send(outcome));
+                        }
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn recall_lease(&self, console: HostId, touch: Touch) -> io::Result<()> {
+        let stream = self.scope.node.mesh.connect(console, LEASE_SERVICE, Lane::Small);
+        let (mut reader, mut writer) = stream.messages();
+        writer.send(&Inquiry::Recall(touch)).await?;
+        reader.expect().await
+    }
+}

@@ -1,0 +1,140 @@
+//! The table of a job's processes on this node.
+
+mod link;
+mod process;
+mod shutdown;
+mod signals;
+mod ties;
+mod wrapped;
+
+use std::cell::{Ref, RefCell, RefMut};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use causeway_keeper::ToKeeper;
+use causeway_membership::CopyId;
+use causeway_mover::{Baggage, children};
+use causeway_temporary::Instances;
+use causeway_wire::local::Question;
+use causeway_wire::{Digest, codec};
+use futures::future::try_join_all;
+
+pub use self::link::{Link, Outgoing};
+pub use self::process::{Process, Tag};
+pub use self::ties::tie;
+use crate::job::scope::Scope;
+
+/// Any user can list the names of sockets, so this must not give the ticket's secret away.
+pub fn watcher_name(secret: u64) -> u64 {
+    let digest = codec::encode(&Digest::default().chain(&("watcher", secret)));
+    u64::from_le_bytes(std::array::from_fn(|at| digest[at]))
+}
+
+/// Every copy of a rank that this node has for the job, until it is forgotten.
+pub struct Processes {
+    scope: Rc<Scope>,
+    table: RefCell<BTreeMap<CopyId, Process>>,
+}
+
+impl Processes {
+    pub fn new(scope: &Rc<Scope>) -> Rc<Self> {
+        Rc::new(Self { scope: scope.clone(), table: Default::default() })
+    }
+
+    pub fn table(&self) -> Ref<'_, BTreeMap<CopyId, Process>> {
+        self.table.borrow()
+    }
+
+    /// Unlike [`Self::with`], this asks for no review.
+    pub fn table_mut(&self) -> RefMut<'_, BTreeMap<CopyId, Process>> {
+        self.table.borrow_mut()
+    }
+
+    pub fn tell_keepers(&self, message: ToKeeper) {
+        self.table().values().for_each(|process| process.send(message.clone()));
+    }
+
+    pub fn with<T>(&self, copy: CopyId, change: impl FnOnce(&mut Process) -> T) -> Option<T> {
+        self.scope.touch();
+        self.table_mut().get_mut(&copy).map(change)
+    }
+
+    pub fn have_finished(&self) -> bool {
+        self.table().values().all(|process| process.finished)
+    }
+
+    /// The pid that a copy sees as its own.
+    pub fn own_pid(&self, copy: CopyId) -> Option<u32> {
+        self.table().get(&copy)?.tag().own_pid
+    }
+
+    /// The copies that live here, with those pids.
+    pub fn own_pids(&self) -> Vec<(CopyId, u32)> {
+        let processes = self.table();
+        let living = processes.iter().filter(|(_, process)| !process.has_ended());
+        living.filter_map(|(&copy, process)| Some((copy, process.tag().own_pid?))).collect()
+    }
+
+    pub fn running_ranks(&self) -> Vec<(CopyId, Option<u32>)> {
+        let processes = self.table();
+        let running = processes.iter().filter(|(_, process)| !process.has_ended());
+        running.map(|(&copy, process)| (copy, process.pid)).collect()
+    }
+
+    /// The process of each running copy.
+    pub fn rank_pids(&self) -> Vec<(CopyId, u32)> {
+        let processes = self.table();
+        let running = processes.iter().filter(|(_, process)| !process.has_ended());
+        let pids = running.filter_map(|(&copy, process)| {
+            let started = process.pid?;
+            // A restorer's last child is the rank.
+            let restored = process.tag().restored.then(|| children(started).pop());
+            Some((copy, restored.flatten().unwrap_or(started)))
+        });
+        pids.collect()
+    }
+
+    pub fn rank_pid(&self, copy: CopyId) -> Option<u32> {
+        self.rank_pids().into_iter().find(|(other, _)| *other == copy).map(|(_, pid)| pid)
+    }
+
+    pub fn instances(&self, copy: CopyId) -> Instances {
+        self.table().get(&copy).map(|it| it.tag().instances.clone()).unwrap_or_default()
+    }
+
+    /// Returns once no file call or command of these running copies goes unseen, or says why one may.
+    pub async fn watch_ranks(&self, copies: &[CopyId]) -> Result<(), String> {
+        let one = async |&copy: &CopyId| {
+            let asked = self.with(copy, |process| {
+                let question = Question::Watch(watcher_name(process.tag().secret));
+                (!process.is_watched).then(|| process.ask(question))
+            });
+            let Some(answer) = asked.flatten() else { return Ok(()) };
+            let answer = answer.await.map_err(|_| "it has ended".to_owned());
+            let verdict = answer.and_then(|answer| {
+                codec::decode::<Result<(), String>>(&answer).map_err(|error| error.to_string())?
+            });
+            self.with(copy, |process| process.is_watched = verdict.is_ok());
+            verdict.map_err(|cause| format!("its file calls cannot be watched: {cause}"))
+        };
+        try_join_all(copies.iter().map(one)).await.map(drop)
+    }
+
+    /// Lets a stopped copy run. Says whether to do this again, because it has not called back yet.
+    pub fn release(&self, copy: CopyId) -> bool {
+        let mut processes = self.table_mut();
+        let process = processes.get_mut(&copy).expect("the review names only listed processes");
+        if process.link.as_ref().is_some_and(|link| !link.frozen) {
+            process.retag(|tag| tag.stopped_for = None);
+            process.baggage.iter_mut().for_each(Baggage::note_release);
+            self.scope.touch();
+            return false;
+        }
+        if let Some((pid, attempt)) = process.pid.zip(process.tag().stopped_for)
+            && let Err(error) = causeway_mover::release(pid, attempt)
+        {
+            tracing::debug!("cannot release {} of job {}: {error}", copy.member, self.scope.id);
+        }
+        true
+    }
+}
