@@ -140,7 +140,7 @@ impl Child {
     pub fn collect(&self) -> io::Result<Option<Ending>> {
         hear_deaths(&self.deaths)?;
         while let Some((pid, status)) = rustix::process::wait(WaitOptions::NOHANG)? {
-            if pid == self.pid {
+            if self.has_ended(pid, status) {
                 return Ok(Some(ending(status)));
             }
         }
@@ -149,9 +149,18 @@ impl Child {
 
     pub fn kill(&self) -> io::Result<Ending> {
         send_signal(self.pid.as_raw_pid(), libc::SIGKILL);
-        let (_, status) = rustix::process::waitpid(Some(self.pid), WaitOptions::empty())?
-            .expect("a blocking wait");
-        Ok(ending(status))
+        // Any child, since the process ends only once a thread that the watcher traces has been collected.
+        loop {
+            let (pid, status) = rustix::process::wait(WaitOptions::empty())?.expect("it blocks");
+            if self.has_ended(pid, status) {
+                return Ok(ending(status));
+            }
+        }
+    }
+
+    /// A stop is the watcher's business.
+    fn has_ended(&self, pid: Pid, status: WaitStatus) -> bool {
+        pid == self.pid && !status.stopped()
     }
 }
 

@@ -194,6 +194,13 @@ impl causeway_watch::Observer for Observer {
         self.stop(&format!("a moved rank is stopped: {}", self.temporary.partial_listing()))
     }
 
+    fn cannot_hold(&mut self, thread: u32, cause: &io::Error) {
+        self.stop(&format!(
+            "a rank is stopped: before Linux 5.19 its keeper must trace it to get a file call right, and cannot trace \
+             thread {thread} ({cause}); detach any debugger, and keep kernel.yama.ptrace_scope at most 1"
+        ))
+    }
+
     fn enter(&mut self, thread: u32) {
         self.shared.recorder.lock().unwrap().iter().for_each(|it| it.after(Caller::Thread(thread)));
         self.shared.claims.lock().unwrap().iter().for_each(|it| it.after(Caller::Thread(thread)));

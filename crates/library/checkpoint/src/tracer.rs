@@ -20,6 +20,9 @@ use crate::{clock, interrupted, procfs};
 const STACK_BYTES: usize = 128 << 10;
 pub const WORD_BYTES: u64 = 8;
 
+/// Short, so as to fall between two calls for which the keeper traces a thread.
+const SEIZE_RETRY_DELAY: [i64; 2] = [0, 20_000];
+
 /// A thread of this process, as its tracer reaches it.
 #[derive(Clone, Copy)]
 pub struct Tracee(i32);
@@ -47,13 +50,21 @@ impl Tracee {
         })
     }
 
-    /// Says whether the thread is still there.
-    fn seize(self, pid: u32) -> Result<bool, Failure> {
-        let Err(error) = self.request(libc::PTRACE_SEIZE, 0, 0) else { return Ok(true) };
+    /// Says whether the thread is still there. Before Linux 5.19 the rank's keeper traces a thread while it makes a
+    /// call in its place, so this tries until the deadline.
+    fn seize(self, pid: u32, deadline: Duration) -> Result<bool, Failure> {
         let status = format_args!("/proc/{pid}/task/{}/status", self.0);
-        if procfs::word(status, "State:").is_none_or(|state| matches!(state.bytes(), b"Z" | b"X")) {
-            Ok(false)
-        } else if procfs::field(status, "TracerPid:", 10) > Some(0) {
+        let error = loop {
+            let Err(error) = self.request(libc::PTRACE_SEIZE, 0, 0) else { return Ok(true) };
+            let state = procfs::word(status, "State:");
+            if state.is_none_or(|state| matches!(state.bytes(), b"Z" | b"X")) {
+                return Ok(false);
+            } else if clock::now() >= deadline {
+                break error;
+            }
+            sys::take_signal(0, Some(SEIZE_RETRY_DELAY));
+        };
+        if procfs::field(status, "TracerPid:", 10) > Some(0) {
             Err(failure!("a debugger or tracer is attached to it"))
         } else {
             Err(failure!(
@@ -109,10 +120,11 @@ pub fn signal(threads: &[i32], deadline: Duration) -> Result<u32, Failure> {
             let send = || unsafe {
                 syscall!(libc::SYS_rt_tgsigqueueinfo, pid, id, STOP_SIGNAL, &raw const info)
             };
-            let sent = Tracee(id).seize(pid).and_then(|is_there| match is_there.then(send) {
-                None | Some(Err(Errno(libc::ESRCH))) => Ok(0),
-                Some(sent) => sent.map(|_| 1).or_cannot("signal a thread"),
-            });
+            let sent =
+                Tracee(id).seize(pid, deadline).and_then(|is_there| match is_there.then(send) {
+                    None | Some(Err(Errno(libc::ESRCH))) => Ok(0),
+                    Some(sent) => sent.map(|_| 1).or_cannot("signal a thread"),
+                });
             // The signals that are on their way must still be seen to.
             match sent {
                 Ok(count) => awaited += count,
@@ -151,7 +163,7 @@ fn next_event(deadline: Duration) -> Option<(Tracee, c_int)> {
 pub fn check() -> Result<(), Failure> {
     let (pid, own) = (std::process::id(), rustix::thread::gettid().as_raw_nonzero().get());
     let mask = sys::set_signal_mask(!0);
-    let seized = as_tracer(|| Tracee(own).seize(pid));
+    let seized = as_tracer(|| Tracee(own).seize(pid, Duration::ZERO));
     sys::set_signal_mask(mask);
     seized.map(drop)
 }

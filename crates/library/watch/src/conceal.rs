@@ -14,6 +14,7 @@ use rustix::fs::{FileType, RawDir};
 use rustix::io::Errno;
 
 use crate::call::Found;
+use crate::caller::Caller;
 use crate::filter::ARCHITECTURE;
 use crate::groups::Groups;
 use crate::kept::{STORE_PREFIX, Stores};
@@ -63,15 +64,16 @@ impl Answer {
 /// Nothing, if the kernel's own answer is right.
 pub fn answer(
     (stores, groups): (&Stores, &Groups),
-    thread: Thread,
+    caller: &Caller,
     data: &libc::seccomp_data,
 ) -> Option<Answer> {
+    let thread = caller.thread;
     if data.arch != ARCHITECTURE {
         return None;
     }
     let [first, second, third, ..] = data.args;
     if i64::from(data.nr) == libc::SYS_getdents64 {
-        return list(stores, thread, first, second, third as u32 as usize);
+        return list(stores, caller, first, second, third as u32 as usize);
     }
     let call = StatCall::of(thread, data)?;
     let stat = call.peek()?;
@@ -90,13 +92,14 @@ pub fn answer(
 
 fn list(
     stores: &Stores,
-    thread: Thread,
+    caller: &Caller,
     descriptor: u64,
     address: u64,
     length: usize,
 ) -> Option<Answer> {
-    Some(stores).filter(|stores| stores.are_in(&thread.descriptor(descriptor)))?;
-    let mut directory = File::from(thread.duplicate(descriptor).ok()?);
+    Some(stores).filter(|stores| stores.are_in(&caller.thread.descriptor(descriptor)))?;
+    let mut directory = File::from(caller.thread.duplicate(descriptor).ok()?);
+    caller.hold()?;
     let start = directory.stream_position().ok()?;
     let listed = visible_entries(&directory, length.min(LISTING_BYTES_MAX), |_| true);
     // The kernel will then meet the same error.

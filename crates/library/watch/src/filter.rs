@@ -195,7 +195,7 @@ fn program(watched: Watched, has_mounts: bool) -> Vec<sock_filter> {
 
 /// Whether this kernel keeps signals from a call that the watcher is looking at.
 #[allow(unsafe_code)]
-pub fn can_hold_callers() -> bool {
+pub fn kernel_holds_callers() -> bool {
     let flags =
         libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
     // SAFETY: with no program this fails. The kernel checks the flags first.

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use rustix::fs::{AtFlags, CWD, Gid, Uid};
 
+use crate::caller::Caller;
 use crate::conceal::Answer;
 use crate::filter::ARCHITECTURE;
 use crate::thread::{HERE, Thread};
@@ -34,9 +35,10 @@ impl Groups {
     }
 
     /// Makes a `chown` to such a group in the kernel's place.
-    pub fn change_owner(&self, thread: Thread, data: &libc::seccomp_data) -> Option<Answer> {
-        let ChownCall { path, flags, user, group } = ChownCall::of(thread, data)?;
-        let group = group.filter(|&group| self.is_hidden(group, thread))?;
+    pub fn change_owner(&self, caller: &Caller, data: &libc::seccomp_data) -> Option<Answer> {
+        let ChownCall { path, flags, user, group } = ChownCall::of(caller.thread, data)?;
+        let group = group.filter(|&group| self.is_hidden(group, caller.thread))?;
+        caller.hold()?;
         let changed = rustix::fs::chownat(
             CWD,
             path,

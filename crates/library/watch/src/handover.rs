@@ -57,7 +57,8 @@ pub fn submit(name: u64, installed: impl FnOnce()) -> io::Result<()> {
     if objection.is_empty() { Ok(()) } else { Err(io::Error::other(objection)) }
 }
 
-/// Watches the descendants of this process, once one of them has called [`submit`].
+/// Watches the descendants of this process, once one of them has called [`submit`]. It may trace them, so this
+/// process must wait for any child, and take a stop for no ending.
 pub struct Watcher {
     socket: UnixListener,
     hidden: Stores,
@@ -106,7 +107,7 @@ impl Watcher {
                     let (hidden, mounts) = (self.hidden.clone(), self.mounts.clone());
                     // If this fails, the listener closes and the calls fail, so none goes unseen.
                     std::thread::Builder::new().spawn(move || {
-                        listener::listen(&listener.into(), watched, &hidden, &mounts, observer)
+                        listener::listen(listener, watched, &hidden, &mounts, observer)
                     })?;
                 }
                 unwatched().map_or(Ok(()), |name| write!(caller, "`{name}` began before the watch"))

@@ -7,6 +7,7 @@
 //! that changes a path while the call waits is not caught. See `journal/seeing-file-calls.md`.
 
 mod call;
+mod caller;
 mod conceal;
 mod decode;
 mod filter;
@@ -23,11 +24,12 @@ mod remote;
 mod shield;
 mod status;
 mod thread;
+mod trace;
 mod unwatched;
 
 pub use call::{Call, Edit, Found, handle_of, is_dead_end, is_local, is_unwritable, reads};
 pub use conceal::Amendment;
-pub use filter::{Watched, can_hold_callers};
+pub use filter::{Watched, kernel_holds_callers};
 pub use groups::UNMAPPED;
 pub use handover::{Watcher, is_watched, submit};
 pub use kept::{ANNEX_PREFIX, KEPT_PREFIX, STORE_PREFIX, Stores, kept_names};
@@ -39,5 +41,5 @@ pub use remote::{RemoteEntry, RemoteStatus, is_among_remote};
 pub use shield::{is_shielded, shield_from_signals};
 pub use thread::Progress;
 pub use unwatched::{
-    lstat_unwatched, protect_watched, read_link_unwatched, stat_unwatched, unwatched,
+    PASS, lstat_unwatched, protect_watched, read_link_unwatched, stat_unwatched, unwatched,
 };

@@ -4,15 +4,16 @@ use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::Errno;
 
 use crate::call::Call;
+use crate::caller::{Caller, Callers, Notice};
 use crate::conceal::{self, Amendment, Answer};
 use crate::decode::Decoder;
-use crate::filter::{self, Watched};
+use crate::filter::Watched;
 use crate::groups::Groups;
 use crate::kept::Stores;
 use crate::lock_waiter::LockWaiter;
@@ -54,6 +55,10 @@ pub trait Observer: Send + 'static {
 
     /// A listing cannot be amended, and runs as it is when this returns.
     fn before_partial_listing(&mut self) {}
+
+    /// The kernel would get this thread's call wrong, and the watcher cannot hold the thread to make it. The call
+    /// fails when this returns.
+    fn cannot_hold(&mut self, _thread: u32, _cause: &io::Error) {}
 }
 
 fn grant_permit(
@@ -73,60 +78,10 @@ fn grant_permit(
     }
 }
 
-/// A call that waits for the watcher.
-#[derive(Clone)]
-struct HeldCall {
-    listener: Arc<OwnedFd>,
-    id: u64,
-    thread: Thread,
-}
-
-#[allow(unsafe_code)]
-impl HeldCall {
-    fn is_waiting(&self) -> bool {
-        let listener = self.listener.as_raw_fd();
-        // SAFETY: the kernel only reads the id. It fails if the caller has been killed.
-        unsafe { libc::ioctl(listener, libc::SECCOMP_IOCTL_NOTIF_ID_VALID, &self.id) == 0 }
-    }
-
-    /// With no answer of the watcher's own, the kernel makes the call.
-    fn release(&self, own: Option<Answer>) {
-        let (val, error, flags) = match own {
-            None => (0, 0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
-            Some(own) if self.is_waiting() && self.thread.write(own.address, &own.bytes) => {
-                (own.result, 0, 0)
-            }
-            Some(_) => (0, -libc::EFAULT, 0),
-        };
-        let answer = libc::seccomp_notif_resp { id: self.id, val, error, flags };
-        // SAFETY: the kernel only reads the answer. It fails if the caller has given up, which is harmless.
-        unsafe { libc::ioctl(self.listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &answer) };
-    }
-
-    /// Answers it on another thread, since the rank's other calls must go on meanwhile.
-    fn lock_apart<T: Send + 'static>(
-        &self,
-        (file, operation): (io::Result<T>, u64),
-        take: impl FnOnce(T, &LockWaiter) -> io::Result<()> + Send + 'static,
-    ) {
-        let (call, asked) = (self.clone(), self.clone());
-        let answer = move |file| {
-            let is_waiting = Box::new(move || asked.is_waiting());
-            let waiter =
-                LockWaiter { thread: call.thread, operation: operation as i32, is_waiting };
-            call.release(Some(Answer::of(take(file, &waiter).map(|()| 0))))
-        };
-        let waiter = file.and_then(|file| std::thread::Builder::new().spawn(|| answer(file)));
-        if waiter.is_err() {
-            self.release(Some(Answer::of(Err(rustix::io::Errno::NOLCK.into()))));
-        }
-    }
-}
-
 /// Shows `observer` each call, and then lets it run, until no process has the filter.
 #[allow(unsafe_code)]
 pub fn listen(
-    listener: &Arc<OwnedFd>,
+    listener: OwnedFd,
     watched: Watched,
     stores: &Stores,
     mounts: &Mounts,
@@ -134,8 +89,7 @@ pub fn listen(
 ) -> io::Result<()> {
     let (number, mut decoder) = (listener.as_raw_fd(), Decoder::new(watched));
     let (groups, mut link_texts) = (Groups::of_this_process(), UnmarkedTexts::default());
-    // A caller that a signal has taken out of its call may be using its buffer for something else.
-    let may_answer = filter::can_hold_callers();
+    let callers = Callers::new(listener);
     // SAFETY: this request takes a plain number.
     unsafe { libc::ioctl(number, libc::SECCOMP_IOCTL_NOTIF_SET_FLAGS, ON_CALLERS_CORE) };
     loop {
@@ -149,7 +103,7 @@ pub fn listen(
             if !matches!(error.raw_os_error(), Some(libc::EINTR | libc::ENOENT)) {
                 return Err(error);
             }
-            let mut polled = [PollFd::new(listener, PollFlags::IN)];
+            let mut polled = [PollFd::new(callers.listener(), PollFlags::IN)];
             if poll(&mut polled, None).is_ok() && polled[0].revents().contains(PollFlags::HUP) {
                 return Ok(());
             }
@@ -167,53 +121,56 @@ pub fn listen(
                 break;
             }
         }
-        let thread = Thread(notice.pid);
-        let held = HeldCall { listener: listener.clone(), id: notice.id, thread };
-        if let Some(lock) = mounts.directory_lock(thread, &notice.data).filter(|_| may_answer) {
-            held.lock_apart((lock, notice.data.args[1]), DirectoryLock::take);
+        let (thread, data) = (Thread(notice.pid), &notice.data);
+        let notice = Notice::new(&callers, &notice);
+        if let Some(lock) = mounts.directory_lock(thread, data) {
+            LockWaiter::start(notice, (lock, data.args[1]), DirectoryLock::take);
             continue;
         }
         // A store that keeps files is only where they are changed directly.
-        let may_differ =
-            watched == Watched::Lookups || i64::from(notice.data.nr) == libc::SYS_getdents64;
-        let own = match (observer.amendment(), may_answer, is_question) {
-            (Some(Amendment::Outcome(outcome)), ..) => Some(Answer::of(outcome.map(|()| 0))),
-            (Some(Amendment::Lock(mut attempt)), ..) => {
-                let [descriptor, operation, ..] = notice.data.args;
-                let file = thread.duplicate(descriptor).map(File::from);
-                held.lock_apart((file, operation), move |file, waiter| {
+        let may_differ = watched == Watched::Lookups || i64::from(data.nr) == libc::SYS_getdents64;
+        let caller = Caller::new(notice.clone());
+        let own = match observer.amendment() {
+            Some(Amendment::Outcome(outcome)) => Some(Answer::of(outcome.map(|()| 0))),
+            Some(Amendment::Lock(mut attempt)) => {
+                let file = thread.duplicate(data.args[0]).map(File::from);
+                LockWaiter::start(notice, (file, data.args[1]), move |file, waiter| {
                     waiter.take(|| attempt(&file))
                 });
                 continue;
             }
-            (Some(Amendment::Status { directory, file }), ..) => StatCall::of(thread, &notice.data)
+            Some(Amendment::Status { directory, file }) => StatCall::of(thread, data)
                 .map(|call| call.answer_as(&directory, &file))
                 .map(|answer| answer.unwrap_or_else(|error| Answer::of(Err(error)))),
-            (Some(Amendment::Listing { added, is_needed }), ..) => {
+            Some(Amendment::Listing { added, is_needed }) => caller.hold().and_then(|()| {
                 let shows = |name: &OsStr| observer.shows(name);
-                let listing = may_answer
-                    .then(|| conceal::list_with((&added, shows), thread, notice.data.args));
-                let listing = listing.and_then(Result::ok);
-                if is_needed && listing.is_none() && held.is_waiting() {
+                let listing = conceal::list_with((&added, shows), thread, data.args).ok();
+                if is_needed && listing.is_none() && caller.is_waiting() {
                     observer.before_partial_listing();
                 }
                 listing
+            }),
+            // A permit's table is used for nothing else, so it may be filled for a caller that has left.
+            None if is_question => {
+                caller.release(Some(grant_permit(&mut observer, watched, mounts, address)));
+                continue;
             }
-            (None, true, true) => Some(grant_permit(&mut observer, watched, mounts, address)),
-            (None, true, false) if may_differ => {
-                conceal::answer((stores, &groups), thread, &notice.data)
-                    .or_else(|| groups.change_owner(thread, &notice.data))
-                    .or_else(|| link_texts.answer(mounts, thread, &notice.data))
-            }
-            _ => None,
+            None if may_differ => conceal::answer((stores, &groups), &caller, data)
+                .or_else(|| groups.change_owner(&caller, data))
+                .or_else(|| link_texts.answer(mounts, &caller, data)),
+            None => None,
         };
         let own =
             own.or(decoder.result.take().map(|it| Answer::of(it.map(|()| 0).map_err(Into::into))));
-        let own = own.or_else(|| match mounts.prepare(thread, &notice.data) {
-            Ok(()) => (may_answer && !mounts.is_empty() && held.is_waiting())
-                .then(|| mounts.perform(thread, &notice.data))?,
+        let own = own.or_else(|| match mounts.prepare(thread, data) {
+            Ok(()) => (!mounts.is_empty()).then(|| mounts.perform(&caller, data))?,
             Err(error) => Some(Answer::of(Err(error))),
         });
-        held.release(own);
+        let mut own = own.and_then(|own| caller.hold_for(own));
+        if let Some(cause) = caller.refusal() {
+            observer.cannot_hold(thread.0, cause);
+            own = Some(Answer::of(Err(Errno::PERM.into())));
+        }
+        caller.release(own);
     }
 }

@@ -3,30 +3,53 @@
 use std::io;
 use std::time::Duration;
 
-use crate::thread::Thread;
+use rustix::io::Errno;
+
+use crate::caller::{Caller, Notice, RESTART};
+use crate::conceal::Answer;
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 
-/// The kernel's `ERESTARTSYS`. It runs the caller's handler, and then makes the call again or gives `EINTR`.
-pub const RESTART: i32 = 512;
-
 pub struct LockWaiter {
-    pub thread: Thread,
+    caller: Caller,
     pub operation: i32,
-    /// Whether the caller is still in its call.
-    pub is_waiting: Box<dyn Fn() -> bool>,
 }
 
 impl LockWaiter {
-    /// Tries for as long as the call would wait, so it needs a thread of its own.
+    /// Answers the call on another thread, since the rank's other calls must go on meanwhile.
+    pub fn start<T: Send + 'static>(
+        notice: Notice,
+        (file, operation): (io::Result<T>, u64),
+        take: impl FnOnce(T, &Self) -> io::Result<()> + Send + 'static,
+    ) {
+        let refused = notice.clone();
+        let answer = move |file| {
+            let waiter = Self { caller: Caller::new(notice), operation: operation as i32 };
+            let taken = take(file, &waiter);
+            waiter.caller.release(Some(Answer::of(taken.map(|()| 0))))
+        };
+        if file.and_then(|file| std::thread::Builder::new().spawn(|| answer(file))).is_err() {
+            Caller::new(refused).release(Some(Answer::of(Err(Errno::NOLCK.into()))));
+        }
+    }
+
+    /// Tries for as long as the call would wait. A traced caller makes its call again for each try, so that its rank
+    /// can stop for a snapshot in between.
     pub fn take(&self, mut attempt: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+        let caller = &self.caller;
+        if caller.is_restarted() {
+            std::thread::sleep(RETRY_DELAY);
+        }
+        if !caller.try_hold() {
+            return Err(Errno::NOLCK.into());
+        }
         loop {
             let taken = attempt();
             let is_held = taken.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock);
             if !is_held || self.operation & libc::LOCK_NB != 0 {
                 return taken;
             }
-            if self.thread.is_signalled() || !(self.is_waiting)() {
+            if caller.is_traced() || caller.thread.is_signalled() || !caller.is_waiting() {
                 return Err(io::Error::from_raw_os_error(RESTART));
             }
             std::thread::sleep(RETRY_DELAY);

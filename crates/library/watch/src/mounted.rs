@@ -35,6 +35,7 @@ use rustix::fs::{AtFlags, CWD, FileType, StatxFlags};
 pub(crate) use self::attributes::ATTRIBUTE_CALLS;
 use self::local_groups::LocalGroups;
 pub(crate) use self::locks::DirectoryLock;
+use crate::caller::Caller;
 use crate::conceal::Answer;
 use crate::filter::ARCHITECTURE;
 use crate::groups::ChownCall;
@@ -151,34 +152,37 @@ impl Mounts {
     }
 
     /// Makes a call in the kernel's place, if it is one of these.
-    pub(crate) fn perform(&self, thread: Thread, data: &libc::seccomp_data) -> Option<Answer> {
+    pub(crate) fn perform(&self, caller: &Caller, data: &libc::seccomp_data) -> Option<Answer> {
+        let thread = caller.thread;
         if data.arch != ARCHITECTURE {
             return None;
         } else if let Some(call) = StatCall::of(thread, data) {
-            return self.show_group(thread, call);
+            return self.show_group(caller, call);
         } else if let Some(call) = ChownCall::of(thread, data) {
-            return self.change_group(thread, call);
+            return self.change_group(caller, call);
         }
         let [first, second, third, fourth, fifth, sixth] = data.args;
         let path = |directory, address| thread.path(directory, address).ok();
         let result = match data.nr.into() {
-            libc::SYS_rename => self.rename(&path(HERE, first)?, &path(HERE, second)?, 0),
-            libc::SYS_renameat => self.rename(&path(first, second)?, &path(third, fourth)?, 0),
+            libc::SYS_rename => self.rename(caller, &path(HERE, first)?, &path(HERE, second)?, 0),
+            libc::SYS_renameat => {
+                self.rename(caller, &path(first, second)?, &path(third, fourth)?, 0)
+            }
             libc::SYS_renameat2 => {
-                self.rename(&path(first, second)?, &path(third, fourth)?, fifth as u32)
+                self.rename(caller, &path(first, second)?, &path(third, fourth)?, fifth as u32)
             }
-            libc::SYS_link => self.link(&path(HERE, first)?, &path(HERE, second)?, 0),
+            libc::SYS_link => self.link(caller, &path(HERE, first)?, &path(HERE, second)?, 0),
             libc::SYS_linkat => {
-                self.link(&path(first, second)?, &path(third, fourth)?, fifth as i32)
+                self.link(caller, &path(first, second)?, &path(third, fourth)?, fifth as i32)
             }
-            libc::SYS_lseek => self.seek_by_size(thread, first, second as i64, third as i32),
-            libc::SYS_writev => self.write_pieces(thread, first, (second, third), None, 0),
+            libc::SYS_lseek => self.seek_by_size(caller, first, second as i64, third as i32),
+            libc::SYS_writev => self.write_pieces(caller, first, (second, third), None, 0),
             libc::SYS_pwritev | libc::SYS_pwritev2 => {
                 let offset = Some(fourth).filter(|&offset| offset != u64::MAX);
                 let flags = if data.nr == libc::SYS_pwritev2 as i32 { sixth as i32 } else { 0 };
-                self.write_pieces(thread, first, (second, third), offset, flags)
+                self.write_pieces(caller, first, (second, third), offset, flags)
             }
-            number => return self.access_list(thread, number, data.args),
+            number => return self.access_list(caller, number, data.args),
         };
         result.map(Answer::of)
     }

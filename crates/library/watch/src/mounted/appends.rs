@@ -8,6 +8,7 @@ use rustix::fs::OFlags;
 use rustix::io::{Errno, ReadWriteFlags};
 
 use super::{Mounts, PIECES_SAFE, TRUE_POSITION};
+use crate::caller::Caller;
 use crate::thread::Thread;
 
 /// A longer call is answered as a short write.
@@ -59,12 +60,13 @@ impl Mounts {
     /// `pieces` are the address and the count of a list of `struct iovec`.
     pub(super) fn write_pieces(
         &self,
-        thread: Thread,
+        caller: &Caller,
         descriptor: u64,
         pieces: (u64, u64),
         offset: Option<u64>,
         flags: i32,
     ) -> Option<io::Result<usize>> {
+        let thread = caller.thread;
         let has_many = pieces.1 > PIECES_SAFE.into();
         let opened = thread.opening(descriptor).ok()?.flags;
         let is_appender = opened.contains(OFlags::APPEND);
@@ -77,6 +79,7 @@ impl Mounts {
         if is_right || !self.has_regular_file(thread, descriptor) {
             return None;
         }
+        caller.hold()?;
         let bytes = gather(thread, pieces)?;
         let flags = ReadWriteFlags::from_bits_retain((flags & !PLACING_FLAGS) as u32);
         let write = |file: &File, offset: Option<u64>| {

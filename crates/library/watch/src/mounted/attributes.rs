@@ -9,8 +9,9 @@ use libc::{
 use rustix::fs::{AtFlags, XattrFlags};
 
 use super::{ALIAS_PREFIX, Mounts};
+use crate::caller::Caller;
 use crate::conceal::Answer;
-use crate::thread::{HERE, Thread};
+use crate::thread::HERE;
 
 pub(crate) const ATTRIBUTE_CALLS: [libc::c_long; 9] = [
     SYS_getxattr,
@@ -33,10 +34,11 @@ impl Mounts {
     #[allow(non_upper_case_globals)]
     pub(super) fn access_list(
         &self,
-        thread: Thread,
+        caller: &Caller,
         number: libc::c_long,
         [file, name, address, length, flags, _]: [u64; 6],
     ) -> Option<Answer> {
+        let thread = caller.thread;
         let name = ATTRIBUTE_CALLS.contains(&number).then(|| thread.text(name).ok())??;
         let alias = format!("{ALIAS_PREFIX}{}", NAMES.iter().find(|known| name == **known)?);
         let path = match number {
@@ -49,6 +51,7 @@ impl Mounts {
             return None;
         }
         self.device(&path, AtFlags::empty())?;
+        caller.hold()?;
         let length = length.min(VALUE_BYTES_MAX) as usize;
         let changed = match number {
             SYS_getxattr | SYS_lgetxattr | SYS_fgetxattr => {

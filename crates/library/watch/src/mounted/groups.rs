@@ -5,6 +5,7 @@ use rustix::fs::{AtFlags, XattrFlags};
 use rustix::io::Errno;
 
 use super::{BLOCK_BYTES, GROUP, Mounts, OWN_ID, REGROUPED_BLOCK_BYTES};
+use crate::caller::Caller;
 use crate::conceal::Answer;
 use crate::groups::ChownCall;
 use crate::status::{Shown, StatCall};
@@ -20,13 +21,14 @@ fn own_id(thread: Thread, map: &str) -> Option<u32> {
 }
 
 impl Mounts {
-    pub(super) fn show_group(&self, thread: Thread, call: StatCall) -> Option<Answer> {
-        let known = call.peek()?;
+    pub(super) fn show_group(&self, caller: &Caller, call: StatCall) -> Option<Answer> {
+        let (thread, known) = (caller.thread, call.peek()?);
         if !self.devices.contains(&(known.stx_dev_major, known.stx_dev_minor)) {
             return self.show_local_group(&call, &known);
         }
         (known.stx_blksize == REGROUPED_BLOCK_BYTES).then_some(())?;
         let (own_user, own_group) = own_id(thread, "uid_map").zip(own_id(thread, "gid_map"))?;
+        caller.hold()?;
         let correct = |shown: Shown| {
             let mut value = [0; 16];
             let get = if call.follows() { rustix::fs::getxattr } else { rustix::fs::lgetxattr };
@@ -41,7 +43,8 @@ impl Mounts {
         (0..TRIES_MAX).find_map(|_| call.answer(correct))
     }
 
-    pub(super) fn change_group(&self, thread: Thread, call: ChownCall) -> Option<Answer> {
+    pub(super) fn change_group(&self, caller: &Caller, call: ChownCall) -> Option<Answer> {
+        let thread = caller.thread;
         let (group, unfollowed) = (call.group?, call.flags & AtFlags::SYMLINK_NOFOLLOW);
         let is_mounted = self.device(&call.path, unfollowed).is_some();
         if call.user.is_some() && call.user != own_id(thread, "uid_map") {
@@ -49,8 +52,9 @@ impl Mounts {
         }
         let other = (group != own_id(thread, "gid_map")?).then_some(group);
         if !is_mounted {
-            return self.change_local_group(&call, other);
+            return self.change_local_group(caller, &call, other);
         }
+        caller.hold()?;
         let other = other.map(u32::to_ne_bytes);
         let set = if unfollowed.is_empty() { rustix::fs::setxattr } else { rustix::fs::lsetxattr };
         let changed = set(&call.path, GROUP, other.as_slice().as_flattened(), XattrFlags::empty());

@@ -9,9 +9,10 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::Path;
 
 use super::Mounts;
+use crate::caller::Caller;
 use crate::conceal::Answer;
 use crate::filter::ARCHITECTURE;
-use crate::thread::{HERE, Thread};
+use crate::thread::HERE;
 
 /// It comes first in a link's text, after any slashes, and does not change where that leads.
 const TEXT_MARK: &[u8] = b".//././/./";
@@ -47,19 +48,19 @@ impl UnmarkedTexts {
     pub fn answer(
         &mut self,
         mounts: &Mounts,
-        thread: Thread,
+        caller: &Caller,
         data: &libc::seccomp_data,
     ) -> Option<Answer> {
         let [first, second, third, fourth, ..] = data.args;
+        let thread = caller.thread;
+        let copy = |text, link: &Path| self.copy(mounts, caller, &thread.text(text).ok()?, link);
         let path = |directory, address| thread.path(directory, address).ok();
         match data.nr.into() {
             _ if data.arch != ARCHITECTURE => None,
             libc::SYS_readlink => self.read(&path(HERE, first)?, second, third as i32),
             libc::SYS_readlinkat => self.read(&path(first, second)?, third, fourth as i32),
-            libc::SYS_symlink => self.copy(mounts, &thread.text(first).ok()?, &path(HERE, second)?),
-            libc::SYS_symlinkat => {
-                self.copy(mounts, &thread.text(first).ok()?, &path(second, third)?)
-            }
+            libc::SYS_symlink => copy(first, &path(HERE, second)?),
+            libc::SYS_symlinkat => copy(first, &path(second, third)?),
             _ => None,
         }
     }
@@ -72,11 +73,11 @@ impl UnmarkedTexts {
         Some(Answer { result: bytes.len() as i64, bytes, address })
     }
 
-    fn copy(&self, mounts: &Mounts, text: &OsStr, link: &Path) -> Option<Answer> {
+    fn copy(&self, mounts: &Mounts, caller: &Caller, text: &OsStr, link: &Path) -> Option<Answer> {
         // On a mount, home marks it.
         let needs_mark = self.0.contains(text) && !mounts.hold(link.parent()?);
-        needs_mark
-            .then(|| Answer::of(std::os::unix::fs::symlink(marked_text(text), link).map(|()| 0)))
+        needs_mark.then(|| caller.hold())??;
+        Some(Answer::of(std::os::unix::fs::symlink(marked_text(text), link).map(|()| 0)))
     }
 }
 

@@ -7,6 +7,7 @@ use rustix::fs::{AtFlags, CWD, Statx, StatxFlags};
 use rustix::io::Errno;
 
 use super::{MAY_GIVE, Mounts};
+use crate::caller::Caller;
 use crate::conceal::Answer;
 use crate::groups::ChownCall;
 use crate::permit::PERMIT_LIFETIME;
@@ -51,6 +52,7 @@ impl Mounts {
     /// With no `group`, it is the rank's own. Gives nothing if the kernel is to make the call.
     pub(super) fn change_local_group(
         &self,
+        caller: &Caller,
         call: &ChownCall,
         group: Option<u32>,
     ) -> Option<Answer> {
@@ -62,6 +64,7 @@ impl Mounts {
             groups.given.remove(&id);
             return None;
         };
+        caller.hold()?;
         let ask =
             || rustix::fs::getxattr(&self.points[0], format!("{MAY_GIVE}{group}"), &mut [0; 0][..]);
         if !*groups.may_give.entry(group).or_insert_with(|| ask().is_ok()) {

@@ -6,8 +6,9 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use rustix::fs::FileType;
 
 use super::{LOCK_DIRECTORY, Mounts};
+use crate::caller::RESTART;
 use crate::filter::ARCHITECTURE;
-use crate::lock_waiter::{LockWaiter, RESTART};
+use crate::lock_waiter::LockWaiter;
 use crate::thread::Thread;
 
 pub(crate) struct DirectoryLock(OwnedFd);

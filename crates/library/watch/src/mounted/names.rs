@@ -9,6 +9,7 @@ use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags, StatxFlags, XattrFlags
 use rustix::io::Errno;
 
 use super::{DESTINATION, Device, HAS_RENAMED, LINK, Mounts, RENAME, look};
+use crate::caller::Caller;
 
 /// The directory and the last part of a path that ends in a plain name.
 fn split(path: &Path) -> Option<(&Path, &[u8])> {
@@ -49,9 +50,16 @@ impl Mounts {
         self.device(split(path)?.0, AtFlags::empty())
     }
 
-    pub(super) fn rename(&self, from: &Path, to: &Path, flags: u32) -> Option<io::Result<usize>> {
+    pub(super) fn rename(
+        &self,
+        caller: &Caller,
+        from: &Path,
+        to: &Path,
+        flags: u32,
+    ) -> Option<io::Result<usize>> {
         let flags = RenameFlags::from_bits_retain(flags);
         let is_inside = self.directory_device(from)? == self.directory_device(to)?;
+        caller.hold()?;
         let renamed = match is_inside.then(|| self.rename_inside(from, to, flags)) {
             // A moved rank has copies of the keeper's mounts, into which only its relative paths lead.
             None | Some(Err(Errno::XDEV)) => rename_at_home(from, to, flags)?,
@@ -74,7 +82,13 @@ impl Mounts {
         }
     }
 
-    pub(super) fn link(&self, from: &Path, to: &Path, flags: i32) -> Option<io::Result<usize>> {
+    pub(super) fn link(
+        &self,
+        caller: &Caller,
+        from: &Path,
+        to: &Path,
+        flags: i32,
+    ) -> Option<io::Result<usize>> {
         let follows = flags & (libc::AT_SYMLINK_FOLLOW | libc::AT_EMPTY_PATH) != 0;
         let last = if follows { AtFlags::empty() } else { AtFlags::SYMLINK_NOFOLLOW };
         if self.device(from, last)? == self.directory_device(to)? {
@@ -83,6 +97,7 @@ impl Mounts {
         let set = if follows { rustix::fs::setxattr } else { rustix::fs::lsetxattr };
         let linked = |_destination| Ok(set(from, LINK, &[], XattrFlags::empty()).map(|()| 0)?);
         let destination = split(to)?;
+        caller.hold()?;
         Some(check_names(from, to, false).and_then(|()| aim_at(destination)).and_then(linked))
     }
 }

@@ -9,6 +9,7 @@ use rustix::fs::{Advice, AtFlags, CWD, StatxFlags};
 use rustix::io::Errno;
 
 use super::Mounts;
+use crate::caller::Caller;
 use crate::thread::Thread;
 
 /// Asks the mount for a file's size, and gives it if the kernel has not taken it.
@@ -35,17 +36,18 @@ impl Mounts {
     /// Gives nothing if the kernel is to make the seek.
     pub(super) fn seek_by_size(
         &self,
-        thread: Thread,
+        caller: &Caller,
         descriptor: u64,
         offset: i64,
         whence: i32,
     ) -> Option<io::Result<usize>> {
+        let thread = caller.thread;
         let needs_size = matches!(whence, libc::SEEK_END | libc::SEEK_DATA | libc::SEEK_HOLE);
         if !needs_size || !self.has_regular_file(thread, descriptor) {
             return None;
         }
         let size = renew_size(&thread.descriptor(descriptor)).ok()??;
-        (whence == libc::SEEK_END).then(|| {
+        (whence == libc::SEEK_END).then(|| caller.hold())?.map(|()| {
             let position = SeekFrom::Start(size.checked_add_signed(offset).ok_or(Errno::INVAL)?);
             Ok(File::from(thread.duplicate(descriptor)?).seek(position)? as usize)
         })

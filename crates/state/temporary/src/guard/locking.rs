@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Mutex;
 
 use causeway_checkpoint::temporary::Deed;
-use causeway_watch::{Amendment, Intent, Naming, can_hold_callers};
+use causeway_watch::{Amendment, Intent, Naming};
 use rustix::io::Errno;
 
 use super::claims::RETRY_DELAY;
@@ -55,7 +55,7 @@ impl Guard {
             .is_some_and(|it| it.member == self.plan.member && it.deed != Deed::Placed)
             && !self.journal.has_mark(Mark::Locked, name)
             && !self.is_twinned(name);
-        if is_alone || !can_hold_callers() {
+        if is_alone {
             return;
         }
         // The call may wait for one of the rank's own commands, so another thread makes it.

@@ -8,9 +8,7 @@ use std::fs::Metadata;
 use std::path::Path;
 
 use causeway_checkpoint::temporary::{Deed, JournalRecord, Site};
-use causeway_watch::{
-    Amendment, CallKind, Intent, Naming, RemoteEntry, RemoteStatus, can_hold_callers,
-};
+use causeway_watch::{Amendment, CallKind, Intent, Naming, RemoteEntry, RemoteStatus};
 use rustix::io::Errno;
 
 use super::twins::is_written_here;
@@ -357,7 +355,7 @@ impl Guard {
     ) -> bool {
         let is_enough =
             |it: &&RemoteStatus| call.kind == CallKind::Status && !(call.follows && it.is_link());
-        let directory = name.parent().filter(|it| it.is_dir() && can_hold_callers());
+        let directory = name.parent().filter(|it| it.is_dir());
         let Some((file, directory)) = file.filter(is_enough).zip(directory) else { return false };
         self.amendment =
             Some(Amendment::Status { directory: directory.into(), file: file.clone() });
