@@ -3,6 +3,8 @@
 //! Postcard writes no field names, so a missing field cannot be seen. A field that format 4 of the
 //! registrars' log added is therefore marked `#[serde(deserialize_with = "stored::since_4")]`. It
 //! takes its default, and no bytes, while [`upgrade`] reads an older format.
+//!
+//! Variants are stored by position, so a new one goes last, and none is removed.
 
 use std::cell::Cell;
 use std::io;
@@ -13,7 +15,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::codec;
 
 /// The format in which the registrars' log is written.
-pub const FORMAT: u32 = 6;
+pub const FORMAT: u32 = 7;
 
 thread_local! {
     static READING: Cell<u32> = const { Cell::new(FORMAT) };
@@ -49,6 +51,12 @@ pub fn since_6<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     input: D,
 ) -> Result<T, D::Error> {
     since(6, input)
+}
+
+pub fn since_7<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    input: D,
+) -> Result<T, D::Error> {
+    since(7, input)
 }
 
 fn since<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(

@@ -24,9 +24,28 @@ fn path(version: u32) -> PathBuf {
 
 #[test]
 fn a_log_of_each_version_opens() {
-    for version in 1..=format::VERSION {
+    // A format has no stored sample until it is released.
+    let stored = (1..=format::VERSION).filter(|&it| it < format::VERSION || path(it).exists());
+    for version in stored {
         open(version, &std::fs::read(path(version)).unwrap());
     }
+    open(format::VERSION, &sample());
+}
+
+/// A registrar of 0.5.0 wrote it in a lab, and was stopped while the last job ran.
+#[test]
+fn a_log_from_a_cluster_of_format_6_opens() {
+    let (log, unread) = format::parse(include_bytes!("../tests/samples/cluster-6.log")).unwrap();
+    let registry = Member::replay(&log).unwrap();
+    let [failed, burst, running] =
+        ["failed", "burst", "running"].map(|name| registry.find(name).unwrap());
+    assert_eq!(unread, 0);
+    assert_eq!((failed.life(), failed.exit_code()), (Life::Closed(Ending::Failed), 3));
+    assert_eq!((burst.life(), burst.exit_code()), (Life::Closed(Ending::Finished), 0));
+    assert_eq!(burst.recoveries()[0].cause, "east-0 stopped answering");
+    assert_eq!(registry.history(burst).epochs().count(), 3);
+    assert_eq!((running.life(), running.map().seats().len()), (Life::Running, 2));
+    assert_eq!(running.safe_snapshot().unwrap().id, SnapshotId(1));
 }
 
 fn open(version: u32, file: &[u8]) {
