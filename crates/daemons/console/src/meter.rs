@@ -1,6 +1,6 @@
 //! Measures a job's speed and wide-area bytes in each epoch, and logs them for `causeway report`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,10 +15,11 @@ use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-/// The pause between readings doubles from the first to the longest, so that a short epoch is
+/// The pause between readings grows with the epoch from the first to the longest, so that a short epoch is
 /// measured and a long one costs the log little.
 const PAUSE_FIRST: Duration = Duration::from_millis(500);
 const PAUSE_MAX: Duration = Duration::from_secs(30);
+const READINGS_PER_AGE: u32 = 4;
 const INQUIRY_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -31,11 +32,36 @@ struct Meter {
     sent: BTreeMap<HostId, Sent>,
     /// The ranks' calls at the last reading of this epoch.
     calls: Option<(Instant, u64)>,
+    start_up: StartUp,
+}
+
+/// A job begins by reading and spreading its input, with calls that are no steps. Nothing shows where that
+/// ends, so the first epoch's speed is that of its later half.
+#[derive(Default)]
+struct StartUp {
+    /// The calls and the time of each reading that still counts.
+    counted: VecDeque<(u64, Duration)>,
+    left_out: Duration,
+}
+
+impl StartUp {
+    /// Takes the readings out of `measure` that lie in the first half, now that it has this one.
+    fn leave_out(&mut self, measure: &mut Measure, calls: u64, watched: Duration) {
+        self.counted.push_back((calls, watched));
+        while self.counted.len() > 1
+            && self.left_out < measure.watched
+            && let Some((calls, watched)) = self.counted.pop_front()
+        {
+            measure.calls -= calls;
+            measure.watched -= watched;
+            self.left_out += watched;
+        }
+    }
 }
 
 /// Runs until the job is closed.
 pub async fn measure(client: &Client, mut watch: watch::Receiver<Arc<Job>>) {
-    let (mut meter, mut pause) = (Meter::default(), PAUSE_FIRST);
+    let (mut meter, mut began) = (Meter::default(), Instant::now());
     // A resize's bytes belong to the epoch that it makes, so there is a reading as it begins and ends.
     let stage = |job: &Job| {
         (job.epoch(), job.attempt().is_some(), job.rollback().is_some(), job.is_closed())
@@ -45,17 +71,16 @@ pub async fn measure(client: &Client, mut watch: watch::Receiver<Arc<Job>>) {
         if job.epoch() != meter.epoch {
             meter.epoch = job.epoch();
             (meter.measure, meter.logged, meter.calls) = Default::default();
-            pause = PAUSE_FIRST;
+            began = Instant::now();
         }
         meter.read(client, &job).await;
         if job.is_closed() {
             return;
         }
+        let pause = (began.elapsed() / READINGS_PER_AGE).clamp(PAUSE_FIRST, PAUSE_MAX);
         let wait = if job.attempt().is_some() { Duration::MAX } else { pause };
-        match timeout(wait, watch.wait_for(|now| stage(now) != stage(&job))).await {
-            Ok(Err(_)) => return,
-            Ok(Ok(_)) => {}
-            Err(_) => pause = PAUSE_MAX.min(2 * pause),
+        if let Ok(Err(_)) = timeout(wait, watch.wait_for(|now| stage(now) != stage(&job))).await {
+            return;
         }
     }
 }
@@ -70,8 +95,13 @@ impl Meter {
         } else if let Some(calls) = read_calls(client, job).await {
             let now = Instant::now();
             if let Some((then, before)) = self.calls.replace((now, calls)) {
-                self.measure.calls += calls.saturating_sub(before);
-                self.measure.watched += (now - then) * ranks_read(job).len() as u32;
+                let calls = calls.saturating_sub(before);
+                let watched = (now - then) * ranks_read(job).len() as u32;
+                self.measure.calls += calls;
+                self.measure.watched += watched;
+                if self.epoch == Epoch(0) {
+                    self.start_up.leave_out(&mut self.measure, calls, watched);
+                }
             }
         }
         if self.measure != self.logged {
@@ -145,4 +175,22 @@ async fn read_calls(client: &Client, job: &Job) -> Option<u64> {
         join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().flatten().flatten();
     let answers = BTreeMap::from_iter(answers);
     members.iter().map(|member| codec::decode::<u64>(answers.get(member)?).ok()).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_busy_start_is_left_out_of_the_first_epochs_speed() {
+        let (mut start_up, mut measure) = (StartUp::default(), Measure::default());
+        let second = Duration::from_secs(1);
+        let rates = [5000, 5000, 2000, 10, 10, 10].map(|calls| {
+            measure.calls += calls;
+            measure.watched += second;
+            start_up.leave_out(&mut measure, calls, second);
+            measure.calls / measure.watched.as_secs()
+        });
+        assert_eq!(rates, [5000, 5000, 2000, 1005, 10, 10]);
+    }
 }
