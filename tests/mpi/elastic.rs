@@ -120,6 +120,25 @@ fn a_leavers_sends_are_named_once_though_all_who_saw_it_leave_die_before_their_r
 }
 
 #[test]
+fn a_leavers_sends_are_named_once_if_their_receiver_dies_before_it_has_gone() {
+    // The leaver needs a round trip to hand its list over, and hears of the death meanwhile.
+    let lab = Lab::up("--domain home:2 --domain east:1 --rtt-ms 300");
+    let hosts = "--hosts home-0:1,east-0:1,home-1:3";
+    let job = lab.run(&format!(
+        "--name j --elastic --sends buffered {hosts} -n 5 {}",
+        program("unreceived.c")
+    ));
+    job.wait_for("ranks 5");
+    lab.write("kill-1-of-4", "");
+    lab.resize("leave j 1").done();
+    job.wait_for("ranks 3");
+    job.wait_for("with tag 299");
+    lab.write("stop", "");
+    let ended = job.wait();
+    assert_eq!(ended.stderr.matches("unknown whether it received").count(), 300, "{ended}");
+}
+
+#[test]
 fn partitioned_messages_keep_their_order_through_a_join_and_a_leave() {
     let lab = Lab::up("--domain home:2");
     let job = lab.run(&format!("--name j --elastic -n 2 {}", program("pipeline.c")));

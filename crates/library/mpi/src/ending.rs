@@ -12,7 +12,7 @@ use causeway_endpoint::abort;
 use causeway_history::rank as history;
 
 use crate::runtime::{self, Library, report};
-use crate::{Class, Result, elastic, partitioned};
+use crate::{Class, Result, elastic, partitioned, returned};
 
 static IS_LEAVER: AtomicBool = AtomicBool::new(false);
 /// The program's exit handlers have all run.
@@ -82,7 +82,7 @@ pub(crate) fn finish() -> Result<()> {
         partitioned::report_unreceived(&mut engine);
     }
     for error in engine.requests.uncollected_failures() {
-        report(&format!("member {}: {error}", engine.endpoint.member()));
+        returned::report_unheard(engine.endpoint.member(), error);
     }
     runtime::disown();
     history::finished();

@@ -1,7 +1,7 @@
 //! Errors that arrive when their request is gone: messages that a leaver never received, or that the
 //! dead may not have.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -29,6 +29,9 @@ struct Late {
 }
 
 static LATE: Mutex<Late> = Mutex::new(Late { errors: VecDeque::new(), messages: None });
+
+/// How often a leaver's witnesses will print each line if its receiver dies.
+static WITNESSED: Mutex<BTreeMap<String, usize>> = Mutex::new(BTreeMap::new());
 
 /// Whether there are errors, so that each call can check without a lock.
 static WAITING: AtomicBool = AtomicBool::new(false);
@@ -119,6 +122,20 @@ pub(crate) fn report_for_leaver(from: MemberId, to: MemberId, bytes: usize, tag:
     runtime::report(&format!("for member {from}, which has left: {}", error.message()));
 }
 
+/// Notes that witnesses have this send, and so will name it if `to` dies.
+pub(crate) fn leave_to_witnesses(to: MemberId, bytes: usize, tag: i32) {
+    *locked(&WITNESSED).entry(maybe_not_received(to, bytes, tag).message().into()).or_default() +=
+        1;
+}
+
+/// Prints an error that the program can no longer learn of, unless witnesses do.
+pub(crate) fn report_unheard(member: MemberId, error: &Error) {
+    match locked(&WITNESSED).get_mut(error.message()) {
+        Some(count @ 1..) => *count -= 1,
+        _ => runtime::report(&format!("member {member}: {error}")),
+    }
+}
+
 pub(crate) fn report_unreceived(
     Envelope { peer: from, label, length, .. }: Envelope,
     to: MemberId,
@@ -194,9 +211,7 @@ fn communicates(call: &str) -> bool {
 pub fn report_unclaimed() {
     let mut late = locked(&LATE);
     let member = runtime::member().unwrap_or_default();
-    for error in late.errors.drain(..) {
-        runtime::report(&format!("member {member}: {error}"));
-    }
+    late.errors.drain(..).for_each(|error| report_unheard(member, &error));
     for Message { tag, payload, .. } in late.messages.take().unwrap_or_default() {
         let bytes = payload.len();
         runtime::report(&format!(

@@ -199,6 +199,9 @@ impl Task for Testimony {
             // A receiver that leaves too gives account while this rank still listens.
             let Some(seat) = map.seat(receiver) else { continue };
             let witnesses = witnesses_of(&map, seat);
+            for &(length, tag) in messages.iter().filter(|_| !witnesses.is_empty()) {
+                returned::leave_to_witnesses(receiver, length, tag);
+            }
             for (number, messages) in (0..).zip(messages.chunks(PART_MESSAGES_MAX)) {
                 let mut part = Part {
                     id: PartId { receiver, sender, number },
