@@ -1,6 +1,6 @@
 # A joiner is admitted in mid-step if one call stands for both of a step's barriers, and stays out of step for good
 
-- Status: open
+- Status: fixed, by contract
 - Test: `tests/bugs/messages/joiner-of-a-table-driven-program-is-admitted-in-mid-step`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
@@ -12,7 +12,7 @@
 - The tester's idea for a fix: also compare the sites of the MPI calls that follow each visit, and refuse a site whose visits differ; or admit only programs that say where their step begins.
 - Found by: the known tester (a model)
 
-## Why it is open
+## Why no guess can see it
 
 Both barriers of this program have one stack, and are followed by the same MPI calls from the same stacks with the same arguments. Only the values summed differ.
 So the library sees exactly what it sees of a correct loop with one barrier a step, and the tester's comparison of later calls cannot tell them apart.
@@ -45,8 +45,21 @@ This was run, with two ranks and one joiner that was admitted at the fifth barri
 | Look for a period in the values that are sent | Right programs have periods as well, such as output at every tenth step |
 
 So the choice is between this wrong answer and refusing every join of a program that has not said where its step begins. The released manual makes that choice: a program that asks for its size after each barrier
-"must be ready for a change at each". The script's program is not, and `causeway_pending` serves it. The script stays as an expected failure.
+"must be ready for a change at each". The script's program is not, and `causeway_pending` serves it.
 
 ## A second opinion
 
 A reviewer (a model) who had not written the code agrees. MPI has no notion of a step, each collective call still lies in one epoch, and the only safe rule would refuse every plain join.
+
+## How it ended
+
+The user gives the missing number: with `--elastic=N` a step begins at the first world barrier and at every Nth after it. Plain `--elastic` says that N is 1, so this program with plain `--elastic` still goes wrong.
+Only a mandatory N would do more, and that breaks every released command line.
+
+| Counting | Verdict |
+|---|---|
+| Visits to each call site | Wrong for a step of three barriers of which two share a call: every third visit to that call is a mid-step one half of the time |
+| All world barriers, alone | A set-up barrier shifts the count, and ranks would leave in mid-step |
+| All world barriers, and the one that the count picks must be the first one's call or its peeled copy | Chosen. A set-up barrier or a wrong N is mostly refused, with the reason |
+
+The script now passes `--elastic=2`, and demands that three joins and two leaves are done, where it had let joins be refused.

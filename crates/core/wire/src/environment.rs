@@ -20,6 +20,9 @@ pub const PMI_DESCRIPTOR_TEXT: &str = "0250";
 /// Launchers that speak PMI set one of these in each process that they start.
 pub const LAUNCHER_VARIABLES: [&str; 3] = [PMI_VARIABLE, "PMI_PORT", "PMIX_RANK"];
 
+/// Gives ranks the N of `--elastic=N`.
+pub const STEP_BARRIERS_VARIABLE: &str = "CAUSEWAY_BARRIERS_PER_STEP";
+
 /// AddressSanitizer insists on being the first library, lest another hide its `malloc`. Ours does not.
 const SANITIZER_OPTION: &str = "verify_asan_link_order=0";
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use causeway_mover::Cpu;
 use causeway_placement::{RANKS_MAX, Share};
+use causeway_wire::environment::STEP_BARRIERS_VARIABLE;
 use causeway_wire::{SendMode, SnapshotPolicy};
 use clap::Parser;
 use clap::builder::{OsStringValueParser, TypedValueParser};
@@ -33,9 +34,9 @@ pub struct Options {
     /// Wait this long for the domains or nodes to come up, and not fail at once
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub wait: Option<Duration>,
-    /// Let ranks join and leave at barriers on MPI_COMM_WORLD
-    #[arg(long)]
-    pub elastic: bool,
+    /// Let ranks join and leave where a step begins: at every Nth barrier on MPI_COMM_WORLD [default N: 1]
+    #[arg(long, value_name = "N", num_args = 0..=1, require_equals = true, default_missing_value = "1", value_parser = clap::value_parser!(u32).range(1..))]
+    pub elastic: Option<u32>,
     /// Record what every rank sends and receives, for `causeway check`
     #[arg(long, value_name = "DIR")]
     pub history: Option<PathBuf>,
@@ -115,18 +116,23 @@ pub struct Part {
 }
 
 impl Options {
-    /// The variables that tell ranks of the options about cores.
-    pub fn core_variables(&self) -> impl Iterator<Item = (OsString, OsString)> {
+    /// The variables that tell ranks of the options about cores and steps.
+    pub fn variables(&self) -> impl Iterator<Item = (OsString, OsString)> {
         let cores =
             self.cores_per_rank.map(|cores| (causeway_cores::CORES_VARIABLE, cores.to_string()));
         let binding =
             self.bind_to.map(|level| (causeway_cores::BINDING_VARIABLE, level.to_string()));
-        cores.into_iter().chain(binding).map(|(name, value)| (name.into(), value.into()))
+        let barriers = self.elastic.map(|barriers| (STEP_BARRIERS_VARIABLE, barriers.to_string()));
+        cores
+            .into_iter()
+            .chain(binding)
+            .chain(barriers)
+            .map(|(name, value)| (name.into(), value.into()))
     }
 
     /// The programs, split at each colon.
     pub fn parts(&self) -> Result<Vec<Part>, clap::Error> {
-        if self.elastic && matches!(self.snapshots, SnapshotPolicy::Every(_)) {
+        if self.elastic.is_some() && matches!(self.snapshots, SnapshotPolicy::Every(_)) {
             return Err(clap::Error::raw(
                 clap::error::ErrorKind::ArgumentConflict,
                 "an --elastic job has no snapshots: it goes on without the ranks that it loses\n",

@@ -118,7 +118,7 @@ async fn run(
     let served = tenure.daemon.as_ref().map_or_else(find, |daemon| daemon.served(find))?;
     let environment: Vec<_> = std::env::vars_os()
         .chain(options.genv.iter().cloned())
-        .chain(options.core_variables())
+        .chain(options.variables())
         .collect();
     let temporary = parts.iter().filter_map(|part| {
         let last = environment.iter().chain(&part.env).rfind(|(name, _)| name == "TMPDIR");
@@ -165,7 +165,7 @@ async fn run(
         name: options.name.clone().unwrap_or_else(|| default_name(&programs[0])),
         console: client.mesh().id(),
         settings: RankSettings {
-            elastic: options.elastic,
+            elastic: options.elastic.is_some(),
             sends,
             send_timeout: options.send_timeout,
             history,
@@ -197,7 +197,7 @@ async fn run(
         status = interrupted => status,
     }?;
     attendant.finish().await;
-    record.map(|record| record.ended(status.into(), options.elastic)).transpose()?;
+    record.map(|record| record.ended(status.into(), options.elastic.is_some())).transpose()?;
     Ok(status)
 }
 

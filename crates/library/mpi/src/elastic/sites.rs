@@ -64,18 +64,21 @@ pub(super) enum Objection {
     /// The first barrier after which it asked has not come round again. That may have been a set-up
     /// barrier, or the head of a step whose inner loop this is.
     Headless,
+    /// By the user's count a step begins here, but the first one began at another call.
+    Miscounted,
 }
 
 /// The world barriers that this rank has been to, in the order of their first visits.
 pub(super) struct Sites {
     visited: Vec<Visited>,
     here: Option<CallSite>,
+    visits: u64,
     source_of: fn(&Stack) -> Source,
 }
 
 impl Sites {
     pub const fn new(source_of: fn(&Stack) -> Source) -> Self {
-        Self { visited: Vec::new(), here: None, source_of }
+        Self { visited: Vec::new(), here: None, visits: 0, source_of }
     }
 
     /// `has_asked` is whether the program has asked for the world's size since the barrier before.
@@ -87,6 +90,7 @@ impl Sites {
             left.is_ignored |= !has_asked;
         }
         self.here = Some(call.site);
+        self.visits += 1;
         let later = self.visited.iter_mut().skip_while(|it| it.call.site != call.site).skip(1);
         later.for_each(|known| known.is_inner = true);
         self.current_mut().into_iter().for_each(|here| here.recurs = true);
@@ -122,6 +126,14 @@ impl Sites {
         } else {
             Ok(())
         }
+    }
+
+    /// Whether a step begins at the barrier that was visited last, if each has `barriers` of them. A joiner's
+    /// first barrier begins a step, as a founder's does, so all ranks count alike.
+    pub fn begins_step(&self, barriers: u64) -> Result<(), Objection> {
+        let first = self.visited.first().filter(|_| (self.visits - 1).is_multiple_of(barriers));
+        let first = first.ok_or(Objection::Elsewhere)?;
+        self.admits(first.call.site, true).map_err(|_| Objection::Miscounted)
     }
 
     /// Whether ranks may leave at the barrier that was visited last. A step begins at the first barrier
@@ -283,6 +295,22 @@ mod tests {
         let after_a_set_up = [10, 10, ASK, 10, ASK, 10];
         assert!(admits(&after_a_set_up).is_err() && !releases(&after_a_set_up));
         assert_eq!(after(&after_a_set_up).releases(true), Ok(()));
+    }
+
+    #[test]
+    fn with_a_count_a_step_begins_at_every_nth_barrier_if_that_is_the_first_ones_call() {
+        let heads = |calls: &[u64], barriers| {
+            let begins = |&length: &usize| after(&calls[..length]).begins_step(barriers).is_ok();
+            Vec::from_iter((1..=calls.len()).filter(begins))
+        };
+        assert_eq!(heads(&[10; 7], 3), [1, 4, 7]);
+        assert_eq!(heads(&[10, 10, 20, 10, 10, 20, 10], 3), [1, 4, 7]);
+        assert_eq!(heads(&[10, 20, 11, 21, 11], 2), [1, 3, 5], "a peeled loop");
+        assert_eq!(
+            after(&[10, 20, 20]).begins_step(2),
+            Err(Objection::Miscounted),
+            "a set-up barrier"
+        );
     }
 
     #[test]

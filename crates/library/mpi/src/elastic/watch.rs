@@ -5,6 +5,7 @@ use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
+use causeway_wire::environment::STEP_BARRIERS_VARIABLE;
 use causeway_wire::local::CallSite;
 
 use super::Stack;
@@ -58,11 +59,7 @@ pub(super) fn site_of_joiner(stack: Stack) -> Result<CallSite> {
 /// Whether the last barrier is the place for a join whose ranks wait at `site`, or for a leave.
 pub(super) fn suits(site: Option<CallSite>, world: &Communicator) -> bool {
     static EXPLAINED: AtomicU32 = AtomicU32::new(0);
-    let verdict = match site {
-        Some(theirs) => locked(&SITES).admits(theirs, is_vouched()),
-        None => locked(&SITES).releases(is_vouched()),
-    };
-    let Err(objection) = verdict else { return true };
+    let Err(objection) = judge(site) else { return true };
     let bit = 1 << objection as u32;
     if world.rank == 0
         && EXPLAINED.fetch_or(bit, Relaxed) & bit == 0
@@ -75,11 +72,28 @@ pub(super) fn suits(site: Option<CallSite>, world: &Communicator) -> bool {
 
 /// Whether the last barrier is one at which a step may begin.
 pub(super) fn is_at_head() -> bool {
-    locked(&SITES).releases(is_vouched()) != Err(Objection::Elsewhere)
+    judge(None) != Err(Objection::Elsewhere)
 }
 
+fn judge(joiners: Option<CallSite>) -> std::result::Result<(), Objection> {
+    let sites = locked(&SITES);
+    let counted = barriers_per_step().map(|barriers| sites.begins_step(barriers)).transpose()?;
+    match joiners {
+        Some(theirs) => sites.admits(theirs, is_vouched()),
+        None if counted.is_some() => Ok(()),
+        None => sites.releases(is_vouched()),
+    }
+}
+
+/// The N of `--elastic=N`, if it is more than one.
+fn barriers_per_step() -> Option<u64> {
+    std::env::var(STEP_BARRIERS_VARIABLE).ok()?.parse().ok().filter(|&barriers| barriers > 1)
+}
+
+/// Whether the user has said which barriers begin a step.
 fn is_vouched() -> bool {
-    std::env::var_os(ONE_BARRIER_VARIABLE).is_some_and(|value| value == "1")
+    barriers_per_step().is_some()
+        || std::env::var_os(ONE_BARRIER_VARIABLE).is_some_and(|value| value == "1")
 }
 
 fn explain(objection: Objection) -> Option<String> {
@@ -89,6 +103,12 @@ fn explain(objection: Objection) -> Option<String> {
             let text = "new ranks wait in the program's first MPI_Barrier, which has not come round \
                 again; if that is the one in the loop, the optimiser has copied it, and -g lets \
                 Causeway see that";
+            return Some(text.into());
+        }
+        Objection::Miscounted => {
+            let text = "by the count of --elastic=N a step begins at an MPI_Barrier that is not the \
+                program's first; N must be the number of barriers on MPI_COMM_WORLD in each step, \
+                none may come before the loop, and an optimised program needs -g";
             return Some(text.into());
         }
         Objection::Unproven => {
@@ -106,6 +126,7 @@ fn explain(objection: Objection) -> Option<String> {
     };
     Some(format!(
         "{doubt}, so the world could change at the wrong one; if the only barrier on MPI_COMM_WORLD \
-         in the program's loop is the one that begins each step, run the job with {ONE_BARRIER_VARIABLE}=1"
+         in the program's loop is the one that begins each step, run the job with {ONE_BARRIER_VARIABLE}=1, \
+         and if each step has N of them, with --elastic=N"
     ))
 }

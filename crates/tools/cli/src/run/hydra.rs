@@ -63,7 +63,8 @@ fn takes_value(flag: &str) -> bool {
     let command = Arguments::command();
     let run = command.find_subcommand("run").into_iter().flat_map(clap::Command::get_arguments);
     run.chain(command.get_arguments())
-        .any(|known| known.get_long() == Some(flag) && known.get_action().takes_values())
+        .filter(|known| known.get_long() == Some(flag))
+        .any(|known| known.get_action().takes_values() && !known.is_require_equals_set())
 }
 
 #[cfg(test)]
