@@ -21,6 +21,7 @@ pub const GETEGID: i64 = 108;
 pub const SETPGID: i64 = 109;
 pub const GETPPID: i64 = 110;
 pub const RT_SIGQUEUEINFO: i64 = 129;
+pub const STATFS: i64 = 137;
 pub const PRCTL: i64 = 157;
 pub const MOUNT: i64 = 165;
 pub const SETHOSTNAME: i64 = 170;
@@ -51,7 +52,10 @@ pub const CLONE_NEWUTS: usize = 0x400_0000;
 pub const CLONE_NEWUSER: usize = 0x1000_0000;
 pub const CLONE_NEWPID: usize = 0x2000_0000;
 
+pub const PROC_SUPER_MAGIC: u64 = 0x9fa0;
+
 pub const MS_NOSUID_NODEV_NOEXEC: usize = 0xe;
+pub const MS_BIND: usize = 0x1000;
 pub const MS_REC: usize = 0x4000;
 pub const MS_SLAVE: usize = 0x8_0000;
 

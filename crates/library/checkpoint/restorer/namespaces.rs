@@ -70,12 +70,32 @@ pub fn enter(header: &Header) -> Result<bool, Failure> {
         let _ = syscall!(linux::PRCTL, linux::PR_SET_PDEATHSIG, linux::SIGKILL);
         syscall!(linux::MOUNT, 0, c"/".as_ptr(), 0, linux::MS_REC | linux::MS_SLAVE)
             .or_cannot("make mounts private")?;
-        let proc = c"proc".as_ptr();
-        syscall!(linux::MOUNT, proc, c"/proc".as_ptr(), proc, linux::MS_NOSUID_NODEV_NOEXEC)
-            .or_cannot("mount /proc")?;
     }
+    mount_proc()?;
     scatter_pids();
     Ok(borrowed_capabilities)
+}
+
+/// A node that is a container may have a boot id of its own, mounted over the kernel's. The rank must find
+/// the one that its agent does.
+fn mount_proc() -> Result<(), Failure> {
+    let (proc, boot_id) = (c"proc".as_ptr(), c"/proc/sys/kernel/random/boot_id");
+    let mut system = [linux::PROC_SUPER_MAGIC; 15];
+    // SAFETY: the name ends in a zero, and `system` has the size of a statfs.
+    let _ = unsafe { syscall!(linux::STATFS, boot_id.as_ptr(), system.as_mut_ptr()) };
+    let own = (system[0] != linux::PROC_SUPER_MAGIC).then(|| File::open(boot_id, File::READ_ONLY));
+    let own = own.transpose().or_cannot("open the boot id")?;
+    // SAFETY: the strings end in zeros, and the mounts are this namespace's own.
+    unsafe {
+        syscall!(linux::MOUNT, proc, c"/proc".as_ptr(), proc, linux::MS_NOSUID_NODEV_NOEXEC)
+            .or_cannot("mount /proc")?;
+        if let Some(own) = own {
+            let source = Text::<32>::format(format_args!("/proc/self/fd/{}", own.0));
+            syscall!(linux::MOUNT, source.as_c_str().as_ptr(), boot_id.as_ptr(), 0, linux::MS_BIND)
+                .or_cannot("keep the node's boot id")?;
+        }
+    }
+    Ok(())
 }
 
 fn name_host(padded: &[u8]) -> Result<(), Failure> {

@@ -127,9 +127,17 @@ pub fn handle_of(file: BorrowedFd) -> io::Result<Vec<u8>> {
     }
 }
 
-/// The types of ext4, XFS, Btrfs, tmpfs, overlayfs, ZFS and F2FS.
-const LOCAL_FILE_SYSTEMS: [i64; 7] =
-    [0xef53, 0x5846_5342, 0x9123_683e, 0x0102_1994, 0x794c_7630, 0x2fc1_2fc1, 0xf2f5_2010];
+/// The types of ext4, XFS, Btrfs, tmpfs, overlayfs, ZFS, F2FS and ramfs.
+const LOCAL_FILE_SYSTEMS: [i64; 8] = [
+    0xef53,
+    0x5846_5342,
+    0x9123_683e,
+    0x0102_1994,
+    0x794c_7630,
+    0x2fc1_2fc1,
+    0xf2f5_2010,
+    0x8584_58f6,
+];
 
 /// Whether one kernel serves all who use this path. It then has no stale caches, and loses no writes
 /// with a writer. Any other file system is taken to be a network's.

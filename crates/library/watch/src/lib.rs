@@ -10,6 +10,7 @@ mod call;
 mod caller;
 mod conceal;
 mod decode;
+mod disk;
 mod filter;
 mod groups;
 mod handover;
@@ -29,6 +30,7 @@ mod unwatched;
 
 pub use call::{Call, Edit, Found, handle_of, is_dead_end, is_local, is_unwritable, reads};
 pub use conceal::Amendment;
+pub use disk::{Disk, SHARED_DISKS, is_shared_disk};
 pub use filter::{Watched, kernel_holds_callers};
 pub use groups::UNMAPPED;
 pub use handover::{Watcher, is_watched, submit};

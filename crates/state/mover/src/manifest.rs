@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use causeway_checkpoint::carrier::{SHIPPED_DIRECTORY, is_on_overlay};
 use causeway_checkpoint::{Needs, Survey, Usage};
 use causeway_program_store::{Content, Shown, Store};
+use causeway_watch::Disk;
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
 use serde::{Deserialize, Serialize};
 
@@ -17,18 +18,6 @@ use crate::Refusal;
 
 /// A larger file that is only read counts as the same if its size and its time of change are.
 const HASHED_INPUT_BYTES_MAX: u64 = 256 << 20;
-
-/// The `statfs` types of ext4, XFS, Btrfs, tmpfs, overlayfs, ZFS, F2FS and ramfs.
-const LOCAL_FILE_SYSTEMS: [u32; 8] = [
-    0xef53,
-    0x5846_5342,
-    0x9123_683e,
-    0x0102_1994,
-    0x794c_7630,
-    0x2fc1_2fc1,
-    0xf2f5_2010,
-    0x8584_58f6,
-];
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
@@ -67,24 +56,19 @@ struct Identity {
     size: u64,
     changed: (i64, i64),
     is_directory: bool,
-    /// The boot and the device, for a file system that other machines cannot see. Machines that
-    /// were cloned from one disk image agree on all the rest.
-    local: Option<(String, u64)>,
+    /// Machines that were cloned from one disk image agree on all the rest.
+    local: Option<Disk>,
 }
 
 impl Identity {
     fn of(path: &Path) -> io::Result<(Identity, Metadata)> {
         let metadata = fs::metadata(path)?;
-        let mut local = None;
-        if LOCAL_FILE_SYSTEMS.contains(&(rustix::fs::statfs(path)?.f_type as u32)) {
-            local = Some((fs::read_to_string("/proc/sys/kernel/random/boot_id")?, metadata.dev()));
-        }
         let identity = Identity {
             inode: metadata.ino(),
             size: metadata.len(),
             changed: (metadata.mtime(), metadata.mtime_nsec()),
             is_directory: metadata.is_dir(),
-            local,
+            local: Disk::of(path, metadata.dev())?,
         };
         Ok((identity, metadata))
     }
@@ -388,14 +372,14 @@ mod tests {
 
     #[test]
     fn a_cloned_disk_is_not_shared_storage() {
-        let on = |boot: Option<&str>| Identity {
+        let on = |boot: Option<u8>| Identity {
             inode: 7,
             size: 0,
             changed: (0, 0),
             is_directory: true,
-            local: boot.map(|boot| (boot.to_owned(), 1)),
+            local: boot.map(|boot| Disk { boot: [boot; 32], device: 1 }),
         };
-        assert!(!on(Some("one")).is_same_file(&on(Some("two"))));
-        assert!(on(Some("one")).is_same_file(&on(None)));
+        assert!(!on(Some(1)).is_same_file(&on(Some(2))));
+        assert!(on(Some(1)).is_same_file(&on(None)));
     }
 }

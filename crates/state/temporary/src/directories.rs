@@ -2,10 +2,11 @@
 
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use causeway_checkpoint::temporary::{Site, environment};
-use causeway_watch::STORE_PREFIX;
+use causeway_watch::{Disk, STORE_PREFIX};
 use serde::{Deserialize, Serialize};
 
 use crate::origin::site_of;
@@ -46,7 +47,11 @@ impl Directories {
 
     /// Those that the job names, and that other nodes may have too. Containers on one kernel may share any disk.
     pub fn shared(mut self, is_container: bool) -> Vec<OsString> {
-        self.named.retain(|root| root != "/" && (is_container || !causeway_watch::is_local(root)));
+        let is_own = |root: &OsString| {
+            let disk = std::fs::metadata(root).and_then(|found| Disk::of(root, found.dev()));
+            disk.is_ok_and(|disk| disk.is_some())
+        };
+        self.named.retain(|root| root != "/" && (is_container || !is_own(root)));
         self.named
     }
 

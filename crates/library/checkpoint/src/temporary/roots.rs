@@ -6,10 +6,10 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::Path;
 use std::sync::OnceLock;
 
+use causeway_watch::Disk;
 use serde::{Deserialize, Serialize};
 
 use super::{journal, ledger};
-use crate::procfs;
 use crate::shared::text::{PathText, Text};
 
 /// A line for each directory: `+` and its path if it is temporary, or `-` if it is not.
@@ -89,12 +89,7 @@ impl Site {
     pub fn of(directory: &[u8]) -> Option<Site> {
         let path = PathText::from_bytes(directory);
         let (status, mut hasher) = (rustix::fs::stat(path.as_c_str()).ok()?, DefaultHasher::new());
-        status.st_ino.hash(&mut hasher);
-        // Nodes that were made from one disk image agree in everything else.
-        if causeway_watch::is_local(path.as_c_str()) {
-            let boot = procfs::word(format_args!("/proc/sys/kernel/random/boot_id"), "")?;
-            (status.st_dev, boot.bytes()).hash(&mut hasher);
-        }
+        (status.st_ino, Disk::of(path.as_c_str(), status.st_dev).ok()?).hash(&mut hasher);
         let text = Text::<17>::format(format_args!("{:016x}", hasher.finish()));
         Some(Site::split(text.bytes())?.0)
     }

@@ -21,10 +21,6 @@ pub struct Share {
     marker: Option<OsString>,
 }
 
-/// The `statfs` types of ext4, XFS, Btrfs, ZFS, tmpfs and overlayfs.
-const LOCAL_FILE_SYSTEMS: [u32; 6] =
-    [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0x0102_1994, 0x794c_7630];
-
 /// The `statfs` types of NFS, Lustre, GPFS, BeeGFS, Ceph and PanFS.
 const NETWORK_FILE_SYSTEMS: [u32; 6] =
     [0x6969, 0x0bd0_0bd0, 0x4750_4653, 0x1983_0326, 0x00c3_6400, 0xaad7_aaea];
@@ -35,7 +31,9 @@ struct Inode {
     changed: (i64, i64),
     /// The boot and the device.
     disk: (Vec<u8>, u64),
-    file_system: u32,
+    is_local: bool,
+    /// A file server has it. A file system of an unknown type is neither.
+    is_remote: bool,
 }
 
 impl Inode {
@@ -45,22 +43,16 @@ impl Inode {
             number: found.ino(),
             changed: (found.ctime(), found.ctime_nsec()),
             disk: (std::fs::read(BOOT_ID).ok()?, found.dev()),
-            file_system: system.f_type as u32,
+            is_local: causeway_watch::is_local(directory),
+            is_remote: NETWORK_FILE_SYSTEMS.contains(&(system.f_type as u32))
+                || causeway_watch::is_shared_disk(found.dev()),
         })
-    }
-
-    fn is_local(&self) -> bool {
-        LOCAL_FILE_SYSTEMS.contains(&self.file_system)
-    }
-
-    fn is_remote(&self) -> bool {
-        NETWORK_FILE_SYSTEMS.contains(&self.file_system)
     }
 
     /// Another machine's own disk may be a clone of home's, so only a file server's is believed.
     fn is(&self, homes: &Self) -> bool {
         (self.number, self.changed) == (homes.number, homes.changed)
-            && (self.is_remote() || self.disk == homes.disk)
+            && (self.is_remote || self.disk == homes.disk)
     }
 }
 
@@ -117,7 +109,7 @@ impl Share {
         if own.number == homes.number {
             (in_home_domain && own.disk == homes.disk).then_some(true)
         } else {
-            (own.is_local() && (homes.is_local() || homes.is_remote())).then_some(false)
+            (own.is_local && (homes.is_local || homes.is_remote)).then_some(false)
         }
     }
 }
