@@ -149,7 +149,8 @@ class Job:
         line += ["--snapshots", plan.snapshots] * lab.has_snapshots
         # Clients tell where they are by their host name, which a moved rank would otherwise keep.
         line += ["--genv", "CAUSEWAY_REAL_NODES=1"]
-        line += ["--scratch", str(scratch), "--genv", f"SCRATCH={scratch}", "--genv", f"TMPDIR={self.temporary}"]
+        line += ["--scratch", str(scratch), "--genv", f"SCRATCH={scratch}"]
+        line += ["--scratch", str(self.temporary), "--genv", f"TMPDIR={self.temporary}"]
         line += ["--genv", f"UNNAMED={scratch.parent}"] * ("trespass" in plan.features)
         line += ["--on", ",".join(f"{domain}:{ranks}" for domain, ranks in plan.places.items())]
         line += ["-n", str(sum(plan.places.values())), "./client", str(self.logs), str(plan.bytes_max), *plan.features]

@@ -31,7 +31,7 @@ impl World {
         lab.write("before", script);
         lab.exec("home-login", &format!("env TMPDIR={folder} sh -e before")).succeeded();
         let job = lab.run(&format!(
-            "--name j --genv TMPDIR={folder} --hosts {hosts} -n {ranks} ./model {part}"
+            "--name j --genv TMPDIR={folder} --scratch {folder} --hosts {hosts} -n {ranks} ./model {part}"
         ));
         job.wait_for("ready");
         World { job, lab, temporary }

@@ -29,6 +29,22 @@ pub const OPEN_FILES_SERVICE: &str = "open-files";
 /// Carries [`ToConsole`] and [`FromConsole`] for all of a node's ranks.
 pub const TERMINAL_SERVICE: &str = "terminal";
 
+/// The agent's service. The console sends a [`TemporaryQuestion`], and gets its answer.
+pub const TEMPORARY_SERVICE: &str = "temporary";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum TemporaryQuestion {
+    /// The answer is a [`Sight`].
+    Sees(Vec<Share>),
+}
+
+/// Which of the console's directories a node has too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sight {
+    pub host_name: Vec<u8>,
+    pub seen: Vec<OsString>,
+}
+
 pub type Variables = Vec<(OsString, OsString)>;
 
 /// All that ranks take over from the `run` command.

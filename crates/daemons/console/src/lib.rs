@@ -26,6 +26,7 @@ mod pids;
 mod programs;
 mod protection;
 mod scope;
+mod scratch;
 mod spool;
 mod start;
 mod supervise;

@@ -31,8 +31,9 @@ impl Served {
         options: &Options,
         programs: &[Program],
         seats: &[Seat],
+        shared_scratch: &[PathBuf],
     ) -> anyhow::Result<Self> {
-        let files = options.files.iter().map(PathBuf::as_path);
+        let files = options.files.iter().chain(shared_scratch).map(PathBuf::as_path);
         let working = programs.iter().map(|program| Path::new(&program.directory));
         let named = files.chain(working).chain(options.history.as_deref());
         let directories: Vec<OsString> =
@@ -51,6 +52,19 @@ impl Served {
         let secrets = real.chain(secrets.clone()).map(Into::into).collect();
         let began_at_home = seats.iter().any(|seat| seat.node.domain() == DomainId::HOME);
         Ok(Self { directories, secrets, to_mark, with_commands, began_at_home })
+    }
+
+    /// What the user must hear of the temporary directories that are served unasked.
+    pub fn announcements(&self, shared_scratch: &[PathBuf]) -> impl Iterator<Item = String> {
+        let holders =
+            |path: &Path| self.directories.iter().filter(|it| path.starts_with(it)).count();
+        shared_scratch.iter().filter(move |path| holders(path) == 1).map(|path| {
+            format!(
+                "the job's nodes share $TMPDIR, so it is served to its clouds like the job's directory; \
+                 to give each node its own, run with --scratch {}",
+                path.display()
+            )
+        })
     }
 
     /// A directory that has gone since is left out: the job may well be done with it.

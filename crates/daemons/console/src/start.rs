@@ -24,7 +24,7 @@ use crate::supervise::Signals;
 use crate::tenure::Tenure;
 use crate::transcript::Entry;
 use crate::waiting::Waiting;
-use crate::{advice, attendant, detach, hosts, programs, supervise};
+use crate::{advice, attendant, detach, hosts, programs, scratch, supervise};
 
 /// A job that is ready to start, or a detached one whose console this process may become.
 pub struct Launch<'a> {
@@ -114,18 +114,17 @@ async fn run(
         // A record with no end is better than a job with no console.
         (Some(_), Some(path)) => (Run::resume(path).ok(), None),
     };
-    let find = || Served::find(cluster, options, &programs, &seats);
-    let served = tenure.daemon.as_ref().map_or_else(find, |daemon| daemon.served(find))?;
     let environment: Vec<_> = std::env::vars_os()
         .chain(options.genv.iter().cloned())
         .chain(options.variables())
         .collect();
-    let temporary = parts.iter().filter_map(|part| {
-        let last = environment.iter().chain(&part.env).rfind(|(name, _)| name == "TMPDIR");
-        last.map(|(_, path)| path.as_ref())
-    });
-    let scratch = options.scratch.iter().map(|path| path.as_path()).chain(temporary);
-    let scratch: Vec<_> = scratch.flat_map(std::path::absolute).collect();
+    let temporary = scratch::of_programs(&environment, parts);
+    let shared = scratch::shared(client.mesh(), options, &temporary, &seats).await;
+    let find = || Served::find(cluster, options, &programs, &seats, &shared);
+    let served = tenure.daemon.as_ref().map_or_else(find, |daemon| daemon.served(find))?;
+    served.announcements(&shared).for_each(|text| tenure.book.say(text));
+    let scratch = options.scratch.iter().flat_map(std::path::absolute).chain(temporary);
+    let scratch: Vec<_> = scratch.collect();
     let real_scratch = scratch.iter().flat_map(|path| path.canonicalize()).collect();
     let scope = causeway_files::Scope { scratch: real_scratch, ..served.scope() };
     let book = tenure.book.clone();

@@ -9,17 +9,18 @@ use causeway_mesh::{MessageReader, Stream};
 use causeway_temporary::{
     Comparison, Intention, Journal, Reading, Removal, Report, Request, Root, Ticket, Topic,
 };
-use causeway_wire::{AttemptId, JobId, NodeId, Role, codec};
+use causeway_wire::{AttemptId, DomainId, JobId, NodeId, Role, codec};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::task::spawn_blocking;
 
 use crate::agent::Agent;
+use crate::console::{Sight, TEMPORARY_SERVICE, TemporaryQuestion};
 use crate::job::LocalJob;
 
 /// A job's number and a [`Question`], and then the bytes of its answer.
-pub const SERVICE: &str = "temporary";
+pub const SERVICE: &str = TEMPORARY_SERVICE;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Question {
@@ -85,6 +86,9 @@ pub async fn keeper(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> 
 
 pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
     let peer = stream.peer();
+    if peer.role() == Role::Operator {
+        return console(agent, stream).await;
+    }
     ensure!(peer.role() == Role::Agent, "{peer:?} may not ask about temporary files");
     let (mut reader, mut writer) = stream.messages();
     let (id, question): (JobId, _) = reader.expect().await?;
@@ -135,6 +139,18 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
         ),
     };
     Ok(writer.send(&answer).await?)
+}
+
+async fn console(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
+    let (mut reader, mut writer) = stream.messages();
+    let TemporaryQuestion::Sees(mut shares) = reader.expect().await?;
+    let is_at_home = agent.node.follower.node().domain() == DomainId::HOME;
+    let look = move || {
+        shares.retain(|share| share.is_here(is_at_home));
+        let host_name = rustix::system::uname().nodename().to_bytes().into();
+        Sight { host_name, seen: shares.iter().map(|share| share.path().into()).collect() }
+    };
+    Ok(writer.send(&spawn_blocking(look).await?).await?)
 }
 
 /// Nothing, unless both nodes are the job's.

@@ -81,7 +81,16 @@ impl Volume {
                 };
                 if let Some((stat, was_batched)) = inode.and_then(known) {
                     state.lookups_saved += usize::from(was_batched);
+                    // A new directory that is never entered is likely to be a lock, for whose removal the
+                    // caller polls. Its holder sends no message when it lets go.
+                    let is_lock = stat.mode & libc::S_IFMT == libc::S_IFDIR
+                        && self.is_fresh(&stat)
+                        && !state.inodes.get(number).names.are_used();
+                    let renews = is_lock && state.inodes.get(parent).names.begin_early_renewal();
                     drop(state);
+                    if renews {
+                        self.renew_name(parent, path);
+                    }
                     return then(Ok((stat, None)));
                 }
             }
@@ -89,12 +98,7 @@ impl Volume {
                 let renews = state.inodes.get(parent).names.begin_renewal(asked);
                 drop(state);
                 if renews {
-                    let volume = self.clone();
-                    self.ask_for_name(parent, path, move |_| {
-                        if let Some(parent) = volume.state().inodes.find(parent) {
-                            parent.names.end_renewal()
-                        }
-                    });
+                    self.renew_name(parent, path);
                 }
                 return then(Err(libc::ENOENT));
             }
@@ -102,6 +106,16 @@ impl Volume {
         }
         drop(state);
         self.ask_for_name(parent, path, then);
+    }
+
+    /// Asks in the background.
+    fn renew_name(self: &Arc<Self>, parent: INodeNo, path: PathBuf) {
+        let volume = self.clone();
+        self.ask_for_name(parent, path, move |_| {
+            if let Some(parent) = volume.state().inodes.find(parent) {
+                parent.names.end_renewal()
+            }
+        });
     }
 
     /// Asks which names are free, along with a path that is about to be.

@@ -96,6 +96,16 @@ impl Names {
         asked.is_ageing() && !std::mem::replace(&mut self.is_renewing, true)
     }
 
+    /// The same, however young the answer is.
+    pub fn begin_early_renewal(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_renewing, true)
+    }
+
+    /// Whether this node has ever looked for a name in the directory.
+    pub fn are_used(&self) -> bool {
+        !self.used.is_empty()
+    }
+
     pub fn end_renewal(&mut self) {
         self.is_renewing = false;
     }
