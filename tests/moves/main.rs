@@ -114,6 +114,30 @@ fn a_mapped_file_that_the_target_lacks_travels() {
     assert!(finish(&lab, &job).contains("mapped from home"));
 }
 
+/// At a round trip for each library, these moves and this snapshot would pass their deadlines.
+#[test]
+fn hundreds_of_libraries_do_not_hold_a_rank_in_its_cloud() {
+    let prefix = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let lab = Lab::up("--domain home:2 --domain east:2 --rtt-ms 200 --private-files .");
+    lab.write("empty.c", "");
+    lab.exec("home-login", "cc -shared -o empty.so empty.c").succeeded();
+    let own = lab.path("");
+    let places = [prefix.path(), &own].repeat(150);
+    let libraries = (0..).zip(places).map(|(at, place)| {
+        let library = place.join(format!("libpart{at}.so"));
+        std::fs::copy(lab.path("empty.so"), &library).unwrap();
+        library.display().to_string()
+    });
+    let (holder, libraries) = (program("holder"), Vec::from_iter(libraries).join(":"));
+    let line = format!("env LD_PRELOAD={libraries} causeway run --name j -n 2 {holder}");
+    let job = lab.spawn("home-login", &line);
+    job.wait_for("ready");
+    lab.resize("move j 0-1:east").done();
+    lab.causeway("snapshot j").succeeded();
+    lab.resize("shrink j east").done();
+    finish(&lab, &job);
+}
+
 #[test]
 fn more_nodes_than_send_at_once_all_get_their_turn() {
     let lab = Lab::up("--domain home:18 --domain east:1 --rtt-ms 10");

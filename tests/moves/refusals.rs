@@ -67,10 +67,10 @@ fn a_wrapper_script_must_exec() {
     let holder = program("holder");
     lab.write("replaces", &format!("exec {holder} > output"));
     lab.write("waits", &format!("{holder}; exit"));
-    let job = lab.run("--name j -n 1 sh waits : -n 1 sh replaces");
+    let job = lab.run("--name j -n 1 sh waits : -n 1 sh replaces : -n 2 bash replaces");
     job.wait_for("ready");
     lab.resize("move j 0:east").refused().said("wrapper");
-    lab.resize("move j 1:east").done();
+    lab.resize("move j 1-3:east").done();
     finish(&lab, &job);
 }
 

@@ -68,9 +68,11 @@ pub fn look_up(names: &[u8]) -> Result<List<Option<Inode>>, Failure> {
     let mask = sys::set_signal_mask(!0);
     for batch in lookups.chunks_mut(LOOKUPS_MAX) {
         for (name, status, syscall) in batch.iter_mut() {
-            let arguments = [name.as_ptr() as usize, &raw mut *status as usize, 0];
+            // A keeper would take them one at a time, so they carry the mark that passes it.
+            let (base, mark) = (libc::AT_FDCWD as usize, causeway_watch::PASS as usize);
+            let arguments = [base, name.as_ptr() as usize, &raw mut *status as usize, 0, 0, mark];
             // SAFETY: signals are blocked, and the name and status stay in place until it is finished below.
-            unsafe { syscall.start(libc::SYS_stat, arguments) };
+            unsafe { syscall.start(libc::SYS_newfstatat, arguments) };
         }
         batch.iter().for_each(|(.., syscall)| _ = syscall.finish());
     }

@@ -31,22 +31,30 @@ impl AsyncSyscall {
     /// # Safety
     /// The arguments must suit the call. The caller must block every signal, and must keep this
     /// value and all that they point to in place until [`AsyncSyscall::finish`] has returned.
-    pub unsafe fn try_start(&self, call: i64, arguments: [usize; 3]) -> Result<(), Errno> {
+    pub unsafe fn try_start<const N: usize>(
+        &self,
+        call: i64,
+        arguments: [usize; N],
+    ) -> Result<(), Errno> {
         self.running.store(1, Ordering::SeqCst);
+        let argument = |at| arguments.get(at).copied().unwrap_or(0);
         let thread: isize;
-        // SAFETY: the child starts with a copy of these registers, and touches only `result`.
+        // SAFETY: the child starts with a copy of these registers, and touches only `result`. The call has six
+        // arguments and `clone` has five, so some wait in vector registers.
         unsafe {
             asm!(
                 "syscall", "test rax, rax", "jnz 2f",
-                "mov rax, r9", "mov rdi, r12", "mov rsi, r13", "mov rdx, r14", "syscall",
+                "movq rax, xmm0", "movq r10, xmm1", "movq r9, xmm2",
+                "mov rdi, r12", "mov rsi, r13", "mov rdx, r14", "syscall",
                 "mov [r15], rax",
                 "mov eax, {exit}", "xor edi, edi", "syscall",
                 "2:",
                 exit = const EXIT,
                 inlateout("rax") CLONE => thread,
                 in("rdi") AS_THREAD, in("rsi") 0usize, in("rdx") 0usize,
-                in("r10") self.running.as_ptr(), in("r9") call,
-                in("r12") arguments[0], in("r13") arguments[1], in("r14") arguments[2],
+                in("r10") self.running.as_ptr(), in("xmm0") call,
+                in("r12") argument(0), in("r13") argument(1), in("r14") argument(2),
+                in("xmm1") argument(3), in("r8") argument(4), in("xmm2") argument(5),
                 in("r15") self.result.as_ptr(),
                 lateout("rcx") _, lateout("r11") _, options(nostack),
             );
@@ -58,7 +66,7 @@ impl AsyncSyscall {
     ///
     /// # Safety
     /// As for [`AsyncSyscall::try_start`].
-    pub unsafe fn start(&self, call: i64, arguments: [usize; 3]) {
+    pub unsafe fn start<const N: usize>(&self, call: i64, arguments: [usize; N]) {
         // SAFETY: the caller vouches for the call.
         unsafe {
             if self.try_start(call, arguments).is_err() {

@@ -4,6 +4,7 @@
 //! in an image like any other. Each record is an [`Entry`] and a path, followed by a zero. Nothing here
 //! uses the heap or a lock in memory, since `open` may be called in a signal handler.
 
+use std::ffi::{CStr, CString};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::IoSlice;
 use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd, OwnedFd};
@@ -95,9 +96,21 @@ fn make() -> Option<(u32, i32)> {
     let file = rustix::io::fcntl_dupfd_cloexec(&file, DESCRIPTOR_MIN).unwrap_or(file);
     rustix::io::fcntl_setfd(&file, rustix::io::FdFlags::empty()).ok()?;
     let (pid, number) = (std::process::id(), file.into_raw_fd());
-    // SAFETY: libraries are still being loaded, so the program has no other thread yet.
-    unsafe { std::env::set_var(VARIABLE, format!("{pid} {number}")) };
+    publish(format!("{VARIABLE}={pid} {number}"));
     Some((pid, number))
+}
+
+/// Fills in the variable, which a rank starts with empty. Bash has a `setenv` of its own, whose effect is lost if it is
+/// called before `main`. Each of its commands would then make a ledger of its own.
+fn publish(setting: String) -> Option<()> {
+    let prefix = &setting.as_bytes()[..=VARIABLE.len()];
+    // SAFETY: libraries are still being loaded, so the program has no other thread yet. A null pointer ends the list.
+    unsafe {
+        let slots = (0..).map(|at| libc::environ.add(at)).take_while(|slot| !slot.read().is_null());
+        let slot = slots.filter(|slot| CStr::from_ptr(slot.read()).to_bytes().starts_with(prefix));
+        slot.last()?.write(CString::new(setting).ok()?.into_raw());
+    }
+    Some(())
 }
 
 /// The ledger's name in `/proc`, if this process has it under this number.

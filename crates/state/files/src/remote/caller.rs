@@ -31,6 +31,10 @@ pub fn is_restorer(thread: u32) -> bool {
     name.is_ok_and(|name| name.trim_end() == "restorer")
 }
 
+pub fn is_thread_of(thread: u32, process: i32) -> bool {
+    Path::new(&format!("/proc/{process}/task/{thread}")).exists()
+}
+
 /// Whether no process of this thread's rank holds the file with this inode number in a descriptor or
 /// a mapping. In doubt, one does.
 pub async fn has_let_go(thread: u32, inode: u64) -> bool {

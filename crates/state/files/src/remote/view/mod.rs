@@ -26,7 +26,7 @@ pub use own::OwnRoot;
 use sights::Sights;
 
 use super::agent::Agent;
-use super::caller::{is_restorer, session_of};
+use super::caller::{is_restorer, is_thread_of, session_of};
 use super::knowledge::Asked;
 use super::replies::waypoint;
 use super::session::Session;
@@ -149,11 +149,13 @@ impl View {
     }
 
     /// What a thread may be told without asking home. A restorer gets the code that its rank was
-    /// promised, and no message can have told it anything.
+    /// promised, and no message can have told it anything. The agent gets the code that it has just asked about.
     fn recall_for(&self, thread: u32, path: &Path, horizon: Horizon) -> Option<Sight> {
         let held = self.sights.lock().unwrap().held(path);
         let known = self.recall(path, horizon);
-        if (held.is_some() || known.is_none()) && is_restorer(thread) {
+        if held.is_some() && is_thread_of(thread, self.agent.process()) {
+            return held;
+        } else if (held.is_some() || known.is_none()) && is_restorer(thread) {
             return held.or_else(|| self.recall(path, Horizon::default()));
         }
         known

@@ -41,6 +41,8 @@ struct Known {
     is_outdated: bool,
     asked: Asked,
     used: Instant,
+    /// When it last went along with another path's question, unless that has been answered.
+    renewing: Option<Instant>,
     held: Option<(Sight, Instant)>,
 }
 
@@ -74,7 +76,8 @@ impl Sights {
         let (used, held) =
             self.known.remove(&path).map_or((asked.time, None), |known| (known.used, known.held));
         let is_outdated = self.changed.get(&path).is_some_and(|&told| told > asked.stamp);
-        self.known.insert(path, Known { sight, is_alterable, is_outdated, asked, used, held });
+        let known = Known { sight, is_alterable, is_outdated, asked, used, renewing: None, held };
+        self.known.insert(path, known);
     }
 
     pub fn outdate(&mut self, path: PathBuf, told: Stamp) {
@@ -125,17 +128,25 @@ impl Sights {
     }
 
     /// What to ask for along with a path that could not be recalled: whatever is likely to be wanted next.
-    pub fn companions(&self, path: &Path, horizon: Horizon, now: Instant) -> Vec<PathBuf> {
+    /// A rank looks at all of its libraries at once, so those that are already being asked for are left out.
+    pub fn companions(&mut self, path: &Path, horizon: Horizon, now: Instant) -> Vec<PathBuf> {
         let is_code =
             self.known.get(path).is_some_and(|known| matches!(known.sight, Sight::Code(..)));
         let starts_program = is_code || is_searched(path);
-        let is_due = |(place, known): &(&PathBuf, &Known)| {
+        let is_due = |(place, known): &(&PathBuf, &mut Known)| {
             let is_related = starts_program || place.starts_with(path);
             let idle_time = if known.is_fresh(place, now) { BUSY_TIME } else { IDLE_TIME };
-            is_related && !known.is_current(place, horizon, now) && now - known.used < idle_time
+            let is_asked_for = known.renewing.is_some_and(|since| now - since < TRUST_TIME);
+            is_related
+                && !is_asked_for
+                && !known.is_current(place, horizon, now)
+                && now - known.used < idle_time
         };
-        let mut due: Vec<_> =
-            self.known.iter().filter(is_due).map(|(place, _)| place.clone()).collect();
+        let mut due = Vec::new();
+        for (place, known) in self.known.iter_mut().filter(is_due) {
+            known.renewing = Some(now);
+            due.push(place.clone());
+        }
         due.extend(
             path.parent().filter(|folder| !self.known.contains_key(*folder)).map(PathBuf::from),
         );
