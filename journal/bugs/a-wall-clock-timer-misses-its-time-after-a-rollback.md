@@ -16,3 +16,5 @@ The library stands in for `timer_settime` and `timer_delete`, and notes up to 25
 
 Letting every timer on `CLOCK_REALTIME` follow the wall clock would need no table, but a watchdog that is set for 60 s at each step would then fire in any longer rollback.
 A handle leads to the kernel's id only from glibc 2.33. With an older one, or a raw system call, the timer still stands still.
+
+That table has since gone: [all timers now count a rollback as a pause](../clocks-in-a-rollback.md).

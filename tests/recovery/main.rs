@@ -1,6 +1,7 @@
 //! A fixed-size job outlives its nodes, with the output and files of an undisturbed run.
 
 mod chain;
+mod clocks;
 mod clouds;
 mod losses;
 mod parity;

@@ -1,7 +1,7 @@
 //! The program that turns into a moved process.
 //!
 //!     restorer probe
-//!     restorer namespaces|plain GREETING_VARIABLE [PATH REPLACEMENT]...
+//!     restorer namespaces|plain GREETING_VARIABLE AGE_NANOSECONDS [PATH REPLACEMENT]...
 //!
 //! It reads an image from descriptor 3, unmaps everything but itself, rebuilds the image's memory
 //! and jumps into it. It has no C library, so there is no heap, TLS or rseq area to undo.
@@ -25,7 +25,7 @@ use shared::image::{
     STREAM_DESCRIPTOR, frame_layout,
 };
 use shared::sys::{self, MONOTONIC};
-use shared::text::{Failure, Text, failure};
+use shared::text::{Failure, Text, failure, number};
 
 fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
     sys::set_signal_mask(!0);
@@ -38,10 +38,15 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
     let greeting = arguments.get(2).and_then(|name| arguments.variable(name));
     let greeting = greeting.ok_or_else(|| failure!("the restorer was started without a ticket"))?;
 
+    let age = arguments.get(3).and_then(|digits| number(digits, 10)).filter(|age| *age < 1 << 62);
+    let age_nanoseconds = age.ok_or_else(|| failure!("the restorer was given no age"))? as i64;
+
     let mut stream = memory::Stream::default();
     let mut header = Header::zeroed();
     stream.read(header.bytes_mut())?;
     header.check()?;
+    header.monotonic_nanoseconds += age_nanoseconds;
+    header.boottime_nanoseconds += age_nanoseconds;
     // SAFETY: every supported processor has XSAVE.
     if header.vector_state & !unsafe { core::arch::x86_64::_xgetbv(0) } != 0 {
         return Err(failure!("it holds data in vector registers that the target's CPU lacks"));
@@ -56,6 +61,7 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
         borrowed_capabilities: false,
         rollback: Text::from_bytes(arguments.variable(ROLLBACK_VARIABLE.as_bytes()).unwrap_or(b"")),
         clock_step_nanoseconds: 0,
+        age_nanoseconds,
         executable: -1,
         opened: [-1; OPENINGS_MAX],
         greeting: Text::from_bytes(greeting),
@@ -72,7 +78,7 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
     memory::unmap_all_but_the_restorer()?;
     let is_replaced = |inode| handoff.is_replaced(inode);
     handoff.executable =
-        memory::map(&mut stream, header.executable, |path| arguments.replacement(3, path), is_replaced)?;
+        memory::map(&mut stream, header.executable, |path| arguments.replacement(4, path), is_replaced)?;
     memory::fill(&mut stream)?;
     // Nothing of the image is trusted until the agent has checked all of it.
     let mut verdict = [0];

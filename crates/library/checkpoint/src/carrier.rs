@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::ops::Range;
+use std::time::Duration;
 
 pub use crate::dump::is_written;
 pub use crate::freeze::Purpose;
@@ -40,15 +41,17 @@ pub enum Mode {
 
 /// The restorer's arguments. The new copy gets the value of `greeting_variable`, and maps the second
 /// path of each replacement where the image names the first. Any other mapped file must be the very
-/// file that the source had, and not a copy.
+/// file that the source had, and not a copy. Its clocks go on by the image's `age`.
 pub fn restorer_arguments(
     mode: Mode,
     greeting_variable: &str,
+    age: Duration,
     replacements: impl IntoIterator<Item = (OsString, OsString)>,
 ) -> Vec<OsString> {
     let mode = if mode == Mode::Namespaces { "namespaces" } else { "plain" };
     let pairs = replacements.into_iter().flat_map(<[OsString; 2]>::from);
-    [mode, greeting_variable].map(OsString::from).into_iter().chain(pairs).collect()
+    let age = age.as_nanos().to_string();
+    [mode, greeting_variable, &age].map(OsString::from).into_iter().chain(pairs).collect()
 }
 
 /// The addresses in a line of /proc/*/maps, if they are private and writable.

@@ -233,7 +233,7 @@ fn is_accepted(stream: &OwnedFd) -> bool {
 
 fn finish_new_copy(carried: &Carried, parking: &Parking, handoff: &Handoff) {
     MOVED.store(true, Ordering::Relaxed);
-    clock::step(handoff.clock_step_nanoseconds);
+    clock::resume(handoff);
     clock::keep_raw_lead(carried.raw_clock_lead);
     // SAFETY: every thread has left the restorer's code and stack.
     let _ = unsafe { rustix::mm::munmap(RESTORER.start as *mut _, RESTORER.len()) };

@@ -157,7 +157,7 @@ fn rest_of_wait(thread: Tracee, call: Call, deadline: &mut Option<Duration>) -> 
     let mut arguments = call.arguments;
     let [first, second, ..] = arguments.map(|argument| argument as i32);
     let mut left = |whole: Duration| {
-        let now = clock::now();
+        let now = clock::program_time();
         deadline.get_or_insert(now.saturating_add(whole)).saturating_sub(now)
     };
     let (place, remainder) = match call.number {

@@ -1,14 +1,48 @@
-//! Interval timers and POSIX timers. They stand still while the process does, unless they were set for a time of day.
+//! Interval timers and POSIX timers. Those that count elapsed time go on with the program's clock, as in a pause.
+
+use std::time::Duration;
 
 use crate::list::List;
 use crate::shared::sys::{Attempt, Errno, SignalInfo, clock_nanoseconds, each_line, syscall};
 use crate::shared::text::{Failure, failure, number, words};
-use crate::time_limit;
-use crate::time_of_day::is_set_for_time_of_day;
 use crate::usage::Account;
+use crate::{clock, time_limit};
 
-/// The interval and the time left, as `itimerval` and `itimerspec` both lay them out.
-type Setting = [i64; 4];
+const SECOND: i64 = 1_000_000_000;
+const MICROSECOND: i64 = 1000;
+
+/// A timer's setting at some moment.
+#[derive(Clone, Copy, Default)]
+struct Setting {
+    /// The interval and the time left, as `itimerval` and `itimerspec` both lay them out.
+    words: [i64; 4],
+    read_at: Duration,
+}
+
+impl Setting {
+    /// `call` is `getitimer` or `timer_gettime`.
+    fn read(call: i64, timer: i32) -> Result<Setting, Errno> {
+        let mut words = [0; 4];
+        // SAFETY: the words have the layout that either call fills.
+        unsafe { syscall!(call, timer, words.as_mut_ptr()) }?;
+        Ok(Setting { words, read_at: clock::program_time() })
+    }
+
+    /// The nanoseconds that are left now, which may be below zero. Nothing if the timer is stopped.
+    /// Its fractions count in `unit` nanoseconds.
+    fn left(self, unit: i64) -> Option<i64> {
+        let [.., seconds, fraction] = self.words;
+        let passed = clock::program_time().saturating_sub(self.read_at).as_nanos() as i64;
+        let left = seconds.saturating_mul(SECOND).saturating_add(fraction * unit);
+        (left != 0).then(|| left - passed)
+    }
+
+    /// The same interval with another value. Zero would stop the timer, so the least is one unit.
+    fn with_value(self, nanoseconds: i64, unit: i64) -> [i64; 4] {
+        let nanoseconds = nanoseconds.max(unit);
+        [self.words[0], self.words[1], nanoseconds / SECOND, nanoseconds % SECOND / unit]
+    }
+}
 
 /// The clock id of the calling process's CPU time, as the kernel reports it.
 const PROCESS_CPU_CLOCK: i32 = -6;
@@ -36,24 +70,25 @@ struct Timer {
     clock: i32,
     event: Event,
     setting: Setting,
-    /// How `timer_settime` is to take the setting.
-    flags: i32,
 }
 
 impl Timer {
     /// The same timer, with its present setting.
     fn read(self) -> Result<Timer, Errno> {
-        const SECOND: i64 = 1_000_000_000;
-        let (mut setting, mut flags) = (read(libc::SYS_timer_gettime, self.id)?, 0);
-        let [.., seconds, fraction] = &mut setting;
-        if (*seconds, *fraction) != (0, 0)
-            && is_set_for_time_of_day(self.clock, self.id, self.event.value)
-        {
-            let sum = *fraction + clock_nanoseconds(self.clock as usize);
-            (*seconds, *fraction, flags) =
-                (*seconds + sum / SECOND, sum % SECOND, libc::TIMER_ABSTIME);
+        Ok(Timer { setting: Setting::read(libc::SYS_timer_gettime, self.id)?, ..self })
+    }
+
+    /// The flags and the setting with which a new copy starts it.
+    fn resumed(self) -> (i32, [i64; 4]) {
+        match self.setting.left(1).filter(|_| self.clock != PROCESS_CPU_CLOCK) {
+            None => (0, self.setting.words),
+            Some(left @ 1..) => (0, self.setting.with_value(left, 1)),
+            // With a time in the past, the kernel keeps the timer's phase and counts what it has missed.
+            Some(left) => {
+                let due = clock_nanoseconds(self.clock as usize) + left;
+                (libc::TIMER_ABSTIME, self.setting.with_value(due, 1))
+            }
         }
-        Ok(Timer { setting, flags, ..self })
     }
 }
 
@@ -66,9 +101,10 @@ pub struct Timers {
 impl Timers {
     pub fn save() -> Result<Timers, Failure> {
         let spent_nanoseconds = Account::Process.total().clock_nanoseconds();
-        let mut timers = Timers { intervals: [[0; 4]; 3], posix: List::new(), spent_nanoseconds };
+        let mut timers =
+            Timers { intervals: Default::default(), posix: List::new(), spent_nanoseconds };
         for (which, setting) in (0..).zip(&mut timers.intervals) {
-            *setting = read(libc::SYS_getitimer, which).or_cannot("read a timer")?;
+            *setting = Setting::read(libc::SYS_getitimer, which).or_cannot("read a timer")?;
         }
         let mut timer = Timer::default();
         each_line(format_args!("/proc/self/timers"), |line| {
@@ -99,14 +135,14 @@ impl Timers {
             if let Some(at) = info.timer().and_then(posix) {
                 self.posix[at] = self.posix[at].read().or_cannot("read a timer")?;
             } else if info.signal == libc::SIGALRM {
-                let setting = read(libc::SYS_getitimer, libc::ITIMER_REAL);
+                let read = Setting::read(libc::SYS_getitimer, libc::ITIMER_REAL);
+                let mut setting = read.or_cannot("read a timer")?;
                 // While its signal is pending, a periodic one reads as having no time left. Any reads as having a
                 // microsecond until the kernel has finished sending that.
-                self.intervals[libc::ITIMER_REAL as usize] =
-                    match setting.or_cannot("read a timer")? {
-                        [seconds, fraction, 0, 0 | 1] => [seconds, fraction, seconds, fraction],
-                        other => other,
-                    };
+                if let [seconds, fraction, 0, 0 | 1] = setting.words {
+                    setting.words = [seconds, fraction, seconds, fraction];
+                }
+                self.intervals[libc::ITIMER_REAL as usize] = setting;
             }
         }
         Ok(())
@@ -138,24 +174,20 @@ impl Timers {
     pub fn start(&self) -> Result<(), Failure> {
         // SAFETY: the settings are those that the old kernel gave.
         unsafe {
-            for (which, setting) in self.intervals.iter().enumerate() {
-                syscall!(libc::SYS_setitimer, which, setting.as_ptr(), 0)
-                    .or_cannot("set a timer")?;
+            for (which, setting) in (0..).zip(self.intervals) {
+                let left = setting.left(MICROSECOND).filter(|_| which == libc::ITIMER_REAL);
+                let words =
+                    left.map_or(setting.words, |left| setting.with_value(left, MICROSECOND));
+                syscall!(libc::SYS_setitimer, which, words.as_ptr(), 0).or_cannot("set a timer")?;
             }
-            for Timer { id, setting, flags, .. } in self.posix.iter() {
-                syscall!(libc::SYS_timer_settime, *id, *flags, setting.as_ptr(), 0)
+            for timer in self.posix.iter() {
+                let (flags, words) = timer.resumed();
+                syscall!(libc::SYS_timer_settime, timer.id, flags, words.as_ptr(), 0)
                     .or_cannot("set a timer")?;
             }
         }
         time_limit::resume(self.spent_nanoseconds).or_cannot("keep its limit on processor time")
     }
-}
-
-/// `call` is `getitimer` or `timer_gettime`.
-fn read(call: i64, timer: i32) -> Result<Setting, Errno> {
-    let mut setting = [0; 4];
-    // SAFETY: a setting has the layout that either call fills.
-    unsafe { syscall!(call, timer, setting.as_mut_ptr()) }.map(|_| setting)
 }
 
 /// Takes in a line of /proc/self/timers, and says whether it was the timer's last.

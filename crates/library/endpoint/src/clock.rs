@@ -14,6 +14,13 @@ pub fn now() -> Duration {
     causeway_checkpoint::now().saturating_sub(start)
 }
 
+/// The clock of `MPI_Wtime`. Unlike [`now`], it counts the time that a rollback has undone.
+pub fn program_time() -> Duration {
+    static START: OnceLock<Duration> = OnceLock::new();
+    let start = *START.get_or_init(causeway_checkpoint::program_time);
+    causeway_checkpoint::program_time().saturating_sub(start)
+}
+
 pub(crate) fn processor() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }

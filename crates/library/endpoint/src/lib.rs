@@ -26,7 +26,7 @@ pub use causeway_delivery::{
     Buffer, Claim, Completion, Envelope, Failure, Label, Mode, Pattern, Placement, Returned, Token,
     Undelivered, Wait, Whereabouts,
 };
-pub use clock::now;
+pub use clock::{now, program_time};
 pub use endpoint::Endpoint;
 pub use membership::Adopted;
 pub use moving::keep_together;

@@ -80,7 +80,7 @@ extern "C" fn times(usage: Option<&mut tms>) -> clock_t {
         [usage.tms_utime, usage.tms_stime] = ticks(Account::Process);
         [usage.tms_cutime, usage.tms_cstime] = ticks(Account::Children);
     }
-    causeway_checkpoint::now().as_micros() as i64 / TICK_MICROSECONDS
+    causeway_checkpoint::program_time().as_micros() as i64 / TICK_MICROSECONDS
 }
 
 /// Defines `setrlimit` and `prlimit`, under one of their two pairs of names.

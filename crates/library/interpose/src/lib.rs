@@ -17,7 +17,6 @@ mod restarts;
 mod signal_stacks;
 mod system_v;
 mod temporary;
-mod timers;
 
 pub use exec::note_ticket_used;
 
@@ -30,7 +29,6 @@ extern "C" fn at_load() {
     next::clock_gettime();
     next::getrusage();
     next::sigaltstack();
-    next::timer_settime();
     listing::prepare();
     temporary::prepare();
     signal_stacks::equip();

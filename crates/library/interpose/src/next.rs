@@ -28,8 +28,6 @@ hidden! {
     getrusage(c_int, *mut libc::rusage);
     sigaction(c_int, *const libc::sigaction, *mut libc::sigaction);
     sigaltstack(*const libc::stack_t, *mut libc::stack_t);
-    timer_delete(libc::timer_t);
-    timer_settime(libc::timer_t, c_int, *const libc::itimerspec, *mut libc::itimerspec);
     pthread_create(*mut libc::pthread_t, *const libc::pthread_attr_t, Routine, *mut c_void);
     thrd_create(*mut c_ulong, Routine, *mut c_void);
 }
@@ -37,7 +35,6 @@ hidden! {
 /// For a function whose oldest version behaves otherwise. Before glibc 2.36, `dlsym` gives that one.
 fn version(name: &str) -> Option<&'static CStr> {
     match name {
-        "timer_settime\0" | "timer_delete\0" => Some(c"GLIBC_2.3.3"),
         "posix_spawn\0" | "posix_spawnp\0" => Some(c"GLIBC_2.15"),
         _ => None,
     }

@@ -126,7 +126,7 @@ twins!("MPI_Finalize", fn() -> i32 {
     code
 });
 
-twins!("MPI_Wtime", fn() -> f64 { causeway_endpoint::now().as_secs_f64() });
+twins!("MPI_Wtime", fn() -> f64 { causeway_endpoint::program_time().as_secs_f64() });
 twins!("MPI_Wtick", fn() -> f64 { 1e-9 });
 
 // Buffers must be in the host's memory.

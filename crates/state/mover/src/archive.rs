@@ -5,6 +5,7 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use causeway_program_store::Content;
 use causeway_wire::{AttemptId, JobId, MemberId, Shard, codec};
@@ -29,6 +30,15 @@ pub struct Label {
     pub shard: Option<Shard>,
     /// The file's own content.
     pub stored: Content,
+    /// When the rank stopped, by the wall clock of the node that has this label. Only its [age](Label::age)
+    /// passes between nodes, whose clocks may differ.
+    pub taken: SystemTime,
+}
+
+impl Label {
+    pub fn age(&self) -> Duration {
+        self.taken.elapsed().unwrap_or_default()
+    }
 }
 
 pub struct Archive {
@@ -167,6 +177,7 @@ mod tests {
             image: content,
             shard: None,
             stored: content,
+            taken: SystemTime::now(),
         };
         archive.keep(image, archive.sync(file, &label).unwrap()).unwrap();
         image

@@ -2,7 +2,7 @@
 //!
 //! | The node that fetches | Its supplier |
 //! |---|---|
-//! | | The label of what it will send, or why it has nothing |
+//! | | The label and age of what it will send, or why it has nothing |
 //! | The positions of the mapped files that it lacks | |
 //! | | Each of those and then the image or shard, as transfers |
 //!
@@ -11,6 +11,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
+use std::time::{Duration, SystemTime};
 
 use causeway_program_store::Content;
 use causeway_wire::Shard;
@@ -21,6 +22,8 @@ use crate::archive::Label;
 use crate::parity::{self, Cutter};
 use crate::saving::is_stocked;
 use crate::{Mover, Passage, Refusal, protocol, transfer};
+
+type Offered = Result<(Label, Duration), String>;
 
 /// One image that is being fetched, from one supplier after another.
 pub struct Fetch {
@@ -59,11 +62,11 @@ impl Mover {
         let open = |image| self.0.archive.open(image).map_err(|error| error.to_string());
         let (mut label, file) = match image.and_then(open) {
             Ok(opened) => opened,
-            Err(cause) => return protocol::write(stream, &Err::<Label, _>(cause)).await,
+            Err(cause) => return protocol::write(stream, &Offered::Err(cause)).await,
         };
         let cut = wanted.filter(|_| label.shard.is_none());
         label.shard = label.shard.or(cut);
-        protocol::write(stream, &Ok::<_, String>(&label)).await?;
+        protocol::write(stream, &Ok::<_, String>((&label, label.age()))).await?;
         for position in protocol::read::<Vec<usize>>(stream).await? {
             let entry = label.manifest.mapped.get(position);
             let place = entry.and_then(|at| self.0.store.place(at.path.as_ref(), at.content?));
@@ -82,7 +85,8 @@ impl Mover {
         fetch: &mut Fetch,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     ) -> Result<bool, Refusal> {
-        let label = protocol::read::<Result<Label, String>>(stream).await?.map_err(Refusal::new)?;
+        let (mut label, age) = protocol::read::<Offered>(stream).await?.map_err(Refusal::new)?;
+        label.taken = SystemTime::now().checked_sub(age).unwrap_or(SystemTime::UNIX_EPOCH);
         let image_bytes = label.image.size;
         let bytes =
             label.shard.map_or(Ok(image_bytes), |at| parity::shard_bytes(image_bytes, at))?;

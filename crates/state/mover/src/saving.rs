@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::time::SystemTime;
 
 use causeway_checkpoint::Survey;
 use causeway_checkpoint::carrier::Purpose;
@@ -34,6 +35,7 @@ pub struct Captured {
     packing: JoinHandle<io::Result<(NamedTempFile, Option<Buffer>)>>,
     _socket: ImageSocket,
     manifest: Manifest,
+    taken: SystemTime,
     /// In the manifest's order. They stay readable if the rank moves away meanwhile.
     mapped: Vec<File>,
     pub survey: Survey,
@@ -96,6 +98,7 @@ impl Mover {
     ) -> Result<Captured, Refusal> {
         let survey = self.survey(source).await?;
         let (_socket, files, mut input) = source::stop(source, Purpose::Snapshot).await?;
+        let taken = SystemTime::now();
         let packing = spawn_blocking(move || {
             image.read(&mut input)?;
             source::accept(input)?;
@@ -112,7 +115,7 @@ impl Mover {
         };
         let note = async { Ok::<_, Refusal>(source.note().await) };
         let ((manifest, mapped, survey), note) = tokio::try_join!(describe, note)?;
-        Ok(Captured { packing, _socket, manifest, mapped, survey, note })
+        Ok(Captured { packing, _socket, manifest, taken, mapped, survey, note })
     }
 
     /// Gives the buffer back, for the rank's next capture.
@@ -121,7 +124,7 @@ impl Mover {
         id: Passage,
         captured: Captured,
     ) -> Result<Option<Buffer>, Refusal> {
-        let Captured { packing, _socket, mut manifest, mapped, note, .. } = captured;
+        let Captured { packing, _socket, mut manifest, taken, mapped, note, .. } = captured;
         let (file, buffer) = transfer::joined(packing).await.map_err(cannot_copy)?;
         let hashed = self.blocking(|_| Content::of(&file.reopen()?).map(|content| (file, content)));
         let (file, image) = hashed.await.map_err(cannot_copy)?;
@@ -147,7 +150,7 @@ impl Mover {
         });
         let manifest = stocked.await.map_err(cannot_copy)?;
         drop(alone);
-        let label = Label { manifest, note, image, shard: None, stored: image };
+        let label = Label { manifest, note, image, shard: None, stored: image, taken };
         self.keep_synced(id, file, label).await.map(|()| buffer).map_err(cannot_copy)
     }
 
@@ -178,7 +181,7 @@ impl Mover {
         image: Passage,
         report_wait: impl Fn(String),
     ) -> Result<(), Refusal> {
-        let (Label { mut manifest, note, .. }, file) = self.0.archive.open(image)?;
+        let (Label { mut manifest, note, taken, .. }, file) = self.0.archive.open(image)?;
         manifest.accept_copies(&target.replaced_files().await?);
         let checked = self.check(target, image, manifest).await?;
         checked.reserve(image.member, self.blocking(|_| memory::available_bytes()).await)?;
@@ -186,8 +189,8 @@ impl Mover {
             self.blocking(move |_| transfer::unpack_stored(file, &mut socket)).await?;
             Ok(((), note))
         };
-        self.run_restorer(target, image, self.restorer_arguments(checked)?, deliver, report_wait)
-            .await
+        let arguments = self.restorer_arguments(checked, taken.elapsed().unwrap_or_default())?;
+        self.run_restorer(target, image, arguments, deliver, report_wait).await
     }
 }
 

@@ -171,7 +171,7 @@ impl Mover {
             checked = self.check(target, passage, manifest).await?;
         }
         let (pool, locked) = (checked.arrivals.pool.clone(), checked.locked.clone());
-        let arguments = self.restorer_arguments(checked)?;
+        let arguments = self.restorer_arguments(checked, Duration::ZERO)?;
         let deliver = async |socket| {
             let inspector =
                 transfer::receive(stream, pool, Inspector::new(socket), u64::MAX).await?;
@@ -181,7 +181,11 @@ impl Mover {
         self.blocking(move |_| locks::check_waiters(&locked, 1)).await.map(|()| inspector)
     }
 
-    pub(crate) fn restorer_arguments(&self, checked: Checked) -> Result<Vec<OsString>, Refusal> {
+    pub(crate) fn restorer_arguments(
+        &self,
+        checked: Checked,
+        age: Duration,
+    ) -> Result<Vec<OsString>, Refusal> {
         let replacements = checked.mapped.into_iter().filter_map(|(entry, found)| match found {
             Found::Same => None,
             Found::InPlace => Some(Ok((entry.path.clone(), entry.path))),
@@ -192,7 +196,7 @@ impl Mover {
             )))),
         });
         let replacements: Vec<_> = replacements.collect::<Result<_, _>>()?;
-        Ok(carrier::restorer_arguments(self.platform().mode(), TICKET_VARIABLE, replacements))
+        Ok(carrier::restorer_arguments(self.platform().mode(), TICKET_VARIABLE, age, replacements))
     }
 
     /// Makes a new copy. `deliver` writes the image to the socket, and gives the source's note too.

@@ -310,6 +310,8 @@ pub struct Handoff {
     pub rollback: Text<512>,
     /// What to add to the monotonic clock here, to continue from the source's.
     pub clock_step_nanoseconds: i64,
+    /// How long the image has been stored. The clocks have gone on by that.
+    pub age_nanoseconds: i64,
     /// An open descriptor of the main program, or -1.
     pub executable: i32,
     /// The same for each [`Opening`] of a file.
