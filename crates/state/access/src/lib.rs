@@ -1,6 +1,10 @@
 //! Decides what a job's file calls mean for its moves and rollbacks. It does no I/O and reads no clock: callers
 //! bring what the disk has said, and carry the verdicts out.
 
+mod answer;
 mod classify;
+mod read_set;
 
+pub use answer::{Answer, FileId, Question, Version};
 pub use classify::{Class, Classifier};
+pub use read_set::{Edited, Listing, Original, ReadSet, Records, Replay};

@@ -1,0 +1,228 @@
+//! The rule on inputs: a rollback runs only if every answer that the job has had from the file system since the
+//! snapshot is still the answer, apart from its own changes and its feeds.
+//!
+//! A replay finds the files as the rollback leaves them. So an answer is noted only if it came before the job's
+//! own first change of that name or file, and is compared with what the rollback would leave. Only the first
+//! answer to a question is kept. A name that gave another later is *unsteady*, and no replay can match it.
+//! See `journal/validating-inputs.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use crate::answer::{Answer, FileId, Question};
+
+/// The names in a directory.
+pub type Listing = Arc<BTreeSet<OsString>>;
+
+/// What a name stood for when the job first set out to change it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Original {
+    Absent,
+    Directory,
+    /// Anything else.
+    File(FileId),
+}
+
+/// A file that the job has set out to change, as it was before.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Edited {
+    pub name: PathBuf,
+    pub has_other_names: bool,
+}
+
+/// Where the notes of one interval between snapshots are kept, beside the job's *write set*. A change enters
+/// that before it is made. Many writers may share the records with no lock, if of several offers the first wins.
+pub trait Records {
+    type Error;
+
+    fn original(&mut self, name: &Path) -> Result<Option<Original>, Self::Error>;
+
+    fn edited(&mut self, file: FileId) -> Result<Option<Edited>, Self::Error>;
+
+    fn listing(&mut self, directory: &Path) -> Result<Option<Listing>, Self::Error>;
+
+    /// Returns the one that counts.
+    fn offer_listing(&mut self, directory: &Path, names: Listing) -> Result<Listing, Self::Error>;
+
+    /// Returns the one that counts.
+    fn offer_answer(
+        &mut self,
+        name: &Path,
+        question: Question,
+        answer: Answer,
+    ) -> Result<Answer, Self::Error>;
+
+    fn mark_unsteady(&mut self, name: &Path) -> Result<(), Self::Error>;
+
+    /// Whether the job's own changes may account for an answer, which must have been given before this call.
+    fn is_own(&mut self, name: &Path, answer: &Answer) -> Result<bool, Self::Error> {
+        let is_as_it_was = match (self.original(name)?, answer) {
+            (None, _) => true,
+            (Some(Original::Absent), Answer::Absent) => true,
+            (Some(Original::Directory), Answer::Directory) => true,
+            (Some(Original::File(file)), Answer::File(version)) => file == version.file,
+            _ => false,
+        };
+        let (true, Answer::File(version)) = (is_as_it_was, answer) else {
+            return Ok(!is_as_it_was);
+        };
+        // Another file may have got the number of one that the job has written and removed.
+        Ok(self.edited(version.file)?.is_some_and(|it| it.has_other_names || it.name == name))
+    }
+
+    /// The job is told `answer`.
+    fn note_answer(
+        &mut self,
+        name: &Path,
+        question: Question,
+        answer: Answer,
+    ) -> Result<(), Self::Error> {
+        if self.is_own(name, &answer)?
+            || question.is_same(&self.offer_answer(name, question, answer)?, &answer)
+        {
+            return Ok(());
+        }
+        self.mark_unsteady(name)
+    }
+
+    /// The job has been told something else than the name gives `now`, by a cache or a moment ago.
+    fn note_outdated(&mut self, name: &Path, now: &Answer) -> Result<(), Self::Error> {
+        let is_own = self.original(name)?.is_some() || self.is_own(name, now)?;
+        if is_own { Ok(()) } else { self.mark_unsteady(name) }
+    }
+
+    /// The job lists a directory.
+    fn note_listing(&mut self, directory: &Path, names: Listing) -> Result<(), Self::Error> {
+        let first = self.offer_listing(directory, names.clone())?;
+        for name in first.symmetric_difference(&names).map(|last| directory.join(last)) {
+            if self.original(&name)?.is_none() {
+                self.mark_unsteady(&name)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A name is about to enter the write set. This is the last moment at which an earlier listing can be held
+    /// against it: an inbox file that the job takes away was not in the listings before it came.
+    fn note_change(&mut self, name: &Path, original: Original) -> Result<(), Self::Error> {
+        let (Some(directory), Some(last)) = (name.parent(), name.file_name()) else {
+            return Ok(());
+        };
+        let was_listed = self.listing(directory)?.map(|names| names.contains(last));
+        if was_listed == Some(original == Original::Absent) && self.original(name)?.is_none() {
+            self.mark_unsteady(name)?;
+        }
+        Ok(())
+    }
+
+    /// Takes in the notes of the next interval. `take_writes` adds that one's write set to this one's. Until
+    /// `later` is dropped, the two together say the same at every step.
+    fn absorb(
+        &mut self,
+        later: &ReadSet,
+        take_writes: impl FnOnce(&mut Self) -> Result<(), Self::Error>,
+    ) -> Result<(), Self::Error> {
+        for (&(ref name, question), &answer) in &later.answers {
+            self.note_answer(name, question, answer)?;
+        }
+        for name in &later.unsteady {
+            self.mark_unsteady(name)?;
+        }
+        for (name, &original) in &later.originals {
+            self.note_change(name, original)?;
+        }
+        take_writes(self)?;
+        later.listings.iter().try_for_each(|(name, names)| self.note_listing(name, names.clone()))
+    }
+}
+
+/// The records of one or more intervals, in memory.
+#[derive(Clone, Debug, Default)]
+pub struct ReadSet {
+    pub answers: BTreeMap<(PathBuf, Question), Answer>,
+    pub listings: BTreeMap<PathBuf, Listing>,
+    pub unsteady: BTreeSet<PathBuf>,
+    pub originals: BTreeMap<PathBuf, Original>,
+    pub edited: BTreeMap<FileId, Edited>,
+}
+
+/// What a replay would find at its start.
+pub trait Replay {
+    fn answer(&self, name: &Path, question: Question) -> Answer;
+
+    /// The directory's names as they are now, before the rollback.
+    fn listing(&self, directory: &Path) -> Listing;
+
+    /// Whether the rollback takes this name back. One of the write set stays if all the job's calls on it failed.
+    fn restores(&self, name: &Path) -> bool;
+}
+
+impl ReadSet {
+    pub fn append(&mut self, later: &Self) {
+        let take_writes = |this: &mut Self| {
+            for (name, &original) in &later.originals {
+                this.originals.entry(name.clone()).or_insert(original);
+            }
+            for (&file, edited) in &later.edited {
+                this.edited.entry(file).or_insert_with(|| edited.clone());
+            }
+            Ok(())
+        };
+        let Ok(()) = self.absorb(later, take_writes);
+    }
+
+    /// The names that rule a rollback out. Nothing in or below one of the `feeds` does.
+    pub fn changed(&self, replay: &impl Replay, feeds: &[PathBuf]) -> BTreeSet<PathBuf> {
+        let counts = |name: &Path| !feeds.iter().any(|feed| name.starts_with(feed));
+        let mut changed = self.unsteady.clone();
+        for (&(ref name, question), then) in self.answers.iter().filter(|it| counts(&it.0.0)) {
+            if !question.is_same(then, &replay.answer(name, question)) {
+                changed.insert(name.clone());
+            }
+        }
+        for (directory, then) in self.listings.iter().filter(|it| counts(it.0)) {
+            let now = replay.listing(directory);
+            let differing = then.symmetric_difference(&now).map(|last| directory.join(last));
+            changed.extend(differing.filter(|name| !replay.restores(name)));
+        }
+        changed.retain(|name| counts(name));
+        changed
+    }
+}
+
+impl Records for ReadSet {
+    type Error = Infallible;
+
+    fn original(&mut self, name: &Path) -> Result<Option<Original>, Infallible> {
+        Ok(self.originals.get(name).copied())
+    }
+
+    fn edited(&mut self, file: FileId) -> Result<Option<Edited>, Infallible> {
+        Ok(self.edited.get(&file).cloned())
+    }
+
+    fn listing(&mut self, directory: &Path) -> Result<Option<Listing>, Infallible> {
+        Ok(self.listings.get(directory).cloned())
+    }
+
+    fn offer_listing(&mut self, directory: &Path, names: Listing) -> Result<Listing, Infallible> {
+        Ok(self.listings.entry(directory.into()).or_insert(names).clone())
+    }
+
+    fn offer_answer(
+        &mut self,
+        name: &Path,
+        question: Question,
+        answer: Answer,
+    ) -> Result<Answer, Infallible> {
+        Ok(*self.answers.entry((name.into(), question)).or_insert(answer))
+    }
+
+    fn mark_unsteady(&mut self, name: &Path) -> Result<(), Infallible> {
+        self.unsteady.insert(name.into());
+        Ok(())
+    }
+}
