@@ -11,7 +11,7 @@ use causeway_membership::{
     Requester, Resize, Switch, Switched, Token, Unanswered,
 };
 use causeway_mesh::{Cluster, Mesh};
-use causeway_wire::{DomainId, Epoch, JobId, JobSpec, NodeId, Seat, SendMode};
+use causeway_wire::{Allowances, DomainId, Epoch, JobId, JobSpec, NodeId, Seat, SendMode};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{COMMAND_SERVICE, Clock, Links};
@@ -167,6 +167,11 @@ impl Client {
     /// ranks whenever they return.
     pub async fn abandon(&self, job: JobId) -> anyhow::Result<()> {
         self.ask(Request::Abandon(job)).await.map(drop)
+    }
+
+    /// Returns once these have been added to the job's allowances.
+    pub async fn allow(&self, job: JobId, more: Allowances) -> anyhow::Result<()> {
+        self.ask(Request::Allow(job, more)).await.map(drop)
     }
 
     /// Returns once the mode is logged. Each rank switches as it hears.

@@ -22,6 +22,10 @@ pub enum Exit {
     NotStarted(String),
     /// It is gone and so is its status: its keeper was killed, or its node restarted.
     Vanished,
+    /// It exited with 0, but a stray `SIGTERM` may have cut its work or its commands' short.
+    Terminated,
+    /// It exited with 0, but left commands running that had to be killed.
+    KilledLeftovers,
 }
 
 /// Why a member counts as dead.
@@ -62,7 +66,8 @@ impl Cause {
     pub(crate) fn is_external(&self) -> bool {
         matches!(
             self,
-            Self::NodeLost | Self::Exited(Exit::Vanished | Exit::Signal(SIGKILL | SIGTERM))
+            Self::NodeLost
+                | Self::Exited(Exit::Vanished | Exit::Terminated | Exit::Signal(SIGKILL | SIGTERM))
         )
     }
 
@@ -71,6 +76,7 @@ impl Cause {
         match *self {
             Self::Aborted(code) | Self::Exited(Exit::Code(code)) => (code as u8).max(1),
             Self::Exited(Exit::Signal(signal)) => 128 | signal as u8,
+            Self::Exited(Exit::Terminated) => 128 | SIGTERM as u8,
             Self::Exited(Exit::NotStarted(_)) => 127,
             _ => 1,
         }
@@ -87,6 +93,14 @@ impl fmt::Display for Cause {
             Self::Exited(Exit::Vanished) => {
                 write!(f, "is gone: its node or agent restarted, or its keeper was killed")
             }
+            Self::Exited(Exit::Terminated) => write!(
+                f,
+                "exited after a SIGTERM that did not come through `run`, so its work may be incomplete"
+            ),
+            Self::Exited(Exit::KilledLeftovers) => write!(
+                f,
+                "left a command running that had to be killed (wait for it, or use --kill-leftovers)"
+            ),
             Self::SkippedFinalize => write!(f, "exited without calling MPI_Finalize"),
             Self::SkippedInit => {
                 write!(f, "exited without calling MPI_Init, which other ranks did")

@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use causeway_wire::local::CallSite;
 use causeway_wire::{
-    Change, ChangeError, Digest, Epoch, HostId, MemberId, NodeId, RankMap, SendMode, WorldId, codec,
+    Allowances, Change, ChangeError, Digest, Epoch, HostId, MemberId, NodeId, RankMap, SendMode,
+    WorldId, codec,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::planted::{Bug, planted};
 use crate::{
-    Attempt, Cause, ConsoleSite, Death, Ending, Job, Leaver, Life, MEMBERS_MAX, NodeEntry, Phase,
-    Protect, Resize, RollbackStep, Snapshot, Spawn, Token, Verdict,
+    Attempt, Cause, ConsoleSite, Death, Ending, Exit, Job, Leaver, Life, MEMBERS_MAX, NodeEntry,
+    Phase, Protect, Resize, RollbackStep, Snapshot, Spawn, Token, Verdict,
 };
 
 /// A job remembers how this many requests ended.
@@ -74,6 +75,10 @@ pub enum Event {
     Fail(String),
     /// As `Lost`, for nodes of a finished job whose ranks had all exited, and so do not die.
     LostFinished(Vec<NodeId>),
+    /// The job has finished, and needs nothing more of these nodes unless it rolls back.
+    Finished(Vec<NodeId>),
+    /// Adds to the job's allowances.
+    Allow(Allowances),
 }
 
 /// Why an event cannot follow a job's log.
@@ -148,6 +153,12 @@ impl Job {
             (Event::Lost(nodes), _) => self.lose(&nodes.iter().copied().collect())?,
             (Event::LostFinished(nodes), _) if !running => {
                 self.drop_hosts(&nodes.iter().copied().collect());
+            }
+            (Event::Finished(nodes), _) if !running => {
+                Arc::make_mut(&mut self.finished).extend(nodes)
+            }
+            (Event::Allow(more), _) => {
+                *Arc::make_mut(&mut self.spec).allowances = self.spec.allowances.and(more)
             }
             (Event::Abandon(token, nodes), _) => {
                 self.lose(&nodes.iter().copied().collect())?;
@@ -357,6 +368,7 @@ impl Job {
         self.kept_bytes += codec::encode(&change).len();
         self.changes.push(Arc::new(change));
         self.latest = Some(Arc::new(map));
+        self.finished = Arc::default();
         self.arm();
         self.extend_drained();
         Ok(())
@@ -439,6 +451,12 @@ impl Job {
             && self.life == Life::Running
             && survivor
             && !causes.values().any(|cause| matches!(cause, Cause::Aborted(_)));
+        // The ranks may have saved their work because of the signal, and a rollback would undo that.
+        if self.life != Life::Running
+            && causes.values().any(|it| *it == Cause::Exited(Exit::Terminated))
+        {
+            self.drop_snapshots("the job ended after a SIGTERM");
+        }
         let deaths = causes.into_iter().filter_map(|(member, cause)| {
             let (rank, node) = (self.map().rank(member), self.seat(member)?.node);
             Some(Death { member, rank, node, forgiven: goes_on && cause.is_external(), cause })
@@ -483,5 +501,6 @@ impl Job {
         self.life = Life::Closed(self.ending().unwrap_or(Ending::Finished));
         self.hosts = Arc::default();
         self.offered = Arc::default();
+        self.finished = Arc::default();
     }
 }

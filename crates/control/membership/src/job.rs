@@ -85,6 +85,9 @@ pub struct Job {
     /// Why the console has failed the job.
     #[serde(deserialize_with = "stored::since_6")]
     pub(crate) fault: Option<String>,
+    /// The nodes that have done all their part in the current epoch, and may go.
+    #[serde(deserialize_with = "stored::since_7")]
+    pub(crate) finished: Arc<BTreeSet<NodeId>>,
 }
 
 impl Job {
@@ -142,6 +145,7 @@ impl Job {
             console: None,
             standbys: Vec::new(),
             fault: None,
+            finished: Arc::default(),
         };
         job.arm();
         Ok(job)

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_wire::{
-    Digest, DomainId, Epoch, HostId, JobId, JobSpec, NodeId, Seat, SendMode, SnapshotId,
-    SnapshotPolicy, Timeline,
+    Allowances, Digest, DomainId, Epoch, HostId, JobId, JobSpec, NodeId, Seat, SendMode,
+    SnapshotId, SnapshotPolicy, Timeline,
 };
 use serde::{Deserialize, Serialize};
 
@@ -185,6 +185,7 @@ pub enum Request {
     Protect(JobId, ProtectionRequest),
     Console(JobId, ConsoleRequest),
     SetSends(JobId, SendMode),
+    Allow(JobId, Allowances),
     /// Holds the job's spawns back for a while, or until a resize has begun.
     ReserveTurn(JobId),
 }

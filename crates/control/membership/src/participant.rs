@@ -346,7 +346,9 @@ impl Reviewer<'_> {
             (Some(Stage::Aborted(code)), _) => self.report_death(member, Cause::Aborted(code)),
             (_, None) => {}
             (_, Some(Exit::Code(0))) if finished => {}
-            (Some(_), Some(Exit::Code(0))) => self.report_death(member, Cause::SkippedFinalize),
+            (Some(_), Some(Exit::Code(0) | Exit::KilledLeftovers)) if !finished => {
+                self.report_death(member, Cause::SkippedFinalize)
+            }
             (None, Some(Exit::Code(0))) => self.find(Finding::SkippedInit(member), true),
             (_, Some(exit)) => self.report_death(member, Cause::Exited(exit.clone())),
         }

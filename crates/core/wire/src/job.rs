@@ -12,7 +12,7 @@ use crate::{HostId, NodeId, stored};
 /// The most ranks of one job on one node, whose shared memory has a place for each.
 pub const NODE_RANKS_MAX: usize = 2047;
 
-/// The part of a job that never changes, but for its mode of sending.
+/// The part of a job that never changes, but for its mode of sending and its allowances.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct JobSpec {
     pub name: String,
@@ -28,6 +28,30 @@ pub struct JobSpec {
     /// The nodes at home that it was started on by name. With none, it may use all of home's.
     #[serde(deserialize_with = "stored::since_4")]
     pub allocation: BTreeSet<NodeId>,
+    #[serde(deserialize_with = "stored::since_7")]
+    pub allowances: Box<Allowances>,
+}
+
+/// What the user has declared harmless, where Causeway cannot know. They only grow.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Allowances {
+    /// `--feed`: absolute paths that others change while the job runs.
+    pub feeds: BTreeSet<OsString>,
+    /// `--may-repeat`: where a replay may send again.
+    pub may_repeat: BTreeSet<String>,
+    /// `--kill-leftovers`: the commands that a rank leaves running do no work that matters.
+    pub kill_leftovers: bool,
+}
+
+impl Allowances {
+    /// Those of both.
+    pub fn and(&self, more: &Self) -> Self {
+        Self {
+            feeds: &self.feeds | &more.feeds,
+            may_repeat: &self.may_repeat | &more.may_repeat,
+            kill_leftovers: self.kill_leftovers || more.kill_leftovers,
+        }
+    }
 }
 
 /// When a fixed-size job is copied, so that it can outlive its nodes.

@@ -20,7 +20,9 @@ pub use identity::{
     AttemptId, DomainId, Epoch, HostId, JobId, MemberId, NodeId, ProgramId, Rank, Role, SnapshotId,
     Timeline, WorldId,
 };
-pub use job::{JobSpec, NODE_RANKS_MAX, Program, RankSettings, SendMode, SnapshotPolicy};
+pub use job::{
+    Allowances, JobSpec, NODE_RANKS_MAX, Program, RankSettings, SendMode, SnapshotPolicy,
+};
 pub use shard::Shard;
 
 /// The version of every protocol between two Causeway processes. Peers must match exactly.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use causeway_mover::Cpu;
 use causeway_placement::{RANKS_MAX, Share};
 use causeway_wire::environment::STEP_BARRIERS_VARIABLE;
-use causeway_wire::{SendMode, SnapshotPolicy};
+use causeway_wire::{Allowances, SendMode, SnapshotPolicy};
 use clap::Parser;
 use clap::builder::{OsStringValueParser, TypedValueParser};
 
@@ -116,6 +116,10 @@ pub struct Part {
 }
 
 impl Options {
+    pub fn allowances(&self) -> anyhow::Result<Allowances> {
+        Ok(Allowances::default())
+    }
+
     /// The variables that tell ranks of the options about cores and steps.
     pub fn variables(&self) -> impl Iterator<Item = (OsString, OsString)> {
         let cores =

@@ -161,6 +161,7 @@ async fn run(
     let spec = JobSpec {
         snapshots: options.snapshots,
         allocation,
+        allowances: options.allowances()?.into(),
         name: options.name.clone().unwrap_or_else(|| default_name(&programs[0])),
         console: client.mesh().id(),
         settings: RankSettings {

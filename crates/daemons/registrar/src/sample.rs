@@ -10,8 +10,8 @@ use causeway_membership::{
 };
 use causeway_wire::local::CallSite;
 use causeway_wire::{
-    Change, DomainId, Epoch, HostId, JobId, JobSpec, MemberId, NodeId, Program, ProgramId,
-    RankSettings, Role, Seat, SendMode, SnapshotId, SnapshotPolicy, WorldId, codec,
+    Allowances, Change, DomainId, Epoch, HostId, JobId, JobSpec, MemberId, NodeId, Program,
+    ProgramId, RankSettings, Role, Seat, SendMode, SnapshotId, SnapshotPolicy, WorldId, codec,
 };
 
 use crate::format;
@@ -76,6 +76,10 @@ fn open(version: u32, file: &[u8]) {
         assert_eq!(job.snapshot_policy(), SnapshotPolicy::Every(Duration::from_secs(60)));
         assert_eq!(job.spec().settings.sends, SendMode::Confirmed);
         assert_eq!(job.console(), standby());
+        assert_eq!(
+            *job.spec().allowances,
+            if version >= 7 { allowances() } else { Allowances::default() }
+        );
         assert!(registry.account(job, WallTime(60_000)).is_some());
         assert_eq!(Vec::from_iter(registry.drained().values()), ["east-0"]);
     }
@@ -101,7 +105,7 @@ fn sample() -> Vec<u8> {
     );
     let (early, late) = records.split_at(records.len() * 5 / 8);
     let protected = protected_life(JobId(4));
-    let (rolling_back, resuming) = protected.split_at(protected.len() - 6);
+    let (rolling_back, resuming) = protected.split_at(protected.len() - 7);
     let (early, late) = ([early, rolling_back].concat(), [late, resuming].concat());
     let mut registry = Registry::default();
     early.iter().for_each(|record| drop(registry.apply(record)));
@@ -120,6 +124,14 @@ fn sample() -> Vec<u8> {
 fn settings() -> RankSettings {
     let (send_timeout, history) = (Some(Duration::from_secs(3)), Some("/history".into()));
     RankSettings { elastic: true, sends: SendMode::Buffered, send_timeout, history }
+}
+
+fn allowances() -> Allowances {
+    Allowances {
+        feeds: ["/inbox".into()].into(),
+        may_repeat: ["all".into()].into(),
+        kill_leftovers: true,
+    }
 }
 
 fn nodes() -> [NodeEntry; 2] {
@@ -208,7 +220,7 @@ fn life(name: &str, id: JobId) -> Vec<Record> {
             settle(),
         ],
         Vec::from_iter((name == "tidy").then_some(Event::Tidy)),
-        vec![Event::Lost(vec![east]), Event::End(Ending::Finished)],
+        vec![Event::Lost(vec![east]), Event::End(Ending::Finished), Event::Finished(vec![home])],
         vec![Event::Died(vec![(MemberId(1), Cause::Exited(Exit::Signal(11)))]), Event::Close],
     ];
     records(name, id, settings(), home, steps.concat())
@@ -252,7 +264,11 @@ fn protected_life(id: JobId) -> Vec<Record> {
     ];
     let site =
         ConsoleSite { host_name: "login".into(), node: Some(home), spool: Some("/work/.x".into()) };
-    let changes = [Event::SetSends(SendMode::Confirmed), Event::Console(standby(), site)];
+    let changes = [
+        Event::SetSends(SendMode::Confirmed),
+        Event::Console(standby(), site),
+        Event::Allow(allowances()),
+    ];
     let events = protection.map(Event::Protect).into_iter().chain(changes).collect();
     let settings = RankSettings { elastic: false, ..settings() };
     let measure = Measure {
@@ -283,6 +299,7 @@ fn records(
         settings,
         snapshots: Default::default(),
         allocation: Default::default(),
+        allowances: Default::default(),
     };
     let (token, seats) =
         (Token(id.0.into()), Vec::from_iter((0..3).map(|member| seat(member, node, 0))));

@@ -87,6 +87,7 @@ impl Site {
         let spec = JobSpec {
             snapshots: Default::default(),
             allocation: Default::default(),
+            allowances: Default::default(),
             name: "job".into(),
             console: client.mesh().id(),
             programs: vec![Program {

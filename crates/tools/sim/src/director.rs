@@ -149,6 +149,7 @@ impl World {
                 settings,
                 snapshots,
                 allocation: Default::default(),
+                allowances: Default::default(),
             },
             seats,
         });

@@ -39,8 +39,10 @@ pub(super) struct Timers {
     lacks_nodes: bool,
     /// Since when spawns have found the job with a drained node and no rank at home.
     homebound_since: Option<Duration>,
-    /// The epoch in which each node had done all its part. It and its relays may have forgotten that since.
+    /// The epoch in which each node had done all its part. That goes into the log a batch at a time.
     pub finished: BTreeMap<NodeId, Epoch>,
+    /// Each batch makes all nodes report again, so the next waits until this time.
+    next_batch: Duration,
 }
 
 #[derive(Debug)]
@@ -67,7 +69,25 @@ impl Timers {
             lacks_nodes: false,
             homebound_since: None,
             finished: BTreeMap::new(),
+            next_batch: now,
         }
+    }
+
+    /// The nodes that have finished, and that the log does not list yet.
+    fn newly_finished(&self, job: &Job) -> impl Iterator<Item = NodeId> {
+        let current = self.finished.iter().filter(|(_, epoch)| **epoch == job.epoch());
+        current.map(|(&node, _)| node).filter(|node| !job.finished.contains(node))
+    }
+
+    fn batch_of_finished(&mut self, job: &Job, now: Duration) -> Option<Event> {
+        if job.life() != Life::Ending(Ending::Finished) || now < self.next_batch {
+            return None;
+        }
+        let nodes = Vec::from_iter(self.newly_finished(job));
+        (!nodes.is_empty()).then(|| {
+            self.next_batch = now + BEAT;
+            Event::Finished(nodes)
+        })
     }
 
     fn observe(&mut self, attempt: Option<&Attempt>, ballot: &Ballot, now: Duration) {
@@ -150,6 +170,7 @@ impl Coordinator {
                 })
             })
         });
+        let event = event.or_else(|| timers.batch_of_finished(job, now));
         self.timers.insert(job.id(), timers);
         event
     }
@@ -205,8 +226,9 @@ impl Coordinator {
         let vanished = dead.iter().filter(|(_, cause)| *cause == Cause::Exited(Exit::Vanished));
         let restarted = vanished.filter_map(|&(member, _)| Some(job.seat(member)?.node));
         let restarted = restarted.filter(|node| job.hosts().contains(node));
+        let is_told = |at: &_| timers.finished.get(at) == Some(&job.epoch());
         let has_finished =
-            |at: &_| job.ending().is_some() && timers.finished.get(at) == Some(&job.epoch());
+            |at: &_| job.ending().is_some() && (job.finished.contains(at) || is_told(at));
         let finished: BTreeSet<_> = restarted.chain(lost.clone()).filter(has_finished).collect();
         if !finished.is_empty() {
             return Some(Event::LostFinished(finished.into_iter().collect()));

@@ -19,6 +19,7 @@ const HELD_MAX: usize = 4096;
 const NAME_BYTES_MAX: usize = 128;
 const SPEC_BYTES_MAX: usize = 2 << 20;
 const SIGNALS_MAX: usize = 10_000;
+const ALLOWANCE_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Debug)]
 pub(super) struct Held {
@@ -128,6 +129,18 @@ impl Coordinator {
                     return Some(Reply::Error(Misfit::Ending.to_string()));
                 }
                 this.log_unless(job.spec().settings.sends == *mode, job, Event::SetSends(*mode))
+            }),
+            Request::Allow(id, more) => self.with_job(*id, |this, job| {
+                let known = &job.spec().allowances;
+                let all = known.and(more);
+                if job.is_closed() {
+                    return Some(Reply::Error(Misfit::Ending.to_string()));
+                } else if codec::encode(&all).len() > ALLOWANCE_BYTES_MAX {
+                    return Some(Reply::Error(format!(
+                        "a job's --feed and --may-repeat take at most {ALLOWANCE_BYTES_MAX} bytes; name a directory, or `all`"
+                    )));
+                }
+                this.log_unless(all == **known, job, Event::Allow(more.clone()))
             }),
             Request::Protect(id, request) => {
                 self.with_job(*id, |this, job| this.protect(held, job, request))

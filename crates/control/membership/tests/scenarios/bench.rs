@@ -52,6 +52,7 @@ pub fn spec(elastic: bool) -> JobSpec {
     JobSpec {
         snapshots: Default::default(),
         allocation: Default::default(),
+        allowances: Default::default(),
         name: "job".into(),
         console: host(0, Role::Operator),
         programs: vec![Program {
@@ -62,6 +63,17 @@ pub fn spec(elastic: bool) -> JobSpec {
         }],
         settings: RankSettings { elastic, ..RankSettings::default() },
     }
+}
+
+fn leader(term: u64, registry: &Registry, now: Duration) -> Coordinator {
+    let names = [(DomainId(0), "home".into()), (DomainId(1), "east".into())];
+    Coordinator::new(
+        host(0, Role::Registrar),
+        term,
+        Settings::new(names.into()),
+        registry.clone(),
+        now,
+    )
 }
 
 pub struct Bench {
@@ -86,16 +98,9 @@ impl Bench {
     pub fn new(elastic: bool) -> Self {
         let (now, mut registry) = (Duration::ZERO, Registry::default());
         registry.apply(&Record::Found { lineage: 1 });
-        let names = [(DomainId(0), "home".into()), (DomainId(1), "east".into())];
         let mut bench = Self {
             now,
-            coordinator: Coordinator::new(
-                host(0, Role::Registrar),
-                1,
-                Settings::new(names.into()),
-                registry.clone(),
-                now,
-            ),
+            coordinator: leader(1, &registry, now),
             aggregators: [0, 1].map(|domain| Aggregator::new(DomainId(domain), now)),
             is_linked: true,
             node_speaks: true,
@@ -106,17 +111,30 @@ impl Bench {
             registry,
             delayed: Vec::new(),
         };
-        for domain in [0, 1] {
-            bench.coordinator.handle_aggregator(host(domain, Role::Relay), Link::Up, now);
-            bench.agent_says(domain, FromAgent::Hello { node: node(domain), seen: None });
-        }
-        bench.coordinator.handle_command(host(0, Role::Operator), Link::Up, now);
+        bench.connect();
         bench.ask(
             Token(0),
             false,
             Request::Create { spec: spec(elastic), seats: seats(), site: None },
         );
         bench
+    }
+
+    fn connect(&mut self) {
+        for domain in [0, 1] {
+            self.coordinator.handle_aggregator(host(domain, Role::Relay), Link::Up, self.now);
+            if domain == 0 || self.node_speaks {
+                self.agent_says(domain, FromAgent::Hello { node: node(domain), seen: None });
+            }
+        }
+        self.coordinator.handle_command(host(0, Role::Operator), Link::Up, self.now);
+    }
+
+    /// Only the log is left.
+    pub fn restart_leader_and_relays(&mut self) {
+        self.coordinator = leader(2, &self.registry, self.now);
+        self.aggregators = [0, 1].map(|domain| Aggregator::new(DomainId(domain), self.now));
+        self.connect();
     }
 
     pub fn job(&self) -> &Arc<Job> {

@@ -55,15 +55,20 @@ fn programs_that_never_use_mpi_just_exit() {
 
 #[test]
 fn a_status_after_finalize_is_the_jobs_and_kills_nobody() {
-    let mut bench = Bench::new(false);
-    bench.ranks = [(FINALIZING, None), (FINALIZING, None)];
-    bench.settle();
-    bench.ranks[0].1 = Some(Exit::Code(5));
-    bench.settle();
-    assert_eq!((bench.job().life(), &bench.ranks[1].1), (Life::Ending(Ending::Finished), &None));
-    bench.ranks[1].1 = Some(Exit::Code(0));
-    bench.settle();
-    assert_eq!((bench.job().is_closed(), bench.job().exit_code()), (true, 5));
+    for (exit, code) in [(Exit::Code(5), 5), (Exit::Terminated, 143), (Exit::KilledLeftovers, 1)] {
+        let mut bench = Bench::new(false);
+        bench.ranks = [(FINALIZING, None), (FINALIZING, None)];
+        bench.settle();
+        bench.ranks[0].1 = Some(exit);
+        bench.settle();
+        assert_eq!(
+            (bench.job().life(), &bench.ranks[1].1),
+            (Life::Ending(Ending::Finished), &None)
+        );
+        bench.ranks[1].1 = Some(Exit::Code(0));
+        bench.settle();
+        assert_eq!((bench.job().is_closed(), bench.job().exit_code()), (true, code));
+    }
 }
 
 #[test]
@@ -83,6 +88,19 @@ fn a_node_lost_after_finalize_fails_the_job_only_if_its_rank_had_not_exited() {
             assert_eq!((bench.job().is_closed(), bench.job().exit_code()), (true, code));
         }
     }
+}
+
+#[test]
+fn a_new_leader_knows_from_the_log_that_a_node_had_finished() {
+    let mut bench = Bench::new(false);
+    bench.ranks = [(FINALIZING, None), (FINALIZING, Some(Exit::Code(0)))];
+    bench.pass(1);
+    bench.node_speaks = false;
+    bench.restart_leader_and_relays();
+    bench.pass(15);
+    bench.ranks[0].1 = Some(Exit::Code(0));
+    bench.settle();
+    assert_eq!((bench.job().is_closed(), bench.job().exit_code()), (true, 0));
 }
 
 #[test]

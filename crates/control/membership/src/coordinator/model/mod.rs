@@ -204,6 +204,7 @@ impl Model for Protocol {
         let spec = JobSpec {
             snapshots: Default::default(),
             allocation: Default::default(),
+            allowances: Default::default(),
             name: "job".into(),
             console: state.nodes[0].id.0,
             programs: vec![program],
