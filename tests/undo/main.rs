@@ -93,7 +93,13 @@ fn assert_undisturbed(lab: &Lab, finished: &Finished) {
 
 fn assert_same_files(lab: &Lab) {
     let [mut ours, theirs] = ["job", "reference"].map(|directory| tree(&lab.path(directory)));
-    ours.retain(|name, _| !name.starts_with("outsider"));
+    // Of the hidden directory, only what a rollback undid may stay.
+    let is_kept = |name: &Path| {
+        let mut parts = name.iter().map(|part| part.to_string_lossy());
+        parts.next().is_some_and(|part| part.starts_with(".causeway-job-"))
+            && parts.next().is_none_or(|part| part.starts_with("undone-"))
+    };
+    ours.retain(|name, _| !name.starts_with("outsider") && !is_kept(name));
     assert_eq!(ours.keys().collect::<Vec<_>>(), theirs.keys().collect::<Vec<_>>());
     ours.iter()
         .for_each(|(name, bytes)| assert!(*bytes == theirs[name], "{} differs", name.display()));

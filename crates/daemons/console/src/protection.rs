@@ -458,12 +458,12 @@ impl Protector {
     }
 
     /// Removes the journal of a job that has ended.
-    pub fn close(&self, has_succeeded: bool) {
+    pub fn close(&self) {
         *self.is_closed.lock().unwrap() = true;
         // The file server's own records hold files of the store open.
         self.files.fence();
         self.feeder.close();
-        match self.journal.close(has_succeeded) {
+        match self.journal.close() {
             Ok(staying) => staying.iter().for_each(|aside| {
                 self.book.say(format!(
                     "what a rollback took out of the job's files is in {}",

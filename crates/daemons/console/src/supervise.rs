@@ -60,7 +60,7 @@ pub async fn until_closed(
     protector.judge_replays(&job);
     console.book.enter(Entry::Closed(Vec::new()));
     let have_files_failed = console.book.open().have_files_failed;
-    protector.close(job.failure().is_none() && !have_files_failed);
+    protector.close();
     match console.book.broken.borrow().as_ref() {
         Some(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(BROKEN_PIPE),
         Some(error) => anyhow::bail!(describe_break(error)),

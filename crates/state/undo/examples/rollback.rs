@@ -42,5 +42,5 @@ fn main() -> io::Result<()> {
     }
     time("merge one interval", &|| journal.keep_only(&[1, 3].map(SnapshotId).into()))?;
     time("roll back one interval", &|| journal.roll_back(Timeline(1), SnapshotId(3)).map(drop))?;
-    journal.close(true).map(drop)
+    journal.close().map(drop)
 }

@@ -36,5 +36,5 @@ fn main() -> std::io::Result<()> {
     // SAFETY: the C library keeps its heap usable after a fork, and nothing else here takes a lock.
     unsafe { command.pre_exec(move || causeway_watch::submit(name, || {})) };
     command.args(&arguments[2..]).status()?;
-    journal.close(true).map(drop)
+    journal.close().map(drop)
 }

@@ -23,6 +23,8 @@ pub struct Account {
     shapes: HashMap<FileId, PathBuf>,
     mapped: HashSet<(FileId, WriterId)>,
     ended: HashSet<WriterId>,
+    /// The files of writers that were lost on a network's file system. Their hosts may yet send writes to them.
+    pub unflushed: HashSet<FileId>,
     pub trust: Trust,
 }
 
@@ -49,6 +51,7 @@ impl Default for Account {
             shapes: HashMap::new(),
             mapped: HashSet::new(),
             ended: HashSet::new(),
+            unflushed: HashSet::new(),
             trust: Trust::Local,
         }
     }
@@ -68,6 +71,9 @@ impl Account {
                 for line in lines {
                     if let Line::Saved(key) = line {
                         is_whole &= keys.binary_search(&key).is_ok() || interval.has(key)?;
+                    }
+                    if let (Line::Saved(Key::Shape(id)), Trust::Partial) = (&line, trust) {
+                        self.unflushed.insert(*id);
                     }
                     self.add(line);
                 }

@@ -9,7 +9,7 @@ use rustix::fs::{
     AtFlags, CWD, FileType, RenameFlags, StatxTimestamp, Timespec, Timestamps, renameat_with,
 };
 
-use crate::disk::{self, Draft, Entry, tolerate};
+use crate::disk::{self, Draft, tolerate};
 
 /// Comes between a file's name and the offset of a piece of it.
 pub const PIECE_INFIX: &str = ".from-byte-";
@@ -60,13 +60,12 @@ impl Aside<'_> {
         Ok(Pending { draft, place })
     }
 
-    /// Takes a file from its name.
-    pub fn take(&self, entry: &Entry, found: &Found, name: &Path) -> io::Result<()> {
+    /// Moves in the file that had this name.
+    pub fn take(&self, path: &Path, found: &Found, name: &Path) -> io::Result<()> {
         let mut place = self.place(name, "")?;
         // No record says whether such a link or pipe is older than the snapshot. If so, it must not keep this name.
         let may_stay = found.kind() != FileType::RegularFile && found.stat.stx_nlink > 1;
-        if !may_stay && renameat_with(CWD, &entry.path, CWD, &place, RenameFlags::NOREPLACE).is_ok()
-        {
+        if !may_stay && renameat_with(CWD, path, CWD, &place, RenameFlags::NOREPLACE).is_ok() {
             return Ok(());
         }
         // The place may be taken or on another file system, or that cannot rename without replacing.
@@ -74,13 +73,13 @@ impl Aside<'_> {
             place.as_mut_os_string().push("~");
         }
         if !may_stay {
-            match std::fs::rename(&entry.path, &place) {
+            match std::fs::rename(path, &place) {
                 Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {}
                 moved => return moved,
             }
         }
-        copy_across(&entry.path, &place)?;
-        std::fs::remove_file(&entry.path)
+        copy_across(path, &place)?;
+        std::fs::remove_file(path)
     }
 }
 

@@ -152,7 +152,7 @@ mod tests {
         assert_eq!(listed(&store).unwrap().len(), past.names.len());
         forget_undone(&places).unwrap();
 
-        journal.close(true).unwrap();
+        journal.close().unwrap();
         assert!(!store.directory.exists());
         forget_undone(&places).unwrap();
     }

@@ -20,14 +20,12 @@ use crate::keeping::Annexes;
 use crate::ledger::Trust;
 use crate::locks;
 use crate::open_files::{self, OpenFile};
+use crate::passage::Passage;
 use crate::past;
 use crate::places::Places;
 use crate::rollback::Rollback;
 use crate::room;
 use crate::store::{NOTICE_AGE_MAX, Notice, Store};
-
-/// The file that keeps a rollback's set-aside files past the end of the job.
-const KEEP: &str = "keep";
 
 /// All that it knows is in the stores, so another process can take its place.
 #[derive(Clone)]
@@ -147,7 +145,10 @@ impl Journal {
         }
         let (fenced_at, mut doubts, mut rollbacks) = (Instant::now(), BTreeSet::new(), Vec::new());
         let roots = Vec::from_iter(self.places.roots.iter().map(PathBuf::from));
+        let mut passages = Vec::new();
         for store in due {
+            let passage =
+                Passage::open(store, timeline).map_err(explain("write in", &store.directory))?;
             let wait = || std::thread::sleep(NOTICE_AGE_MAX.saturating_sub(fenced_at.elapsed()));
             if !is_local(&store.directory) {
                 wait();
@@ -160,10 +161,10 @@ impl Journal {
             }
             doubts.extend(rollback.check(&self.places.stores(), &roots)?);
             rollbacks.push(rollback);
+            passages.push(passage);
         }
         let rotations = rollbacks.iter().flat_map(Rollback::rotations);
         let mut warnings = Vec::from_iter(rotations.map(|rotation| rotation.to_string()));
-        let mut may_differ = false;
         // Once a rollback has begun to change the files, the job's own changes can no longer be told.
         if rollbacks.len() == self.stores.len()
             && !rollbacks.iter().any(|rollback| rollback.past.is_disturbed)
@@ -174,15 +175,11 @@ impl Journal {
             warnings.extend(
                 changes.additions().map(|text| format!("{text}; the replay finds that sooner")),
             );
-            may_differ = changes.additions().next().is_some();
             Course::expect(store, timeline, changes.series, changes.numberings)?;
         }
-        for rollback in rollbacks {
-            if may_differ || !doubts.is_empty() {
-                std::fs::create_dir_all(rollback.store.directory.join(KEEP))?;
-            }
+        for (rollback, passage) in rollbacks.into_iter().zip(passages) {
             locks::follow_names(&self.stores[0], timeline, &rollback.past)?;
-            rollback.run(timeline)?;
+            rollback.run(timeline, &passage)?;
         }
         self.mark(timeline, snapshot)?;
         self.stores.iter().try_for_each(|store| make_room(store, timeline))?;
@@ -263,8 +260,8 @@ impl Journal {
     }
 
     /// Removes the journal of a job that has ended, and returns the directories of set-aside files
-    /// that stay. Only success shows that the job has passed those points again.
-    pub fn close(&self, has_succeeded: bool) -> io::Result<Vec<PathBuf>> {
+    /// that stay: all that it has not written again.
+    pub fn close(&self) -> io::Result<Vec<PathBuf>> {
         let mut staying = Vec::new();
         for store in self.existing() {
             // A writer that was given up may still have the notice open.
@@ -278,13 +275,10 @@ impl Journal {
             intervals.iter().chain(&undone).try_for_each(|interval| store.discard(interval))?;
             for aside in store.asides()? {
                 let is_replayed =
-                    || room::drop_replayed(&aside, store.root()).is_ok() && room::is_empty(&aside);
-                let is_kept =
-                    !has_succeeded || store.directory.join(KEEP).exists() && !is_replayed();
-                if is_kept { staying.push(aside) } else { room::remove(&aside)? }
+                    room::drop_replayed(&aside, store.root()).is_ok() && room::is_empty(&aside);
+                if is_replayed { room::remove(&aside)? } else { staying.push(aside) }
             }
             store.clear()?;
-            tolerate(io::ErrorKind::NotFound, std::fs::remove_dir(store.directory.join(KEEP)))?;
             tolerate(io::ErrorKind::DirectoryNotEmpty, std::fs::remove_dir(&store.directory))?;
         }
         Ok(staying)

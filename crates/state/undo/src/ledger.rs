@@ -1,8 +1,8 @@
 //! What each writer did to each file and name, by which a rollback tells its changes from others'.
 //!
 //! A line is written before a call and allows for any outcome. It is narrowed once the call has returned.
-//! Nothing here is needed to undo a change, so it is written without waiting for a disk. On a network's
-//! file system a ledger therefore counts as complete only once its writer has sealed it.
+//! Most lines are written without waiting for a disk. On a network's file system a ledger therefore counts as
+//! complete only once its writer has sealed it.
 
 use std::fs::File;
 use std::io;
@@ -185,6 +185,10 @@ impl Ledger {
     pub fn add(&mut self, line: &Line) -> io::Result<Slot> {
         let slot = self.reserve();
         self.set(slot, line).map(|()| slot)
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
     }
 
     pub fn erase(&mut self, slot: Slot) -> io::Result<()> {

@@ -29,6 +29,7 @@ mod listings;
 mod locks;
 mod open_files;
 mod page;
+mod passage;
 mod past;
 mod places;
 mod present;

@@ -284,6 +284,10 @@ impl Page {
             self.interval.confirm_open()?;
             let size = self.interval.offer(Key::Shape(id), shape, name)?.size;
             self.ledger.add(&Line::Saved(Key::Shape(id)))?;
+            // If this host is lost, a rollback must know which files its late writes could reach.
+            if !self.is_local {
+                self.ledger.sync()?;
+            }
             size
         };
         let touched = Touched::new(id, name, old_size, self.writer, self.ledger.reserve());

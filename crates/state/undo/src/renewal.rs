@@ -1,8 +1,8 @@
 //! Files that a rollback must not change in place, and whose names therefore go to a copy.
 //!
 //! One is a file that another process has given a name of its own, as by moving it to an archive. Another is
-//! a file that a paused node has mapped, or that a paused console is undoing: no check can stop either of
-//! them, so what they write must lead nowhere.
+//! a file that a paused node has mapped or has unsent writes for, or that a paused console is undoing: no check
+//! can stop either of them, so what they write must lead nowhere.
 
 use std::collections::{HashMap, HashSet};
 use std::io;
@@ -48,7 +48,8 @@ pub fn plan(
         let has_lost_name = past.names.contains_key(&old.name);
         let untouched_max = (old.shape.links as usize).saturating_sub(has_lost_name.into());
         let is_archived = unrecorded > untouched_max;
-        let is_due = mapped.contains(&id) || is_changed && (is_archived || past.is_disturbed);
+        let may_change_late = mapped.contains(&id) || past.account.unflushed.contains(&id);
+        let is_due = may_change_late || is_changed && (is_archived || past.is_disturbed);
         if !is_due || found.kind() != FileType::RegularFile {
             return Ok(None);
         }

@@ -14,6 +14,7 @@ use rustix::fs::FileType;
 use crate::aside::{Aside, PIECE_INFIX, Pending};
 use crate::disk::{self, Entry, explain, in_parallel, open_as_owner, tolerate};
 use crate::identity::FileId;
+use crate::passage::Passage;
 use crate::past::{OldFile, Past, Whereabouts};
 use crate::present::Present;
 use crate::record::{BLOCK_BYTES, Key, NameId, Shape, Was};
@@ -33,13 +34,18 @@ pub struct Restorer<'a> {
     pub aside: &'a Aside<'a>,
     /// Where an emptied directory waits to get its old name back.
     pub parking: &'a Path,
+    pub passage: &'a Passage,
     /// Comes before each change. It fails once another console has finished this rollback.
     pub confirm: &'a (dyn Fn() -> io::Result<()> + Sync),
 }
 
 /// Where a file that has no link waits to get its old name back. What is set aside outlasts a failure.
 pub fn in_transit(aside: &Path, id: FileId) -> PathBuf {
-    aside.join(format!("in-transit-{id}"))
+    aside.join(transit_name(id))
+}
+
+fn transit_name(id: FileId) -> String {
+    format!("in-transit-{id}")
 }
 
 impl Restorer<'_> {
@@ -202,12 +208,13 @@ impl Restorer<'_> {
         }
         if let Some(id) = id.filter(|id| past.strays.contains(id)) {
             std::fs::create_dir_all(&self.aside.directory)?;
-            std::fs::rename(&entry.path, in_transit(&self.aside.directory, id))?;
+            let waiting = in_transit(&self.aside.directory, id);
+            self.passage.rename(&entry.path, &waiting, &transit_name(id))?;
         } else if id.is_some_and(is_older) {
             // It stays or comes back under its old name, and must not gain a link.
-            std::fs::remove_file(&entry.path)?;
+            self.passage.unlink(&entry.path)?;
         } else {
-            self.aside.take(&entry, &found, name)?;
+            self.aside.take(&self.passage.take(&entry.path)?, &found, name)?;
         }
         Ok(false)
     }
@@ -225,9 +232,13 @@ impl Restorer<'_> {
     fn clear_directory(&self, name: &Path, wanted: &HashSet<u64>) -> io::Result<()> {
         let Some((entry, found)) = Entry::taken(name)? else { return Ok(()) };
         let inode = found.stat.stx_ino;
-        let is_movable = wanted.contains(&inode) && entry.path.read_dir()?.next().is_none();
-        let is_parked = is_movable && std::fs::rename(&entry.path, self.parked(inode)).is_ok();
-        if is_parked { Ok(()) } else { std::fs::remove_dir(&entry.path) }
+        if entry.path.read_dir().is_ok_and(|mut inner| inner.next().is_some()) {
+            return Err(io::ErrorKind::DirectoryNotEmpty.into());
+        }
+        let path = self.passage.take(&entry.path)?;
+        let is_parked =
+            wanted.contains(&inode) && std::fs::rename(&path, self.parked(inode)).is_ok();
+        if is_parked { Ok(()) } else { std::fs::remove_dir(path) }
     }
 
     fn fill_names(&self) -> io::Result<()> {
@@ -253,9 +264,9 @@ impl Restorer<'_> {
                 let waiting = in_transit(&self.aside.directory, id);
                 let source =
                     if disk::look(&waiting)?.is_some() { &waiting } else { self.source(id) };
-                std::fs::rename(source, &entry.path)
+                self.passage.rename(source, &entry.path, &transit_name(id))
             }
-            Was::File(id) => std::fs::hard_link(self.source(id), &entry.path),
+            Was::File(id) => self.passage.link(self.source(id), &entry.path),
             // A directory that was only renamed comes back as itself, with its group, lists and striping.
             Was::Directory { id, .. } => std::fs::rename(self.parked(id.inode), &entry.path)
                 .or_else(|_| std::fs::create_dir(&entry.path)),

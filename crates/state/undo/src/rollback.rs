@@ -15,6 +15,7 @@ use crate::identity::FileId;
 use crate::interval::Interval;
 use crate::keeping::Annexes;
 use crate::ledger::{Ledger, Line, Tally, Traffic, Trust};
+use crate::passage::Passage;
 use crate::past::{self, Past};
 use crate::present::Present;
 use crate::record::{NameId, Was};
@@ -93,7 +94,7 @@ impl<'a> Rollback<'a> {
         Ok(clashes.into_iter().map(|clash| clash.name).collect())
     }
 
-    pub fn run(mut self, timeline: Timeline) -> io::Result<()> {
+    pub fn run(mut self, timeline: Timeline, passage: &Passage) -> io::Result<()> {
         let last = self.undone.last().expect("the snapshot has an interval");
         let confirm = || self.store.confirm(Notice { timeline, snapshot: None });
         confirm()?;
@@ -106,8 +107,16 @@ impl<'a> Rollback<'a> {
         );
         let aside = &Aside { directory: self.store.aside(timeline), root: self.store.root() };
         let (past, parking) = (&self.past, &self.first_interval().directory);
-        Restorer { past, present: &self.present, successors, aside, parking, confirm: &confirm }
-            .run()?;
+        Restorer {
+            past,
+            present: &self.present,
+            successors,
+            aside,
+            parking,
+            passage,
+            confirm: &confirm,
+        }
+        .run()?;
         self.earlier.last().map_or(Ok(()), |earlier| self.account_to(earlier, successors))
     }
 

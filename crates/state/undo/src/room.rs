@@ -182,9 +182,15 @@ pub fn drop_replayed(aside: &Path, root: &Path) -> io::Result<()> {
 
 /// Whether the file of this name has the copy's bytes from `start`, on its disk.
 fn is_replayed(copy: &Path, name: &Path, start: u64) -> io::Result<bool> {
-    let (Some((entry, found)), old) = (Entry::taken(name)?, copy.symlink_metadata()?) else {
-        return Ok(false);
-    };
+    let old = copy.symlink_metadata()?;
+    // An empty file, a pipe and a socket hold no bytes.
+    if old.len() == 0 {
+        return Ok(true);
+    }
+    let Some((entry, found)) = Entry::taken(name)? else { return Ok(false) };
+    if old.is_symlink() {
+        return Ok(copy.read_link()? == entry.path.read_link()?);
+    }
     if !old.is_file() || !found.kind().is_file() || found.stat.stx_size < start + old.len() {
         return Ok(false);
     }

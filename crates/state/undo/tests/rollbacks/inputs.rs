@@ -203,7 +203,7 @@ fn a_replay_departs_if_it_takes_a_newcomer_and_passes_over_an_earlier_file() {
         assert_eq!(job.journal.departure(Duration::MAX).unwrap(), None);
         let departure = job.journal.departure(Duration::ZERO).unwrap();
         assert_eq!(departure.is_some(), departs, "{first}; {second}");
-        job.journal.close(true).unwrap();
+        job.journal.close().unwrap();
         assert!(!job.at(&job.places.store).exists());
     }
 }
@@ -287,7 +287,7 @@ fn after_a_revised_input_what_the_replay_does_not_write_again_is_kept() {
         assert!(!job.journal.obstacles(SnapshotId(1)).first().unwrap().is_certain);
         job.roll_back(1).unwrap();
         job.run(&format!("echo {result} > result"));
-        let staying = job.journal.close(true).unwrap();
+        let staying = job.journal.close().unwrap();
         assert_eq!(staying.iter().any(|aside| aside.join("result").exists()), stays);
         assert_eq!(job.at(&job.places.store).exists(), stays);
     }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
 
 use causeway_undo::Journal;
 use causeway_wire::SnapshotId;
@@ -11,23 +11,45 @@ use causeway_wire::SnapshotId;
 use crate::job::{Job, SETUP};
 
 #[test]
-fn files_keep_their_identity_and_what_is_undone_stays_until_the_job_succeeds() {
-    for has_succeeded in [false, true] {
-        let mut job = Job::new(SETUP);
-        let inodes =
-            |job: &Job| ["d/a", "d/e", "d/e/a"].map(|name| job.at(name).metadata().unwrap().ino());
-        let before = inodes(&job);
-        job.run("echo newer > new; mv new d/a; echo more >> a; echo tail >> b; mv d/e f");
-        job.roll_back(1).unwrap();
-        assert_eq!(inodes(&job), before);
-        let staying = job.journal.close(has_succeeded).unwrap();
-        assert_eq!(job.at(&job.places.store).exists(), !has_succeeded);
-        for aside in staying {
-            let read = |name: &str| fs::read_to_string(aside.join(name)).unwrap();
-            let tail = format!("b.from-byte-{}", job.at("b").metadata().unwrap().len());
-            assert_eq!([read("d/a"), read("a"), read(&tail)], ["newer\n", "one\nmore\n", "tail\n"]);
-        }
-    }
+fn files_keep_their_identity_and_what_is_undone_stays_though_the_job_succeeds() {
+    let mut job = Job::new(SETUP);
+    let inodes =
+        |job: &Job| ["d/a", "d/e", "d/e/a"].map(|name| job.at(name).metadata().unwrap().ino());
+    let before = inodes(&job);
+    job.run("echo newer > new; mv new d/a; echo more >> a; echo tail >> b; mv d/e f");
+    job.roll_back(1).unwrap();
+    assert_eq!(inodes(&job), before);
+    let aside = job.journal.close().unwrap().remove(0);
+    let read = |name: &str| fs::read_to_string(aside.join(name)).unwrap();
+    let tail = format!("b.from-byte-{}", job.at("b").metadata().unwrap().len());
+    assert_eq!([read("d/a"), read("a"), read(&tail)], ["newer\n", "one\nmore\n", "tail\n"]);
+}
+
+#[test]
+fn nothing_stays_of_a_rollback_whose_replay_was_the_same() {
+    let mut job = Job::new(SETUP);
+    let script = "echo newer > new; mv new d/a; echo tail >> b; mkdir n; ln -s b n/link; : > flag";
+    job.run(script);
+    job.roll_back(1).unwrap();
+    job.run(&format!("{script}; rm flag"));
+    assert_eq!(job.journal.close().unwrap(), Vec::<PathBuf>::new());
+    assert!(!job.at(&job.places.store).exists());
+}
+
+#[test]
+fn the_late_writes_of_a_host_that_was_lost_on_a_network_disk_lead_nowhere() {
+    let mut job = Job::new(SETUP);
+    let (before, inode) = (job.tree(), job.at("b").metadata().unwrap().ino());
+    let unsent = fs::File::options().write(true).open(job.at("a")).unwrap();
+    job.run("echo lost >> a");
+    // Such a host has not sealed its ledger.
+    let interval = job.at(&job.places.store).join("0-1");
+    job.outside(&format!("printf '\\0' 1<> $(echo {}/ledger-*)", interval.display()));
+    job.run("echo survivor >> b");
+    job.roll_back(1).unwrap();
+    unsent.write_all_at(b"late", 0).unwrap();
+    assert_eq!(job.tree(), before);
+    assert_eq!(job.at("b").metadata().unwrap().ino(), inode, "no other file is copied");
 }
 
 #[test]
@@ -115,7 +137,7 @@ fn a_file_on_another_disk_comes_back_as_itself_and_its_annex_goes_with_the_job()
     job.journal.keep_only(&[SnapshotId(1), SnapshotId(3)].into()).unwrap();
     job.roll_back(1).unwrap();
     assert_eq!(inode(&job), before);
-    job.journal.close(true).unwrap();
+    job.journal.close().unwrap();
     assert_eq!(job.at("out/restart").metadata().unwrap().nlink(), 1);
     assert!(!Path::new(&format!("/dev/shm/{}-annex", job.places.store)).exists());
 }
@@ -128,7 +150,7 @@ fn what_the_replay_has_written_again_is_not_kept_twice() {
     job.roll_back(1).unwrap();
     job.run(script);
     job.journal.drop_replayed().unwrap();
-    let aside = job.journal.close(false).unwrap().remove(0);
+    let aside = job.journal.close().unwrap().remove(0);
     let names = BTreeSet::from_iter(aside.read_dir().unwrap().map(|it| it.unwrap().file_name()));
     assert_eq!(Vec::from_iter(names), ["differs", "late"]);
 }

@@ -59,7 +59,7 @@ fn a_lock_that_was_released_leaves_no_claim() {
         std::thread::sleep(Duration::from_millis(10));
     }
     assert_eq!(count(), 1);
-    job.journal.close(true).unwrap();
+    job.journal.close().unwrap();
     assert!(!job.at(&job.places.store).exists());
 }
 

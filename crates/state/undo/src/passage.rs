@@ -1,0 +1,150 @@
+//! Fences a console that is paused in a rollback, and wakes after another has finished it.
+//!
+//! A pause may come between any check and the call that it guards. So each file that a rollback takes from a name,
+//! or gives one, passes through a directory of that console's, which its successor removes first. The file
+//! system itself then fails a late call.
+
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use causeway_wire::Timeline;
+
+use crate::disk::{self, tolerate};
+use crate::store::Store;
+
+const PASSAGE_PREFIX: &str = "passage-";
+
+/// Begins the name of a link to a file that has another, and so need not be kept.
+const SPARE_PREFIX: &str = "spare-";
+
+pub struct Passage {
+    directory: PathBuf,
+    /// Where the files go that a console has left in its passage.
+    aside: PathBuf,
+    count: AtomicU64,
+}
+
+impl Passage {
+    /// Closes all earlier ones.
+    pub fn open(store: &Store, timeline: Timeline) -> io::Result<Self> {
+        let aside = store.aside(timeline);
+        for name in store.names()? {
+            if name.as_bytes().starts_with(PASSAGE_PREFIX.as_bytes()) {
+                close(&store.directory.join(name), &aside)?;
+            }
+        }
+        let name = format!("{PASSAGE_PREFIX}{:016x}", rand::random::<u64>());
+        let directory = store.directory.join(name);
+        std::fs::create_dir(&directory)?;
+        Ok(Self { directory, aside, count: AtomicU64::new(0) })
+    }
+
+    fn unused(&self, prefix: &str) -> PathBuf {
+        self.directory.join(format!("{prefix}{}", self.count.fetch_add(1, Ordering::Relaxed)))
+    }
+
+    /// Takes a file from its name, and returns the path at which to go on with it.
+    pub fn take(&self, path: &Path) -> io::Result<PathBuf> {
+        enter(path, self.unused("taken-"), |from, to| std::fs::rename(from, to))
+    }
+
+    /// For a file that has no other name. If this stops half-way, it is set aside as `label`.
+    pub fn rename(&self, from: &Path, to: &Path, label: &str) -> io::Result<()> {
+        let inside = enter(from, self.directory.join(label), |from, to| std::fs::rename(from, to))?;
+        std::fs::rename(inside, to)
+    }
+
+    /// For a file that has another name.
+    pub fn unlink(&self, path: &Path) -> io::Result<()> {
+        let inside = enter(path, self.unused(SPARE_PREFIX), |from, to| std::fs::rename(from, to))?;
+        std::fs::remove_file(inside)
+    }
+
+    pub fn link(&self, file: &Path, name: &Path) -> io::Result<()> {
+        let inside =
+            enter(file, self.unused(SPARE_PREFIX), |from, to| std::fs::hard_link(from, to))?;
+        std::fs::hard_link(&inside, name)?;
+        if inside == file { Ok(()) } else { std::fs::remove_file(inside) }
+    }
+}
+
+impl Drop for Passage {
+    fn drop(&mut self) {
+        // One that stays is closed by the next rollback.
+        let _ = close(&self.directory, &self.aside);
+    }
+}
+
+/// Returns where the file now is. One on another disk, or another user's directory, cannot come in.
+fn enter(
+    path: &Path,
+    inside: PathBuf,
+    call: impl Fn(&Path, &Path) -> io::Result<()>,
+) -> io::Result<PathBuf> {
+    use io::ErrorKind::{CrossesDevices, PermissionDenied};
+    match call(path, &inside) {
+        Err(error) if matches!(error.kind(), CrossesDevices | PermissionDenied) => Ok(path.into()),
+        entered => entered.map(|()| inside),
+    }
+}
+
+/// Its console may still be using it.
+fn close(directory: &Path, aside: &Path) -> io::Result<()> {
+    loop {
+        match std::fs::remove_dir(directory) {
+            Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => {}
+            removed => return tolerate(io::ErrorKind::NotFound, removed),
+        }
+        for entry in directory.read_dir()? {
+            let (path, name) = entry.map(|entry| (entry.path(), entry.file_name()))?;
+            let cleared = if name.as_bytes().starts_with(SPARE_PREFIX.as_bytes()) {
+                std::fs::remove_file(path)
+            } else {
+                std::fs::create_dir_all(aside)?;
+                let mut place = aside.join(name);
+                while disk::look(&place)?.is_some() {
+                    place.as_mut_os_string().push("~");
+                }
+                std::fs::rename(path, place)
+            };
+            tolerate(io::ErrorKind::NotFound, cleared)?;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replaced_console_changes_no_name_and_what_it_had_taken_is_kept() {
+        let root = tempfile::tempdir().unwrap();
+        let at = |name: &str| root.path().join(name);
+        let store = Store { directory: at("store") };
+        store.make().unwrap();
+        for name in ["first", "second"] {
+            std::fs::write(at(name), name).unwrap();
+        }
+        let paused = Passage::open(&store, Timeline(1)).unwrap();
+        let taken = paused.take(&at("first")).unwrap();
+        let successor = Passage::open(&store, Timeline(1)).unwrap();
+
+        let late_calls = [
+            std::fs::remove_file(taken),
+            paused.take(&at("second")).map(drop),
+            paused.unlink(&at("second")),
+            paused.rename(&at("second"), &at("third"), "label"),
+            paused.link(&at("second"), &at("third")),
+        ];
+        assert!(late_calls.iter().all(Result::is_err), "{late_calls:?}");
+        assert!(at("second").exists() && !at("third").exists());
+        assert_eq!(std::fs::read(at("store/undone-1/taken-0")).unwrap(), b"first");
+
+        successor.link(&at("second"), &at("third")).unwrap();
+        drop(successor);
+        assert!(at("third").exists());
+        assert_eq!(store.names().unwrap(), ["undone-1"]);
+    }
+}
