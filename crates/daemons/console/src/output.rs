@@ -78,7 +78,7 @@ impl<W: Write> Printer<W> {
         match chunk.channel {
             Channel::Output => self.sinks[0].add(copy.member, &chunk.bytes),
             Channel::Error => self.sinks[1].add(copy.member, &chunk.bytes),
-            Channel::Command | Channel::Irreversible => Ok(()),
+            Channel::Command | Channel::Irreversible | Channel::InputAwaited => Ok(()),
         }
         .and(self.show_differing())
     }

@@ -90,7 +90,7 @@ impl Transcript {
                         (Channel::Irreversible, rank) => {
                             self.note(chunk.channel, format!("rank {rank}: {}", text()))
                         }
-                        (Channel::Output | Channel::Error, _) => {}
+                        (Channel::Output | Channel::Error | Channel::InputAwaited, _) => {}
                     }
                 }
                 self.printer.print(*copy, chunk)?;

@@ -1,5 +1,7 @@
 //! The keeper's ends of a process's standard streams.
 
+mod waiting;
+
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::OwnedFd;
@@ -112,6 +114,13 @@ impl InputPipe {
 
     pub fn wanted(&self) -> Option<u64> {
         self.offset.filter(|_| self.writer.is_some() && self.waiting.is_empty())
+    }
+
+    /// The offset at which this process waits for more, if it does.
+    pub fn awaited_by(&self, process: u32) -> Option<u64> {
+        let offset = self.wanted().filter(|&offset| self.consumed().ok() == Some(offset))?;
+        let pipe = rustix::fs::fstat(&self.reader).ok()?;
+        waiting::waits_for(process, (pipe.st_dev, pipe.st_ino)).then_some(offset)
     }
 
     pub fn has_begun(&self) -> bool {

@@ -28,6 +28,9 @@ const ORPHAN_TIME_MAX: Duration = Duration::from_secs(120);
 /// The same after a SIGTERM, so that a node's shutdown is not held up. It is Slurm's usual grace.
 const TERMINATED_ORPHAN_TIME_MAX: Duration = Duration::from_secs(30);
 
+/// How often the keeper looks whether its process waits for input that has not come.
+const INPUT_LOOK_PERIOD: Duration = Duration::from_millis(200);
+
 /// Runs a keeper. Standard input is its listening socket, and standard output the descriptor to pass on, if any.
 pub fn keep(passes_descriptor: bool) -> io::Result<()> {
     let signals = Signals::catch()?;
@@ -65,6 +68,8 @@ struct Keeper {
     commands: Option<Commands>,
     outputs: Outputs,
     input: Option<InputPipe>,
+    /// Where the process waited for input, as the console was last told, and when the keeper last looked.
+    input_awaited: (Option<u64>, Instant),
     flushes_due: u32,
     told: Told,
 }
@@ -120,6 +125,7 @@ impl Keeper {
             commands: None,
             outputs,
             input,
+            input_awaited: (None, Instant::now()),
             flushes_due: 0,
             told: Told::default(),
         })
@@ -195,7 +201,9 @@ impl Keeper {
                 .and_then(InputPipe::writable)
                 .map(|fd| PollFd::new(fd, PollFlags::OUT)),
         );
-        let has_deadline = self.orphan_since.is_some() || self.commands.is_some();
+        let may_await_input = self.input.as_ref().is_some_and(|input| input.wanted().is_some());
+        let has_deadline =
+            self.orphan_since.is_some() || self.commands.is_some() || may_await_input;
         match poll(
             &mut polled,
             has_deadline.then_some(&Timespec { tv_sec: 0, tv_nsec: 250_000_000 }),
@@ -286,9 +294,25 @@ impl Keeper {
         Ok(())
     }
 
+    /// The console may be holding the output that such a process's input would answer.
+    fn look_for_awaited_input(&mut self) {
+        let (told, looked_at) = self.input_awaited;
+        let (Some(input), Some(child)) = (&self.input, &self.child) else { return };
+        if looked_at.elapsed() < INPUT_LOOK_PERIOD {
+            return;
+        }
+        let offset = input.awaited_by(child.pid.as_raw_pid() as u32);
+        if offset != told {
+            let bytes = offset.into_iter().flat_map(u64::to_le_bytes).collect();
+            self.outputs.add(Channel::InputAwaited, bytes);
+        }
+        self.input_awaited = (offset, Instant::now());
+    }
+
     /// Moves bytes through the pipes, and tells the agent what is new.
     fn pump(&mut self) -> io::Result<()> {
         self.witness.pump(&mut self.outputs);
+        self.look_for_awaited_input();
         let mut news: Vec<_> = self.outputs.read().cloned().map(FromKeeper::Output).collect();
         if let Some(input) = &mut self.input {
             input.write();

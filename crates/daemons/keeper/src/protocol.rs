@@ -83,6 +83,8 @@ pub enum Channel {
     Command,
     /// Each chunk says what it has done that no rollback can undo.
     Irreversible,
+    /// The process has begun to wait for standard input, at the offset in the chunk's 8 bytes. With none, it has ceased.
+    InputAwaited,
 }
 
 /// A piece of a process's output. Pieces count from zero, over all channels.
