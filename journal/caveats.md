@@ -33,7 +33,7 @@ A caveat *breaks no promise* if it only costs time, ends the job with its cause,
 | 17 | Other users' files look like `nobody`'s | Ran. At home a colleague's file kept its owner. In a cloud it is [fixed](bugs/a-colleagues-file-has-another-owner-in-a-cloud.md) |
 | 18 | Host name and pid may collide | Fixed for [jobs that start together](bugs/ranks-of-jobs-that-start-together-get-the-same-pid.md), within the limits in docs/moving.md. `CAUSEWAY_REAL_NODES=1` asks for it. An outside process that gets a moved rank's pid was not tried |
 | 19 | The wall clock is the target's, and some counts of processor time restart | The wall clock may step at home too, and `doctor` reports a skew. The soft limit is [fixed](bugs/move-starts-a-ranks-processor-time-limit-afresh.md). Ran: `/proc` is a [known issue](bugs/processor-time-in-proc-goes-back-in-a-move.md) |
-| 20 | Protection keys, NUMA policies and a rank's own binding are dropped | Ran for the binding. It and the policies name one machine's parts and change only speed, and a batch system may change them too. **Protection keys are unsettled**: the test machine has none, and a move should refuse a rank that uses one |
+| 20 | Protection keys, NUMA policies and a rank's own binding are dropped | Ran for the binding. It and the policies name one machine's parts and change only speed, and a batch system may change them too. A rank with a protection key is now [refused](limits-of-a-move.md) |
 | 21 | Relative sleeps restart, timers pause, settings follow as far as the target allows | Sleeps are [fixed](bugs/sleep-never-ends-under-periodic-snapshots.md). Ran: timers for a time of day were late, and are [fixed](bugs/a-wall-clock-timer-misses-its-time-after-a-rollback.md). One for a span, as `alarm` sets, pauses with the monotonic clock and is never early. Priorities change only speed |
 | 22 | A thread's stacks need room for the stop signal | Ran with alternate stacks of 2, 4 and 8 KiB: no byte was overwritten, since the library's stack serves for one that is too small. A waiting thread with no room refuses the move |
 | 23 | A temporary file that stayed may look absent | Fixed for [links](bugs/link-to-a-temporary-file-that-stayed-looks-absent.md), [later files](bugs/temporary-file-made-after-a-move-looks-absent.md) and [nodes that cannot watch](bugs/temporary-file-that-stayed-looks-absent-on-a-node-without-seccomp.md). Ran: known issues for [a later file behind a link](bugs/a-link-to-a-temporary-file-made-after-a-move-looks-absent.md). Fixed for [a shared scratch disk](bugs/a-write-is-unseen-on-the-shared-scratch-disk-that-its-rank-has-left.md) |

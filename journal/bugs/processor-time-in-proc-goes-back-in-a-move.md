@@ -12,4 +12,4 @@
 
 ## Why it is open
 
-The library would have to hand out an edited copy of that file at `open`, which a program that keeps it open and reads again would find frozen. A raw system call, the hard `RLIMIT_CPU` and an absolute deadline on a CPU clock have the same cause.
+The library would have to hand out an edited copy of that file at `open`, which a program that keeps it open and reads again would find frozen. A `syscall` instruction of the program's own has the same cause. [The other ways to see it are fixed](../limits-of-a-move.md).

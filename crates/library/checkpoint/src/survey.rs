@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::descriptors::Lock;
 use crate::inventory::{Files, Inventory, OpenFile, Usage};
+use crate::shared::sys::{Errno, PAGE, syscall};
 use crate::shared::text::{Failure, failure};
 use crate::temporary::TemporaryFiles;
 use crate::timers::Timers;
@@ -97,6 +98,8 @@ pub(crate) fn check_process() -> Result<(), Failure> {
         Err(failure!("it uses a shadow stack"))
     } else if procfs::status("Threads:", 10) > Some(usage::THREADS_MAX as u64) {
         Err(failure!("it has more than {} threads", usage::THREADS_MAX))
+    } else if has_protection_key() {
+        Err(failure!("it has a memory protection key"))
     } else if birth::has_confined_itself() {
         Err(failure!("it has installed a seccomp filter"))
     } else if procfs::directory_place()?.bytes().ends_with(procfs::DELETED) {
@@ -104,6 +107,14 @@ pub(crate) fn check_process() -> Result<(), Failure> {
     } else {
         Ok(())
     }
+}
+
+/// The kernel rejects a key that the process lacks before it finds that nothing is mapped at zero.
+fn has_protection_key() -> bool {
+    const KEYS: usize = 16;
+    // SAFETY: there is nothing at that address to change.
+    let apply = |key| unsafe { syscall!(libc::SYS_pkey_mprotect, 0, PAGE, libc::PROT_NONE, key) };
+    (1..KEYS).any(|key| apply(key) == Err(Errno(libc::ENOMEM)))
 }
 
 impl Survey {

@@ -8,7 +8,7 @@ use std::arch::x86_64::{__cpuid_count, _xgetbv};
 /// The upper halves of ymm, the AVX-512 masks, the upper halves of zmm, and zmm16 to zmm31.
 const COMPONENTS: [(u32, usize); 4] = [(2, 256), (5, 64), (6, 512), (7, 1024)];
 const X87_AND_SSE: u64 = 0b11;
-/// MPX, which nothing uses any more, and the rights to protection keys, which become full rights.
+/// MPX, which nothing uses any more, and the rights to protection keys, of which a rank that moves has none.
 const DISPENSABLE: u64 = 0b11 << 3 | 1 << 9;
 const CARRIED: u64 = X87_AND_SSE | 1 << 2 | 0b111 << 5;
 

@@ -1,18 +1,18 @@
 //! CPU-time clocks and limits, and the raw monotonic clock, that go on after a move.
 
-use std::ffi::c_int;
+use std::ffi::{c_int, c_long};
 
 use causeway_checkpoint::Account;
 use libc::{clock_t, clockid_t, pid_t, rlimit, rusage, timespec, tms};
 
 use crate::next;
 
-const NANOSECONDS: i64 = 1_000_000_000;
+pub const NANOSECONDS: i64 = 1_000_000_000;
 /// `times` counts hundredths of a second.
 const TICK_MICROSECONDS: i64 = 10_000;
 
 /// The kernel names another's clock by the complement of its id, above three bits for the kind.
-fn account(clock: clockid_t) -> Option<Account> {
+pub fn account(clock: clockid_t) -> Option<Account> {
     const PROCESS: i32 = 2;
     const THREAD: i32 = 6;
     match (clock, !(clock >> 3), clock & 7) {
@@ -25,7 +25,7 @@ fn account(clock: clockid_t) -> Option<Account> {
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn clock_gettime(clock: clockid_t, time: *mut timespec) -> c_int {
+pub unsafe extern "C" fn clock_gettime(clock: clockid_t, time: *mut timespec) -> c_int {
     // SAFETY: these are the caller's arguments.
     let read = || unsafe { next::clock_gettime()(clock, time) };
     let (result, missing) = match account(clock) {
@@ -81,6 +81,21 @@ extern "C" fn times(usage: Option<&mut tms>) -> clock_t {
         [usage.tms_cutime, usage.tms_cstime] = ticks(Account::Children);
     }
     causeway_checkpoint::program_time().as_micros() as i64 / TICK_MICROSECONDS
+}
+
+/// The calls that [`by_number`] takes.
+pub const NUMBERS: [c_long; 3] = [libc::SYS_clock_gettime, libc::SYS_getrusage, libc::SYS_times];
+
+/// One of them, as `syscall` is given it.
+pub unsafe extern "C" fn by_number(number: c_long, first: usize, second: usize) -> c_long {
+    // SAFETY: these are the caller's arguments.
+    unsafe {
+        match number {
+            libc::SYS_clock_gettime => clock_gettime(first as _, second as _).into(),
+            libc::SYS_getrusage => getrusage(first as _, second as _).into(),
+            _ => times((first as *mut tms).as_mut()),
+        }
+    }
 }
 
 /// Defines `setrlimit` and `prlimit`, under one of their two pairs of names.

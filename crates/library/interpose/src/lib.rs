@@ -5,6 +5,7 @@
 #![allow(unsafe_code)]
 
 mod clocks;
+mod deadlines;
 mod exec;
 mod identity;
 mod listing;
@@ -27,8 +28,10 @@ static AT_LOAD: extern "C" fn() = at_load;
 extern "C" fn at_load() {
     // Looking a function up takes locks, and these are also called in signal handlers.
     next::clock_gettime();
+    next::clock_nanosleep();
     next::getrusage();
     next::sigaltstack();
+    next::timer_settime();
     listing::prepare();
     temporary::prepare();
     signal_stacks::equip();

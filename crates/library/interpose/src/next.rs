@@ -21,6 +21,9 @@ macro_rules! hidden {
 
 hidden! {
     clock_gettime(libc::clockid_t, *mut libc::timespec);
+    clock_nanosleep(libc::clockid_t, c_int, *const libc::timespec, *mut libc::timespec);
+    timer_create(libc::clockid_t, *mut libc::sigevent, *mut libc::timer_t);
+    timer_settime(libc::timer_t, c_int, *const libc::itimerspec, *mut libc::itimerspec);
     execve(*const libc::c_char, Strings, Strings);
     execvpe(*const libc::c_char, Strings, Strings);
     posix_spawn(*mut libc::pid_t, *const libc::c_char, *const c_void, *const c_void, Strings, Strings);
@@ -35,6 +38,7 @@ hidden! {
 /// For a function whose oldest version behaves otherwise. Before glibc 2.36, `dlsym` gives that one.
 fn version(name: &str) -> Option<&'static CStr> {
     match name {
+        "timer_create\0" | "timer_settime\0" => Some(c"GLIBC_2.3.3"),
         "posix_spawn\0" | "posix_spawnp\0" => Some(c"GLIBC_2.15"),
         _ => None,
     }

@@ -1,8 +1,9 @@
-//! `syscall`, through which Rust's, Perl's and Node's runtimes make some of their `stat` calls.
+//! `syscall`, through which Rust's, Perl's and Node's runtimes make some of their calls.
 
 use std::arch::naked_asm;
 use std::ffi::c_long;
 
+use crate::clocks;
 use crate::identity::{NUMBERS, by_number};
 
 #[unsafe(no_mangle)]
@@ -11,10 +12,13 @@ unsafe extern "C" fn syscall() {
     naked_asm!(
         ".cfi_startproc",
         ".irp number, {}, {}, {}, {}, {}", "cmp edi, \\number", "je {stat}", ".endr",
+        ".irp number, {}, {}, {}", "cmp edi, \\number", "je {clock}", ".endr",
         "jmp {other}",
         ".cfi_endproc",
         const NUMBERS[0], const NUMBERS[1], const NUMBERS[2], const NUMBERS[3], const NUMBERS[4],
+        const clocks::NUMBERS[0], const clocks::NUMBERS[1], const clocks::NUMBERS[2],
         stat = sym by_number,
+        clock = sym clocks::by_number,
         other = sym call,
     )
 }

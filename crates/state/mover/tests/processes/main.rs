@@ -10,6 +10,7 @@ mod locks;
 mod subject;
 mod verdicts;
 
+use std::os::unix::process::ExitStatusExt;
 use std::process::Command;
 
 use causeway_mover::{Source, Survey};
@@ -112,6 +113,15 @@ async fn threads_that_share_a_signal_stack_keep_their_own_registers() {
 #[tokio::test]
 async fn processor_time_goes_on() {
     survives_moves("spending.c").await;
+}
+
+#[tokio::test]
+async fn deadlines_and_the_hard_limit_count_the_processor_time_from_before_a_move() {
+    let mut subject = Subject::running("deadlines.c", &[]);
+    subject.relocate().await;
+    std::fs::write(subject.directory.path().join("stop"), "").unwrap();
+    assert_eq!(subject.line(), "ok");
+    assert_eq!(subject.wait().signal(), Some(libc::SIGKILL));
 }
 
 #[tokio::test]
@@ -221,7 +231,12 @@ async fn what_cannot_move_is_named_and_runs_on() {
         ("named", "a semaphore with a name"),
         ("linked", "still has another name"),
         ("proc", "/proc/uptime"),
+        ("key", "a memory protection key"),
     ] {
+        if obstacle == "key" && !std::fs::read_to_string("/proc/cpuinfo").unwrap().contains("ospke")
+        {
+            continue;
+        }
         let mut subject = Subject::running("obstacles.c", &[obstacle]);
         let refusal = subject.stage().await.unwrap_err().0;
         assert!(refusal.contains(cause), "{obstacle}: {refusal}");

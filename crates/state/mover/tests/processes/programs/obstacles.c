@@ -77,6 +77,7 @@ int main(int count, char **arguments) {
     if (!strcmp(obstacle, "semaphore")) make_semaphore(name), sem_unlink(name), start_heir();
     if (!strcmp(obstacle, "named")) make_semaphore(name);
     if (!strcmp(obstacle, "linked")) CHECK(creat("old", 0666) >= 0 && !link("old", "new") && !unlink("old"));
+    if (!strcmp(obstacle, "key")) CHECK(pkey_alloc(0, 0) > 0);
     if (!strcmp(obstacle, "proc")) CHECK(open("/proc/uptime", O_RDONLY) >= 0);
     for (say("ready"); running();) usleep(1000);
     if (!strcmp(obstacle, "named")) CHECK(sem_unlink(name) == 0);

@@ -2,6 +2,7 @@
 #include "check.h"
 #include <stdatomic.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/times.h>
 #include <sys/wait.h>
 
@@ -32,19 +33,24 @@ static void *read_them_all(void *own) {
     spend();
     pthread_barrier_wait(&together);
     if (!own) say("ready");
-    for (double last[9] = {0}; !stopping; stopping |= !running()) {
+    for (double last[11] = {0}; !stopping; stopping |= !running()) {
         clockid_t process, other;
         struct tms ticks;
+        struct timespec raw;
+        struct rusage raw_usage;
         times(&ticks);
+        CHECK(!syscall(SYS_clock_gettime, CLOCK_PROCESS_CPUTIME_ID, &raw) && !syscall(SYS_getrusage, RUSAGE_SELF, &raw_usage));
         CHECK(!clock_getcpuclockid(0, &process) && !pthread_getcpuclockid(threads[!own], &other));
-        double now[9] = {
+        double now[11] = {
             (double)clock() / CLOCKS_PER_SEC, read_clock(CLOCK_PROCESS_CPUTIME_ID), read_clock(process),
             read_clock(CLOCK_THREAD_CPUTIME_ID), read_usage(RUSAGE_SELF), read_usage(RUSAGE_THREAD),
             read_usage(RUSAGE_CHILDREN), (ticks.tms_utime + ticks.tms_stime) / 100.0,
+            raw.tv_sec + 1e-9 * raw.tv_nsec,
+            (1000000 * (raw_usage.ru_utime.tv_sec + raw_usage.ru_stime.tv_sec) + raw_usage.ru_utime.tv_usec + raw_usage.ru_stime.tv_usec) / 1e6,
             /* A clock's id holds a thread's, which may change at any moment. */
             keeps_ids() ? read_clock(other) : SPENT_FIRST,
         };
-        for (int at = 0; at < 9; at++) CHECK(now[at] >= last[at] && now[at] > SPENT_FIRST / 2);
+        for (int at = 0; at < 11; at++) CHECK(now[at] >= last[at] && now[at] > SPENT_FIRST / 2);
         if (keeps_ids()) CHECK(now[0] < 3 * (seconds() - start) + 1 && now[3] < seconds() - start + 1);
         memcpy(last, now, sizeof now);
     }
