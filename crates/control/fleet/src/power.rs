@@ -301,7 +301,7 @@ async fn run(
     let child = check_line_ends(&program.path).and_then(|()| Watched::spawn(command, until));
     let child = child.with_context(|| format!("cannot run {path}"))?;
     let (copying, copied) = oneshot::channel::<()>();
-    std::thread::spawn(move || {
+    causeway_process::thread::spawn(move || {
         copy_to_errors(output);
         drop(copying);
     });

@@ -1,6 +1,7 @@
-//! What the command's processes have in common: how they print, and how they check a script before they start it.
+//! What the command's processes have in common: how they print and start threads, and how they check a script before they start it.
 
 pub mod print;
 mod script;
+pub mod thread;
 
 pub use script::check_line_ends;

@@ -7,6 +7,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use causeway_process::thread;
 use causeway_watch::Found;
 use rustix::fs::{CWD, FileType, Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
@@ -19,18 +20,9 @@ pub fn in_parallel<T: Sync, R: Send>(
     items: &[T],
     work: impl Fn(&T) -> io::Result<R> + Sync,
 ) -> io::Result<Vec<R>> {
-    let work = &work;
-    std::thread::scope(|scope| {
-        let shares = items.chunks(items.len().div_ceil(THREADS).max(1));
-        let start = |share| {
-            scope.spawn(move || <[T]>::iter(share).map(work).collect::<io::Result<Vec<_>>>())
-        };
-        let mut results = Vec::with_capacity(items.len());
-        for thread in shares.map(start).collect::<Vec<_>>() {
-            results.extend(thread.join().expect("the work does not panic")?);
-        }
-        Ok(results)
-    })
+    let shares = items.chunks(items.len().div_ceil(THREADS).max(1));
+    let done = thread::map(shares, |share| share.iter().map(&work).collect::<io::Result<Vec<_>>>());
+    Ok(done.into_iter().collect::<io::Result<Vec<_>>>()?.into_iter().flatten().collect())
 }
 
 /// Takes an error of this kind for success.

@@ -45,7 +45,7 @@ impl Server {
         gone.iter().for_each(|(_, session)| self.home.undo.retire(session.clone()));
         // A connection may linger, and a call of it may still be running.
         let home = self.home.clone();
-        std::thread::spawn(move || {
+        causeway_process::thread::spawn(move || {
             for (id, session) in gone {
                 session.lock().unwrap().end();
                 home.leases.end_session(id);

@@ -70,7 +70,8 @@ impl SystemFiles {
         if is_fixed(path) {
             self.shown.lock().unwrap().entry(path.into()).or_insert_with(|| Seen::at(path));
             let files = Arc::downgrade(self);
-            self.started.call_once(|| drop(std::thread::spawn(move || Self::watch(&files))));
+            self.started
+                .call_once(|| drop(causeway_process::thread::spawn(move || Self::watch(&files))));
         }
     }
 
