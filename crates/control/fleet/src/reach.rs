@@ -17,7 +17,7 @@ use causeway_files::links_on_the_way;
 use causeway_membership::{Job, Life};
 use causeway_membership_driver::Client;
 use causeway_mesh::Mesh;
-use causeway_wire::{Lane, Role};
+use causeway_wire::Lane;
 use futures::future::try_join_all;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -141,7 +141,7 @@ pub fn announce(mesh: &Mesh, directories: Vec<OsString>) {
     tokio::spawn(async move {
         loop {
             let (stream, directories) = (listener.accept().await, directories.clone());
-            if stream.peer().role() != Role::Operator {
+            if !stream.peer().commands_all_jobs() {
                 stream.abort();
                 continue;
             }

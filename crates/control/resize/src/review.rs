@@ -10,7 +10,7 @@ use causeway_membership::{Job, Life, Outcome};
 use causeway_membership_driver::Client;
 use causeway_mesh::{Listener, Mesh};
 use causeway_placement::{Expectation, Observation, Profile, Speed, Standing};
-use causeway_wire::{DomainId, Epoch, Lane, Role};
+use causeway_wire::{DomainId, Epoch, Lane};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -168,7 +168,7 @@ pub async fn review_grows(client: &Client, mut listener: Listener, job: watch::R
 async fn next_review(listener: &mut Listener) -> Review {
     loop {
         let stream = listener.accept().await;
-        if stream.peer().role() != Role::Operator {
+        if !stream.peer().commands_all_jobs() {
             stream.abort();
             continue;
         }

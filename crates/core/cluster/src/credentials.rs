@@ -6,7 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use causeway_wire::{DomainId, Role};
+use causeway_wire::{Delegation, DomainId, HostId, Role};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -25,11 +25,29 @@ pub struct Grant {
     pub domain: DomainId,
     pub role: Role,
     pub generation: u32,
+    /// Narrows the operator's role to one job.
+    pub delegation: Option<Delegation>,
 }
 
 impl Grant {
     fn name(self) -> String {
-        format!("{}.d{}.g{}.{SERVER_NAME}", role_name(self.role), self.domain.0, self.generation)
+        let job = self.delegation.map(|it| format!("-{}", it.0)).unwrap_or_default();
+        let role = role_name(self.role);
+        format!("{role}{job}.d{}.g{}.{SERVER_NAME}", self.domain.0, self.generation)
+    }
+
+    pub(crate) fn request(self) -> anyhow::Result<CertificateParams> {
+        let mut request = CertificateParams::new([self.name(), SERVER_NAME.to_owned()])?;
+        request.distinguished_name.push(DnType::CommonName, self.name());
+        Ok(request)
+    }
+
+    /// The address of the holder that calls itself `name`.
+    pub fn host(self, name: &str) -> HostId {
+        match self.delegation {
+            Some(delegation) => HostId::delegate(delegation, name),
+            None => HostId::new(self.domain, self.role, name),
+        }
     }
 
     fn parse(name: &str) -> Option<Grant> {
@@ -37,7 +55,14 @@ impl Grant {
         else {
             return None;
         };
+        let (role, delegation) = match role.split_once('-') {
+            Some((role, job)) => {
+                (role, Some(job.parse().ok().filter(|&it| it < Delegation::COUNT)?))
+            }
+            None => (role, None),
+        };
         Some(Grant {
+            delegation: delegation.map(Delegation),
             role: ROLES.into_iter().find(|each| role_name(*each) == role)?,
             domain: DomainId(domain.strip_prefix('d')?.parse().ok()?),
             generation: generation.strip_prefix('g')?.parse().ok()?,
@@ -67,6 +92,8 @@ fn path(cluster: &Cluster, domain: &Domain, role: Role) -> PathBuf {
 pub struct Credentials {
     pub key: PrivateKeyDer<'static>,
     pub certificate: CertificateDer<'static>,
+    /// The certificate of whoever has delegated these.
+    pub operator: Option<CertificateDer<'static>>,
     pub authority: CertificateDer<'static>,
 }
 
@@ -93,7 +120,7 @@ impl Credentials {
                 grant.generation >= domain.generation,
                 "they were revoked; copy the new ones from where `causeway revoke` ran"
             );
-            Ok(Credentials { key, certificate, authority })
+            Ok(Credentials { key, certificate, operator: None, authority })
         };
         load().with_context(|| format!("cannot use the credentials in {}", path.display()))
     }
@@ -104,7 +131,7 @@ impl Cluster {
     pub fn check_credentials(&self) -> Vec<(&Domain, Role, anyhow::Result<()>)> {
         let all = self.domains.iter().flat_map(|domain| ROLES.map(|role| (domain, role)));
         let present = all.filter(|(domain, role)| path(self, domain, *role).exists());
-        let check = |domain, role| Credentials::load(self, domain, role)?.into_tls().map(drop);
+        let check = |domain, role| Credentials::load(self, domain, role)?.to_tls().map(drop);
         present.map(|(domain, role)| (domain, role, check(domain, role))).collect()
     }
 }
@@ -146,11 +173,10 @@ impl Authority {
         let issuer = Issuer::new(own, &self.key);
         let roles = if domain.id == DomainId::HOME { &ROLES[..] } else { &ROLES[..2] };
         for &role in roles {
-            let name = Grant { domain: domain.id, role, generation: domain.generation }.name();
+            let grant =
+                Grant { domain: domain.id, role, generation: domain.generation, delegation: None };
             let key = KeyPair::generate_for(&rcgen::PKCS_ED25519)?;
-            let mut request = CertificateParams::new([name.clone(), SERVER_NAME.to_owned()])?;
-            request.distinguished_name.push(DnType::CommonName, name);
-            let certificate = request.signed_by(&key, &issuer)?.pem();
+            let certificate = grant.request()?.signed_by(&key, &issuer)?.pem();
             let text = [key.serialize_pem(), certificate, authority.clone()].concat();
             write_private(&path(cluster, domain, role), &text)?;
         }

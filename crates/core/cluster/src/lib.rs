@@ -1,6 +1,7 @@
 //! A cluster's file and its credentials: reading them, checking them, and making them.
 
 mod credentials;
+mod delegation;
 mod file;
 mod ids;
 mod init;
@@ -9,6 +10,7 @@ mod rules;
 mod tls;
 
 pub use credentials::{Credentials, Grant, SERVER_NAME, role_name};
+pub use delegation::Delegated;
 pub use file::{Cluster, Domain, Registrar, Relay};
 pub use init::{CLUSTER_FILE, DomainPlan, add_domain, init, revoke};
 pub use replace::replace_file;

@@ -85,7 +85,7 @@ pub enum Role {
     Agent,
     Relay,
     Registrar,
-    /// A running `causeway` command.
+    /// A running `causeway` command, or a detached job's console.
     Operator,
 }
 
@@ -94,17 +94,54 @@ pub enum Role {
 #[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HostId(#[serde(with = "postcard::fixint::le")] pub u64);
 
+/// The right to act for one detached job, which the operator gives to all its consoles. It is drawn at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delegation(pub u32);
+
+impl Delegation {
+    pub const COUNT: u32 = 1 << Self::BITS;
+    const BITS: u32 = 20;
+}
+
 impl HostId {
     const NAME_BITS: u32 = 54;
+    /// In place of its name's hash a delegate has these four bits, its delegation, and a shorter hash.
+    const DELEGATE: u64 = 0xf << (Self::SHORT_NAME_BITS + Delegation::BITS);
+    const SHORT_NAME_BITS: u32 = 30;
 
     pub fn new(domain: DomainId, role: Role, name: &str) -> Self {
         let hash = blake3::hash(name.as_bytes());
         let hash = u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]));
-        Self(
+        let id = Self(
             u64::from(domain.0) << 56
                 | (role as u64) << Self::NAME_BITS
                 | hash >> (64 - Self::NAME_BITS),
-        )
+        );
+        if id.delegation().is_some() { Self(id.0 ^ Self::DELEGATE) } else { id }
+    }
+
+    /// A console of a detached job. Relays vouch for addresses, so every host can tell its rights from this.
+    pub fn delegate(delegation: Delegation, name: &str) -> Self {
+        assert!(delegation.0 < Delegation::COUNT);
+        let Self(id) = Self::new(DomainId::HOME, Role::Operator, name);
+        let kept = u64::MAX << Self::NAME_BITS | ((1 << Self::SHORT_NAME_BITS) - 1);
+        Self(id & kept | Self::DELEGATE | u64::from(delegation.0) << Self::SHORT_NAME_BITS)
+    }
+
+    pub fn delegation(self) -> Option<Delegation> {
+        (self.role() == Role::Operator && self.0 & Self::DELEGATE == Self::DELEGATE)
+            .then_some(Delegation((self.0 >> Self::SHORT_NAME_BITS) as u32 % Delegation::COUNT))
+    }
+
+    /// Whether it has the operator's own credentials.
+    pub fn commands_all_jobs(self) -> bool {
+        self.role() == Role::Operator && self.delegation().is_none()
+    }
+
+    /// Whether it may see and steer the job that has this console.
+    pub fn commands_job_of(self, console: HostId) -> bool {
+        self.commands_all_jobs()
+            || self.delegation().is_some_and(|own| console.delegation() == Some(own))
     }
 
     pub fn domain(self) -> DomainId {
@@ -140,6 +177,20 @@ impl NodeId {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_name_gives_a_delegate_other_rights_or_an_operator_fewer() {
+        let (own, other) = (Delegation(Delegation::COUNT - 1), Delegation(0));
+        for name in (0..1000).map(|number| number.to_string()) {
+            let operator = HostId::new(DomainId::HOME, Role::Operator, &name);
+            let delegate = HostId::delegate(own, &name);
+            assert_eq!((delegate.domain(), delegate.role()), (DomainId::HOME, Role::Operator));
+            assert!(operator.commands_job_of(delegate) && !delegate.commands_job_of(operator));
+            assert!(delegate.commands_job_of(HostId::delegate(own, "console")));
+            assert!(!delegate.commands_job_of(HostId::delegate(other, &name)));
+            assert!(!HostId::new(DomainId::HOME, Role::Agent, &name).commands_job_of(delegate));
+        }
+    }
 
     #[test]
     fn a_host_id_keeps_its_domain_and_role() {

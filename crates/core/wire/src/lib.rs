@@ -17,8 +17,8 @@ pub mod stored;
 
 pub use epoch::{Change, ChangeError, Digest, RankMap, Seat};
 pub use identity::{
-    AttemptId, DomainId, Epoch, HostId, JobId, MemberId, NodeId, ProgramId, Rank, Role, SnapshotId,
-    Timeline, WorldId,
+    AttemptId, Delegation, DomainId, Epoch, HostId, JobId, MemberId, NodeId, ProgramId, Rank, Role,
+    SnapshotId, Timeline, WorldId,
 };
 pub use job::{
     Allowances, JobSpec, NODE_RANKS_MAX, Program, RankSettings, SendMode, SnapshotPolicy,

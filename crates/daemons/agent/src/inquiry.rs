@@ -18,18 +18,26 @@ const ANSWER_TIME_MAX: Duration = Duration::from_secs(3);
 
 pub async fn serve(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
     ensure!(stream.peer().role() == Role::Operator, "{:?} may not ask about ranks", stream.peer());
+    let peer = stream.peer();
     let (mut reader, mut writer) = stream.messages();
-    Ok(writer.send(&ask(&agent, reader.expect().await?).await).await?)
+    let inquiry: Inquiry = reader.expect().await?;
+    let job = agent.find(inquiry.job).and_then(|job| job.scope.known_replica());
+    let is_allowed =
+        job.map_or(peer.commands_all_jobs(), |job| peer.commands_job_of(job.console()));
+    let answers = if is_allowed { ask(&agent, inquiry).await } else { Answers::default() };
+    Ok(writer.send(&answers).await?)
 }
 
 pub async fn serve_node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
     let node = &agent.node;
     ensure!(stream.peer().role() == Role::Operator, "{:?} may not ask a node", stream.peer());
+    let peer = stream.peer();
     let (mut reader, mut writer) = stream.messages();
     let answer = match reader.expect().await? {
         NodeQuestion::FreeBytes => codec::encode(&node.mover.free_bytes().await),
         NodeQuestion::Condition(job) => codec::encode(&condition::read(&agent, job).await),
         NodeQuestion::Undrain => {
+            ensure!(peer.commands_all_jobs(), "{peer:?} may not undrain a node");
             codec::encode(&node.follower.set_drained(false).map_err(|error| format!("{error:#}")))
         }
     };

@@ -15,7 +15,7 @@ use causeway_membership_driver::{Account, Capacity, Follower};
 use causeway_mesh::{Cluster, Mesh};
 use causeway_mover::Mover;
 use causeway_transport::handshake::Tls;
-use causeway_wire::{DomainId, Role, codec};
+use causeway_wire::codec;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -30,7 +30,7 @@ pub const LOG_DELAY_MAX: Duration = Duration::from_secs(30);
 
 pub struct Options {
     pub cluster: Cluster,
-    pub domain: DomainId,
+    pub credentials: Credentials,
     pub name: String,
     pub state_directory: PathBuf,
     /// Where to install the MPI library. With the same path on every node, a move need not carry it.
@@ -80,11 +80,11 @@ impl Node {
         let memory = (!recalled.is_empty()).then(|| Memory::load(&state.memory()));
         let Memory { jobs, addresses } = memory.flatten().unwrap_or_default();
         let mesh =
-            Mesh::agent(&options.cluster, (options.domain, &options.name), addresses).await?;
+            Mesh::agent(&options.cluster, &options.credentials, &options.name, addresses).await?;
         let follower = Follower::start(&mesh, capacity, state.directory(), recalled, jobs)?;
         tokio::spawn(Memory::keep(state.memory(), mesh.clone(), follower.jobs()));
         Ok(Self {
-            tls: credentials(&options.cluster, options.domain)?,
+            tls: Tls::new(&options.credentials)?,
             starts: Starts::open(state.directory(), follower.incarnation())?,
             follower,
             warehouse: Warehouse::new(mover.store()),
@@ -101,9 +101,4 @@ impl Node {
             mover,
         })
     }
-}
-
-fn credentials(cluster: &Cluster, domain: DomainId) -> anyhow::Result<Tls> {
-    let domain = cluster.domain(domain).context("the agent's domain is not in the cluster file")?;
-    Tls::new(Credentials::load(cluster, domain, Role::Agent)?)
 }

@@ -1,7 +1,7 @@
 //! A detached job's console, and the standbys on other nodes that take its place when it falls silent.
 //!
-//! Each is `run` again, with the same arguments, directory and environment. They hand those on to
-//! each other, so none of them is ever on a disk or in the log.
+//! Each is `run` again, with the same arguments, directory and environment. They hand those and
+//! their credentials on to each other, so none of them is ever on a disk or in the log.
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -21,8 +21,9 @@ use causeway_membership::messages::ConsoleRequest;
 use causeway_membership::timing::CONSOLE_SUSPECT;
 use causeway_membership::{ConsoleSite, Job, usable_nodes};
 use causeway_membership_driver::Client;
+use causeway_mesh::Delegated;
 use causeway_wire::socket::Stem;
-use causeway_wire::{DomainId, JobId, Lane, NodeId, codec};
+use causeway_wire::{DomainId, HostId, JobId, Lane, NodeId, codec};
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixListener;
 use tokio::sync::{Notify, watch};
@@ -59,6 +60,9 @@ pub struct Duty {
     /// As `run` has read them. Its host file may be on no other machine.
     pub hosts: Vec<Host>,
     pub limits: Limits,
+    pub credentials: Delegated,
+    /// The `run` that creates the job for the first console.
+    pub sponsor: HostId,
     pub spool: OsString,
     /// The first console has none, and creates it.
     pub job: Option<JobId>,
@@ -178,6 +182,10 @@ impl Daemon {
     pub fn served(&self, find: impl FnOnce() -> anyhow::Result<Served>) -> anyhow::Result<Served> {
         let served = self.duty.served.clone().map_or_else(find, Ok)?;
         Ok(self.served.get_or_init(|| served).clone())
+    }
+
+    pub fn sponsor(&self) -> HostId {
+        self.duty.sponsor
     }
 
     /// A path to the spool that holds if a directory above it is renamed.
@@ -309,7 +317,7 @@ impl Daemon {
                 book.say(String::from_utf8_lossy(&line).trim_start_matches("causeway: ").into());
             }
         };
-        *self.scribe.lock().unwrap() = Some(std::thread::spawn(copy));
+        *self.scribe.lock().unwrap() = Some(causeway_process::thread::spawn(copy));
         Ok(())
     }
 

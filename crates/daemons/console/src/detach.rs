@@ -13,15 +13,16 @@ use anyhow::{Context, bail};
 use causeway_keeper::Limits;
 use causeway_membership::{Cause, Exit, Job};
 use causeway_membership_driver::Client;
+use causeway_mesh::Credentials;
 use causeway_wire::local::Question;
-use causeway_wire::{JobId, NodeId, Program, codec};
+use causeway_wire::{Delegation, JobId, NodeId, Program, Role, codec};
 use futures::future::join_all;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::time::{sleep, timeout};
 
 use super::daemon::{Duty, home_nodes};
 use super::hosts::Host;
-use super::{spool, tenure};
+use super::{sponsor, spool, tenure};
 
 /// If this many nodes do not see the job's directory, home has no shared storage for it.
 const NODES_TRIED_MAX: usize = 3;
@@ -47,6 +48,10 @@ pub async fn start(
     limits: Limits,
     json: bool,
 ) -> anyhow::Result<u8> {
+    let (cluster, delegation) =
+        (client.mesh().cluster(), Delegation(rand::random_range(0..Delegation::COUNT)));
+    let credentials =
+        Credentials::load(&cluster, cluster.home(), Role::Operator)?.delegate(delegation)?;
     let spool = Path::new(&program.directory).join(tenure::new_store_name());
     let made = DirBuilder::new().mode(0o700).create(&spool);
     made.with_context(|| format!("cannot make {}, for the job's output", spool.display()))?;
@@ -54,12 +59,18 @@ pub async fn start(
         arguments,
         hosts: hosts.into(),
         limits,
+        credentials,
+        sponsor: client.mesh().id(),
         spool: spool.clone().into(),
         job: None,
         node: None,
         served: None,
     };
-    let started = start_console(client, &duty, allocation).await;
+    let listener = client.mesh().listen(sponsor::SERVICE);
+    let started = tokio::select! {
+        started = start_console(client, &duty, allocation) => started,
+        never = sponsor::serve(client, listener, delegation) => match never {},
+    };
     let id = started.inspect_err(|_| drop(std::fs::remove_dir_all(&spool)))?;
 
     let mut versions = client.watch(client.job_by_id(id).await?);
@@ -111,7 +122,7 @@ async fn start_console(
     }
     bail!(
         "no node at home can be the job's console ({refusal}). With --detach, home's agents must run as you, \
-         and see the job's directory, the cluster file and its credentials"
+         and see the job's directory and the cluster file"
     )
 }
 

@@ -27,6 +27,7 @@ mod programs;
 mod protection;
 mod scope;
 mod scratch;
+mod sponsor;
 mod spool;
 mod start;
 mod supervise;

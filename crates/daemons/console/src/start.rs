@@ -10,7 +10,7 @@ use causeway_agent::console::Context;
 use causeway_files::{MountTable, Server, Trouble};
 use causeway_history::command::Run;
 use causeway_keeper::{Limits, Places, RANKS_SIGNALS};
-use causeway_membership::{ConsoleSite, Job, Life, name_taken};
+use causeway_membership::{Job, Life, name_taken};
 use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
 use causeway_wire::{DomainId, JobSpec, NodeId, Program, RankSettings, Seat, SendMode};
@@ -24,7 +24,7 @@ use crate::supervise::Signals;
 use crate::tenure::Tenure;
 use crate::transcript::Entry;
 use crate::waiting::Waiting;
-use crate::{advice, attendant, detach, hosts, programs, scratch, supervise};
+use crate::{advice, attendant, detach, hosts, programs, scratch, sponsor, supervise};
 
 /// A job that is ready to start, or a detached one whose console this process may become.
 pub struct Launch<'a> {
@@ -176,8 +176,8 @@ async fn run(
     let signals = tenure.daemon.is_none().then(|| Signals::catch(&RANKS_SIGNALS)).transpose()?;
     let job = match &tenure.inherited {
         None => {
-            let site = tenure.daemon.as_ref().map(|daemon| daemon.site());
-            create(client, spec, seats, site, options.name.is_none(), waiting).await?
+            create(client, spec, seats, tenure.daemon.as_deref(), options.name.is_none(), waiting)
+                .await?
         }
         Some(job) => job.clone(),
     };
@@ -249,14 +249,21 @@ async fn create(
     client: &Client,
     spec: JobSpec,
     seats: Vec<Seat>,
-    site: Option<ConsoleSite>,
+    daemon: Option<&Daemon>,
     may_rename: bool,
     waiting: &mut Waiting,
 ) -> anyhow::Result<Arc<Job>> {
     let mut name = spec.name.clone();
     let attempt = async || loop {
         let named = JobSpec { name: name.clone(), ..spec.clone() };
-        match client.create(named, seats.clone(), site.clone()).await {
+        let created = match daemon {
+            Some(daemon) => {
+                let creation = (named, seats.clone(), Some(daemon.site()));
+                sponsor::ask(client, daemon.sponsor(), creation).await
+            }
+            None => client.create(named, seats.clone(), None).await,
+        };
+        match created {
             Err(error) if may_rename && error.to_string() == name_taken(&name) => {
                 name = format!("{}-{:04x}", spec.name, rand::random::<u16>());
             }

@@ -9,10 +9,11 @@ use causeway_membership::messages::{FromAggregator, FromCommand};
 use causeway_membership_driver::{
     AGGREGATOR_SERVICE, COMMAND_SERVICE, Capacity, Client, Follower, run_aggregator,
 };
-use causeway_mesh::{Loopback, Mesh};
+use causeway_mesh::{Credentials, Loopback, Mesh};
 use causeway_registrar::{Config, Directory, Gauges, Registrar, Timeouts, serve};
 use causeway_wire::{
-    HostId, JobSpec, Lane, MemberId, Program, ProgramId, RankSettings, Role, Seat, WorldId, codec,
+    Delegation, HostId, JobSpec, Lane, MemberId, Program, ProgramId, RankSettings, Role, Seat,
+    WorldId, codec,
 };
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -172,6 +173,31 @@ async fn only_operators_command_and_only_relays_report() {
         stream.write_all(greeting).await.unwrap();
         assert_eq!(stream.read_u8().await.is_ok(), is_admitted, "{:?} on {service}", mesh.id());
     }
+}
+
+#[tokio::test]
+async fn a_detached_jobs_credentials_reach_that_job_alone() {
+    let site = Site::start().await;
+    let (operator, _follower) = site.job().await;
+    let other = patiently(|| operator.job("job")).await;
+    let cluster = &site.loopback.cluster;
+    let credentials = Credentials::load(cluster, cluster.home(), Role::Operator).unwrap();
+    let credentials = credentials.delegate(Delegation(5)).unwrap().into();
+    let console = Client::new(&patiently(|| Mesh::visitor(cluster, &credentials)).await);
+    let spec = JobSpec { name: "own".into(), console: console.mesh().id(), ..other.spec().clone() };
+    let seats = other.map().seats().to_vec();
+    let is_refused = |error: anyhow::Error| error.to_string().contains("for one job");
+    assert!(console.create(spec.clone(), seats.clone(), None).await.is_err_and(is_refused));
+
+    let own = operator.create(spec, seats, None).await.unwrap();
+    assert_eq!(console.job_by_id(own.id()).await.unwrap().spec().name, "own");
+    assert!(console.job_by_id(other.id()).await.is_err_and(is_refused));
+    assert!(console.job("job").await.is_err_and(is_refused));
+    assert!(console.overview().await.is_err_and(is_refused));
+    assert!(console.cancel(other.id()).await.is_err_and(is_refused));
+    assert!(console.watch(other.clone()).changed().await.is_err(), "it hears nothing of another");
+    assert!(!operator.job_by_id(other.id()).await.unwrap().is_doomed());
+    console.cancel(own.id()).await.unwrap();
 }
 
 /// The first of `registrars`, which compacts at nine entries.

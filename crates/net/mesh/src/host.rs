@@ -256,7 +256,7 @@ impl Host {
         let id = state.forwarder.open(to, relation, dialled, now);
         state.forwarder.set_starts_slowly(id, gauges.needs_stripes.load(Relaxed));
         let io = Arc::new(HopIo::new(id, to, relation, dialled, gauges));
-        peer.map(|peer| io.peer.set(peer));
+        peer.map(|peer| io.peer.set(peer).ok());
         state.ios.insert(id, io.clone());
         self.dispatch(state, now);
         io

@@ -25,7 +25,8 @@ mod stream;
 mod trespass;
 
 pub use causeway_cluster::{
-    CLUSTER_FILE, Cluster, Domain, DomainPlan, Registrar, Relay, add_domain, init, revoke,
+    CLUSTER_FILE, Cluster, Credentials, Delegated, Domain, DomainPlan, Registrar, Relay,
+    add_domain, init, revoke,
 };
 pub use causeway_forward::{DATAGRAM_BYTES_MAX, Full, Header, Kind, Payer, Policy, Reach};
 pub use loopback::Loopback;

@@ -23,7 +23,7 @@ use crate::stream::{Listener, Stream};
 use crate::{connect, dial, roster};
 use causeway_cluster::check_name;
 use causeway_cluster::{Cluster, Domain};
-use causeway_cluster::{Credentials, role_name};
+use causeway_cluster::{Credentials, Grant, role_name};
 use causeway_transport::handshake::{Greeting, Purpose, Tls};
 
 /// How long a command tries to reach a home relay, once each has failed it.
@@ -102,18 +102,18 @@ impl Mesh {
         domain: DomainId,
         name: &str,
     ) -> anyhow::Result<Mesh> {
-        Mesh::start(cluster, HostId::new(domain, role, name), name, Manner::Usual, Policy::NODE)
-            .await
+        let credentials = load(cluster, domain, role)?;
+        Mesh::start(cluster, &credentials, name, Manner::Usual, Policy::NODE).await
     }
 
     /// Joins as an agent, with the [`Mesh::address_book`] of its last life, or an empty one.
     pub async fn agent(
         cluster: &Cluster,
-        (domain, name): (DomainId, &str),
+        credentials: &Credentials,
+        name: &str,
         book: AddressBook,
     ) -> anyhow::Result<Mesh> {
-        let id = HostId::new(domain, Role::Agent, name);
-        Mesh::start(cluster, id, name, Manner::Returning(book), Policy::NODE).await
+        Mesh::start(cluster, credentials, name, Manner::Returning(book), Policy::NODE).await
     }
 
     /// Joins as a relay with a policy of its own. `tcp_only` leaves UDP unused, for a network that
@@ -125,21 +125,21 @@ impl Mesh {
         tcp_only: bool,
     ) -> anyhow::Result<Mesh> {
         let manner = if tcp_only { Manner::TcpOnly } else { Manner::Usual };
-        Mesh::start(cluster, HostId::new(domain, Role::Relay, name), name, manner, policy).await
+        Mesh::start(cluster, &load(cluster, domain, Role::Relay)?, name, manner, policy).await
     }
 
     async fn start(
         cluster: &Cluster,
-        id: HostId,
+        credentials: &Credentials,
         name: &str,
         manner: Manner,
         policy: Policy,
     ) -> anyhow::Result<Mesh> {
+        let id = Grant::of(&credentials.certificate)?.host(name);
         let (domain, tcp_only) = (id.domain(), manner == Manner::TcpOnly);
         check_name(name).map_err(anyhow::Error::msg)?;
-        let entry =
-            cluster.domain(domain).with_context(|| format!("there is no domain {domain}"))?;
-        let tls = Tls::new(Credentials::load(cluster, entry, id.role())?)?;
+        let entry = domain_entry(cluster, domain)?;
+        let tls = Tls::new(credentials)?;
         let listeners = match &manner {
             Manner::Visitor => Vec::new(),
             // Another process may have taken the port since.
@@ -191,20 +191,14 @@ impl Mesh {
     /// Joins as a command, under a fresh name, and waits for a home relay. The error says why
     /// each could not be reached.
     pub async fn operator(cluster: &Cluster) -> anyhow::Result<Mesh> {
-        Mesh::visitor(cluster, Role::Operator, cluster.home()).await
+        Mesh::visitor(cluster, &load(cluster, DomainId::HOME, Role::Operator)?).await
     }
 
-    /// As [`Mesh::operator`], or with an agent's credentials for a look at any domain.
-    pub async fn visitor(cluster: &Cluster, role: Role, domain: &Domain) -> anyhow::Result<Mesh> {
+    /// As [`Mesh::operator`], with a detached job's credentials, or with an agent's for a look at its domain.
+    pub async fn visitor(cluster: &Cluster, credentials: &Credentials) -> anyhow::Result<Mesh> {
         let name = format!("command-{:016x}", rand::random::<u64>());
-        let mesh = Mesh::start(
-            cluster,
-            HostId::new(domain.id, role, &name),
-            &name,
-            Manner::Visitor,
-            Policy::NODE,
-        )
-        .await?;
+        let mesh = Mesh::start(cluster, credentials, &name, Manner::Visitor, Policy::NODE).await?;
+        let domain = domain_entry(cluster, mesh.id().domain())?;
         let (mut reach, mut failures) = (mesh.reach(), mesh.host.failures.subscribe());
         let hopeless = async {
             let _ = failures.wait_for(|failures| failures.len() >= domain.relays.len()).await;
@@ -381,6 +375,14 @@ impl Mesh {
     pub async fn crash(&self) {
         self.host.close().await;
     }
+}
+
+fn domain_entry(cluster: &Cluster, domain: DomainId) -> anyhow::Result<&Domain> {
+    cluster.domain(domain).with_context(|| format!("there is no domain {domain}"))
+}
+
+fn load(cluster: &Cluster, domain: DomainId, role: Role) -> anyhow::Result<Credentials> {
+    Credentials::load(cluster, domain_entry(cluster, domain)?, role)
 }
 
 async fn listen(

@@ -31,7 +31,7 @@ async fn eventually(mut condition: impl FnMut() -> bool) {
 
 fn tls(cluster: &Cluster, domain: &str, role: Role) -> Tls {
     let domain = cluster.domain_named(domain).unwrap();
-    Tls::new(Credentials::load(cluster, domain, role).unwrap()).unwrap()
+    Tls::new(&Credentials::load(cluster, domain, role).unwrap()).unwrap()
 }
 
 fn greeting(name: &str) -> Greeting {

@@ -69,7 +69,7 @@ mod tests {
         let registrar = Registrar { name: "registrar".into(), address: "127.0.0.1:2".into() };
         let home = DomainPlan { name: "home".into(), relays: vec![relay] };
         let cluster = init(directory.path(), vec![home], vec![registrar]).unwrap();
-        let load = |role| Tls::new(Credentials::load(&cluster, cluster.home(), role).unwrap());
+        let load = |role| Tls::new(&Credentials::load(&cluster, cluster.home(), role).unwrap());
         let [client, server] = [Role::Agent, role].map(|role| load(role).unwrap());
         let agent = HostId::new(DomainId::HOME, Role::Agent, "node");
         let (near, far) = tokio::io::duplex(1 << 16);

@@ -61,9 +61,9 @@ pub struct Tls {
 }
 
 impl Tls {
-    pub fn new(credentials: Credentials) -> anyhow::Result<Tls> {
+    pub fn new(credentials: &Credentials) -> anyhow::Result<Tls> {
         let domain = Grant::of(&credentials.certificate)?.domain;
-        let (client, server) = credentials.into_tls()?;
+        let (client, server) = credentials.to_tls()?;
         Ok(Tls { client: Arc::new(client), server: Arc::new(server), domain })
     }
 
@@ -156,7 +156,7 @@ fn identify(
         );
     }
     check_name(&greeting.name).map_err(anyhow::Error::msg)?;
-    let id = HostId::new(grant.domain, grant.role, &greeting.name);
+    let id = grant.host(&greeting.name);
     let address = SocketAddr::new(address.ip().to_canonical(), address.port());
     Ok(Peer { id, grant, address, greeting })
 }

@@ -1,10 +1,12 @@
 //! The processes of a compute node: `agent`, and the two helpers that an agent starts.
 
+mod account;
+
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use causeway_files::MountPlan;
-use causeway_mesh::Cluster;
+use causeway_mesh::{Cluster, Credentials};
 
 use crate::Globals;
 use crate::site::MetricsOption;
@@ -39,6 +41,9 @@ pub struct Agent {
     /// The cores to offer [default: all that the agent may use]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     cores: Option<u32>,
+    /// As root, read the key and then become this user, so that ranks cannot read it
+    #[arg(long, value_name = "NAME")]
+    user: Option<String>,
     #[command(flatten)]
     metrics: MetricsOption,
 }
@@ -63,8 +68,11 @@ impl Agent {
         crate::raise_limit(rustix::process::Resource::Fsize)?;
         crate::heap::share_one_heap();
         let cluster = Cluster::load(globals.cluster_file()?)?;
+        let domain = cluster.domain_named(&self.domain)?;
+        let credentials = Credentials::load(&cluster, domain, causeway_wire::Role::Agent)?;
+        self.user.as_deref().map(account::become_user).transpose()?;
         let options = causeway_agent::Options {
-            domain: cluster.domain_named(&self.domain)?.id,
+            credentials,
             name: self.name.unwrap_or_else(|| {
                 rustix::system::uname().nodename().to_string_lossy().into_owned()
             }),

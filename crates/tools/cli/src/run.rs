@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use causeway_console::{Duty, Launch, Options, attach, read_host_file};
 use causeway_membership_driver::Client;
-use causeway_mesh::Cluster;
+use causeway_mesh::{Cluster, Delegated, Mesh};
 use clap::Parser;
 pub use hydra::as_mpiexec;
 
@@ -39,7 +39,7 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
         }
         Command::Attach { job, label } => {
             let cluster = Cluster::load(globals.cluster_file()?)?;
-            with_client(&cluster, async |client| attach(client, &job, label).await)
+            with_client(&cluster, None, async |client| attach(client, &job, label).await)
         }
         Command::Console => {
             rustix::process::setsid()?;
@@ -57,15 +57,18 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
 fn start(options: &Options, globals: &Globals, duty: Option<Duty>) -> anyhow::Result<ExitCode> {
     let parts = options.parts().unwrap_or_else(|error| error.exit());
     let cluster = Cluster::load(globals.cluster_file()?)?;
+    let delegated = duty.as_ref().map(|duty| duty.credentials.clone());
     let launch = Launch::prepare(options, parts, duty)?;
     let arguments = as_mpiexec(std::env::args_os().collect());
-    with_client(&cluster, async |client| {
+    with_client(&cluster, delegated, async |client| {
         launch.start(client, &cluster, arguments, globals.json).await
     })
 }
 
+/// Connects with the `delegated` credentials of a detached job, or else as the operator.
 fn with_client(
     cluster: &Cluster,
+    delegated: Option<Delegated>,
     work: impl AsyncFnOnce(&Client) -> anyhow::Result<u8>,
 ) -> anyhow::Result<ExitCode> {
     // Every file that a remote rank has open is open in the console.
@@ -73,7 +76,10 @@ fn with_client(
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
     let status = runtime.block_on(async {
-        let client = Client::connect(cluster).await?;
+        let client = match delegated {
+            Some(delegated) => Client::new(&Mesh::visitor(cluster, &delegated.into()).await?),
+            None => Client::connect(cluster).await?,
+        };
         let status = work(&client).await;
         client.mesh().close().await;
         status

@@ -16,6 +16,7 @@ mod nodes;
 pub(crate) mod pids;
 mod protecting;
 mod requests;
+mod rights;
 mod rollbacks;
 mod snapshots;
 mod spawn;
@@ -31,7 +32,7 @@ use causeway_wire::{DomainId, HostId, JobId, NodeId};
 use self::decide::Timers;
 use self::domains::Domains;
 use self::requests::Held;
-use crate::messages::{FromAggregator, FromCommand, Link, ToAggregator, ToCommand};
+use crate::messages::{FromAggregator, FromCommand, Link, Reply, ToAggregator, ToCommand};
 use crate::planted::{Bug, planted};
 use crate::timing::{CONSOLE_TIMEOUT, NODE_TIMEOUT, Vigil};
 use crate::{Event, Item, Job, Record, Redundancy, Registry, WallTime};
@@ -217,7 +218,9 @@ impl Coordinator {
                 return;
             }
         };
-        let Some(watched) = self.commands.get_mut(&command) else { return };
+        if !self.commands.contains_key(&command) {
+            return;
+        }
         match message {
             FromCommand::Beat => {
                 let own = self.registry.live().values().filter(|job| job.console() == command);
@@ -227,16 +230,24 @@ impl Coordinator {
                 self.switchers_heard.entry(command).and_modify(|heard| *heard = now);
                 self.orders.push(Order::ToCommand(command, ToCommand::Beat));
             }
+            FromCommand::Request { token, request, .. } if !self.permits(command, &request) => {
+                let reply =
+                    Reply::Error("these credentials are for one job, and do not allow that".into());
+                self.orders.push(Order::ToCommand(command, ToCommand::Reply(token, reply)));
+            }
+            FromCommand::Watch(id) if !self.may_see(command, id) => {
+                self.orders.push(Order::ToCommand(command, ToCommand::Watched(Item::Drop(id))));
+            }
             FromCommand::Request { token, repeated, request } => {
                 self.hold(Held { command, token, repeated, request, since: now });
             }
             FromCommand::Watch(id) => {
                 let job = self.registry.job(id).cloned();
-                watched.extend(job.is_some().then_some(id));
+                self.commands.entry(command).or_default().extend(job.is_some().then_some(id));
                 let item = job.map_or(Item::Drop(id), Item::Whole);
                 self.orders.push(Order::ToCommand(command, ToCommand::Watched(item)));
             }
-            FromCommand::Unwatch(id) => drop(watched.remove(&id)),
+            FromCommand::Unwatch(id) => drop(self.commands.entry(command).or_default().remove(&id)),
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::Context;
 use causeway_membership::Overview;
 use causeway_membership_driver::Client;
-use causeway_mesh::{Carrier, Cluster, Domain, Mesh, RelayReport};
+use causeway_mesh::{Carrier, Cluster, Credentials, Domain, Mesh, RelayReport};
 use causeway_mover::Cpu;
 use causeway_wire::{HostId, Role, codec};
 
@@ -31,7 +31,9 @@ pub async fn examine(file: &Path, domain: Option<&str>, findings: &mut Findings)
         Ok(found) => found,
         Err(error) => return findings.add(Verdict::Failed, "credentials", error),
     };
-    let mesh = match Mesh::visitor(&cluster, role, domain).await {
+    let visit =
+        async { Mesh::visitor(&cluster, &Credentials::load(&cluster, domain, role)?).await };
+    let mesh = match visit.await {
         Ok(mesh) => mesh,
         Err(error) => return findings.add(Verdict::Failed, "relays", error),
     };

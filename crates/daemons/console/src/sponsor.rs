@@ -1,0 +1,50 @@
+//! A detached job's consoles may act only for a job that exists. So `run --detach`, which has the operator's
+//! rights, creates it for the first of them.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use causeway_membership::{ConsoleSite, Job};
+use causeway_membership_driver::Client;
+use causeway_mesh::{Listener, Stream};
+use causeway_wire::{Delegation, HostId, JobSpec, Lane, Seat};
+use tokio::time::timeout;
+
+pub const SERVICE: &str = "create-job";
+
+/// The registrars answer far sooner, so `run` has gone.
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(120);
+
+type Creation = (JobSpec, Vec<Seat>, Option<ConsoleSite>);
+
+pub async fn ask(client: &Client, sponsor: HostId, creation: Creation) -> anyhow::Result<Arc<Job>> {
+    let (mut reader, mut writer) =
+        client.mesh().connect(sponsor, SERVICE, Lane::Control).messages();
+    let exchange = async {
+        writer.send(&creation).await?;
+        reader.expect().await
+    };
+    let answer: std::io::Result<Result<Arc<Job>, String>> =
+        timeout(ANSWER_TIME_MAX, exchange).await.map_err(Into::into).flatten();
+    answer.context("`run --detach` has gone")?.map_err(|cause| anyhow!(cause))
+}
+
+pub async fn serve(client: &Client, mut listener: Listener, delegation: Delegation) -> Infallible {
+    loop {
+        let stream = listener.accept().await;
+        if stream.peer().delegation() != Some(delegation) {
+            stream.abort();
+        } else {
+            // A console that hears nothing says so itself.
+            create(client, stream).await.ok();
+        }
+    }
+}
+
+async fn create(client: &Client, stream: Stream) -> std::io::Result<()> {
+    let (mut reader, mut writer) = stream.messages();
+    let (spec, seats, site): Creation = reader.expect().await?;
+    writer.send(&client.create(spec, seats, site).await.map_err(|error| format!("{error:#}"))).await
+}
