@@ -1,5 +1,6 @@
 //! The open file, and the errors of the system in MPI's terms.
 
+use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
@@ -68,7 +69,7 @@ impl Descriptor {
         // Until it next looks at the directory, an NFS client may take the name for a file that another
         // host has since replaced, or for none.
         let directory = Path::new(".").join(path).with_file_name(".");
-        if !is_served_device(device_of(CWD, &directory)) {
+        if !is_served(whereabouts(CWD, &directory)?) {
             rustix::fs::statx(CWD, directory, AtFlags::STATX_FORCE_SYNC, StatxFlags::CTIME).ok();
         }
         let file = OpenOptions::new()
@@ -141,8 +142,7 @@ impl Descriptor {
     }
 
     fn storage(&self) -> Result<Storage> {
-        let epoch = runtime::lock()?.endpoint().map().map(|map| map.epoch()).unwrap_or_default();
-        let place = (epoch, device_of(&self.file, "".as_ref()));
+        let place = whereabouts(&self.file, "".as_ref())?;
         let mut known = locked(&self.storage);
         known.take_if(|(then, _)| *then != place);
         let is_nfs = || {
@@ -150,7 +150,7 @@ impl Descriptor {
                 .is_ok_and(|system| system.f_type == rustix::fs::NFS_SUPER_MAGIC)
         };
         let ask = || match place {
-            (_, device) if is_served_device(device) => (place, Storage::Served),
+            _ if is_served(place) => (place, Storage::Served),
             _ if is_nfs() => (place, Storage::Nfs),
             _ => (place, Storage::Coherent),
         };
@@ -228,10 +228,19 @@ fn read_fully(file: &fs::File, offset: u64, into: &mut [u8]) -> io::Result<usize
 }
 
 /// Unlike `fstatfs`, this asks no server.
-fn device_of(directory: impl AsFd, path: &Path) -> [u32; 2] {
+fn whereabouts(directory: impl AsFd, path: &Path) -> Result<Whereabouts> {
+    let epoch = runtime::lock()?.endpoint().map().map(|map| map.epoch()).unwrap_or_default();
     let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
     let found = rustix::fs::statx(directory, path, flags, StatxFlags::empty());
-    found.map_or([0; 2], |found| [found.stx_dev_major, found.stx_dev_minor])
+    Ok((epoch, found.map_or([0; 2], |found| [found.stx_dev_major, found.stx_dev_minor])))
+}
+
+/// The answer is kept for the epoch, since a rank cannot be copied while it reads the table of mounts.
+fn is_served(place: Whereabouts) -> bool {
+    static KNOWN: Mutex<BTreeMap<Whereabouts, bool>> = Mutex::new(BTreeMap::new());
+    let mut known = locked(&KNOWN);
+    known.retain(|&(epoch, _), _| epoch == place.0);
+    *known.entry(place).or_insert_with(|| is_served_device(place.1))
 }
 
 fn is_served_device([major, minor]: [u32; 2]) -> bool {
