@@ -195,7 +195,8 @@ impl Writer {
         let is_out_of_reach = self.places.is_private(name)
             || !is_in_root
                 && beside.is_none()
-                && is_local(&directory.path)
+                && causeway_watch::Disk::of(&directory.path, directory.device())
+                    .is_ok_and(|disk| disk.is_some())
                 && !self.places.shares_consoles_kernel();
         let cause = match beside.or_else(|| with_store().next()) {
             Some(at) if !is_out_of_reach => return Ok(Some(at)),
