@@ -12,10 +12,7 @@ write_files:
   - path: /etc/causeway/credentials/east/agent.pem
     encoding: b64
     content: BASE64_OF_AGENT_PEM
-    owner: causeway
     permissions: "0600"
-    # The user does not exist yet when other files are written.
-    defer: true
   - path: /etc/causeway/agent.env
     content: DOMAIN=east
 runcmd:

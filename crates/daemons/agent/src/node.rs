@@ -37,6 +37,8 @@ pub struct Options {
     pub library_directory: PathBuf,
     /// The cores to offer, if not all that the agent may use.
     pub cores: Option<u32>,
+    /// Whether a rank here may trace its own threads.
+    pub allows_tracing: bool,
 }
 
 pub struct Node {
@@ -68,7 +70,8 @@ impl Node {
         recalled: Vec<Bookmark>,
     ) -> anyhow::Result<Self> {
         let library_directory = state::private_directory(&options.library_directory)?;
-        let mover = Mover::new(state.directory()).context("cannot install the restorer")?;
+        let mover = Mover::new(state.directory(), options.allows_tracing)
+            .context("cannot install the restorer")?;
         // A node that can run no rank must not be offered any.
         causeway_shared_memory::Hub::create().context("cannot make the node's shared memory")?;
         let machine = rustix::system::sysinfo();

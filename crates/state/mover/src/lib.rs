@@ -39,6 +39,7 @@ pub use arrivals::Arrivals;
 pub use baggage::Baggage;
 pub use capture::Buffer;
 use causeway_checkpoint::carrier;
+pub use causeway_checkpoint::carrier::allows_tracing;
 pub use causeway_checkpoint::carrier::{ABANDONED, ROLLBACK_VARIABLE, children, rollback_value};
 pub use causeway_checkpoint::{Cpu, DIRECTORIES_VARIABLE, Survey, Usage};
 use causeway_program_store::Store;
@@ -91,8 +92,8 @@ struct Shared {
 }
 
 impl Mover {
-    /// Installs the restorer under the agent's state directory.
-    pub fn new(state: &Path) -> io::Result<Self> {
+    /// Installs the restorer under the agent's state directory. Without [`allows_tracing`] it takes no rank.
+    pub fn new(state: &Path, allows_tracing: bool) -> io::Result<Self> {
         let state = std::path::absolute(state)?;
         let restorer = state.join("restorer");
         // Moved ranks may be running the old one, so it is replaced and not rewritten.
@@ -103,7 +104,7 @@ impl Mover {
 
         Ok(Self(Arc::new(Shared {
             platform: Platform::detect(&restorer)?,
-            allows_tracing: carrier::allows_tracing(),
+            allows_tracing,
             restorer,
             archive: archive::Archive::new(state.join("images")),
             store: Arc::new(Store::new(state.join(carrier::SHIPPED_DIRECTORY))),

@@ -22,6 +22,8 @@ pub enum Command {
     },
     #[command(hide = true)]
     Mount(MountPlan),
+    #[command(hide = true)]
+    ProbeTracing,
 }
 
 #[derive(clap::Args)]
@@ -52,6 +54,8 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
     match command {
         Command::Agent(agent) => agent.run(globals)?,
         Command::Keeper { pass_descriptor } => causeway_keeper::keep(pass_descriptor)?,
+        Command::ProbeTracing if causeway_mover::allows_tracing() => {}
+        Command::ProbeTracing => return Ok(ExitCode::FAILURE),
         Command::Mount(plan) => {
             // A rank that a batch system has told to stop still writes its checkpoint.
             causeway_keeper::block_ranks_signals();
@@ -71,7 +75,10 @@ impl Agent {
         let domain = cluster.domain_named(&self.domain)?;
         let credentials = Credentials::load(&cluster, domain, causeway_wire::Role::Agent)?;
         self.user.as_deref().map(account::become_user).transpose()?;
+        // An agent that has given root up cannot be traced, but its ranks can. So another process tries.
+        let probe = std::process::Command::new("/proc/self/exe").arg("probe-tracing").status()?;
         let options = causeway_agent::Options {
+            allows_tracing: probe.success(),
             credentials,
             name: self.name.unwrap_or_else(|| {
                 rustix::system::uname().nodename().to_string_lossy().into_owned()
