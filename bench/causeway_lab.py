@@ -21,6 +21,9 @@ CAUSEWAY = str(Path(os.environ.get("CAUSEWAY", ROOT / "target/release/causeway")
 REFERENCE_LINK = ["--rtt-ms", "60", "--loss-percent", "0.1"]
 PATIENCE_SECONDS = 600
 
+# Steps are timed as their lines come through a pipe.
+os.environ["CAUSEWAY_OUTPUT"] = "live"
+
 Word = str | int | float | Path
 Words = Sequence[Word]
 

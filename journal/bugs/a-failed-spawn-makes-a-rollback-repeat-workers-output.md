@@ -1,7 +1,7 @@
 # After a spawn that failed, a rollback gives the replayed workers other member numbers, and their output is repeated
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-failed-spawn-makes-a-rollback-repeat-workers-output`
+- Test: a row of `tests/bugs/rollback/pipes-lose-or-repeat-lines-after-a-rollback`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault
@@ -18,3 +18,7 @@
 - Fix: it skips a line only for an equal one, which another member may have printed. See [Matching replayed output](../matching-replayed-output.md). A spawned member's label is left out of the comparison.
 - Not taken: keeping the next member's number in the snapshot. That changes what a logged rollback does, so older logs would replay differently, and it fails when a spawn is refused only once.
 - Other tests: the unit tests of `run/output.rs`.
+
+## How it ended
+
+The code that matched lines by their words is gone. [A pipe now gets a line once a snapshot covers it](pipes-lose-or-repeat-lines-after-a-rollback.md).

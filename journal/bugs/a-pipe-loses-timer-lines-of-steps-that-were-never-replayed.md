@@ -1,7 +1,7 @@
 # A pipe loses timer lines of steps that were never replayed
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-pipe-loses-timer-lines-of-steps-that-were-never-replayed`
+- Test: a row of `tests/bugs/rollback/pipes-lose-or-repeat-lines-after-a-rollback`
 - Rank: 2 (model-labelled)
 - Kind: lost output
 - Takes: an ordinary fault, a pipe, and a coarse timer on a line of its own, as in `dynamics 11 ms`
@@ -23,3 +23,7 @@ Past the end of a member's old course, a timer's line is now printed if it may b
 - Cost: a result that only a duration names may come twice.
   `run` splits each line into words a few more times once a replay has differed.
 - Left: [what has the very bytes of a farm](timed-results-under-a-counter-are-missing-from-a-pipe.md#the-same-doubt-without-a-time).
+
+## How it ended
+
+The code that matched lines by their words is gone. [A pipe now gets a line once a snapshot covers it](pipes-lose-or-repeat-lines-after-a-rollback.md).

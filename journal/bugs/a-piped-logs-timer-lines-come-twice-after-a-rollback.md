@@ -1,7 +1,7 @@
 # A piped log's timer lines come twice after a rollback
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-piped-logs-timer-lines-come-twice-after-a-rollback`
+- Test: a row of `tests/bugs/rollback/pipes-lose-or-repeat-lines-after-a-rollback`
 - Rank: 2 (model-labelled)
 - Kind: broken promise (output is doubled, none is lost)
 - Takes: `run ... | tee`, a lost node, and a log line with a whole-number measurement that no unit follows, such as `time per step (us): 10123`
@@ -22,3 +22,7 @@ The tester's first idea would lose results. `step 11`, `iterations 31`, `step 12
 still gives both versions, which loses nothing.
 
 Cost: a result that only such a number names (`size (kB): 64`) could be lost, which [was mended later](a-result-that-a-size-names-is-missing-from-a-pipe-again.md).
+
+## How it ended
+
+The code that matched lines by their words is gone. [A pipe now gets a line once a snapshot covers it](pipes-lose-or-repeat-lines-after-a-rollback.md).

@@ -1,7 +1,7 @@
 # A result that a size names is missing from a pipe again
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-result-that-a-size-names-is-missing-from-a-pipe-again`
+- Test: a row of `tests/bugs/rollback/pipes-lose-or-repeat-lines-after-a-rollback`
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault, a pipe, and results that change places and end with a unit and a number, as in `block size (kB): 128`
@@ -20,3 +20,7 @@ shows again that its rank is out of step. `results_that_a_quantity_names_all_com
 
 - Undoing the rule for timers would not have sufficed: `size 128 kB` was lost in the same way.
 - Cost: a ticket in a table for each withheld line.
+
+## How it ended
+
+The code that matched lines by their words is gone. [A pipe now gets a line once a snapshot covers it](pipes-lose-or-repeat-lines-after-a-rollback.md).

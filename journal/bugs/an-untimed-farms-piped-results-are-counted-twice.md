@@ -1,7 +1,7 @@
 # An untimed farm's piped results are counted twice
 
 - Status: fixed
-- Test: `tests/bugs/rollback/an-untimed-farms-piped-results-are-counted-twice`
+- Test: a row of `tests/bugs/rollback/pipes-lose-or-repeat-lines-after-a-rollback`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer, with status 0 and no note
 - Takes: a lost node, output in a pipe, and a farm whose workers print results with recurring values (`hits 785`). No line has a time. One worker takes more tasks in the replay, as when another's node is crowded
@@ -26,3 +26,7 @@ The tester's cause was right. The rule now holds only for a timer's line, whose 
 - Left: 30 of the seeded farms have one or two results twice. The same 30 are wrong on e5adb7ec, and 570 were before this fix. A line that another member is still expected to repeat is printed
   once a new line follows it, since no new line waits, or when a second rollback comes. The test demands of those seeds only that every value comes.
 - The tester's script could meet that case if a worker stalled. It now deals the tasks out by number, and gives out new ones only after both workers have replayed theirs.
+
+## How it ended
+
+The code that matched lines by their words is gone. [A pipe now gets a line once a snapshot covers it](pipes-lose-or-repeat-lines-after-a-rollback.md).

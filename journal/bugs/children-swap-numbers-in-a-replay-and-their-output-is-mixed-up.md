@@ -1,7 +1,7 @@
 # Children that are spawned in another order in a replay swap numbers, so one's output is doubled and the other's is missing
 
 - Status: fixed
-- Test: `tests/bugs/rollback/children-swap-numbers-in-a-replay-and-their-output-is-mixed-up`
+- Test: a row of `tests/bugs/rollback/pipes-lose-or-repeat-lines-after-a-rollback`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault (two ranks that each spawn)
@@ -16,3 +16,7 @@
 
 - Cause: lines were skipped by member number and count.
 - Fix: they are matched by their text, across members. See [Matching replayed output](../matching-replayed-output.md). Children may still swap numbers, which shows only in `--label`.
+
+## How it ended
+
+The code that matched lines by their words is gone. [A pipe now gets a line once a snapshot covers it](pipes-lose-or-repeat-lines-after-a-rollback.md).

@@ -1,7 +1,7 @@
 # Piped logs that name their steps come twice after a rollback
 
-- Status: open
-- Test: `tests/bugs/rollback/piped-logs-that-name-their-steps-come-twice-after-a-rollback`
+- Status: fixed
+- Test: a row of `tests/bugs/rollback/pipes-lose-or-repeat-lines-after-a-rollback`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
 - Takes: an ordinary fault, and a timed log in a pipe or a shared file
@@ -30,3 +30,7 @@ The tester's causes were right. `a_timed_log_has_each_step_once_and_in_order` no
 
 Naming a line by any measurement that both versions share was rejected for that reason too: in `alpha 0.25 took 1.3 s` the shared one may be the time. So a log also comes twice if a duration precedes
 its model time, or if it has nothing but times. `comparison.rs` demands only that `WHOLE INFO step ID` and the log of times lose nothing. They have 4,550 and 4,599 of 4,599 replayed lines twice.
+
+## How it ended
+
+The code that matched lines by their words is gone. [A pipe now gets a line once a snapshot covers it](pipes-lose-or-repeat-lines-after-a-rollback.md).

@@ -1,7 +1,7 @@
 # After a rollback, standard output has one result twice and lacks another
 
 - Status: fixed
-- Test: `tests/bugs/rollback/rollback-prints-one-result-twice-and-another-never`
+- Test: a row of `tests/bugs/rollback/pipes-lose-or-repeat-lines-after-a-rollback`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault (a manager that prints results as they arrive)
@@ -17,3 +17,7 @@
 - Cause: lines were skipped by count, whatever their text.
 - Fix: only a line that has been printed is skipped. See [Matching replayed output](../matching-replayed-output.md).
 - Cost: a result that comes in the place of another is printed late, once that other has come again.
+
+## How it ended
+
+The code that matched lines by their words is gone. [A pipe now gets a line once a snapshot covers it](pipes-lose-or-repeat-lines-after-a-rollback.md).

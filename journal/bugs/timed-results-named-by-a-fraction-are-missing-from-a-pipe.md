@@ -1,7 +1,7 @@
 # Timed results that only a fraction names are missing from a pipe after a replay
 
 - Status: fixed
-- Test: `tests/bugs/rollback/timed-results-named-by-a-fraction-are-missing-from-a-pipe`
+- Test: a row of `tests/bugs/rollback/pipes-lose-or-repeat-lines-after-a-rollback`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault, standard output that is a pipe or a shared file and is not standard error too, and results that change places in the replay. They are named only by what looks like a measurement
@@ -20,3 +20,7 @@ Lines that part at their first word were never refuted by what follows, and now 
 - Tests changed: four in `run/output/tests.rs` had lines with no word in common stand for two versions, as `t1` and `u1`. One of them now expects those lines printed, and the others have lines that are alike.
   The log with no step number in `comparison.rs` must now only lose nothing.
 - Left: [results under a counter, and a worker's only result](timed-results-under-a-counter-are-missing-from-a-pipe.md).
+
+## How it ended
+
+The code that matched lines by their words is gone. [A pipe now gets a line once a snapshot covers it](pipes-lose-or-repeat-lines-after-a-rollback.md).

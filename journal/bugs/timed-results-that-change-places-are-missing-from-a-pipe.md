@@ -1,7 +1,7 @@
 # Timed results that change places in a replay are missing from a pipe
 
 - Status: fixed
-- Test: `tests/bugs/rollback/timed-results-that-change-places-are-missing-from-a-pipe`
+- Test: a row of `tests/bugs/rollback/pipes-lose-or-repeat-lines-after-a-rollback`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault
@@ -14,3 +14,7 @@
 - Cost: a result that names its worker is there twice if another worker redoes it. So is a log's line with no step number, if a whole number with no unit differs in the replay, and one such line may come late.
   `run` keeps 24 bytes for each line since the snapshot, and kept 8.
 - Found by: a fixer (a model), as a sibling
+
+## How it ended
+
+The code that matched lines by their words is gone. [A pipe now gets a line once a snapshot covers it](pipes-lose-or-repeat-lines-after-a-rollback.md).

@@ -1,7 +1,7 @@
 # Timed results that come under a counter are missing from a pipe after a replay
 
-- Status: open
-- Test: `tests/bugs/rollback/timed-results-under-a-counter-are-missing-from-a-pipe`
+- Status: fixed
+- Test: a row of `tests/bugs/rollback/pipes-lose-or-repeat-lines-after-a-rollback`
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: an ordinary fault, standard output that is a pipe or a shared file and is not standard error too, and timed results that change places in the replay. Either each follows a counter and only a fraction
@@ -27,3 +27,7 @@ If they are a step and two timers, it must not. The bytes are the same.
 - A reading with no unit of time (`iterations 31`), or one of several in a line, is taken for a result. A new step's line is skipped for an equal old one that the replay has not written. Printing it [doubled a farm's results](an-untimed-farms-piped-results-are-counted-twice.md).
   `the_steps_after_a_replay_keep_their_readings_that_have_no_unit` shows it, and is expected to fail.
 - So is `so_has_one_in_which_a_worker_overtakes_another`: in 6 of 200 seeds a farm's result comes twice, since it must be judged while its first writer is still on its old course.
+
+## How it ended
+
+The code that matched lines by their words is gone. [A pipe now gets a line once a snapshot covers it](pipes-lose-or-repeat-lines-after-a-rollback.md).

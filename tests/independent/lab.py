@@ -40,7 +40,8 @@ class Lab:
         self.nodes_each = nodes_each
         self.has_private_files = "--private-files" in options
         self.work.mkdir()
-        self.environment = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin"}
+        # Scenes follow a job by its lines, so those must not be held.
+        self.environment = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin", "CAUSEWAY_OUTPUT": "live"}
         domains = [word for domain in DOMAINS for word in ("--domain", f"{domain}:{nodes_each}")]
         self.nodes = [f"{domain}-{number}" for domain in DOMAINS for number in range(nodes_each)]
         # `--causeway` may name a release from before snapshots.

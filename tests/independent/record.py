@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -14,6 +15,17 @@ from typing import Any, NamedTuple
 SEND_TIMEOUT_SECONDS = 0.7
 # For so long after a lethal fault, no client that ends on its node counts as intact.
 AFTERMATH_SECONDS = 5
+
+
+def standing_lines(output: str) -> list[str]:
+    """The labelled lines that no marker after a rollback withdraws, each rank's in their order."""
+    lines: dict[str, list[str]] = defaultdict(list)
+    for line in output.splitlines():
+        if marker := re.fullmatch(r"causeway: rank (\d+) differs .* its last (\d+) lines of standard output .*", line):
+            del lines[f"[{marker[1]}]"][-int(marker[2]) :]
+        else:
+            lines[line.partition(" ")[0]].append(line)
+    return [line for own in lines.values() for line in own]
 
 
 @cache
@@ -69,7 +81,7 @@ class Record:
             account=json.loads(text(folder / "account.json")),
             entries=[entry for path in (folder / "logs").glob("*.log") for entry in entries(path)],
             stdin=text(folder / "stdin"),
-            stdout=text(folder / "stdout").splitlines(),
+            stdout=standing_lines(text(folder / "stdout")),
             stderr=text(folder / "stderr").splitlines(),
             files={path.name: text(path) for path in files},
             abandoned=[

@@ -13,6 +13,7 @@ use causeway_membership::Job;
 use causeway_membership_driver::{Client, JOB_FORGOTTEN, NoLeader};
 use tokio::task::spawn_blocking;
 
+use super::output::OutputMode;
 use super::supervise::Signals;
 use super::transcript::{Entry, Transcript};
 use super::{spool, supervise, tenure};
@@ -23,13 +24,18 @@ const POLL_PERIOD: Duration = Duration::from_millis(50);
 /// By then a standby has finished the transcript of a closed job, if there is one left.
 const FINISH_TIME_MAX: Duration = Duration::from_secs(15);
 
-pub async fn attach(client: &Client, name: &str, label: bool) -> anyhow::Result<u8> {
+pub async fn attach(
+    client: &Client,
+    name: &str,
+    label: bool,
+    mode: Option<OutputMode>,
+) -> anyhow::Result<u8> {
     let mut versions = match client.job(name).await {
         Ok(job) => client.watch(job),
         // The registrars forget old jobs, whose output stays.
         Err(error) => {
             let spool = spool::find(name).filter(|_| !error.is::<NoLeader>()).ok_or(error)?;
-            let status = spawn_blocking(move || print(&spool, label, || true)).await??;
+            let status = spawn_blocking(move || print(&spool, label, mode, || true)).await??;
             return status.context("the job's output is cut short, and its status is not known");
         }
     };
@@ -47,7 +53,7 @@ pub async fn attach(client: &Client, name: &str, label: bool) -> anyhow::Result<
                     && closed_since.get_or_insert_with(Instant::now).elapsed() > FINISH_TIME_MAX
             };
             if let Some(status) =
-                spawn_blocking(move || print(&read, label, is_abandoned)).await??
+                spawn_blocking(move || print(&read, label, mode, is_abandoned)).await??
             {
                 return Ok(status);
             }
@@ -93,10 +99,14 @@ fn undone_entries(spool: &Path) -> io::Result<Vec<Range<u64>>> {
 fn print(
     spool: &Path,
     label: bool,
+    mode: Option<OutputMode>,
     mut is_abandoned: impl FnMut() -> bool,
 ) -> anyhow::Result<Option<u8>> {
     let (mut transcript, mut reader) =
         (tenure::printing_transcript(label)?, spool::Reader::new(spool));
+    if mode == Some(OutputMode::Live) {
+        transcript.printer.go_live()?;
+    }
     let unreadable = || format!("cannot read the job's output in {}", spool.display());
     let (undone, mut numbers) = (undone_entries(spool).with_context(unreadable)?, 0..);
     let mut apply = |transcript: &mut Transcript, mut entry| {
@@ -105,6 +115,7 @@ fn print(
             Entry::Output(_, chunk) if is_undone && chunk.channel == Channel::Output => {
                 chunk.bytes = Default::default()
             }
+            Entry::Live if mode.is_some() => return Ok(()),
             // The spool keeps what is cut.
             Entry::RollBack(_, snapshot) => {
                 transcript.printer.cut_back(*snapshot, |_, _| Ok(()))?
@@ -129,7 +140,10 @@ fn print(
         std::thread::sleep(POLL_PERIOD);
     };
     match printed {
-        Ok(()) => Ok(transcript.exit_status),
+        Ok(()) => {
+            let is_spoilt = transcript.printer.is_spoilt();
+            Ok(transcript.exit_status.map(|status| status.max(is_spoilt.into())))
+        }
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(Some(supervise::BROKEN_PIPE)),
         Err(error) => Err(error)
             .context(format!("cannot write the job's output, which stays in {}", spool.display())),

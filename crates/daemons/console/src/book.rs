@@ -16,6 +16,7 @@ use super::transcript::{Entry, Transcript};
 
 /// How long a failed file call is held up for the log, which may have no leader.
 const LOGGING_TIME_MAX: Duration = Duration::from_secs(20);
+const LAST_PRINT_TIME_MAX: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Most of its methods block for as long as nobody reads the job's output.
@@ -78,6 +79,18 @@ impl Book {
 
     pub fn say(&self, text: String) {
         self.enter(Entry::Notice(text));
+    }
+
+    /// For a console that leaves before its job has ended. It does not wait long for a reader.
+    pub async fn print_held_output(self: &Arc<Self>) {
+        let book = self.clone();
+        let printed = tokio::task::spawn_blocking(move || book.let_output_go());
+        let _ = tokio::time::timeout(LAST_PRINT_TIME_MAX, printed).await;
+    }
+
+    pub fn let_output_go(&self) {
+        let printed = self.open().printer.let_go();
+        printed.unwrap_or_else(|error| self.fail(error));
     }
 
     /// Returns the number of the copy's next chunk.

@@ -1,6 +1,6 @@
 //! Standard input for rank 0, read only as it is asked for, and kept until no move or rollback can ask for it again.
 
-mod backlog;
+pub mod backlog;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -84,6 +84,12 @@ impl Feeder {
         let kept = kept.wait_for(|kept| offset < kept.backlog.end() || kept.finished).await.ok()?;
         let bytes = tokio::task::block_in_place(|| kept.backlog.read(offset, PIECE_BYTES_MAX));
         Some(Input { offset, bytes: bytes.ok()? })
+    }
+
+    /// Whether the input has come this far and no further, and has not ended.
+    pub fn lacks(&self, offset: u64) -> bool {
+        let kept = self.kept.borrow();
+        self.stored.is_none() && !kept.finished && offset == kept.backlog.end()
     }
 
     /// From now on, input that is too much for memory goes to `directory`.

@@ -39,4 +39,5 @@ pub use attach::attach;
 pub use daemon::Duty;
 pub use hosts::read as read_host_file;
 pub use options::{Options, Sends, snapshot_policy};
+pub use output::OutputMode;
 pub use start::Launch;

@@ -13,6 +13,7 @@ use clap::Parser;
 use clap::builder::{OsStringValueParser, TypedValueParser};
 
 use super::hosts::Host;
+use super::output::OutputMode;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -67,6 +68,9 @@ pub struct Options {
     /// When to copy the job, so that it outlives its nodes: from its first rank outside home, never, or at this period
     #[arg(long, value_name = "auto|off|SECONDS", default_value = "auto", value_parser = snapshot_policy)]
     pub snapshots: SnapshotPolicy,
+    /// When standard output gets its lines, if it is a pipe that standard error does not share
+    #[arg(long, env = "CAUSEWAY_OUTPUT", value_enum, default_value_t = OutputMode::Safe)]
+    pub output: OutputMode,
     /// Print the job's name and exit once it runs; `attach` shows its output
     #[arg(long)]
     pub detach: bool,

@@ -1,67 +1,101 @@
 //! Printing the ranks' output: each chunk once, in whole lines, and in each rank's order.
+//!
+//! A rollback takes lines back, and no rule here reads their words. A file that only this process writes is cut
+//! back. A pipe of its own gets a line only once a safe snapshot covers it. Lines that cannot be taken back stay,
+//! and their replay is skipped until it differs. See `journal/holding-output.md`.
 
-#[cfg(test)]
-mod comparison;
+pub mod delays;
 mod file;
-mod lists;
-mod readings;
-mod replay;
-mod sink;
+mod hold;
+mod lines;
+mod outlet;
+#[cfg(test)]
+mod property;
 #[cfg(test)]
 mod tests;
-mod versions;
-mod words;
 
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, Write};
-use std::mem::take;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
+use std::path::Path;
 
 use causeway_keeper::{Channel, Chunk};
 use causeway_membership::CopyId;
-use causeway_wire::{MemberId, SnapshotId};
-use rustix::fs::{FileType, fstat};
+use causeway_wire::SnapshotId;
+use rustix::fs::fstat;
 
-use self::file::OutputFile;
-use self::sink::Sink;
+use self::lines::Source;
+use self::outlet::{Destination, Outlet};
 
-const DIFFERING_NOTE: &str = "note: ranks wrote some lines differently after the rollback; \
-    the first versions stand, and the new ones follow here, on standard error:";
+const SPOILT_NOTE: &str = "a rollback went back past lines that standard output had given, and their replay \
+    differs. The job's files are right, and a marker there says which lines no longer count. \
+    Send it to a file of its own, or accept such markers with `--output live`";
+
+/// When standard output gets its lines, if it is a pipe of its own.
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum OutputMode {
+    /// Once a snapshot covers them, so that no rollback takes them back
+    Safe,
+    /// At once. After a rollback, a rank's lines come again from the first that differs
+    Live,
+}
 
 pub struct Printer<W> {
-    sinks: [Sink<W>; 2],
+    /// Standard output's, and then standard error's unless both lead to one place.
+    outlets: Vec<Outlet<W>>,
     /// The next chunk of each copy.
     next: HashMap<CopyId, u64>,
-    /// Whether [`DIFFERING_NOTE`] has been said since the last rollback.
-    has_noted: bool,
+    /// The offset in standard input at which the rank that reads it waits.
+    awaited_input: Option<u64>,
+    is_finished: bool,
 }
 
 impl<W: Write> Printer<W> {
+    /// For writers that can take nothing back, and are given each line at once.
     pub fn new(output: W, error: W, label: bool) -> Self {
-        let mut sinks = [output, error].map(|to| Sink::new(to, label));
-        sinks[1].replay.shares_standard_error = true;
-        Self { sinks, next: HashMap::new(), has_noted: false }
+        let mut this =
+            Self::of([output, error].map(|to| Outlet::new(to, Destination::Other)).into());
+        label.then(|| this.label());
+        this
     }
 
-    /// Learns where the two writers lead.
-    pub fn examine(&mut self, output: BorrowedFd, error: BorrowedFd) -> io::Result<()> {
-        let (sink, first, second) = (&mut self.sinks[0], fstat(output)?, fstat(error)?);
-        if (first.st_dev, first.st_ino) == (second.st_dev, second.st_ino) {
-            sink.replay.shares_standard_error = true;
-        } else if FileType::from_raw_mode(first.st_mode) == FileType::RegularFile {
-            sink.file = Some(OutputFile::new(output.try_clone_to_owned()?.into()));
-        }
-        Ok(())
+    fn of(outlets: Vec<Outlet<W>>) -> Self {
+        Self { outlets, next: HashMap::new(), awaited_input: None, is_finished: false }
+    }
+
+    /// For the writers of these descriptors.
+    pub fn on(output: (W, BorrowedFd), error: (W, BorrowedFd)) -> io::Result<Self> {
+        let (first, second) = (fstat(output.1)?, fstat(error.1)?);
+        let outlet = Outlet::new(output.0, Destination::of(output.1)?);
+        Ok(Self::of(match (first.st_dev, first.st_ino) == (second.st_dev, second.st_ino) {
+            true => vec![outlet],
+            false => vec![outlet.exact(), Outlet::new(error.0, Destination::of(error.1)?)],
+        }))
+    }
+
+    fn errors(&mut self) -> &mut Outlet<W> {
+        self.outlets.last_mut().expect("there is an outlet")
+    }
+
+    /// One stream's failure must not leave the other behind.
+    fn each(&mut self, step: impl FnMut(&mut Outlet<W>) -> io::Result<()>) -> io::Result<()> {
+        Vec::from_iter(self.outlets.iter_mut().map(step)).into_iter().collect()
     }
 
     pub fn label(&mut self) {
-        self.sinks.iter_mut().for_each(|sink| sink.label = true);
+        self.outlets.iter_mut().for_each(Outlet::label);
     }
 
-    pub fn set_first_spawned(&mut self, member: MemberId) {
-        self.sinks.iter_mut().for_each(|sink| sink.first_spawned = member);
+    /// For [`OutputMode::Live`].
+    pub fn go_live(&mut self) -> io::Result<()> {
+        self.each(Outlet::go_live)
+    }
+
+    /// From now on, held output that is too much for memory goes there.
+    pub fn spill_to(&mut self, directory: &Path) {
+        self.outlets[0].spill_to(directory);
     }
 
     /// The number of the chunk that a copy is to send next.
@@ -69,83 +103,89 @@ impl<W: Write> Printer<W> {
         self.next.get(&copy).copied().unwrap_or(0)
     }
 
-    /// Prints a chunk, unless it is a repeat.
+    /// Prints or holds a chunk, unless it is a repeat.
     pub fn print(&mut self, copy: CopyId, chunk: &Chunk) -> io::Result<()> {
         if chunk.number != self.next(copy) {
             return Ok(());
         }
         self.next.insert(copy, chunk.number + 1);
+        let source = Source { member: copy.member, channel: chunk.channel };
         match chunk.channel {
-            Channel::Output => self.sinks[0].add(copy.member, &chunk.bytes),
-            Channel::Error => self.sinks[1].add(copy.member, &chunk.bytes),
-            Channel::Command | Channel::Irreversible | Channel::InputAwaited => Ok(()),
+            Channel::Output => self.outlets[0].add(source, &chunk.bytes),
+            Channel::Error => self.errors().add(source, &chunk.bytes),
+            Channel::InputAwaited => {
+                self.awaited_input = chunk.bytes[..].try_into().ok().map(u64::from_le_bytes);
+                Ok(())
+            }
+            Channel::Command | Channel::Irreversible => Ok(()),
         }
-        .and(self.show_differing())
-    }
-
-    fn show_differing(&mut self) -> io::Result<()> {
-        let lines = self.sinks.each_mut().map(|sink| take(&mut sink.replay.differing)).concat();
-        if !lines.is_empty() && !std::mem::replace(&mut self.has_noted, true) {
-            self.say(DIFFERING_NOTE)?;
-        }
-        self.sinks[1].print(lines)
     }
 
     /// Prints a line of Causeway's own.
     pub fn say(&mut self, text: &str) -> io::Result<()> {
-        self.sinks[1].say(text)
+        self.errors().say(text)
     }
 
-    /// Prints unfinished lines, such as a prompt for a person to see.
-    pub fn release(&mut self) -> io::Result<()> {
-        self.sinks.iter_mut().try_for_each(Sink::release)
+    /// Prints unfinished lines on a terminal, such as a prompt for a person to see.
+    pub fn show_prompts(&mut self) -> io::Result<()> {
+        self.each(Outlet::show_prompts)
     }
 
-    /// For the job's end. It prints all that is left, and says where a stream is not that of one run.
+    pub fn is_holding(&self) -> bool {
+        self.outlets[0].is_holding()
+    }
+
+    pub fn awaited_input(&self) -> Option<u64> {
+        self.awaited_input
+    }
+
+    /// Prints all that is held, and holds nothing more until the next mark.
+    pub fn let_go(&mut self) -> io::Result<()> {
+        self.each(Outlet::let_go)
+    }
+
+    /// For the job's end. It prints all that is left.
     pub fn finish(&mut self) -> io::Result<()> {
-        let abandoned = [self.sinks[0].finish()?, self.sinks[1].finish()?];
-        self.show_differing()?;
-        for (at, stream) in ["output", "error"].into_iter().enumerate() {
-            if let count @ 1.. = abandoned[at] {
-                self.say(&format!(
-                    "note: standard {stream} also has lines from before a rollback ({count} in all), \
-                     which ranks ended before they had caught up with"
-                ))?;
-            }
-            if let count @ 1.. = take(&mut self.sinks[at].replay.uncompared) {
-                self.say(&format!(
-                    "note: {count} replayed lines of standard {stream} were skipped unseen, since \
-                     their first versions were too old to compare"
-                ))?;
-            }
-        }
-        Ok(())
+        let is_first = !std::mem::replace(&mut self.is_finished, true);
+        self.each(Outlet::finish)?;
+        if is_first && self.is_spoilt() { self.say(SPOILT_NOTE) } else { Ok(()) }
     }
 
-    pub fn mark(&mut self, snapshot: SnapshotId) {
-        self.sinks.iter_mut().for_each(|sink| sink.mark(snapshot));
+    /// Whether standard output has lines that no longer count, where its reader may rely on having none.
+    /// The command must then not exit with 0.
+    pub fn is_spoilt(&self) -> bool {
+        self.outlets[0].is_spoilt()
     }
 
-    pub fn retain_marks(&mut self, needed: &[SnapshotId]) {
-        self.sinks.iter_mut().for_each(|sink| sink.retain_marks(needed));
+    pub fn mark(&mut self, snapshot: SnapshotId) -> io::Result<()> {
+        self.each(|outlet| outlet.mark(snapshot))
+    }
+
+    /// A rollback would now go to this snapshot.
+    pub fn cover(&mut self, snapshot: SnapshotId) -> io::Result<()> {
+        self.each(|outlet| outlet.cover(snapshot))
+    }
+
+    pub fn retain_marks(&mut self, needed: &[SnapshotId]) -> io::Result<()> {
+        self.each(|outlet| outlet.retain_marks(needed))
     }
 
     pub fn has_mark(&self, snapshot: SnapshotId) -> bool {
-        self.sinks[0].has_mark(snapshot)
+        // Standard error is never held, so its marks are up to date.
+        self.outlets.last().is_some_and(|outlet| outlet.has_mark(snapshot))
     }
 
-    /// Comes just before [`Self::roll_back`], and cuts standard output back if that is a file of its own.
+    /// Comes just before [`Self::roll_back`], and cuts back each stream that is a file with no other writer.
     pub fn cut_back(
         &mut self,
         snapshot: SnapshotId,
-        set_aside: impl FnOnce(&File, Range<u64>) -> io::Result<()>,
+        mut set_aside: impl FnMut(&File, Range<u64>) -> io::Result<()>,
     ) -> io::Result<()> {
-        self.sinks[0].cut_back(snapshot, set_aside)
+        self.each(|outlet| outlet.cut_back(snapshot, &mut set_aside))
     }
 
     pub fn roll_back(&mut self, snapshot: SnapshotId) -> io::Result<()> {
-        self.has_noted = false;
-        let [output, error] = &mut self.sinks;
-        output.roll_back(snapshot).and(error.roll_back(snapshot))
+        self.awaited_input = None;
+        self.each(|outlet| outlet.roll_back(snapshot))
     }
 }

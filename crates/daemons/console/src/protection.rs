@@ -21,6 +21,7 @@ use tokio::time::sleep;
 
 use super::book::Book;
 use super::input::Feeder;
+use super::output::delays;
 use super::tenure::Tenure;
 use super::transcript::Entry;
 
@@ -55,6 +56,7 @@ pub struct Protector {
 #[derive(Default)]
 struct Progress {
     marked: Option<SnapshotId>,
+    covered: Option<SnapshotId>,
     undone: Timeline,
     kept: Vec<SnapshotId>,
     announced: Timeline,
@@ -113,6 +115,9 @@ impl Protector {
         tokio::spawn(self.clone().audit_safe_snapshot(versions.clone()));
         tokio::spawn(self.clone().audit_home_copy(client.clone(), versions.clone()));
         tokio::spawn(self.clone().renew_snapshot(client.clone(), versions.clone()));
+        let (book, feeder) = (self.book.clone(), self.feeder.clone());
+        tokio::spawn(delays::explain(book.clone(), versions.clone()));
+        tokio::spawn(delays::answer_waiting_rank(book, feeder, client.clone(), versions.clone()));
         let mut progress = Progress { announced: self.first_timeline, ..Progress::default() };
         loop {
             let (this, job) = (self.clone(), versions.borrow_and_update().clone());
@@ -140,6 +145,11 @@ impl Protector {
             self.files.fail_other_timelines();
         }
         self.announce(job, progress);
+        if let Some(safe) = job.safe_snapshot().map(|snapshot| snapshot.id)
+            && progress.covered.replace(safe) != Some(safe)
+        {
+            self.book.enter(Entry::Safe(safe));
+        }
         let needed: Vec<_> = job.snapshots().iter().map(|snapshot| snapshot.id).collect();
         if progress.kept != needed {
             self.feeder.retain_marks(&needed);
@@ -361,7 +371,9 @@ impl Protector {
         self.journal.mark(timeline, snapshot).map_err(|error| error.to_string())?;
         self.files.pause_recording();
         let store = self.journal.directories().next();
-        self.feeder.mark(snapshot, store.map_or_else(std::env::temp_dir, Into::into));
+        let spare = store.map_or_else(std::env::temp_dir, Into::into);
+        self.book.open().printer.spill_to(&spare);
+        self.feeder.mark(snapshot, spare);
         self.book.enter(Entry::Mark(snapshot));
         Ok(())
     }
@@ -403,7 +415,7 @@ impl Protector {
             ));
         }
         self.feeder.roll_back(snapshot);
-        let set_aside = |file: &_, bytes| self.journal.set_aside(timeline, file, bytes);
+        let set_aside = |file: &std::fs::File, bytes| self.journal.set_aside(timeline, file, bytes);
         let cut = self.book.open().printer.cut_back(snapshot, set_aside);
         cut.map_err(|error| format!("its output cannot be taken back: {error}"))?;
         self.book.enter(Entry::RollBack(timeline, snapshot));

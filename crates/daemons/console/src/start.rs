@@ -18,6 +18,7 @@ use causeway_wire::{DomainId, JobSpec, NodeId, Program, RankSettings, Seat, Send
 use crate::console::Console;
 use crate::daemon::{Daemon, Duty};
 use crate::options::{Options, Part};
+use crate::output::OutputMode;
 use crate::protection::Protector;
 use crate::scope::Served;
 use crate::supervise::Signals;
@@ -80,6 +81,9 @@ impl<'a> Launch<'a> {
                 None => return Ok(0),
             },
         };
+        if options.output == OutputMode::Live {
+            tenure.book.enter(Entry::Live);
+        }
         let programs =
             tenure.inherited.as_ref().map_or(programs, |job| job.spec().programs.clone());
         let status = run(client, cluster, options, &parts, programs, limits, &tenure).await;
@@ -195,7 +199,9 @@ async fn run(
     let status = tokio::select! {
         status = supervise::until_closed(client, job.clone(), &console, &protector) => status,
         status = interrupted => status,
-    }?;
+    };
+    tenure.book.print_held_output().await;
+    let status = status?;
     attendant.finish().await;
     record.map(|record| record.ended(status.into(), options.elastic.is_some())).transpose()?;
     Ok(status)

@@ -66,7 +66,8 @@ pub async fn until_closed(
         Some(error) => anyhow::bail!(describe_break(error)),
         None => {}
     }
-    Ok(conclude(&job).max(have_files_failed.into()))
+    let is_spoilt = console.book.open().printer.is_spoilt();
+    Ok(conclude(&job).max((have_files_failed || is_spoilt).into()))
 }
 
 /// Says why a closed job has failed, and returns its exit status.

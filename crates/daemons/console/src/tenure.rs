@@ -40,8 +40,9 @@ pub fn own(stream: impl AsFd) -> io::Result<Patient> {
 /// A transcript that prints on this process's streams.
 pub fn printing_transcript(label: bool) -> io::Result<Transcript> {
     let (output, error) = (io::stdout(), io::stderr());
-    let mut printer = Printer::<Sink>::new(Box::new(own(&output)?), Box::new(own(&error)?), label);
-    printer.examine(output.as_fd(), error.as_fd())?;
+    let (first, second): (Sink, Sink) = (Box::new(own(&output)?), Box::new(own(&error)?));
+    let mut printer = Printer::on((first, output.as_fd()), (second, error.as_fd()))?;
+    label.then(|| printer.label());
     Ok(Transcript::new(printer))
 }
 
@@ -51,7 +52,7 @@ impl Tenure {
         let (prompted, broken, forgetful) = (book.clone(), book.clone(), book.clone());
         if io::stdout().is_terminal() {
             std::thread::spawn(move || {
-                while prompted.open().printer.release().is_ok() {
+                while prompted.open().printer.show_prompts().is_ok() {
                     std::thread::sleep(PROMPT_DELAY);
                 }
             });
@@ -68,9 +69,6 @@ impl Tenure {
 
     /// Tells the log where the console is.
     pub async fn take_office(&self, client: &Client, job: &Arc<Job>) -> anyhow::Result<()> {
-        if self.inherited.is_none() {
-            tokio::task::block_in_place(|| self.book.enter(Entry::Founded(job.next_member())));
-        }
         if let Some(daemon) = &self.daemon {
             return daemon.take_office(client, job, &self.book).await;
         }

@@ -37,8 +37,12 @@ pub enum Entry {
     Closed(Vec<MemberId>),
     /// The last entry.
     Exit(u8),
-    /// The job began with the members below this one.
+    /// Only older releases write it.
     Founded(MemberId),
+    /// A rollback would now go to this snapshot.
+    Safe(SnapshotId),
+    /// The job was started with `--output live`.
+    Live,
 }
 
 pub type Sink = Box<dyn Write + Send>;
@@ -99,13 +103,15 @@ impl Transcript {
             Entry::Notice(text) => self.printer.say(text)?,
             Entry::Irreversible(text) => self.note(Channel::Irreversible, text.clone()),
             &Entry::Mark(snapshot) => {
-                self.printer.mark(snapshot);
                 self.latest_mark = Some(snapshot);
+                self.printer.mark(snapshot)?;
             }
+            &Entry::Safe(snapshot) => self.printer.cover(snapshot)?,
+            Entry::Live => self.printer.go_live()?,
             Entry::Keep(needed) => {
-                self.printer.retain_marks(needed);
                 self.effects
                     .retain(|effect| needed.iter().any(|&snapshot| snapshot <= effect.after));
+                self.printer.retain_marks(needed)?;
             }
             &Entry::RollBack(timeline, snapshot) => {
                 self.served.clear();
@@ -119,8 +125,13 @@ impl Transcript {
                 self.is_closed = true;
                 self.printer.finish()?;
             }
-            &Entry::Founded(first_spawned) => self.printer.set_first_spawned(first_spawned),
+            Entry::Founded(_) => {}
             &Entry::Exit(status) => self.exit_status = Some(status),
+        }
+        let is_barred = |mark| self.effects_since(mark, Channel::Irreversible).next().is_some();
+        // No rollback can take back what is held.
+        if self.printer.is_holding() && self.latest_mark.is_some_and(is_barred) {
+            self.printer.let_go()?;
         }
         Ok(())
     }

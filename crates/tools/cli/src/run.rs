@@ -5,7 +5,7 @@ mod hydra;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use causeway_console::{Duty, Launch, Options, attach, read_host_file};
+use causeway_console::{Duty, Launch, Options, OutputMode, attach, read_host_file};
 use causeway_membership_driver::Client;
 use causeway_mesh::{Cluster, Delegated, Mesh};
 use clap::Parser;
@@ -24,6 +24,9 @@ pub enum Command {
         /// Start each line of output with its rank's member number [default: as the job was started]
         #[arg(long)]
         label: bool,
+        /// When standard output gets its lines, if it is a pipe of its own [default: as the job was started]
+        #[arg(long, env = "CAUSEWAY_OUTPUT", value_enum)]
+        output: Option<OutputMode>,
     },
     #[command(hide = true)]
     Console,
@@ -37,9 +40,9 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
             }
             start(&options, globals, None)
         }
-        Command::Attach { job, label } => {
+        Command::Attach { job, label, output } => {
             let cluster = Cluster::load(globals.cluster_file()?)?;
-            with_client(&cluster, None, async |client| attach(client, &job, label).await)
+            with_client(&cluster, None, async |client| attach(client, &job, label, output).await)
         }
         Command::Console => {
             rustix::process::setsid()?;

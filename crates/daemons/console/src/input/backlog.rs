@@ -1,4 +1,4 @@
-//! The part of standard input that may be asked for again: its newest bytes in memory, older ones on disk.
+//! The part of a stream that is still needed: its newest bytes in memory, older ones on disk.
 
 use std::collections::VecDeque;
 use std::fs::File;
@@ -41,14 +41,25 @@ impl Backlog {
         self.memory.len()
     }
 
+    /// Moves bytes to the disk until memory has room for so many. An error loses none.
+    pub fn make_room(&mut self, length: usize) -> io::Result<()> {
+        let excess = (self.memory.len() + length).saturating_sub(MEMORY_BYTES_MAX);
+        if excess > 0 {
+            self.spill(&Vec::from_iter(self.memory.range(..excess).copied()))?;
+            self.memory.drain(..excess);
+            self.start += excess as u64;
+        }
+        Ok(())
+    }
+
     /// Takes the piece in any case. An error says that older bytes were lost.
     pub fn push(&mut self, piece: &[u8]) -> io::Result<()> {
-        let excess = (self.memory.len() + piece.len()).saturating_sub(MEMORY_BYTES_MAX);
-        let oldest: Vec<_> = self.memory.drain(..excess).collect();
-        let saved = if oldest.is_empty() { Ok(()) } else { self.spill(&oldest) };
-        self.start += excess as u64;
+        let saved = self.make_room(piece.len());
+        if saved.is_err() {
+            self.forget_before(self.end() + piece.len() as u64 - MEMORY_BYTES_MAX as u64);
+        }
         self.memory.extend(piece);
-        saved.inspect_err(|_| self.segments.clear())
+        saved
     }
 
     fn spill(&mut self, bytes: &[u8]) -> io::Result<()> {
