@@ -5,6 +5,7 @@ module causeway
   implicit none
   private
   public :: causeway_is_joiner, causeway_pending, causeway_adopt, causeway_epoch, causeway_returned
+  public :: causeway_node
 
   integer, parameter, public :: CAUSEWAY_ERR_RETURNED = 110
   integer, parameter, public :: CAUSEWAY_ERR_RETURNED_EARLIER = 111
@@ -20,6 +21,11 @@ module causeway
   end interface
 
   abstract interface
+    integer(c_int) function node_call(name, length) bind(c)
+      import
+      character(kind=c_char) :: name(*)
+      integer(c_int) :: length
+    end function
     integer(c_int) function flag_call(flag) bind(c)
       import
       integer(c_int) :: flag
@@ -122,5 +128,22 @@ contains
       error = library(answer, comm, tag, bytes, payload, room)
     end if
     flag = answer /= 0
+  end subroutine
+
+  subroutine causeway_node(name, length, error)
+    character(*), intent(out) :: name
+    integer, intent(out) :: length, error
+    external :: MPI_Get_processor_name
+    procedure(node_call), pointer :: library
+    type(c_funptr) :: address
+    character(256, c_char) :: answer
+    if (found('node', address)) then
+      call c_f_procpointer(address, library)
+      length = 0
+      error = library(answer, length)
+      name = answer(:length)
+    else
+      call MPI_Get_processor_name(name, length, error)
+    end if
   end subroutine
 end module

@@ -66,5 +66,12 @@ static inline int causeway_returned(int *flag, MPI_Comm *comm, int *tag, int *by
     return MPI_SUCCESS;
 }
 
+/* The node that this rank runs on now, in the form of MPI_Get_processor_name. That call gives the
+ * rank's host, which no move changes. See docs/hosts.md. */
+static inline int causeway_node(char *name, int *length) {
+    CAUSEWAY_FORWARD_("node", (char *, int *), (name, length));
+    return MPI_Get_processor_name(name, length);
+}
+
 #undef CAUSEWAY_FORWARD_
 #endif

@@ -147,8 +147,6 @@ class Job:
         line = ["run", "--name", self.name, "--label", "--files", str(self.logs), "--sends", plan.sends]
         line += ["--elastic"] * plan.is_elastic + ["--send-timeout", str(SEND_TIMEOUT_SECONDS)] * plan.has_send_timeout
         line += ["--snapshots", plan.snapshots] * lab.has_snapshots
-        # Clients tell where they are by their host name, which a moved rank would otherwise keep.
-        line += ["--genv", "CAUSEWAY_REAL_NODES=1"]
         line += ["--scratch", str(scratch), "--genv", f"SCRATCH={scratch}"]
         line += ["--scratch", str(self.temporary), "--genv", f"TMPDIR={self.temporary}"]
         line += ["--genv", f"UNNAMED={scratch.parent}"] * ("trespass" in plan.features)

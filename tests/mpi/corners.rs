@@ -66,7 +66,7 @@ fn the_status_of_a_waiting_rank_leaves_out_the_librarys_own_services() {
 #[test]
 fn ranks_that_have_moved_can_share_a_window() {
     let lab = three_domains();
-    let job = lab.run(&format!("--name j {SPREAD} {}", program("shared.c")));
+    let job = lab.run(&format!("--name j --hosts home-0:3 -n 3 {}", program("shared.c")));
     job.wait_for("ready");
     lab.resize("move j 0-2:east-1").done();
     lab.write("moved", "");

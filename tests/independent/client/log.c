@@ -9,6 +9,7 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "causeway.h"
 #include "client.h"
 
 int me;
@@ -37,9 +38,9 @@ void record(const char *format, ...) {
     static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
     static long number;
     pthread_mutex_lock(&lock);
-    char line[8192], host[64];
+    char line[8192], host[MPI_MAX_PROCESSOR_NAME];
     double time = now();
-    gethostname(host, sizeof host);
+    causeway_node(host, &(int){0});
     int length = sprintf(line, "%ld %.6f %s ", number++, time, host);
     va_list arguments;
     va_start(arguments, format);

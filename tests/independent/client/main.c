@@ -83,7 +83,7 @@ static int meet(int *finishes) {
         int client, domain, step, finishes, scene;
     } mine, all[RANKS_MAX];
     int epoch;
-    char host[64];
+    char host[MPI_MAX_PROCESSOR_NAME];
     double entered = now();
     if (has("hand-over")) hand_over();
     if (!succeeded("Barrier", MPI_Barrier(MPI_COMM_WORLD))) return 0;
@@ -93,7 +93,7 @@ static int meet(int *finishes) {
     record("barrier %d %d %d %.6f %d %.6f", epoch, world.rank, world.size, entered, getpid(), MPI_Wtime());
 
     /* Every pass counts, also one that is given up, so that no two steps share a number. */
-    gethostname(host, sizeof host);
+    causeway_node(host, &(int){0});
     mine.client = me, mine.domain = host[0], mine.step = ++world.step, mine.finishes = obey_order();
     mine.scene = named_scene();
     if (!succeeded("Allgather", MPI_Allgather(&mine, 5, MPI_INT, all, 5, MPI_INT, MPI_COMM_WORLD))) return 0;

@@ -11,6 +11,7 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "causeway.h"
 #include "client.h"
 
 #define PAGE 4096
@@ -68,9 +69,9 @@ void churn_memory(void) {
 
 /* Makes a folder, which unlike an open file cannot stop a move. */
 static void try_to_write(const char *what, const char *folder) {
-    char path[4096], host[64];
+    char path[4096], host[MPI_MAX_PROCESSOR_NAME];
     snprintf(path, sizeof path, "%s/%d-%d", folder, me, world.step);
-    gethostname(host, sizeof host);
+    causeway_node(host, &(int){0});
     int error = mkdir(path, 0755) ? errno : 0;
     record("tried %s %s %d", what, host, error);
     rmdir(path);

@@ -1,4 +1,4 @@
-/* Ranks that a move has brought together share a window. */
+/* Ranks of one host that have moved together share a window. */
 #include "check.h"
 
 int main(int count, char **words) {

@@ -1,11 +1,12 @@
 /* Independent ranks that compute until "stop" exists. With "slow", each nearly stops while it is
    away from home. With "files", each opens a file in every step. With "sends", rank 0 makes a
    blocking send to rank 1 in every step. */
-#include <mpi.h>
 #include <stdio.h>
 #include <string.h>
 #include <time.h>
 #include <unistd.h>
+
+#include "../../../include/causeway.h"
 
 static double processor_seconds(void) {
     struct timespec now;
@@ -20,7 +21,7 @@ int main(int argc, char **argv) {
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     for (int step = 0; !stops; step++) {
         for (double began = processor_seconds(); processor_seconds() < began + 0.01;) {}
-        MPI_Get_processor_name(node, &length);
+        causeway_node(node, &length);
         int is_away = strncmp(node, "home", 4) != 0;
         if (is_away && strcmp(argv[1], "slow") == 0) sleep(2);
         if (strcmp(argv[1], "files") == 0) fclose(fopen("log", "a"));

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use causeway_wire::local::CallSite;
 use causeway_wire::{
-    Allowances, Change, ChangeError, Digest, Epoch, HostId, MemberId, NodeId, RankMap, SendMode,
-    WorldId, codec,
+    Allowances, Change, ChangeError, Digest, Epoch, Host, HostId, MemberId, NodeId, RankMap,
+    SendMode, WorldId, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -199,6 +199,12 @@ impl Job {
         nodes: &[NodeEntry],
     ) -> Result<(), Misfit> {
         self.check(resize, spawn.as_deref())?;
+        let mut resize = resize.clone();
+        if matches!(resize.change, Change::Join(_))
+            && let Change::Join(seats) = &mut Arc::make_mut(&mut resize).change
+        {
+            Host::assign(self.map().seats(), seats, self.spec.settings.ranks_per_host);
+        }
         let mut agents = BTreeMap::new();
         for node in nodes {
             agents.insert(node.id, node.incarnation);
@@ -221,7 +227,7 @@ impl Job {
         self.attempt = Some(Attempt {
             id: self.attempts,
             token,
-            resize: resize.clone(),
+            resize,
             spawn: spawn.clone(),
             phase,
             agents: Arc::new(agents),

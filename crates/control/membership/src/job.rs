@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use causeway_wire::{
-    AttemptId, Change, DomainId, Epoch, HostId, JobId, JobSpec, MemberId, NodeId, Program,
+    AttemptId, Change, DomainId, Epoch, Host, HostId, JobId, JobSpec, MemberId, NodeId, Program,
     ProgramId, RankMap, Seat, WorldId, codec, stored,
 };
 use serde::{Deserialize, Serialize};
@@ -96,7 +96,7 @@ impl Job {
         id: JobId,
         token: Token,
         spec: JobSpec,
-        seats: Vec<Seat>,
+        mut seats: Vec<Seat>,
         nodes: &[NodeEntry],
     ) -> Result<Self, Misfit> {
         let founders: BTreeMap<_, _> =
@@ -114,6 +114,7 @@ impl Job {
         if let Some(seat) = seats.iter().find(|seat| !fits(seat)) {
             return Err(Misfit::Seat(seat.member));
         }
+        Host::assign(&[], &mut seats, spec.settings.ranks_per_host);
         let first = RankMap::first(seats)?;
         let mut job = Self {
             id,

@@ -243,12 +243,7 @@ fn fill_shares(shares: &[(Vec<&Node>, u32)], mut loads: Loads) -> Vec<NodeId> {
 }
 
 fn seats(first: MemberId, places: impl Iterator<Item = (NodeId, ProgramId)>) -> Vec<Seat> {
-    let seat = |(member, (node, program))| Seat {
-        member: MemberId(member),
-        node,
-        world: FIRST_WORLD,
-        program,
-    };
+    let seat = |(member, (node, program))| Seat::new(MemberId(member), node, FIRST_WORLD, program);
     (first.0..).zip(places).map(seat).collect()
 }
 

@@ -45,9 +45,10 @@ impl Fingerprint {
         Self(xxh3::xxh3_64(bytes))
     }
 
-    /// Covers who sits where, and not the map's own hash chain, which is the protocol's work.
+    /// Covers who sits where, and not the map's own hash chain or hosts, which are the protocol's work.
     pub(crate) fn of_seats(map: &RankMap) -> Self {
-        Self::of(&codec::encode(&map.seats()))
+        let seats = map.seats().iter().map(|it| (it.member, it.node, it.world, it.program));
+        Self::of(&codec::encode(&Vec::from_iter(seats)))
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, MemberId, NodeId, ProgramId, Rank, WorldId, codec};
+use crate::{Epoch, Host, MemberId, NodeId, ProgramId, Rank, WorldId, codec, stored};
 
 /// A link in a hash chain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -25,6 +25,15 @@ pub struct Seat {
     pub node: NodeId,
     pub world: WorldId,
     pub program: ProgramId,
+    #[serde(deserialize_with = "stored::since_7")]
+    pub host: Host,
+}
+
+impl Seat {
+    /// It is alone on its host, until a job takes it in and [assigns](Host::assign) the real one.
+    pub fn new(member: MemberId, node: NodeId, world: WorldId, program: ProgramId) -> Self {
+        Self { member, node, world, program, host: Host::whole(member, node) }
+    }
 }
 
 /// The difference between an epoch and the next. Only changes travel, so the cost of a resize
@@ -182,7 +191,7 @@ mod tests {
 
     fn seat(member: u32) -> Seat {
         let node = NodeId::new(DomainId::HOME, "home-0");
-        Seat { member: MemberId(member), node, world: WorldId(0), program: ProgramId(0) }
+        Seat::new(MemberId(member), node, WorldId(0), ProgramId(0))
     }
 
     #[test]

@@ -148,6 +148,11 @@ impl HostId {
         DomainId((self.0 >> 56) as u8)
     }
 
+    /// The same for hosts of one name, in any domain.
+    pub(crate) fn name_hash(self) -> u64 {
+        self.0 & ((1 << Self::NAME_BITS) - 1)
+    }
+
     pub fn role(self) -> Role {
         [Role::Agent, Role::Relay, Role::Registrar, Role::Operator]
             [(self.0 >> Self::NAME_BITS) as usize & 3]

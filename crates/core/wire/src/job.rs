@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -83,6 +84,9 @@ pub struct RankSettings {
     pub send_timeout: Option<Duration>,
     /// Where each rank records its history.
     pub history: Option<PathBuf>,
+    /// With none, a host is a whole node.
+    #[serde(deserialize_with = "stored::since_7")]
+    pub ranks_per_host: Option<NonZeroU32>,
 }
 
 /// When a send to another domain completes.

@@ -6,6 +6,7 @@ pub mod cores;
 pub mod direct;
 pub mod environment;
 mod epoch;
+mod host;
 pub mod host_name;
 mod identity;
 pub mod inquiry;
@@ -16,6 +17,7 @@ pub mod socket;
 pub mod stored;
 
 pub use epoch::{Change, ChangeError, Digest, RankMap, Seat};
+pub use host::Host;
 pub use identity::{
     AttemptId, Delegation, DomainId, Epoch, HostId, JobId, MemberId, NodeId, ProgramId, Rank, Role,
     SnapshotId, Timeline, WorldId,

@@ -21,23 +21,84 @@ pub struct Ticket {
     pub member: MemberId,
     /// Random, and different for each copy of a moved rank.
     pub copy: u64,
+    pub node_name: String,
     pub socket: String,
 }
 
 impl Ticket {
     pub fn to_text(&self) -> String {
-        format!("{}:{}:{}:{}", self.job.0, self.member.0, self.copy, self.socket)
+        let Self { job, member, copy, node_name, socket } = self;
+        format!("{}:{}:{copy}:{node_name}:{socket}", job.0, member.0)
     }
 
     pub fn from_text(text: &str) -> Option<Self> {
-        let mut parts = text.splitn(4, ':');
+        let mut parts = text.splitn(5, ':');
         Some(Self {
             job: JobId(parts.next()?.parse().ok()?),
             member: MemberId(parts.next()?.parse().ok()?),
             copy: parts.next()?.parse().ok()?,
+            node_name: parts.next()?.to_owned(),
             socket: parts.next()?.to_owned(),
         })
     }
+}
+
+/// The environment variable that holds a [`HostCard`], as [`HostCard::to_text`] writes it.
+pub const HOST_VARIABLE: &str = "CAUSEWAY_HOST";
+
+/// What a rank, its wrapper and its commands are told of their [`Host`](crate::Host).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HostCard {
+    /// The answer of `gethostid`. No other host of the job has the same.
+    pub id: u32,
+    /// How many of its ranks came before this one, and how many it had when this one started.
+    pub place: u32,
+    pub ranks: u32,
+    pub is_small: bool,
+    pub name: String,
+}
+
+impl HostCard {
+    pub fn to_text(&self) -> String {
+        let Self { id, place, ranks, is_small, name } = self;
+        format!("{id}:{place}:{ranks}:{is_small}:{name}")
+    }
+
+    pub fn from_text(text: &str) -> Option<Self> {
+        let mut parts = text.splitn(5, ':');
+        let card = Self {
+            id: parts.next()?.parse().ok()?,
+            place: parts.next()?.parse().ok()?,
+            ranks: parts.next()?.parse().ok()?,
+            is_small: parts.next()?.parse().ok()?,
+            name: parts.next()?.to_owned(),
+        };
+        (card.place < card.ranks).then_some(card)
+    }
+}
+
+/// What a rank is about to share with others. It ties them for life, since a program that has done so once will again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Shared {
+    /// With the process that has this pid.
+    Signals(u32),
+    /// System V objects or message queues, with all of its host.
+    SystemV,
+    /// A POSIX segment or semaphore that another process has made, with all of its host.
+    Segment,
+}
+
+/// The answer to [`ToAgent::Tie`]. It takes one byte.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TieAnswer {
+    /// No other rank is concerned.
+    Alone,
+    /// No move or snapshot will take any of them from now on.
+    Tied,
+    /// One of them is being copied. Ask again.
+    Undecided,
+    /// One of them has been moved or rolled back.
+    Parted,
 }
 
 /// Identifies a call of `MPI_Barrier` in a program's code, the same in every process that runs it.
@@ -68,6 +129,12 @@ pub enum ToAgent {
     /// In place of a hello, from a rank that was frozen and finds its node's fence gone from the state directory.
     /// The answer is one byte, which brings the fence's descriptor unless the node has none.
     FenceWanted(JobId),
+    /// In place of a hello, from any thread or wrapper of the rank whose ticket has this `copy`.
+    Tie {
+        job: JobId,
+        copy: u64,
+        shared: Shared,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

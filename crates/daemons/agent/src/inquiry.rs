@@ -77,7 +77,7 @@ pub async fn ask(agent: &Agent, Inquiry { job, question }: Inquiry) -> Answers {
     let mut answers: Answers =
         join_all(asked.into_iter().map(wait)).await.into_iter().flatten().collect();
     if let Some(job) = agent.find(job).filter(|_| question == Question::Survey) {
-        job.processes.add_ties(&mut answers);
+        job.processes.add_ties(&mut answers).await;
     }
     answers
 }

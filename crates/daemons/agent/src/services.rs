@@ -9,7 +9,7 @@ use anyhow::{Context, bail};
 use causeway_files::MountRequest;
 use causeway_mesh::{MessageReader, Stream};
 use causeway_wire::direct::KeyScope;
-use causeway_wire::local::{ToAgent, ToRank};
+use causeway_wire::local::{TieAnswer, ToAgent, ToRank};
 use causeway_wire::{AttemptId, JobId, codec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
@@ -27,6 +27,13 @@ pub async fn rank(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> {
         }
         ToAgent::FenceWanted(job) if let Some(job) = agent.find(job) => {
             Ok(job.ranks.lend_fence(writer).await?)
+        }
+        ToAgent::Tie { job, copy, shared } => {
+            let answer = match agent.find(job) {
+                Some(job) => job.processes.tie(copy, shared).await,
+                None => TieAnswer::Alone,
+            };
+            Ok(writer.write_all(&codec::encode(&answer)).await?)
         }
         ToAgent::Hello { .. } | ToAgent::FenceWanted(_) => {
             Ok(writer.write_all(&codec::frame(&ToRank::Orphaned)).await?)

@@ -134,12 +134,7 @@ pub fn deal(
     let programs = (0..)
         .zip(sizes)
         .flat_map(|(program, &size)| std::iter::repeat_n(ProgramId(program), size as usize));
-    let seat = |((member, program), node)| Seat {
-        member: MemberId(member),
-        node,
-        world: WorldId(0),
-        program,
-    };
+    let seat = |((member, program), node)| Seat::new(MemberId(member), node, WorldId(0), program);
     let seats = Vec::from_iter((0..).zip(programs).zip(nodes.cycle()).map(seat));
     require_within_limits(pool, hosts, &seats)?;
     Ok(seats)

@@ -1,6 +1,7 @@
 //! The command line of `run`.
 
 use std::ffi::OsString;
+use std::num::NonZeroU32;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -32,6 +33,9 @@ pub struct Options {
     /// Deal this many ranks at a time to each node
     #[arg(long, value_name = "N", conflicts_with = "on", value_parser = clap::value_parser!(u32).range(1..))]
     pub ppn: Option<u32>,
+    /// Cut each node's ranks into hosts of K, which behave as separate machines [default: a host is a node]
+    #[arg(long, value_name = "K")]
+    pub ranks_per_host: Option<NonZeroU32>,
     /// Wait this long for the domains or nodes to come up, and not fail at once
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub wait: Option<Duration>,

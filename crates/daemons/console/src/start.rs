@@ -172,6 +172,7 @@ async fn run(
             elastic: options.elastic.is_some(),
             sends,
             send_timeout: options.send_timeout,
+            ranks_per_host: options.ranks_per_host,
             history,
         },
         programs,

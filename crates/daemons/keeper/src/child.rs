@@ -13,6 +13,7 @@ use std::sync::{Arc, Mutex};
 use causeway_temporary::{Covered, Plan};
 use rustix::mount::{MountPropagationFlags, mount_change};
 use rustix::process::{Pid, Signal, WaitOptions, WaitStatus, getegid, geteuid};
+use rustix::system::sethostname;
 use rustix::thread::{LinkNameSpaceType, UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
 use crate::pids::Share;
@@ -44,6 +45,13 @@ impl Child {
         if let Some(pid) = launch.namespaces_of {
             enter_namespaces(pid)
                 .map_err(|error| format!("cannot reach the job's files: {error}"))?;
+        }
+        if let Some(name) = &launch.host_name {
+            let named =
+                unshare(UnshareFlags::NEWUTS).and_then(|()| Ok(sethostname(name.as_bytes())?));
+            named.map_err(|error| {
+                format!("cannot give it the host name {name}: {error}; `causeway doctor` says how to allow namespaces")
+            })?;
         }
         let covered =
             launch.watch.as_ref().map(|plan| mount_instances(&plan.temporary)).transpose();
@@ -203,20 +211,26 @@ fn enter_namespaces(pid: u32) -> io::Result<()> {
     Ok(move_into_link_name_space(mount.as_fd(), Some(LinkNameSpaceType::Mount))?)
 }
 
+/// Gives the keeper new namespaces, in a user namespace of its own if it lacks the privilege.
 #[allow(unsafe_code)]
-fn mount_instances(plan: &Plan) -> io::Result<Covered> {
-    if plan.instances.is_empty() {
-        return Ok(Covered::default());
-    }
+fn unshare(spaces: UnshareFlags) -> io::Result<()> {
     // SAFETY: the descriptor table is not unshared, and no other thread exists.
     let unshare = |spaces| unsafe { unshare_unsafe(spaces) };
-    if unshare(UnshareFlags::NEWNS).is_err() {
+    if unshare(spaces).is_err() {
         let maps = causeway_files::id_maps(geteuid().as_raw(), getegid().as_raw());
-        unshare(UnshareFlags::NEWUSER | UnshareFlags::NEWNS)?;
+        unshare(UnshareFlags::NEWUSER | spaces)?;
         for (path, text) in maps {
             std::fs::write(OsStr::from_bytes(path.to_bytes()), text)?;
         }
     }
+    Ok(())
+}
+
+fn mount_instances(plan: &Plan) -> io::Result<Covered> {
+    if plan.instances.is_empty() {
+        return Ok(Covered::default());
+    }
+    unshare(UnshareFlags::NEWNS)?;
     mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
     plan.instances.mount(&plan.directories)
 }

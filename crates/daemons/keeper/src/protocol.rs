@@ -20,6 +20,8 @@ pub struct Launch {
     pub limits: Limits,
     /// A process whose user and mount namespaces to enter.
     pub namespaces_of: Option<u32>,
+    /// Without one, it has the machine's.
+    pub host_name: Option<String>,
     /// Whether standard input is a pipe. Otherwise it is empty.
     pub reads_input: bool,
     /// Whether to end it if it loads stock MPICH.

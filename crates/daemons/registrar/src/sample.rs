@@ -123,7 +123,13 @@ fn sample() -> Vec<u8> {
 
 fn settings() -> RankSettings {
     let (send_timeout, history) = (Some(Duration::from_secs(3)), Some("/history".into()));
-    RankSettings { elastic: true, sends: SendMode::Buffered, send_timeout, history }
+    RankSettings {
+        elastic: true,
+        sends: SendMode::Buffered,
+        send_timeout,
+        history,
+        ..RankSettings::default()
+    }
 }
 
 fn allowances() -> Allowances {
@@ -143,7 +149,7 @@ fn nodes() -> [NodeEntry; 2] {
 }
 
 fn seat(member: u32, node: NodeId, world: u32) -> Seat {
-    Seat { member: MemberId(member), node, world: WorldId(world), program: ProgramId(world) }
+    Seat::new(MemberId(member), node, WorldId(world), ProgramId(world))
 }
 
 fn program() -> Program {

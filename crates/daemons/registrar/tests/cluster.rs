@@ -99,12 +99,7 @@ impl Site {
             }],
             settings: RankSettings::default(),
         };
-        let seat = Seat {
-            member: MemberId(0),
-            node: follower.node(),
-            world: WorldId(0),
-            program: ProgramId(0),
-        };
+        let seat = Seat::new(MemberId(0), follower.node(), WorldId(0), ProgramId(0));
         while client.create(spec.clone(), vec![seat], None).await.is_err()
             && client.job("job").await.is_err()
         {}

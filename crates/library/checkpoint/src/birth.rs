@@ -19,9 +19,6 @@ use crate::thread::Rseq;
 /// Set to `allow` in a job's environment, lets its ranks move to nodes that forbid namespaces.
 pub const NEW_IDS_VARIABLE: &str = "CAUSEWAY_NEW_IDS";
 
-/// Set to `1`, lets ranks see which nodes they are on, although a move changes that.
-pub const REAL_NODES_VARIABLE: &str = "CAUSEWAY_REAL_NODES";
-
 /// The devices and inodes of the launcher's three streams. A wrapper may have put others in their places.
 const STREAMS_VARIABLE: &str = "CAUSEWAY_STREAMS";
 
@@ -54,7 +51,6 @@ static RELIANCE: Mutex<Option<Reliance>> = Mutex::new(None);
 /// How many the launcher had installed.
 static SECCOMP_FILTERS: AtomicU64 = AtomicU64::new(0);
 static ALLOWS_NEW_IDS: AtomicBool = AtomicBool::new(false);
-static SEES_REAL_NODES: AtomicBool = AtomicBool::new(false);
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -73,8 +69,6 @@ extern "C" fn at_load() {
         std::env::var(BASELINE_VARIABLE).ok().and_then(|text| text.parse().ok());
     let allows = std::env::var_os(NEW_IDS_VARIABLE).is_some_and(|value| value == "allow");
     ALLOWS_NEW_IDS.store(allows, Ordering::Relaxed);
-    let sees = std::env::var_os(REAL_NODES_VARIABLE).is_some_and(|value| value == "1");
-    SEES_REAL_NODES.store(sees, Ordering::Relaxed);
 }
 
 /// What a launcher that gives a process these streams must put in its environment.
@@ -95,13 +89,11 @@ pub fn rseq() -> Option<Rseq> {
     *RSEQ.get_or_init(Rseq::find)
 }
 
-/// The host name that the process is to keep, padded with zeros. With none it takes its target's.
+/// The host name that the process is to keep, padded with zeros.
 pub fn host_name() -> [u8; HOST_NAME_BYTES] {
     let (mut padded, system) = ([0; HOST_NAME_BYTES], rustix::system::uname());
-    if !SEES_REAL_NODES.load(Ordering::Relaxed) {
-        let name = system.nodename().to_bytes();
-        padded[..name.len()].copy_from_slice(name);
-    }
+    let name = system.nodename().to_bytes();
+    padded[..name.len()].copy_from_slice(name);
     padded
 }
 

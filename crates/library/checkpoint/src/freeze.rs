@@ -33,7 +33,7 @@ const STOP_PAUSE: Duration = Duration::from_millis(1);
 
 static MOVED: AtomicBool = AtomicBool::new(false);
 
-pub(crate) fn has_moved() -> bool {
+pub fn has_moved() -> bool {
     MOVED.load(Ordering::Relaxed)
 }
 

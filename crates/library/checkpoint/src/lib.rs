@@ -49,11 +49,11 @@ mod verdict;
 mod views;
 mod waiters;
 
-pub use birth::{NEW_IDS_VARIABLE, Needs, REAL_NODES_VARIABLE, note_own_filter, streams_variable};
+pub use birth::{NEW_IDS_VARIABLE, Needs, note_own_filter, streams_variable};
 pub use clock::{now, program_time, with_raw_offset};
 pub use cpu::{BASELINE_VARIABLE, Cpu, UnknownFeature};
 pub use descriptors::WAITING;
-pub use freeze::{Outcome, freeze};
+pub use freeze::{Outcome, freeze, has_moved};
 pub use identity::{DIRECTORIES_VARIABLE, DISKS_VARIABLE, Place, Translation};
 pub use inventory::{Files, MappedFile, OpenFile, Usage};
 pub use stacks::signal_bytes;

@@ -12,6 +12,9 @@ use crate::shared::text::{Failure, Lossy, Text, failure, number, words};
 /// A target keeps a file that it lacked at `…/causeway-shipped/<hash>/<the file's own path>`.
 pub const SHIPPED_DIRECTORY: &str = "causeway-shipped";
 
+/// How the memory of an MPI window of several ranks shows.
+const WINDOW: &[u8] = b"/memfd:causeway-window";
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
     Anonymous,
@@ -104,7 +107,10 @@ impl Region<'_> {
         } else if self.span.start < RESTORER.end && RESTORER.start < self.span.end {
             Err(failure!("it uses the addresses from {:#x}, which a move needs", RESTORER.start))
         } else if self.is_shared && may_change && Semaphore::of(self).is_none() {
-            Err(failure!("it has shared memory ({shown})"))
+            Err(match name.starts_with(WINDOW) {
+                true => failure!("it has shared memory (a window); --ranks-per-host 1 avoids that"),
+                false => failure!("it has shared memory ({shown})"),
+            })
         } else if name == b"[vdso]" || name.ends_with(DELETED) || is_replaced(self.inode) {
             Ok(Kind::Copied)
         } else if name == b"[stack]" || name.is_empty() && self.advice & Mapping::GROWS_DOWN != 0 {

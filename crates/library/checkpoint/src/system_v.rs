@@ -34,9 +34,28 @@ fn living(object: u64) -> Option<&'static str> {
 }
 
 impl SystemV {
-    /// Reports the result of `semget`, `msgget` or `shmget`.
+    fn object(self, id: i32) -> u64 {
+        (self as u64) << u32::BITS | id as u64
+    }
+
+    pub fn is_noted(self, id: i32) -> bool {
+        OBJECTS.iter().any(|slot| slot.load(Ordering::Relaxed) == self.object(id))
+    }
+
+    pub fn remove(self, id: i32) {
+        // SAFETY: this request takes no pointer.
+        let _ = unsafe {
+            match self {
+                Self::Semaphores => syscall!(libc::SYS_semctl, id, 0, libc::IPC_RMID),
+                Self::Queue => syscall!(libc::SYS_msgctl, id, libc::IPC_RMID),
+                Self::Segment => syscall!(libc::SYS_shmctl, id, libc::IPC_RMID),
+            }
+        };
+    }
+
+    /// Reports an object that the process has asked for or used.
     pub fn note(self, id: i32) {
-        let object = (self as u64) << u32::BITS | id as u64;
+        let object = self.object(id);
         let takes = |slot: &AtomicU64| {
             let is_free = |old| old == object || living(old).is_none();
             slot.try_update(Ordering::Relaxed, Ordering::Relaxed, |old| {

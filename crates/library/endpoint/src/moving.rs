@@ -3,10 +3,10 @@
 use std::any::Any;
 use std::ops::Range;
 use std::os::fd::{OwnedFd, RawFd};
-use std::sync::Weak;
+use std::sync::{LazyLock, Weak};
 
 use causeway_checkpoint::{Outcome, Review};
-use causeway_wire::local::Ticket;
+use causeway_wire::local::{TICKET_VARIABLE, Ticket};
 use causeway_wire::{AttemptId, MemberId, codec};
 use parking_lot::Mutex;
 
@@ -17,6 +17,17 @@ struct Tie {
 }
 
 static TIES: Mutex<Vec<Tie>> = Mutex::new(Vec::new());
+
+/// It is locked during a stop, so that no thread of a new copy reads the old name.
+static NODE_NAME: LazyLock<Mutex<String>> = LazyLock::new(|| {
+    let ticket = std::env::var(TICKET_VARIABLE).ok().and_then(|text| Ticket::from_text(&text));
+    Mutex::new(ticket.map_or_else(crate::runtime::host_name, |ticket| ticket.node_name))
+});
+
+/// The node that this rank runs on now. Call it once before the ticket leaves the environment.
+pub fn node_name() -> String {
+    NODE_NAME.lock().clone()
+}
 
 /// Lets this rank move only together with `members`, until `reason` is dropped.
 pub fn keep_together(members: Vec<MemberId>, reason: Weak<dyn Any + Send + Sync>) {
@@ -45,12 +56,15 @@ pub(crate) fn watch(watcher: u64) -> Vec<u8> {
 /// Obeys `ToRank::Freeze`, and returns once the attempt is decided or has failed: with a ticket in
 /// the new copy, and without one in a rank that stayed. Either must then say hello again.
 pub(crate) fn freeze(attempt: AttemptId, image: OwnedFd) -> Option<Ticket> {
+    let mut node_name = NODE_NAME.lock();
     match causeway_checkpoint::freeze(attempt.0, image) {
         Outcome::Stayed => None,
         Outcome::Moved { greeting } => {
             // Every new copy is watched.
             causeway_watch::shield_from_signals();
-            Some(Ticket::from_text(&greeting).expect("an agent starts each copy with a ticket"))
+            let ticket = Ticket::from_text(&greeting).expect("each copy starts with a ticket");
+            node_name.clone_from(&ticket.node_name);
+            Some(ticket)
         }
     }
 }

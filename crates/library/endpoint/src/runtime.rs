@@ -101,6 +101,7 @@ impl<L: Layer> Runtime<L> {
             text.to_str().and_then(Ticket::from_text).ok_or(StartError(malformed))
         };
         let ticket = std::env::var_os(TICKET_VARIABLE).map(parse).transpose()?;
+        crate::node_name();
         let fail = |what: &str, error| StartError(format!("{what} on {}: {error}", host_name()));
         let _streams = ClosedStreams::hold();
         let (mut conversation, mut endpoint) = match ticket {
@@ -147,7 +148,7 @@ impl<L: Layer> Runtime<L> {
     }
 }
 
-fn host_name() -> String {
+pub(crate) fn host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
@@ -165,7 +166,7 @@ fn alone<B: Buffer>() -> Endpoint<B> {
         origin: Origin::Founder,
     };
     let mut endpoint = Endpoint::new(member, welcome);
-    let seat = Seat { member, node, world: WorldId(0), program: ProgramId(0) };
+    let seat = Seat::new(member, node, WorldId(0), ProgramId(0));
     endpoint.on_map(RankMap::first(vec![seat]).expect("one seat is in order"));
     endpoint.membership.epochs.clear();
     endpoint.membership.alone = true;

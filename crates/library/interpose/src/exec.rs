@@ -10,11 +10,11 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use causeway_wire::environment::{PMI_VARIABLE, SONAME, has_other_launcher, substitute, withdraw};
-use causeway_wire::local::TICKET_VARIABLE;
+use causeway_wire::local::{HOST_VARIABLE, TICKET_VARIABLE};
 use libc::pid_t;
 use smallvec::SmallVec;
 
-use crate::next;
+use crate::{host, next};
 
 /// An array of strings that ends in a null pointer.
 pub type Strings = *const *const c_char;
@@ -86,9 +86,10 @@ unsafe fn with_environment(given: Strings, start: impl FnOnce(Strings) -> c_int)
         }
         Some(library) if find(TICKET_VARIABLE).is_some() || lost.is_some() => {
             let ticket = Vec::from_iter(lost.map(|ticket| (TICKET_VARIABLE, ticket.clone())));
+            let host = Vec::from_iter(host::card().map(|it| (HOST_VARIABLE, it.to_text().into())));
             // A wrapper is also where sites set OpenMP's variables.
-            [substitute(library, look_up).into(), causeway_cores::environment(look_up), ticket]
-                .concat()
+            let cores = causeway_cores::environment(look_up);
+            [substitute(library, look_up).into(), cores, ticket, host].concat()
         }
         _ => return start(given),
     };

@@ -7,6 +7,7 @@
 mod clocks;
 mod deadlines;
 mod exec;
+mod host;
 mod identity;
 mod listing;
 mod looks;
@@ -15,11 +16,14 @@ mod next;
 mod processes;
 mod raw;
 mod restarts;
+mod segments;
 mod signal_stacks;
 mod system_v;
 mod temporary;
+mod ties;
 
 pub use exec::note_ticket_used;
+pub use host::card as host_card;
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -32,6 +36,10 @@ extern "C" fn at_load() {
     next::getrusage();
     next::sigaltstack();
     next::timer_settime();
+    next::killpg();
+    next::sigqueue();
+    host::card();
+    ties::prepare();
     listing::prepare();
     temporary::prepare();
     signal_stacks::equip();

@@ -29,6 +29,9 @@ hidden! {
     posix_spawn(*mut libc::pid_t, *const libc::c_char, *const c_void, *const c_void, Strings, Strings);
     posix_spawnp(*mut libc::pid_t, *const libc::c_char, *const c_void, *const c_void, Strings, Strings);
     getrusage(c_int, *mut libc::rusage);
+    killpg(libc::pid_t, c_int);
+    mq_unlink(*const libc::c_char);
+    sigqueue(libc::pid_t, c_int, libc::sigval);
     sigaction(c_int, *const libc::sigaction, *mut libc::sigaction);
     sigaltstack(*const libc::stack_t, *mut libc::stack_t);
     pthread_create(*mut libc::pthread_t, *const libc::pthread_attr_t, Routine, *mut c_void);

@@ -1,17 +1,87 @@
-//! Lets `kill` find a rank that began on this rank's node, and that a move has put out of its sight.
+//! Calls that name another process. A signal ties a rank to its receiver, and `kill` finds a rank of this
+//! host that a move has put out of its sight.
 
-use std::ffi::c_int;
+use std::ffi::{c_int, c_long, c_uint};
+use std::sync::atomic::{AtomicU64, Ordering};
 
+use causeway_wire::local::{Shared, TieAnswer};
 use libc::pid_t;
+
+use crate::{next, ties};
+
+/// The kernel's limit for `kernel.pid_max`.
+const PIDS: usize = 1 << 22;
+
+/// A bit for each pid that this rank is tied to. Pages that stay untouched take no memory.
+static TIED: [AtomicU64; PIDS / 64] = [const { AtomicU64::new(0) }; PIDS / 64];
+
+/// Whether this is the calling process or its child, of which the agent need not hear.
+fn is_own(pid: u32) -> bool {
+    let how = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT;
+    // SAFETY: the kernel fills in plain data, and reaps nothing. `errno` is the thread's own.
+    unsafe {
+        let (errno, mut info) = (*libc::__errno_location(), std::mem::zeroed::<libc::siginfo_t>());
+        let is_child =
+            libc::syscall(libc::SYS_waitid, libc::P_PID, pid, &raw mut info, how, 0) == 0;
+        *libc::__errno_location() = errno;
+        is_child || pid == std::process::id()
+    }
+}
+
+fn tie_to(pid: u32) {
+    let Some(word) = TIED.get(pid as usize / 64).filter(|_| pid > 1) else { return };
+    let bit = 1 << (pid % 64);
+    if word.load(Ordering::Relaxed) & bit == 0
+        && !is_own(pid)
+        && ties::tie(Shared::Signals(pid)) == TieAnswer::Tied
+    {
+        word.fetch_or(bit, Ordering::Relaxed);
+    }
+}
+
+/// Makes a call that signals a process or, since each rank leads one, its group.
+fn send(target: pid_t, signal: c_int, call: impl FnOnce() -> c_long) -> c_int {
+    let pid = target.unsigned_abs();
+    if signal != 0 {
+        tie_to(pid);
+    }
+    let result = call() as c_int;
+    let is_unseen =
+        result < 0 && std::io::Error::last_os_error().raw_os_error() == Some(libc::ESRCH);
+    if is_unseen && causeway_checkpoint::temporary::lives_elsewhere(pid, signal) {
+        0
+    } else {
+        result
+    }
+}
 
 #[unsafe(no_mangle)]
 extern "C" fn kill(pid: pid_t, signal: c_int) -> c_int {
     // SAFETY: the call takes no pointer.
-    let result = unsafe { libc::syscall(libc::SYS_kill, pid, signal) } as c_int;
-    let is_unseen =
-        result < 0 && std::io::Error::last_os_error().raw_os_error() == Some(libc::ESRCH);
-    match u32::try_from(pid) {
-        Ok(pid) if is_unseen && causeway_checkpoint::temporary::lives_elsewhere(pid, signal) => 0,
-        _ => result,
-    }
+    send(pid, signal, || unsafe { libc::syscall(libc::SYS_kill, pid, signal) })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn killpg(group: pid_t, signal: c_int) -> c_int {
+    // SAFETY: the call takes no pointer.
+    send(group, signal, || unsafe { next::killpg()(group, signal).into() })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tgkill(pid: pid_t, thread: pid_t, signal: c_int) -> c_int {
+    // SAFETY: the call takes no pointer.
+    send(pid, signal, || unsafe { libc::syscall(libc::SYS_tgkill, pid, thread, signal) })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn sigqueue(pid: pid_t, signal: c_int, value: libc::sigval) -> c_int {
+    // SAFETY: the value is only passed on.
+    send(pid, signal, || unsafe { next::sigqueue()(pid, signal, value).into() })
+}
+
+/// The descriptor is for signals, so to ask for one counts as sending one.
+#[unsafe(no_mangle)]
+extern "C" fn pidfd_open(pid: pid_t, flags: c_uint) -> c_int {
+    // SAFETY: the call takes no pointer.
+    send(pid, libc::SIGKILL, || unsafe { libc::syscall(libc::SYS_pidfd_open, pid, flags) })
 }

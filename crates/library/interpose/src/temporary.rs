@@ -9,6 +9,8 @@ use causeway_checkpoint::temporary::note_pipe_made;
 use causeway_checkpoint::{note_named, note_opened, note_renamed};
 use libc::{AT_FDCWD, FILE, mode_t, off_t};
 
+use crate::segments::before_opening;
+
 type Path = *const c_char;
 
 /// Defines functions that run `before`, call the C library's, and pass its result to `after`. A thread
@@ -19,8 +21,8 @@ macro_rules! wrap {
 
         /// Looking a function up takes locks, and some of these are called in signal handlers.
         pub fn prepare() {
-            // An older C library lacks the first, and keeps the second in a part that may not be loaded.
-            $($(if !matches!(stringify!($name), "renameat2" | "shm_open") {
+            // An older C library lacks the first, and keeps the others in a part that may not be loaded.
+            $($(if !matches!(stringify!($name), "renameat2" | "shm_open" | "sem_open") {
                 $name::hidden();
             })+)*
         }
@@ -50,7 +52,9 @@ macro_rules! wrap {
 }
 
 wrap! {
-    [open open64 shm_open] (path: Path, flags: c_int, mode: mode_t) -> c_int { {}; note_opened }
+    [open open64] (path: Path, flags: c_int, mode: mode_t) -> c_int { {}; note_opened }
+    [shm_open] (name: Path, flags: c_int, mode: mode_t) -> c_int { before_opening("", name, flags); note_opened }
+    [sem_open] (name: Path, flags: c_int, mode: mode_t, value: c_uint) -> *mut c_void { before_opening("sem.", name, flags); ignore }
     [openat openat64] (at: c_int, path: Path, flags: c_int, mode: mode_t) -> c_int { {}; note_opened }
     [__open_2 __open64_2 creat creat64] (path: Path, flags: c_int) -> c_int { {}; note_opened }
     [__openat_2 __openat64_2] (at: c_int, path: Path, flags: c_int) -> c_int { {}; note_opened }
@@ -74,7 +78,7 @@ wrap! {
     [renameat2] (from: c_int, old: Path, at: c_int, new: Path, flags: c_uint) -> c_int { renamed(from, old, at, new); ignore }
 }
 
-fn ignore(_: c_int) {}
+fn ignore<T>(_: T) {}
 
 /// # Safety
 /// `stream` must be null or open.

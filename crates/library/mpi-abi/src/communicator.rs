@@ -157,7 +157,7 @@ calls! {
             UNDEFINED => None,
             _ => return Err(error!(Arg, "{kind} is not a way to split")),
         };
-        store(new, || construct::split_by_node(&comm.get()?, resource, key))
+        store(new, || construct::split_by_host(&comm.get()?, resource, key))
     }
 
     fn MPI_Intercomm_create(local: Comm, leader: i32, bridge: Comm, remote_leader: i32, tag: i32, new: Out<Comm>) on local {

@@ -93,7 +93,12 @@ calls! {
 
     fn MPI_Get_processor_name(name: Out<c_char>, length: Out<i32>) {
         let node = runtime::lock()?.endpoint().welcome().node_name.clone();
-        length.set(name.set_text(node.as_bytes(), NODE_NAME_BYTES)?)
+        let host = causeway_interpose::host_card().map_or(&node, |host| &host.name);
+        length.set(name.set_text(host.as_bytes(), NODE_NAME_BYTES)?)
+    }
+
+    fn MPIX_Causeway_node(name: Out<c_char>, length: Out<i32>) {
+        length.set(name.set_text(causeway_endpoint::node_name().as_bytes(), NODE_NAME_BYTES)?)
     }
 
     fn MPI_Alloc_mem(size: isize, hints: i32, address: Out<usize>) {

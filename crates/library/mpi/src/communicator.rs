@@ -289,6 +289,12 @@ impl Communicator {
         self.check_current()
     }
 
+    /// The number of this rank's host.
+    pub(crate) fn own_host(&self) -> u32 {
+        let seat = self.founding_map.seat(self.member());
+        seat.expect("the founding map holds all members").host.first.0
+    }
+
     /// Itself, unless it is a world that has grown out of another.
     pub(crate) fn origin(&self) -> &Self {
         self.origin.get().map_or(self, |origin| origin)

@@ -60,28 +60,21 @@ pub fn split(parent: &Arc<Communicator>, colour: i32, key: i32) -> Made {
     child.open().map(Some)
 }
 
-/// Set to `1`, it makes [`split_by_node`] tell the truth.
-const REAL_NODES_VARIABLE: &str = "CAUSEWAY_REAL_NODES";
-
-/// `MPI_Comm_split_type`. Programs ask once who shares their node and keep the answer, so a rank
-/// that is to stay movable must be told that it is alone.
+/// `MPI_Comm_split_type`. It goes by hosts, so that the answer is the same wherever ranks have moved.
 ///
 /// `resource` names what is to be shared, on the ranks that take part. They must all name the same.
-pub fn split_by_node(parent: &Arc<Communicator>, resource: Option<&[u8]>, key: i32) -> Made {
+pub fn split_by_host(parent: &Arc<Communicator>, resource: Option<&[u8]>, key: i32) -> Made {
     if parent.remote.is_some() {
         return split(parent, UNDEFINED, 0);
     }
-    let real = std::env::var_os(REAL_NODES_VARIABLE).is_some_and(|value| value == "1");
-    let seat = runtime::lock()?.endpoint().map().and_then(|map| map.seat(parent.member()).copied());
-    let place = seat.filter(|_| real).map_or(parent.rank as u64, |seat| seat.node.0.0);
     let mark = resource.map_or(0, |name| Context::of(&name).channel(Channel::Library) as i32);
-    let own = [mark, place as i32, (place >> 32) as i32, key];
+    let own = [mark, parent.own_host() as i32, key];
     let choice = gather_all(parent, own)?;
     let agreed =
         mark != 0 && parent.local.iter().all(|member| [0, mark].contains(&choice(member)[0]));
     let mut members: Vec<_> =
-        parent.local.iter().filter(|&member| agreed && choice(member)[..3] == own[..3]).collect();
-    members.sort_by_key(|&member| choice(member)[3]);
+        parent.local.iter().filter(|&member| agreed && choice(member)[..2] == own[..2]).collect();
+    members.sort_by_key(|&member| choice(member)[2]);
     subset(parent, Group::from_iter(members), None)
 }
 

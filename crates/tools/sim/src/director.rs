@@ -310,11 +310,6 @@ impl World {
 }
 
 fn seats(nodes: impl Iterator<Item = NodeId>) -> Vec<Seat> {
-    let seat = |(node, number)| Seat {
-        member: MemberId(number),
-        node,
-        world: WorldId(0),
-        program: ProgramId(0),
-    };
+    let seat = |(node, number)| Seat::new(MemberId(number), node, WorldId(0), ProgramId(0));
     nodes.zip(0..).map(seat).collect()
 }

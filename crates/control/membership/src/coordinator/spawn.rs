@@ -119,7 +119,7 @@ impl Coordinator {
                 nodes.entry(node.id).or_insert_with(|| NodeEntry::from(*node));
                 let member = MemberId(job.next_member().0 + seats.len() as u32);
                 let (world, program) = (job.next_world(), ProgramId(program));
-                seats.push(Seat { member, node: node.id, world, program });
+                seats.push(Seat::new(member, node.id, world, program));
             }
         }
         let programs = request.parts.into_iter().map(|part| part.program).collect();

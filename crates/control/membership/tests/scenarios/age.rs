@@ -86,7 +86,7 @@ fn a_resize_a_minute_for_a_week_grows_neither_the_job_nor_the_log() {
 fn spawn(registry: &mut Registry, id: JobId, serial: u32, death: Option<Cause>) {
     let job = &registry.live()[&id];
     let (member, world, base) = (job.next_member(), WorldId(serial), job.epoch());
-    let seat = Seat { member, node: entry(0).id, world, program: ProgramId(serial) };
+    let seat = Seat::new(member, entry(0).id, world, ProgramId(serial));
     let program =
         Program { arguments: vec!["x".repeat(1000).into()], ..job.spec().programs[0].clone() };
     let spawn =

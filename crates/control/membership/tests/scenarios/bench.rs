@@ -39,12 +39,7 @@ pub fn node(domain: u8) -> NodeInfo {
 
 /// Member 0 is at home, and member 1 in the other domain.
 pub fn seats() -> Vec<Seat> {
-    let seat = |at: u8| Seat {
-        member: MemberId(at.into()),
-        node: node(at).id,
-        world: WorldId(0),
-        program: ProgramId(0),
-    };
+    let seat = |at: u8| Seat::new(MemberId(at.into()), node(at).id, WorldId(0), ProgramId(0));
     vec![seat(0), seat(1)]
 }
 

@@ -113,10 +113,11 @@ impl Source for Original<'_> {
         self.copier.mount.doubt_input();
         let answer = self.copier.processes.with(self.copy, |process| process.ask(Question::Survey));
         let answer = answer.ok_or_else(ended)?.await.map_err(|_| ended())?;
-        // A snapshot parts no ranks, and must not keep the others frozen while it waits for a command.
-        let Some((target, moves)) = self.departure else { return Ok(answer) };
         let mut survey: Survey = codec::decode(&answer)?;
         let job = self.copier.scope.replica().await;
+        survey.obstacles.extend(self.copier.processes.entanglement(&job, self.copy));
+        // A snapshot parts no ranks, and must not keep the others frozen while it waits for a command.
+        let Some((target, moves)) = self.departure else { return Ok(codec::encode(&survey)) };
         let is_parted = |member| {
             let new_node = moves.iter().find(|it| it.0 == member).map(|it| it.1);
             new_node.or_else(|| Some(job.seat(member)?.node)) != Some(target)
@@ -156,6 +157,9 @@ impl Source for Original<'_> {
     async fn note(&self) -> Vec<u8> {
         let note = async {
             self.copier.processes.running_command(self.copy).map_or(Ok(()), Err)?;
+            // A tie may have come since the survey. Any later one waits for the attempt's decision.
+            let job = self.copier.scope.replica().await;
+            self.copier.processes.entanglement(&job, self.copy).map_or(Ok(()), Err)?;
             let stopped = self
                 .copier
                 .processes

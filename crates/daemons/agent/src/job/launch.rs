@@ -1,5 +1,6 @@
 //! Starting a rank: its command line and environment.
 
+mod host;
 mod pids;
 mod watching;
 
@@ -93,7 +94,8 @@ impl Launcher {
     pub fn bare_launch(&self, setting: &Setting, copy: CopyId, tag: &Tag) -> Launch {
         let (member, secret) = (copy.member, tag.secret);
         let socket = self.scope.node.state.rank_socket().display().to_string();
-        let ticket = Ticket { job: self.scope.id, member, copy: secret, socket };
+        let node_name = self.scope.node.mesh.name().to_owned();
+        let ticket = Ticket { job: self.scope.id, member, copy: secret, node_name, socket };
         Launch {
             environment: vec![(TICKET_VARIABLE.into(), ticket.to_text().into())],
             directory: "/".into(),
@@ -151,12 +153,11 @@ impl Launcher {
         variables.extend(causeway_mover::launch_environment(baseline, |name| {
             variables.get(OsStr::new(name)).cloned()
         }));
-        let position = position(job, seat);
-        variables.extend(position.map(|(name, value)| (name.into(), value.to_string().into())));
+        host::describe(job, seat, &mut variables);
         // `run` may itself be another launcher's process.
         variables.retain(|name, _| LAUNCHER_VARIABLES.iter().all(|theirs| name != theirs));
         // On stock MPICH, a world of one rank is still right.
-        let watches_pmi = !position.contains(&("PMI_SIZE", 1));
+        let watches_pmi = variables[OsStr::new("PMI_SIZE")] != "1";
         if watches_pmi {
             variables.insert(PMI_VARIABLE.into(), PMI_DESCRIPTOR_TEXT.into());
         }
@@ -182,23 +183,10 @@ impl Launcher {
             arguments: program.arguments.clone(),
             environment: variables.into_iter().collect(),
             directory: program.directory.clone(),
+            host_name: host::own_name(job, seat),
             watches_pmi,
             pids: Some(Box::new(pids)),
             ..bare
         })
     }
-}
-
-/// The variables by which wrapper scripts that were written for MPICH's launcher tell ranks apart.
-fn position(job: &Job, seat: Seat) -> [(&'static str, usize); 4] {
-    let world =
-        || job.map().seats().iter().chain(job.joiners()).filter(|other| other.world == seat.world);
-    let here = || world().filter(|other| other.node == seat.node);
-    let is_before = |other: &&Seat| other.member < seat.member;
-    [
-        ("PMI_RANK", world().filter(is_before).count()),
-        ("PMI_SIZE", world().count()),
-        ("MPI_LOCALRANKID", here().filter(is_before).count()),
-        ("MPI_LOCALNRANKS", here().count()),
-    ]
 }

@@ -2,6 +2,7 @@
 
 mod link;
 mod process;
+mod sharing;
 mod shutdown;
 mod signals;
 mod ties;

@@ -109,11 +109,8 @@ pub fn member(rank: usize) -> MemberId {
 impl Group {
     /// A rank in each of `domains`, on a clean network.
     pub fn new(domains: &[u8], settings: &RankSettings, limits: &Limits, seed: u64) -> Self {
-        let seat = |(rank, &domain)| Seat {
-            member: member(rank),
-            node: NodeId::new(DomainId(domain), "node"),
-            world: WorldId(0),
-            program: ProgramId(0),
+        let seat = |(rank, &domain)| {
+            Seat::new(member(rank), NodeId::new(DomainId(domain), "node"), WorldId(0), ProgramId(0))
         };
         let map = Arc::new(RankMap::first(domains.iter().enumerate().map(seat).collect()).unwrap());
         let rank = |rank| {

@@ -122,7 +122,7 @@ impl Membership {
         let (member, welcome) = (endpoint.member(), endpoint.welcome());
         let map = endpoint.map().cloned().unwrap_or_else(|| {
             let node = NodeId::new(DomainId::HOME, &welcome.node_name);
-            let seat = Seat { member, node, world: FIRST_WORLD, program: Default::default() };
+            let seat = Seat::new(member, node, FIRST_WORLD, Default::default());
             Arc::new(RankMap::first(vec![seat]).expect("one seat is in order"))
         });
         let world_id = map.seat(member).map_or(FIRST_WORLD, |seat| seat.world);

@@ -258,11 +258,13 @@ mod tests {
 
     #[test]
     fn witnesses_lie_apart_from_their_receiver_and_from_each_other() {
-        let seat = |member: u32| Seat {
-            member: MemberId(member),
-            node: NodeId::new(DomainId((member / 16) as u8), &(member / 4).to_string()),
-            world: FIRST_WORLD,
-            program: ProgramId(0),
+        let seat = |member: u32| {
+            Seat::new(
+                MemberId(member),
+                NodeId::new(DomainId((member / 16) as u8), &(member / 4).to_string()),
+                FIRST_WORLD,
+                ProgramId(0),
+            )
         };
         let map = RankMap::first((0..48).map(seat).collect()).unwrap();
         for receiver in map.seats() {

@@ -67,6 +67,12 @@ impl Memory {
         if communicator.size() == 1 {
             return Memory::allocate(Flavour::Shared, own);
         }
+        let hosts = collective::allgather_words(communicator, [communicator.own_host().into()])?;
+        ensure!(
+            hosts.iter().all(|host| *host == hosts[0]),
+            RmaShared,
+            "the ranks are on several hosts; take the communicator from MPI_Comm_split_type"
+        );
         let failure = |cause: io::Error| error!(RmaShared, "cannot share memory: {cause}");
         let (socket, all) = loop {
             // The socket comes first: it pins this rank to the node that it is about to name.

@@ -1,9 +1,7 @@
 //! Brings the ranks of a shared window back to one node, if a move has parted them.
 //!
-//! A program may find its neighbours by host name, which a move leaves as it was. Nothing tells such a
-//! group from any other until it makes its first window.
+//! Ranks of one host may be parted while they share nothing, and nothing says that they will until they do.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,14 +27,6 @@ pub fn tie<T: Send + Sync + 'static>(communicator: &Communicator, reason: &Arc<T
 
 /// Returns when all the ranks are on one node. It is collective.
 pub fn await_one_node(communicator: &Arc<Communicator>) -> Result<()> {
-    let host =
-        BuildHasherDefault::<DefaultHasher>::default().hash_one(rustix::system::uname().nodename());
-    let hosts = collective::allgather_words(communicator, [host])?;
-    ensure!(
-        hosts.iter().all(|&other| other == [host]),
-        RmaShared,
-        "the ranks are on several nodes; take the communicator from MPI_Comm_split_type"
-    );
     let waiting = Arc::new(());
     tie(communicator, &waiting);
     for poll in 0..POLLS_MAX {
@@ -52,6 +42,7 @@ pub fn await_one_node(communicator: &Arc<Communicator>) -> Result<()> {
     }
     Err(error!(
         RmaShared,
-        "a move has parted the ranks, and they could not be put on one node again"
+        "a move has parted the ranks, and they could not be put on one node again; start the job with \
+         --ranks-per-host 1"
     ))
 }

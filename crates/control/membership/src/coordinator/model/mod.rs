@@ -187,7 +187,7 @@ impl State {
 }
 
 fn seat(member: MemberId, node: NodeId) -> Seat {
-    Seat { member, node, world: WorldId(0), program: ProgramId(0) }
+    Seat::new(member, node, WorldId(0), ProgramId(0))
 }
 
 impl Model for Protocol {

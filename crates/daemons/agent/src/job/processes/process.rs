@@ -30,6 +30,7 @@ pub struct Tag {
     /// If it arrived, the `--library` of its first node.
     pub library: Option<OsString>,
     pub instances: causeway_temporary::Instances,
+    pub sharing: super::sharing::Sharing,
     /// How many of the job's signals are behind it.
     pub signals: usize,
     /// How much of the log the agent had seen when it started the process.
@@ -260,7 +261,7 @@ impl Process {
                 self.spawns.retain(|known| known.serial != request.serial);
                 self.spawns.push(request);
             }
-            ToAgent::FenceWanted(_) => {}
+            ToAgent::FenceWanted(_) | ToAgent::Tie { .. } => {}
             ToAgent::Key(_) | ToAgent::Parted => {
                 unreachable!("it concerns the job, and no process")
             }

@@ -14,6 +14,7 @@ use futures::future::join_all;
 use tokio::time::Instant;
 
 use super::Processes;
+use super::sharing::SMALL_HOSTS;
 
 /// A move waits this long for a command to end. That covers compressing or copying a step's output.
 const COMMAND_PATIENCE: Duration = Duration::from_secs(20);
@@ -34,7 +35,7 @@ impl BackgroundCommand {
     fn oldest(pid: u32, is_restored: bool) -> Option<BackgroundCommand> {
         let adopter = match is_restored {
             true => *children(pid).first()?,
-            false => status(pid)?.1.get(1)?.parse().ok()?,
+            false => parent(pid)?,
         };
         let orphans = children(adopter).into_iter().filter(|&orphan| orphan != pid);
         orphans.filter_map(Self::of).max_by_key(|command| command.age)
@@ -59,6 +60,10 @@ fn status(pid: u32) -> Option<(String, Vec<String>)> {
     let text = String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/stat")).ok()?).into_owned();
     let (name, rest) = text.split_once('(')?.1.rsplit_once(") ")?;
     Some((name.to_owned(), rest.split(' ').map(str::to_owned).collect()))
+}
+
+pub(super) fn parent(pid: u32) -> Option<u32> {
+    status(pid)?.1.get(1)?.parse().ok()
 }
 
 impl Processes {
@@ -96,7 +101,7 @@ impl Processes {
         let parted = |member| job.map().rank(member).filter(|_| is_parted(member));
         if let Some(rank) = survey.companions.iter().find_map(|&member| parted(MemberId(member))) {
             return Some(format!(
-                "it makes shared windows with rank {rank}, so they move only together"
+                "it makes shared windows with rank {rank}, so they move only together; {SMALL_HOSTS}"
             ));
         }
         let own: BTreeMap<_, _> = survey.temporary.iter().map(|it| (&it.path, it.usage)).collect();
@@ -112,7 +117,7 @@ impl Processes {
                 own.get(&file.path).is_some_and(|&usage| usage.max(file.usage) == Usage::Writes)
             })?;
             let (path, rank) = (shared.path.display(), parted(member)?);
-            Some(format!("it shares the file {path} with rank {rank}, so they move only together"))
+            Some(format!("it shares the file {path} with rank {rank}, so they move only together; {SMALL_HOSTS}"))
         })
     }
 
@@ -138,7 +143,8 @@ impl Processes {
     }
 
     /// Adds to the surveys of a node's ranks what only their agent can see, for a planner.
-    pub fn add_ties(&self, answers: &mut [(MemberId, Vec<u8>)]) {
+    pub async fn add_ties(&self, answers: &mut [(MemberId, Vec<u8>)]) {
+        let job = self.scope.replica().await;
         let decode = |(member, answer): &(_, Vec<u8>)| Some((*member, codec::decode(answer).ok()?));
         let copy_of = |member| self.table().keys().copied().rfind(|it| it.member == member);
         let instances = |member| copy_of(member).map(|copy| self.instances(copy));
@@ -158,6 +164,7 @@ impl Processes {
             survey
                 .obstacles
                 .extend(lasting.map(|command| command.obstacle()).into_iter().chain(semaphore));
+            survey.obstacles.extend(copy_of(*member).and_then(|it| self.entanglement(&job, it)));
             *answer = codec::encode(&survey);
         }
     }

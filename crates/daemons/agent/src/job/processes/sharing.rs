@@ -1,0 +1,131 @@
+//! What no image of one rank can hold: signals and named objects that it shares with others, and
+//! namespaces of its own.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+
+use causeway_membership::{CopyId, Job};
+use causeway_wire::MemberId;
+use causeway_wire::local::{Shared, TieAnswer};
+use serde::{Deserialize, Serialize};
+
+use super::ties::parent;
+use super::{Process, Processes};
+
+/// Ends the refusal of a rank that would share nothing if it were alone on its host.
+pub const SMALL_HOSTS: &str = "--ranks-per-host 1 avoids that";
+
+/// What one rank has begun to share. It ties the others as much as itself.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sharing {
+    signalled: BTreeSet<MemberId>,
+    /// With its whole host.
+    objects: Option<Shared>,
+}
+
+impl Processes {
+    /// Answers the rank whose ticket has this secret, and which waits to share something.
+    pub async fn tie(&self, secret: u64, shared: Shared) -> TieAnswer {
+        let job = self.scope.replica().await;
+        let mut table = self.table_mut();
+        if table.values().any(|process| process.unknown) {
+            return TieAnswer::Undecided;
+        }
+        let asker = table.iter().find(|(_, process)| process.tag().secret == secret);
+        let Some((&asker, _)) = asker else { return TieAnswer::Alone };
+        let original = |member| {
+            let mut copies = table.iter().filter(|(copy, _)| copy.member == member);
+            copies.next_back().map(|(_, process)| process)
+        };
+        let mut others = match shared {
+            Shared::Signals(pid) => {
+                let found = table.iter().filter(|(_, process)| process.is_native_with(pid));
+                Vec::from_iter(found.map(|(copy, _)| copy.member))
+            }
+            Shared::SystemV | Shared::Segment => ranks_of_host(&job, asker.member).collect(),
+        };
+        others.retain(|&member| member != asker.member);
+        let has_left = |&member: &MemberId| {
+            let node = job.seat_or_joiners(member).map(|seat| seat.node);
+            node != Some(self.scope.node.follower.node())
+                || original(member).is_some_and(|process| process.tag().restored)
+        };
+        let is_stopped = |&member: &MemberId| {
+            original(member).is_some_and(|process| process.tag().stopped_for.is_some())
+        };
+        let answer = match () {
+            () if others.is_empty() => return TieAnswer::Alone,
+            () if others.iter().any(is_stopped) => TieAnswer::Undecided,
+            () if others.iter().any(has_left) => return TieAnswer::Parted,
+            () => TieAnswer::Tied,
+        };
+        // Also while the rank waits, since the copy may still be refused.
+        table.get_mut(&asker).expect("it has just been found").retag(|tag| match shared {
+            Shared::Signals(_) => tag.sharing.signalled.extend(others),
+            Shared::SystemV | Shared::Segment => tag.sharing.objects = Some(shared),
+        });
+        answer
+    }
+
+    /// Why a copy of this rank would not be what it is. This holds for moves and snapshots alike.
+    pub fn entanglement(&self, job: &Job, copy: CopyId) -> Option<String> {
+        let (table, host) = (self.table(), job.seat(copy.member)?.host);
+        let signals = |member| {
+            let rank = job.map().rank(member)?;
+            Some(format!("it shares signals with rank {rank}; {SMALL_HOSTS}"))
+        };
+        let tie = |(other, process): (&CopyId, &Process)| {
+            let Sharing { signalled, objects } = &process.tag().sharing;
+            match objects.filter(|_| job.seat(other.member).is_some_and(|it| it.host == host)) {
+                Some(Shared::SystemV) => {
+                    Some(format!("its host's ranks use System V objects or queues; {SMALL_HOSTS}"))
+                }
+                Some(_) => Some(format!(
+                    "its host's ranks share a POSIX segment or semaphore; {SMALL_HOSTS}"
+                )),
+                None if *other == copy => signalled.iter().copied().find_map(signals),
+                None => signals(other.member).filter(|_| signalled.contains(&copy.member)),
+            }
+        };
+        let own = || own_namespace(self.rank_pid(copy)?);
+        table.iter().find_map(tie).or_else(|| {
+            own().map(|what| {
+                format!("it has {what} of its own, as in a container, which a copy would lose")
+            })
+        })
+    }
+}
+
+impl Process {
+    /// Whether other ranks can reach it by this pid. A wrapper may stand between it and its keeper.
+    fn is_native_with(&self, pid: u32) -> bool {
+        let has_pid = self.pid == Some(pid) || self.tag().holder == Some(pid as i32);
+        has_pid && !self.tag().restored && !self.has_ended()
+    }
+}
+
+fn ranks_of_host(job: &Job, member: MemberId) -> impl Iterator<Item = MemberId> {
+    let host = job.seat_or_joiners(member).map(|seat| seat.host);
+    let seats = job.map().seats().iter().chain(job.joiners());
+    seats.filter(move |seat| Some(seat.host) == host).map(|seat| seat.member)
+}
+
+/// What a process has that its parent, which is its keeper or restorer, did not give it.
+fn own_namespace(pid: u32) -> Option<&'static str> {
+    let pids = [pid, parent(pid)?];
+    // Anybody may read this. Mounts have other numbers in each namespace, and other paths after a `chroot`.
+    let first_mount = |pid| {
+        let table = BufReader::new(File::open(format!("/proc/{pid}/mountinfo")).ok()?);
+        Some(table.split(b'\n').next().and_then(Result::ok))
+    };
+    let differs = |name: &str| {
+        let link = |pid| fs::read_link(format!("/proc/{pid}/ns/{name}"));
+        matches!(pids.map(link), [Ok(own), Ok(given)] if own != given)
+    };
+    if matches!(pids.map(first_mount), [Some(own), Some(given)] if own != given) {
+        return Some("mounts");
+    }
+    let others = [("user", "user ids"), ("net", "a network"), ("ipc", "System V keys")];
+    others.into_iter().find(|(name, _)| differs(name)).map(|(_, what)| what)
+}

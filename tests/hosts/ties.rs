@@ -1,0 +1,114 @@
+//! Ranks that share something are never parted, and ranks that are parted never seem to share.
+
+use causeway_harness::Lab;
+
+use crate::Stepper;
+
+const LAB: &str = "--domain home:2 --domain east:2 --rtt-ms 10 --private-files .";
+const ADVICE: &str = "--ranks-per-host 1";
+
+/// Each way of `sharers.c` that keeps its ranks where they are, and what the refusal says.
+const TIES: [(&str, &str); 8] = [
+    ("window", "shared memory (a window)"),
+    ("segment", "POSIX segment or semaphore"),
+    ("semaphore", "POSIX segment or semaphore"),
+    ("queue", "System V objects or queues"),
+    ("shmget", "System V objects or queues"),
+    ("semget", "System V objects or queues"),
+    ("kill", "signals with rank"),
+    ("sigqueue", "signals with rank"),
+];
+
+fn ways() -> impl Iterator<Item = &'static str> {
+    TIES.into_iter().map(|(way, _)| way).filter(|way| !["segment", "semaphore"].contains(way))
+}
+
+fn start(lab: &Lab, way: &str, options: &str) -> Stepper {
+    Stepper::start(lab, "sharers", &format!("--name {way} --hosts home-0 {options} PROGRAM {way}"))
+}
+
+#[test]
+fn tied_ranks_are_refused_and_run_on() {
+    let lab = Lab::up(LAB);
+    for (way, cause) in TIES {
+        let mut job = start(&lab, way, "-n 2");
+        job.step();
+        for ranks in ["0", "1", "0-1"] {
+            lab.resize(&format!("move {way} {ranks}:east-0")).refused().said(cause).said(ADVICE);
+        }
+        lab.resize(&format!("grow {way} east --spread")).refused().said(cause).said(ADVICE);
+        lab.causeway(&format!("snapshot {way}")).failed().said(cause).said(ADVICE);
+        job.step();
+        job.finish();
+    }
+}
+
+#[test]
+fn a_segment_that_only_its_maker_has_used_ties_nobody() {
+    let lab = Lab::up(LAB);
+    let mut job = start(&lab, "nothing", "-n 4");
+    job.step();
+    lab.resize("move nothing 1-2:east-0").done();
+    job.step();
+    job.finish();
+}
+
+#[test]
+fn small_hosts_share_nothing_with_each_other() {
+    let lab = Lab::up(LAB);
+    for way in ways() {
+        let mut job = start(&lab, way, "--ranks-per-host 2 -n 5");
+        job.step();
+        job.finish();
+    }
+}
+
+#[test]
+fn ranks_that_are_alone_on_their_hosts_move() {
+    let lab = Lab::up(LAB);
+    for way in ways() {
+        let mut job = start(&lab, way, "--ranks-per-host 1 -n 3");
+        job.step();
+        lab.resize(&format!("move {way} 1-2:east-0")).done();
+        job.step();
+        lab.causeway(&format!("snapshot {way}")).succeeded();
+        job.finish();
+    }
+}
+
+#[test]
+fn a_first_use_after_parting_reunites_the_ranks_or_stops_the_job() {
+    let lab = Lab::up(LAB);
+    for (way, mover) in ways().flat_map(|way| [(way, 0), (way, 1)]) {
+        let mut job = start(&lab, way, "-n 2");
+        lab.resize(&format!("move {way} {mover}:east-0")).done();
+        if way == "window" {
+            job.step();
+            job.finish();
+        } else {
+            job.run.write_input("\n");
+            let ended = job.run.wait().failed().said("is stopped");
+            assert!(!ended.stderr.contains("WRONG"), "{way}: {}", ended.stderr);
+        }
+    }
+}
+
+#[test]
+fn a_rank_with_namespaces_of_its_own_is_refused() {
+    let lab = Lab::up(LAB);
+    for (name, wrapper, cause) in [
+        ("mounts", "unshare --mount", "mounts of its own"),
+        ("container", "env -i unshare --map-root-user --mount", "mounts of its own"),
+        ("user", "unshare --map-root-user", "user ids of its own"),
+        ("keys", "unshare --ipc", "System V keys of its own"),
+    ] {
+        let line = format!("--name {name} --hosts home-0,home-1 -n 1 {wrapper} PROGRAM kill");
+        let mut job = Stepper::start(&lab, "sharers", &line);
+        for place in ["east", "home-1"] {
+            lab.resize(&format!("move {name} 0:{place}")).refused().said(cause);
+        }
+        lab.causeway(&format!("snapshot {name}")).failed().said(cause);
+        job.step();
+        job.finish();
+    }
+}
