@@ -10,6 +10,7 @@ pub use crate::mappings::{SHIPPED_DIRECTORY, parse_inode};
 pub use crate::replaced::is_on_overlay;
 pub use crate::semaphore::Semaphore;
 pub use crate::shared::image::{ABANDONED, ACCEPTED, INVENTORY, READY, REFUSAL, ROLLBACK_VARIABLE};
+pub use crate::shared::provisional::provisional_number;
 pub use crate::shared::sys::PAGE;
 pub use crate::verdict::{children, release};
 

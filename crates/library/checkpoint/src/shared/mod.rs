@@ -5,5 +5,6 @@
 pub mod address;
 pub mod async_syscall;
 pub mod image;
+pub mod provisional;
 pub mod sys;
 pub mod text;
