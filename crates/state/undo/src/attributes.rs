@@ -1,4 +1,4 @@
-//! The mode, owner and extended attributes of a file or directory.
+//! The mode, owner and extended attributes of a file or directory, and the time of a link or special file.
 
 use std::collections::BTreeMap;
 use std::fs::Permissions;
@@ -7,7 +7,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use causeway_watch::Found;
-use rustix::fs::XattrFlags;
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_OMIT, XattrFlags};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,8 @@ pub struct Attributes {
     group: u32,
     /// One that the user may not read has no value, and is left as it is.
     extended: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    /// In seconds and nanoseconds. The times of regular files and directories have records of their own.
+    modified: Option<(i64, i64)>,
 }
 
 impl Attributes {
@@ -38,18 +40,36 @@ impl Attributes {
         };
         let names = names.split(|&byte| byte == 0).filter(|name| !name.is_empty());
         let extended = names.map(with_value).collect();
-        Ok(Self { mode: file.mode() & 0o7777, user: file.uid(), group: file.gid(), extended })
+        let is_special = !file.is_file() && !file.is_dir();
+        let modified = is_special.then(|| (file.mtime(), file.mtime_nsec()));
+        Ok(Self {
+            mode: file.mode() & 0o7777,
+            user: file.uid(),
+            group: file.gid(),
+            extended,
+            modified,
+        })
     }
 
-    /// A symbolic link has only an owner, and must not be followed.
+    /// A symbolic link has only an owner and a time, and must not be followed.
     pub fn of_link(link: &Found) -> Self {
         let (user, group) = (link.stat.stx_uid, link.stat.stx_gid);
-        Self { mode: 0, user, group, extended: BTreeMap::new() }
+        let modified = Some((link.stat.stx_mtime.tv_sec, link.stat.stx_mtime.tv_nsec.into()));
+        Self { mode: 0, user, group, extended: BTreeMap::new(), modified }
+    }
+
+    fn restore_time(&self, path: &Path) -> io::Result<()> {
+        let Some((tv_sec, tv_nsec)) = self.modified else { return Ok(()) };
+        let last_access = Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT };
+        let times = Timestamps { last_access, last_modification: Timespec { tv_sec, tv_nsec } };
+        let set = rustix::fs::utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW);
+        tolerate(io::ErrorKind::PermissionDenied, set.map_err(Into::into))
     }
 
     pub fn restore_link(&self, path: &Path) -> io::Result<()> {
         let owned = std::os::unix::fs::lchown(path, Some(self.user), Some(self.group));
-        tolerate(io::ErrorKind::PermissionDenied, owned)
+        tolerate(io::ErrorKind::PermissionDenied, owned)?;
+        self.restore_time(path)
     }
 
     pub fn restore(&self, path: &Path) -> io::Result<()> {
@@ -57,6 +77,7 @@ impl Attributes {
         if now == *self {
             return Ok(());
         }
+        self.restore_time(path)?;
         // What the user may not set, the job cannot have changed, except by leaving a foreign group.
         let denied = io::ErrorKind::PermissionDenied;
         let user = (now.user != self.user).then_some(self.user);

@@ -111,14 +111,21 @@ fn look_afresh(path: &Path) -> io::Result<Option<Found>> {
 }
 
 /// If a file is open for writing here, an NFS client takes a change for its own, and keeps the old pages until
-/// all have closed it. Other files are not opened: each host would get delegations that the writer must recall.
+/// all have closed it. Other users' descriptors cannot be seen, so a file that they may write counts as open.
+/// The rest are not opened: each host would get delegations that the writer must recall.
 fn drop_pages_of_open_files(names: &HashSet<&Path>) {
     let entries = |directory: PathBuf| {
         directory.read_dir().into_iter().flatten().map_while(Result::ok).map(|entry| entry.path())
     };
     let descriptors = entries("/proc".into()).flat_map(|process| entries(process.join("fd")));
     let open = descriptors.filter_map(|descriptor| descriptor.read_link().ok());
-    for name in BTreeSet::from_iter(open.filter(|name| names.contains(name.as_path()))) {
+    let open = open.filter(|name| names.contains(name.as_path()));
+    let is_others_too = |name: &PathBuf| {
+        Found::named(name.clone()).is_ok_and(|it| !it.is_own() || it.stat.stx_mode & 0o022 != 0)
+    };
+    for name in
+        BTreeSet::from_iter(open.chain(names.iter().map(PathBuf::from).filter(is_others_too)))
+    {
         let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
         // What the user cannot open, a rank cannot read.
         if let Ok(file) = rustix::fs::open(name, flags, Mode::empty()) {

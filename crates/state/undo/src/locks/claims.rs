@@ -1,6 +1,6 @@
 //! One writer's claims. Each is written before its lock is taken, and withdrawn once that is seen to have gone.
 //!
-//! A lock goes with its last descriptor, which no call shows. So a thread looks, ever less often while no lock is
+//! A lock goes with its last descriptor or mapping, which no call shows. So a thread looks, ever less often while no lock is
 //! asked for. A file that is locked again and again meanwhile costs no further record.
 
 use std::collections::{HashMap, HashSet};
@@ -14,7 +14,7 @@ use causeway_watch::{Call, Found};
 use causeway_wire::Timeline;
 
 use super::claimant::Claimant;
-use super::held::held_locks;
+use super::held::{held_locks, mapped_inodes};
 use super::left::{self, LeftLock};
 use super::probe::has_lock;
 use super::{BYTE_MAX, FileLock, LockKind};
@@ -257,13 +257,15 @@ impl Shared {
         // A call that has waited, and got its lock, shows that they have gone.
         let outlived = held.iter().flat_map(|lock| self.rivals(lock).unwrap_or_default());
         outlived.for_each(|left| _ = left.withdraw());
+        let mapped = std::cell::LazyCell::new(mapped_inodes);
         let state = &mut *self.state();
         // If this fails, the claims under a renamed file's old name are better than none.
         if held.iter().chain(&asked).try_for_each(|lock| self.claim(state, lock)).is_err() {
             return;
         }
         state.records.retain(|lock, record| {
-            let may_be_held = [&held, &asked, &state.fresh].iter().any(|it| it.contains(lock));
+            let may_be_held = [&held, &asked, &state.fresh].iter().any(|it| it.contains(lock))
+                || mapped.contains(&lock.inode);
             may_be_held || tolerate(io::ErrorKind::NotFound, std::fs::remove_file(record)).is_err()
         });
     }

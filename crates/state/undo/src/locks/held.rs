@@ -1,5 +1,6 @@
 //! The locks that this process and its descendants hold.
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
 use causeway_watch::Found;
@@ -25,19 +26,35 @@ fn parse(line: &str) -> Option<LockKind> {
     Some(LockKind { records, is_exclusive })
 }
 
+/// This process and its descendants.
+fn processes() -> Vec<PathBuf> {
+    let (mut processes, mut next) = (vec![PathBuf::from("/proc/self")], 0);
+    while let Some(process) = processes.get(next) {
+        for thread in entries(process.join("task")) {
+            let children = text(&thread.join("children"));
+            processes.extend(children.split_whitespace().map(|pid| Path::new("/proc").join(pid)));
+        }
+        next += 1;
+    }
+    processes
+}
+
 /// It takes a look at each descriptor, since a lock goes wherever its opening is passed.
 pub(super) fn held_locks() -> Vec<(Found, LockKind)> {
-    let (mut processes, mut held) = (vec![PathBuf::from("/proc/self")], Vec::new());
-    while let Some(process) = processes.pop() {
+    let mut held = Vec::new();
+    for process in processes() {
         for details in entries(process.join("fdinfo")) {
             let descriptor = process.join("fd").join(details.file_name().unwrap_or_default());
             let with_file = |kind| Some((Found::at(descriptor.clone()).ok()?, kind));
             held.extend(text(&details).lines().filter_map(parse).filter_map(with_file));
         }
-        for thread in entries(process.join("task")) {
-            let children = text(&thread.join("children"));
-            processes.extend(children.split_whitespace().map(|pid| Path::new("/proc").join(pid)));
-        }
     }
     held
+}
+
+/// A mapping keeps its opening's lock after the last descriptor has gone, and nothing shows whether it has one.
+pub(super) fn mapped_inodes() -> HashSet<u64> {
+    let inode = |line: &str| line.split(' ').nth(4)?.parse().ok();
+    let maps = processes().into_iter().map(|process| text(&process.join("maps")));
+    maps.flat_map(|maps| Vec::from_iter(maps.lines().filter_map(inode))).collect()
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use causeway_undo::{Caller, Claims, Snag};
 use causeway_watch::{Call, Found};
+use rustix::mm::{MapFlags, ProtFlags, mmap};
 
 use crate::job::{Job, SETUP};
 
@@ -61,6 +62,27 @@ fn a_lock_that_was_released_leaves_no_claim() {
     assert_eq!(count(), 1);
     job.journal.close().unwrap();
     assert!(!job.at(&job.places.store).exists());
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn a_lock_that_only_a_mapping_keeps_is_in_the_way() {
+    let mut job = Job::new(SETUP);
+    let claims = Claims::new(job.places.clone(), job.timeline);
+    let file = lock(&job, &claims, "b", true);
+    // SAFETY: nothing reads the new mapping, which lasts until the process ends.
+    unsafe { mmap(std::ptr::null_mut(), 1, ProtFlags::READ, MapFlags::SHARED, &file, 0) }.unwrap();
+    drop(file);
+    // The review that withdraws this claim has judged the first too.
+    drop(lock(&job, &claims, "a", true));
+    let entries = || job.at(&job.places.store).join("locks-0").read_dir().unwrap().flatten();
+    let began = Instant::now();
+    while entries().filter(|entry| entry.path().is_symlink()).count() > 1 {
+        assert!(began.elapsed() < Duration::from_secs(120));
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    job.roll_back(1).unwrap();
+    assert!(in_the_way(&job).iter().any(|it| it.contains("/b, which")));
 }
 
 #[test]
