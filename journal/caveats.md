@@ -63,16 +63,16 @@ A caveat *breaks no promise* if it only costs time, ends the job with its cause,
 | # | The caveat | Verdict |
 |---|---|---|
 | 39 | Commands run again, their other effects stay, and the wall clock goes on | [Connections](bugs/rollback-submits-the-next-job-twice.md) rule a rollback out, and a command's files are undone. The clock is as after a pause. Ran: datagrams are a [known issue](bugs/a-rollback-repeats-a-datagram-with-no-word.md) |
-| 40 | Another process's write can be undone unnoticed | Fixed for [one writer](bugs/rollback-silently-undoes-an-edit-made-just-after-the-jobs-write.md), and kept with a warning [on a network's disk](bugs/rollback-on-a-network-disk-silently-undoes-the-users-later-edit.md). Ran: [fixed](bugs/an-edit-between-two-ranks-writes-is-undone-with-no-word.md) for several writers on a local disk. On a network's that is a **known issue with no script** |
-| 41 | Directories' times and numbers, and links' owners, are not undone | Owners are fixed. The rest has [a bug of its own](bugs/rollback-leaves-directory-times-inode-numbers-and-link-owners.md) |
-| 42 | A paused home node keeps locks and unsent writes | Ran: locks are [fixed](bugs/a-paused-home-nodes-lock-blocks-the-replay.md). Unsent writes need separate kernels, and are a **known issue with no script**: unless the file was locked or mapped, they may land on the replay's |
+| 40 | Another process's write can be undone unnoticed | Fixed for [one writer](bugs/rollback-silently-undoes-an-edit-made-just-after-the-jobs-write.md), and kept with a warning [on a network's disk](bugs/rollback-on-a-network-disk-silently-undoes-the-users-later-edit.md). Ran: [fixed](bugs/an-edit-between-two-ranks-writes-is-undone-with-no-word.md) for several writers on a local disk. On a network's it is still undone, but [never destroyed](undone-bytes.md) |
+| 41 | Directories' times and numbers, and links' owners, are not undone | Owners, and the times of links, are fixed. The rest has [a bug of its own](bugs/rollback-leaves-directory-times-inode-numbers-and-link-owners.md) |
+| 42 | A paused home node keeps locks and unsent writes | Ran: locks are [fixed](bugs/a-paused-home-nodes-lock-blocks-the-replay.md). Unsent writes are [fixed](undone-bytes.md#a-paused-nodes-late-writes): they reach a file that has lost its names. That was not tried on NFS |
 | 43 | The journal shows in listings | Other processes are promised nothing of it. Ran: for a detached job's ranks it is a [known issue](bugs/nftw-finds-a-detached-jobs-hidden-directory.md) |
-| 44 | Standard output keeps a replayed line's first version | [Fixed](bugs/results-with-a-time-in-them-are-still-lost-from-the-output.md) for a file. Pipes have [a bug of their own](bugs/timed-results-that-change-places-are-missing-from-a-pipe.md) |
+| 44 | Standard output keeps a replayed line's first version | [Fixed](bugs/results-with-a-time-in-them-are-still-lost-from-the-output.md) for a file. A pipe's lines are [held](holding-output.md), and elsewhere a marker comes first |
 | 45 | Watched ranks lose set-user-id and `io_uring` | The first [stops the rank with the cause](bugs/snapshot-takes-set-user-id-from-a-ranks-commands.md). Ran: the second is a [known issue](bugs/a-snapshot-takes-asynchronous-io-from-a-home-rank.md) |
 | 46 | Children of simultaneous spawns swap numbers in a replay | Their [output](bugs/children-swap-numbers-in-a-replay-and-their-output-is-mixed-up.md) is fixed. The numbers are a race in an undisturbed run too |
 | 47 | Images are not synced, home's copy may be old, a rollback waits for a cut | Syncing is [fixed](bugs/safe-snapshot-does-not-outlive-a-power-cut.md). The rest costs time |
 | 48 | A detached job takes a slow pipe for empty | [Fixed](bugs/detached-job-takes-a-slow-pipe-for-empty-input.md) |
-| 49 | A paused console may go on undoing files | [Fixed](bugs/paused-console-undoes-files-after-the-job-has-succeeded.md) for contents. A pause just between its check and a rename or removal lets that call through, which is a **known issue with no script**. It was not tried |
+| 49 | A paused console may go on undoing files | [Fixed](bugs/paused-console-undoes-files-after-the-job-has-succeeded.md) for contents. A late rename or removal is [fixed too](undone-bytes.md#a-paused-consoles-late-renames). That page lists the late calls that are **left** |
 
 ## Operations
 

@@ -1,5 +1,7 @@
 # Matching replayed output
 
+All of this but cutting a file back was later deleted, for [holding output](holding-output.md).
+
 After a rollback the ranks write again what they wrote since the snapshot, but not always the same lines, in the same order, or from the same member.
 The aim is that each stream has every line of the surviving course once.
 
