@@ -16,3 +16,7 @@
 ## The fix
 
 As for [its sibling](a-shutdown-of-all-nodes-undoes-the-checkpoint-of-a-job-that-ended-cleanly.md).
+
+## How it ended
+
+[The rule on endings](../endings.md) has reversed this: the job keeps its results, and exits with 143. The script checks that.

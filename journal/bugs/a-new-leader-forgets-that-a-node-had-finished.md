@@ -1,6 +1,6 @@
 # A new leader forgets that a node had finished
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/a-new-leader-forgets-that-a-node-had-finished`
 - Rank: 3 (model-labelled)
 - Kind: a false failure, or a needless rollback. No data is lost
@@ -10,3 +10,7 @@
 - Cause: only the leader and the relays remember that a node has finished. [The fix for two faults](a-finished-nodes-reboot-fails-an-elastic-job.md) says why the log does not
 - Regression: no
 - Found by: a fixer (a model)
+
+## How it ended
+
+The log now lists finished nodes, at most one batch a second. See [the rule on endings](../endings.md).

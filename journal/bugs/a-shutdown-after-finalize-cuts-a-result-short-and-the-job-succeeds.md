@@ -21,3 +21,7 @@ A signal that reaches only the keeper of a rank that has already exited changes 
 A job with no snapshot does not wait, since it could only fail. If it closes before the node is lost, it has its ranks' status, as at home.
 
 Cost: if the node stays, such a job ends 20 s later.
+
+## How it ended
+
+By [the rule on endings](../endings.md), the job now rolls back only if the node goes within 3 s of the signal. Otherwise it exits with 143 and names the rank. The script checks both.

@@ -1,6 +1,6 @@
 # A shutdown while a rank waits in `MPI_Finalize` loses its result, and the job succeeds
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-shutdown-while-a-rank-waits-in-finalize-loses-its-result-and-the-job-succeeds`
 - Rank: 2 (model-labelled)
 - Kind: lost data and a false success
@@ -13,7 +13,11 @@
 - Regression: of b761a685: 32cc6048 rolls back and is right, 2 of 2. e5adb7ec and 3256a696 are wrong too
 - Found by: a review tester (a model)
 
-## Why it is open
+## Why it stayed open
 
 Doubting every signalled rank [lost checkpoints](a-shutdown-of-all-nodes-undoes-the-checkpoint-of-a-job-that-ended-cleanly.md). The rank's stage and its keeper's word reach the agent by two ways, so their order there proves nothing.
 The library would have to say whether it had seen the signal when `MPI_Finalize` began. That was not tried.
+
+## How it ended
+
+The order of signal and call is no longer asked. By [the rule on endings](../endings.md) the job exits with 143.

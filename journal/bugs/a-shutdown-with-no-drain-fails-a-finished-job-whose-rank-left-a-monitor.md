@@ -1,6 +1,6 @@
 # A shutdown with no drain fails a finished job whose rank left a monitor
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/a-shutdown-with-no-drain-fails-a-finished-job-whose-rank-left-a-monitor`
 - Rank: 2 (model-labelled)
 - Kind: a false failure
@@ -13,6 +13,10 @@
 - Regression: yes, against e5adb7ec, which gives 0, 2 of 2. 3256a696 fails too
 - Found by: a review tester (a model)
 
-## Why it is open
+## Why it stayed open
 
 Nothing tells a monitor from a copy of the last restart file. Undoing the wait would bring back [a silent loss](a-ranks-last-background-command-is-killed-in-silence.md), which is worse than this stop with its cause. The tester's idea was not tried.
+
+## How it ended
+
+By contract. A command that may still be working is lost with the node, so the failure is true. With `--kill-leftovers`, which `run` names after 20 s, the monitor is killed at once and the node has finished. See [the rule on endings](../endings.md).

@@ -1,6 +1,6 @@
 # A slow shutdown of a home node ends the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/a-slow-shutdown-of-a-home-node-ends-the-job`
 - Rank: 2 (model-labelled)
 - Kind: the job is lost
@@ -17,3 +17,7 @@ shut down, or [all in turn](a-staggered-shutdown-of-all-nodes-loses-the-last-che
 
 - Option: agents report their signal, and the leader gives them up. That would undo files beside a node that is not yet fenced by its silence, or else need a new order from the leader.
 - Wrong guess: that only nodes with ranks need be asked. After a burst, home's other nodes may hold only images.
+
+## How it ended
+
+No agent leaves, and nobody is asked. A rank that the signal killed, and whose keeper had it too, is held for two minutes, which outlasts a shutdown. See [the rule on endings](../endings.md).

@@ -16,3 +16,7 @@
 ## The fix
 
 The wait is undone for spawned ranks: their commands get 2 s again, and are now named when they are killed. With 20 s, a job that spawns in each step could still have no snapshot.
+
+## How it ended
+
+By [the rule on endings](../endings.md), a spawned rank's commands get 20 s, and killing one fails the job. The script says `--kill-leftovers`.

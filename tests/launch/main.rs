@@ -148,14 +148,20 @@ fn commands_that_a_rank_leaves_in_the_background_do_not_pile_up() {
 }
 
 #[test]
-fn a_ranks_last_commands_finish_and_one_that_never_would_is_named() {
+fn a_ranks_last_commands_finish_and_one_that_is_killed_fails_the_job_unless_that_is_allowed() {
     let lab = Lab::up(LAB);
-    lab.write(
-        "leave",
-        "exec >/dev/null 2>&1; (sleep 3; echo whole >archive) & tail -f /dev/null &",
-    );
-    lab.run("--on east:1 -n 1 sh leave").wait().succeeded().said("(tail), which is now killed");
-    assert_eq!(lab.read("archive"), "whole\n");
+    lab.write("leave", "exec >/dev/null 2>&1; (sleep 3; echo whole >$1) & tail -f /dev/null &");
+    let start = |name| lab.run(&format!("--name {name} --on east:1 -n 1 sh leave {name}"));
+    let (allowed, interrupted) = (start("allowed"), start("interrupted"));
+    for job in [&allowed, &interrupted] {
+        job.wait_until("the wait is announced", || job.stderr().contains("use --kill-leftovers"));
+    }
+    lab.exec("home-login", "causeway set allowed --kill-leftovers").succeeded();
+    interrupted.signal(Signal::INT);
+    allowed.wait().succeeded();
+    interrupted.wait().exited(1).said("(tail), which is now killed").said("had to be killed");
+    assert_eq!([lab.read("allowed"), lab.read("interrupted")], ["whole\n"; 2]);
+    lab.run("--kill-leftovers --on east:1 -n 1 sh leave at-once").wait().succeeded();
 }
 
 #[test]

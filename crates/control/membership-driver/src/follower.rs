@@ -149,10 +149,6 @@ impl Follower {
         self.mark.set(is_drained)
     }
 
-    pub fn has_drained_itself(&self) -> bool {
-        !matches!(*self.drain.borrow(), DrainState::Open)
-    }
-
     /// Waits until the node has drained itself and no job holds it.
     pub async fn vacated(&self) {
         self.drain.subscribe().wait_for(|&state| state == DrainState::Vacated).await.ok();

@@ -209,12 +209,6 @@ impl LocalJob {
         self.terminal.silence() > CONSOLE_SILENCE_MAX
     }
 
-    /// Whether a finished job loses nothing with this node, once its ranks have exited with 0.
-    fn is_dispensable(&self, job: &Job) -> bool {
-        let is_in_doubt = |process: &Process| process.shutdown.may_be_cut_short(job);
-        !self.processes.table().values().any(is_in_doubt) && !self.temporary.leaves_files()
-    }
-
     /// Does what the log asks for and reports. Says whether to come back even if nothing changes.
     fn reconcile(self: &Rc<Self>, job: &Arc<Job>) -> bool {
         self.scope.node.switch.route(job);
@@ -226,15 +220,13 @@ impl LocalJob {
             self.keepers.dismiss(copy, &process);
         }
         for (copy, process) in processes.iter().filter(|(_, process)| process.lingers()) {
-            process.hurry_commands(job, copy.member, self.scope.node.follower.has_drained_itself());
+            process.hurry_commands(job, copy.member);
         }
         let holds = processes.values_mut().map(|process| process.holds_failure(job));
         let mut repeat = holds.filter(|&holds| holds).count() > 0;
         let known = processes.iter().filter(|(_, process)| !process.forgotten);
-        let known: Vec<_> = known.map(|(&copy, process)| process.facts(copy)).collect();
+        let known: Vec<_> = known.map(|(&copy, process)| process.facts(job, copy)).collect();
         let unwritten = processes.values().any(Process::lingers);
-        // A drain hurries their commands, and need not change the job.
-        repeat |= unwritten;
         drop(processes);
 
         let moving = self.moves.step();
@@ -253,7 +245,7 @@ impl LocalJob {
             job.attempt().is_some() && self.processes.table().values().any(Process::is_flushing);
         review.report.findings.extend(is_unread.then_some(Finding::Unread));
         let finished = Finding::Finished(job.epoch());
-        review.report.findings.retain(|it| *it != finished || self.is_dispensable(job));
+        review.report.findings.retain(|it| *it != finished || !self.temporary.leaves_files());
         self.scope.node.follower.report(self.scope.id, review.report);
         for action in review.image_actions {
             match action {

@@ -9,10 +9,12 @@
 extern crate causeway_process;
 
 mod advice;
+mod allowed;
 mod attach;
 mod attendant;
 mod book;
 mod console;
+mod contacts;
 mod daemon;
 mod detach;
 mod hosts;
@@ -35,6 +37,7 @@ mod tenure;
 mod transcript;
 mod waiting;
 
+pub use allowed::Allowed;
 pub use attach::attach;
 pub use daemon::Duty;
 pub use hosts::read as read_host_file;

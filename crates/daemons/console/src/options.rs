@@ -13,6 +13,7 @@ use causeway_wire::{Allowances, SendMode, SnapshotPolicy};
 use clap::Parser;
 use clap::builder::{OsStringValueParser, TypedValueParser};
 
+use super::allowed::Allowed;
 use super::hosts::Host;
 use super::output::OutputMode;
 
@@ -82,6 +83,8 @@ pub struct Options {
     #[arg(long)]
     pub label: bool,
     #[command(flatten)]
+    allowed: Allowed,
+    #[command(flatten)]
     first: Part,
 }
 
@@ -125,7 +128,7 @@ pub struct Part {
 
 impl Options {
     pub fn allowances(&self) -> anyhow::Result<Allowances> {
-        Ok(Allowances::default())
+        self.allowed.resolve()
     }
 
     /// The variables that tell ranks of the options about cores and steps.

@@ -12,7 +12,7 @@ use causeway_wire::codec;
 use causeway_wire::environment::PMI_DESCRIPTOR;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use self::commands::Commands;
+use self::commands::{Commands, Fate};
 use crate::EXTRA_DESCRIPTOR;
 use crate::address::{Address, PROCESS_NAME};
 use crate::child::{self, Child};
@@ -61,7 +61,8 @@ struct Keeper {
     received: Vec<u8>,
     orphan_since: Option<Instant>,
     has_had_sigterm: bool,
-    has_ended_in_handler: bool,
+    is_terminated: bool,
+    has_killed_leftovers: bool,
     tag: Vec<u8>,
     child: Option<Child>,
     ending: Option<Ending>,
@@ -118,7 +119,8 @@ impl Keeper {
             received: Vec::new(),
             orphan_since: None,
             has_had_sigterm: false,
-            has_ended_in_handler: false,
+            is_terminated: false,
+            has_killed_leftovers: false,
             tag: launch.tag,
             child,
             ending,
@@ -155,7 +157,7 @@ impl Keeper {
                 let pid = self.child.as_ref().map(|child| child.pid.as_raw_pid() as u32);
                 let is_handling = pid.is_some_and(|pid| is_in_handler(pid, libc::SIGTERM));
                 self.end_child(Child::collect)?;
-                self.has_ended_in_handler = is_handling && self.child.is_none();
+                self.is_terminated |= is_handling && self.child.is_none();
             }
             if speaking {
                 self.receive();
@@ -176,6 +178,8 @@ impl Keeper {
     fn hear_signals(&mut self) {
         while let Some(signal) = self.signals.receive() {
             self.has_had_sigterm |= signal == libc::SIGTERM;
+            self.is_terminated |=
+                signal == libc::SIGTERM && (self.child.is_some() || self.commands.is_some());
             self.tell(&FromKeeper::Signalled);
         }
     }
@@ -330,11 +334,12 @@ impl Keeper {
             if self.witness.has_stopped_command() {
                 commands.give_up();
             }
-            self.commands.take_if(|commands| commands.review(&mut self.outputs));
+            if let Some(fate) = commands.review(&mut self.outputs) {
+                (self.commands, self.has_killed_leftovers) = (None, fate == Fate::Killed);
+            }
             news.extend(self.outputs.read().cloned().map(FromKeeper::Output));
         }
-        let is_terminated = self.has_had_sigterm || self.has_ended_in_handler;
-        if is_terminated && !std::mem::replace(&mut self.told.terminated, true) {
+        if self.is_terminated && !std::mem::replace(&mut self.told.terminated, true) {
             news.push(FromKeeper::Terminated);
         }
         if let Some(ending) = self.ending.as_ref().filter(|_| !self.told.ending) {
@@ -350,6 +355,7 @@ impl Keeper {
             if is_empty && self.outputs.is_closed() && !self.told.finished {
                 self.told.finished = true;
                 self.witness.finish();
+                news.extend(self.has_killed_leftovers.then_some(FromKeeper::KilledLeftovers));
                 news.push(FromKeeper::Finished);
             }
         }

@@ -139,9 +139,9 @@ pub enum ToKeeper {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Haste {
-    /// Holding the output no longer buys them time.
+    /// More than the job's end waits for them.
     Some,
-    /// They get no more than after a failure.
+    /// The user has said that they may be killed, so they get no more than after a failure.
     Great,
 }
 
@@ -162,8 +162,10 @@ pub enum FromKeeper {
     },
     /// The keeper itself has had one of the signals that are meant for ranks.
     Signalled,
-    /// It has had a `SIGTERM`, or the process has ended in its handler for one.
+    /// It has had a `SIGTERM` while the process or its commands ran, or the process has ended in its handler for one.
     Terminated,
+    /// The commands that the process left running have been killed. This comes before [`Self::Finished`].
+    KilledLeftovers,
     /// The launched process has ended. Output may follow.
     Ended(Ending),
     /// No descendant is left, and the console has all output.

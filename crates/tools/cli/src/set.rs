@@ -2,15 +2,19 @@
 
 use std::process::ExitCode;
 
-use causeway_console::{Sends, snapshot_policy};
+use causeway_console::{Allowed, Sends, snapshot_policy};
 use causeway_membership::messages::ProtectionRequest;
 use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
-use causeway_wire::{SendMode, SnapshotPolicy};
+use causeway_wire::{Allowances, SendMode, SnapshotPolicy};
 
 use crate::Globals;
 
+/// Clap makes no group of options that come from two structs.
+const CHANGES: [&str; 5] = ["sends", "snapshots", "feed", "may_repeat", "kill_leftovers"];
+
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("changes").required(true).multiple(true).args(CHANGES))]
 pub struct Options {
     job: String,
     #[command(flatten)]
@@ -18,7 +22,6 @@ pub struct Options {
 }
 
 #[derive(clap::Args)]
-#[group(required = true)]
 struct Changes {
     /// When a send to another domain completes
     #[arg(long, value_enum)]
@@ -26,6 +29,8 @@ struct Changes {
     /// When to take snapshots, as for `run`
     #[arg(long, value_name = "auto|off|SECONDS", value_parser = snapshot_policy)]
     snapshots: Option<SnapshotPolicy>,
+    #[command(flatten)]
+    allowed: Allowed,
 }
 
 pub fn execute(options: Options, globals: &Globals) -> anyhow::Result<ExitCode> {
@@ -45,6 +50,7 @@ pub fn execute(options: Options, globals: &Globals) -> anyhow::Result<ExitCode> 
 
 /// Returns the job's id.
 async fn change(client: &Client, Options { job, changes }: Options) -> anyhow::Result<String> {
+    let allowances = changes.allowed.resolve()?;
     let job = client.job(&job).await?;
     let (settings, job) = (&job.spec().settings, job.id());
     if let Some(mode) = changes.sends.map(SendMode::from) {
@@ -57,6 +63,9 @@ async fn change(client: &Client, Options { job, changes }: Options) -> anyhow::R
     }
     if let Some(policy) = changes.snapshots {
         client.protect(job, ProtectionRequest::SetPolicy(policy)).await?;
+    }
+    if allowances != Allowances::default() {
+        client.allow(job, allowances).await?;
     }
     Ok(job.to_string())
 }

@@ -44,6 +44,7 @@ pub struct Original<'a> {
 pub struct Note {
     input_offset: u64,
     signals: usize,
+    is_terminated: bool,
     own_pid: Option<u32>,
     surroundings: Surroundings,
     pub footprint: Footprint,
@@ -173,6 +174,7 @@ impl Source for Original<'_> {
                     .map_err(|error| format!("cannot list its temporary files: {error}"))?,
                 input_offset: flushed.await.map_err(|_| "it has ended")?,
                 signals: tag.signals,
+                is_terminated: tag.is_terminated,
                 surroundings: self.copier.setup.surroundings(setting, &tag),
                 own_pid: self.copier.processes.own_pid(self.copy),
             })
@@ -278,7 +280,8 @@ impl Copier {
         taken_in: AttemptId,
         note: &[u8],
     ) -> Result<(), String> {
-        let Note { input_offset, signals, own_pid, surroundings, footprint } = Note::decode(note)?;
+        let Note { input_offset, signals, is_terminated, own_pid, surroundings, footprint } =
+            Note::decode(note)?;
         if taken_in == copy.made_by && !self.temporary.instances_for(&footprint.roots).is_empty() {
             let cause = "a rollback has given the ranks that it began with temporary directories of their own there";
             return Err(format!("{cause}; choose another node"));
@@ -288,6 +291,7 @@ impl Copier {
         let taken = self.processes.with(copy, |process| {
             process.retag(|tag| {
                 (tag.signals, tag.own_pid) = (signals, own_pid);
+                tag.is_terminated |= is_terminated;
                 tag.library = Some(surroundings.library);
             });
             process.send(ToKeeper::InputFrom(input_offset));

@@ -1,6 +1,7 @@
 //! The commands that an ended process has left running, such as a `tee`, or a copy of its last restart file.
 //!
-//! Nothing tells one that is about to finish from a monitor that never will, so each wait has a limit.
+//! Nothing tells one that is about to finish from a monitor that never will, so the wait has a limit, and
+//! a rank whose commands reach it has not succeeded.
 
 use std::collections::BTreeSet;
 use std::os::fd::OwnedFd;
@@ -12,66 +13,72 @@ use crate::child::{children, kill_descendants};
 use crate::pipes::Outputs;
 use crate::protocol::{Channel, Ending, Haste};
 
-const TIME_AFTER_FAILURE: Duration = Duration::from_secs(2);
-const TIME_AFTER_SUCCESS: Duration = Duration::from_secs(20);
-/// MPICH's launcher waits for a command that holds the output, so programs count on that.
-const TIME_WITH_OUTPUT: Duration = Duration::from_secs(600);
+/// What they get if their work does not count, so that a `tee` can pass on the last output.
+const FLUSH_TIME: Duration = Duration::from_secs(2);
+/// What they get in a hurry. The user hears of a longer wait.
+const SHORT_WAIT: Duration = Duration::from_secs(20);
+const LONG_WAIT: Duration = Duration::from_secs(600);
+
+#[derive(PartialEq, Eq)]
+pub enum Fate {
+    Ended,
+    Killed,
+}
 
 pub struct Commands {
     /// Readable once one has ended.
     pub deaths: OwnedFd,
     since: Instant,
-    follow_success: bool,
+    /// Whether the rank's success depends on them.
+    matter: bool,
     limit: Duration,
     are_announced: bool,
 }
 
 impl Commands {
     pub fn after(ending: &Ending, deaths: OwnedFd) -> Self {
-        let follow_success = *ending == Ending::Exited(0);
-        let limit = if follow_success { TIME_WITH_OUTPUT } else { TIME_AFTER_FAILURE };
-        Self { deaths, since: Instant::now(), follow_success, limit, are_announced: false }
+        let matter = *ending == Ending::Exited(0);
+        Self { deaths, since: Instant::now(), matter, limit: LONG_WAIT, are_announced: false }
     }
 
     pub fn hurry(&mut self, haste: Haste) {
-        self.limit = self.limit.min(match haste {
-            Haste::Some => TIME_AFTER_SUCCESS,
-            Haste::Great => TIME_AFTER_FAILURE,
-        });
+        match haste {
+            Haste::Some => self.limit = self.limit.min(SHORT_WAIT),
+            Haste::Great => self.matter = false,
+        }
     }
 
     pub fn give_up(&mut self) {
         self.limit = Duration::ZERO;
     }
 
-    /// Kills them if their time is up, and says whether they are gone.
-    pub fn review(&mut self, outputs: &mut Outputs) -> bool {
+    /// Kills them if their time is up. Says nothing while they run on.
+    pub fn review(&mut self, outputs: &mut Outputs) -> Option<Fate> {
         while let Ok(Some(_)) = wait(WaitOptions::NOHANG) {}
         if children(None).is_empty() {
-            return true;
+            return Some(Fate::Ended);
         }
-        let (age, hold_output) = (self.since.elapsed(), !outputs.is_closed());
-        if !hold_output {
-            let rest = if self.follow_success { TIME_AFTER_SUCCESS } else { Duration::ZERO };
-            self.limit = self.limit.min(age + rest);
-        }
+        let age = self.since.elapsed();
+        let is_flushed = outputs.is_closed() || age >= FLUSH_TIME;
         let mut say = |fate: &str| {
             let names = Vec::from_iter(names()).join(", ");
             let line = format!("causeway: a rank has left a command running ({names}), {fate}\n");
             outputs.add(Channel::Error, line.into());
         };
-        if age >= self.limit {
-            if self.follow_success {
-                say("which is now killed; wait for it before the rank exits");
+        if age >= self.limit || !self.matter && is_flushed {
+            if self.matter {
+                say("which is now killed");
             }
             kill_descendants();
-            return true;
+            return Some(Fate::Killed);
         }
-        let is_long = hold_output && age >= TIME_AFTER_SUCCESS;
-        if is_long && !std::mem::replace(&mut self.are_announced, true) {
-            say(&format!("and the job waits up to {} s for it", self.limit.as_secs()));
+        if age >= SHORT_WAIT && !std::mem::replace(&mut self.are_announced, true) {
+            say(&format!(
+                "and the job waits up to {} s for it; if its work does not matter, use --kill-leftovers with `run` or `set`",
+                self.limit.as_secs()
+            ));
         }
-        false
+        None
     }
 }
 

@@ -33,6 +33,8 @@ pub struct Tag {
     pub sharing: super::sharing::Sharing,
     /// How many of the job's signals are behind it.
     pub signals: usize,
+    /// Whether it has had a `SIGTERM`, here or before it came.
+    pub is_terminated: bool,
     /// How much of the log the agent had seen when it started the process.
     pub bookmark: Bookmark,
 }
@@ -45,6 +47,7 @@ pub struct Process {
     pub pid: Option<u32>,
     ending: Option<Exit>,
     killed: bool,
+    has_killed_leftovers: bool,
     pub shutdown: Shutdown,
     has_input: bool,
     /// The rank has ended inside a wrapper that runs on.
@@ -94,7 +97,11 @@ impl Process {
                     self.tag.own_pid = pid;
                 }
             }
-            Some(FromKeeper::Terminated) => self.shutdown.signalled_at = Some(Instant::now()),
+            Some(FromKeeper::Terminated) => {
+                self.shutdown.signalled_at = Some(Instant::now());
+                self.retag(|tag| tag.is_terminated = true);
+            }
+            Some(FromKeeper::KilledLeftovers) => self.has_killed_leftovers = true,
             Some(FromKeeper::InputBegun) => self.has_input = true,
             Some(FromKeeper::Flushed { input_offset }) => {
                 self.flushes.pop_front().map(|waiter| waiter.send(input_offset));
@@ -147,7 +154,7 @@ impl Process {
     /// Decides whether its next [`Self::facts`] leave a failure out.
     pub fn holds_failure(&mut self, job: &Job) -> bool {
         let exit = self.is_outlived.then_some(&Exit::Code(0)).or(self.ending.as_ref());
-        self.shutdown.review(job, self.tag.state.map(|state| state.stage), exit, self.finished);
+        self.shutdown.review(job, self.tag.state.map(|state| state.stage), exit);
         self.shutdown.holds_failure &= !self.killed;
         self.shutdown.holds_failure
     }
@@ -159,18 +166,30 @@ impl Process {
             || (is_terminated && job.safe_snapshot().is_some())
     }
 
-    pub fn facts(&self, copy: CopyId) -> causeway_membership::Process {
+    pub fn facts(&self, job: &Job, copy: CopyId) -> causeway_membership::Process {
         let Tag { mut state, stopped_for, .. } = self.tag;
         let is_held = self.shutdown.holds_failure;
         state.iter_mut().filter(|_| is_held).for_each(|state| state.stage = Stage::Running);
+        // Only the wrapper knows the status.
+        let exit = self.is_outlived.then_some(Exit::Code(0)).or(self.exit());
         causeway_membership::Process {
             copy,
             state,
             stopped_for,
-            // Only the wrapper knows the status.
-            exit: self.is_outlived.then_some(Exit::Code(0)).or(self.exit()).filter(|_| !is_held),
+            exit: exit.filter(|_| !is_held).map(|exit| self.judge(job, exit)),
             has_input: self.has_input,
             spawns: self.spawns.clone(),
+        }
+    }
+
+    /// A status of 0 is no success if the rank's work may have been cut short.
+    fn judge(&self, job: &Job, exit: Exit) -> Exit {
+        match exit {
+            Exit::Code(0) if self.tag.is_terminated && !job.was_sent_sigterm() => Exit::Terminated,
+            Exit::Code(0) if self.has_killed_leftovers && !job.spec().allowances.kill_leftovers => {
+                Exit::KilledLeftovers
+            }
+            exit => exit,
         }
     }
 
@@ -201,16 +220,17 @@ impl Process {
     }
 
     /// Shortens the wait for the commands that it has left, if anything but the job's end waits too.
-    pub fn hurry_commands(&self, job: &Job, member: MemberId, is_node_going: bool) {
+    pub fn hurry_commands(&self, job: &Job, member: MemberId) {
         let stage = self.tag.state.map(|state| state.stage);
         let has_failed = !matches!(stage, None | Some(Stage::Finalizing | Stage::Drained));
         let change = job.attempt().map(|attempt| &attempt.resize.change);
         let is_leaving = matches!(change, Some(Change::Leave(all)) if all.contains(&member));
         let is_interrupted = job.signals().any(|it| [libc::SIGINT, libc::SIGTERM].contains(&it));
         // No snapshot or shrink can pass a spawned rank that has ended.
-        if job.seat(member).is_some_and(|seat| seat.world != WorldId(0)) {
+        let is_spawned = job.seat(member).is_some_and(|seat| seat.world != WorldId(0));
+        if job.spec().allowances.kill_leftovers {
             self.send(ToKeeper::Hurry(Haste::Great));
-        } else if has_failed || is_leaving || is_interrupted || is_node_going {
+        } else if has_failed || is_leaving || is_interrupted || is_spawned {
             self.send(ToKeeper::Hurry(Haste::Some));
         }
     }

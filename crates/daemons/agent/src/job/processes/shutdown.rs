@@ -1,8 +1,8 @@
-//! A rank that handles the `SIGTERM` of its node's shutdown seems to fail by itself, which would end its job.
+//! A rank that has had a stray `SIGTERM`, one that did not come through the job, has not succeeded.
 //!
-//! So its failure is held back for a while. If the node does go, the job outlives that like any other loss.
-//! A rank that dies of the signal is waited for by the leader, which can see the cause.
-//! One that exits with 0 after `MPI_Finalize` may have left its work half done, so that is held back too.
+//! The signal may be its node's shutdown. So a rank's failure is then held back for a while, and if the node
+//! does go, the job outlives that like any other loss. A rank that finalises and exits with 0 is not held for
+//! that, since a rollback would undo what it has saved.
 
 use std::time::{Duration, Instant};
 
@@ -15,7 +15,10 @@ use super::Processes;
 /// A rank tells of its abort before it exits, and only its exit shows whether it was in the signal's handler.
 const EXIT_TIME_MAX: Duration = Duration::from_secs(1);
 
-/// How long a shutdown may wait for a rank that runs on. systemd allows 90 s.
+/// A batch system signals `run` too, which passes that on after a second. The signal is then no stray one.
+const LOGGING_TIME: Duration = Duration::from_secs(3);
+
+/// How long a shutdown may wait for a process that runs on. systemd allows 90 s.
 const LINGER_TIME_MAX: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
@@ -24,54 +27,30 @@ pub struct Shutdown {
     pub signalled_at: Option<Instant>,
     pub holds_failure: bool,
     failed_at: Option<Instant>,
-    /// Whether the job had finished by then. A rank that calls `MPI_Finalize` after the signal has dealt with it.
-    was_signalled_late: Option<bool>,
-    ended_after_late_signal: bool,
-    /// Its commands have ended too. Its keeper may have a signal later, which says nothing of their work.
-    has_finished: bool,
 }
 
 impl Shutdown {
-    pub fn review(
-        &mut self,
-        job: &Job,
-        stage: Option<Stage>,
-        exit: Option<&Exit>,
-        has_finished: bool,
-    ) {
-        if self.signalled_at.is_some() {
-            self.was_signalled_late.get_or_insert(job.ending().is_some());
-        }
-        if exit.is_some() && !std::mem::replace(&mut self.has_finished, has_finished) {
-            self.ended_after_late_signal = self.was_signalled_late == Some(true);
-        }
-        let is_elastic = job.spec().settings.elastic;
-        let has_failed = match (stage, exit) {
-            (Some(Stage::Aborted(_)), _) => true,
-            (
-                _,
-                None | Some(Exit::Vanished | Exit::NotStarted(_) | Exit::Signal(libc::SIGTERM)),
-            ) => false,
-            (_, Some(Exit::Signal(libc::SIGKILL))) => !is_elastic,
-            (None | Some(Stage::Finalizing | Stage::Drained), Some(Exit::Code(0))) => {
-                self.may_be_cut_short(job) && job.safe_snapshot().is_some()
+    pub fn review(&mut self, job: &Job, stage: Option<Stage>, exit: Option<&Exit>) {
+        let (is_elastic, is_protected) =
+            (job.spec().settings.elastic, job.safe_snapshot().is_some());
+        let patience = match (self.signalled_at, stage, exit) {
+            _ if is_ending(job) => None,
+            (Some(at), None | Some(Stage::Finalizing | Stage::Drained), Some(Exit::Code(0))) => {
+                self.holds_failure = at.elapsed() < LOGGING_TIME;
+                return;
             }
-            _ => true,
+            _ if !is_elastic && !is_protected => None,
+            (None, Some(Stage::Aborted(_)), None) => Some(EXIT_TIME_MAX),
+            (None, ..) => None,
+            (_, Some(Stage::Aborted(_)), _) => Some(SHUTDOWN_TIME_MAX),
+            (.., None | Some(Exit::Vanished | Exit::NotStarted(_))) => None,
+            (.., Some(Exit::Signal(libc::SIGTERM | libc::SIGKILL))) if is_elastic => None,
+            // One that saves its work exits instead. So this one can wait for the end of a slow shutdown.
+            (.., Some(Exit::Signal(libc::SIGTERM))) => Some(LINGER_TIME_MAX),
+            _ => Some(SHUTDOWN_TIME_MAX),
         };
-        let patience = match (self.signalled_at.is_some(), exit) {
-            (true, _) => SHUTDOWN_TIME_MAX,
-            (false, None) => EXIT_TIME_MAX,
-            (false, Some(_)) => Duration::ZERO,
-        };
-        self.holds_failure = has_failed
-            && (is_elastic || job.safe_snapshot().is_some())
-            && !is_ending(job)
-            && self.failed_at.get_or_insert_with(Instant::now).elapsed() < patience;
-    }
-
-    /// Whether a stray `SIGTERM` may have ended what the rank did after the job had finished.
-    pub fn may_be_cut_short(&self, job: &Job) -> bool {
-        self.ended_after_late_signal && !is_ending(job)
+        self.holds_failure = patience
+            .is_some_and(|time| self.failed_at.get_or_insert_with(Instant::now).elapsed() < time);
     }
 }
 
