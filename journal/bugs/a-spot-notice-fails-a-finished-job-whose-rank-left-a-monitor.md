@@ -16,7 +16,7 @@
 ## The fix
 
 On a node that has drained itself, commands get 20 s from their rank's exit. A shorter notice just after the exit can still find one running. It costs a look at the job for each tick of the agent while a rank lingers.
-The tester's cause was right, but the spawn fails already while the drained node is still on. A spawn with no node now waits for 240 s after a node of the domain has drained itself, which covers AWS's two minutes of notice, and for the usual 120 s once that node is silent.
-An operator's drain still refuses it at once. `a_spawn_into_a_cloud_that_has_drained_itself_waits_but_not_for_ever` checks the limits.
 
-Cost: a program that handles the error, and would spawn elsewhere, hears of it up to six minutes later.
+## How it ended
+
+A drain no longer hurries commands, since by [the rule on endings](../endings.md) killing one fails the job. The script says `--kill-leftovers`.

@@ -19,7 +19,3 @@
 - Fix: if the parent's node is drained and its domain has no other for the job, children with no `domain` key start at home.
 - Not taken: waiting for the move, which may be refused, and would leave the spawn stuck.
 - What remains (read): a spawn that names the drained cloud fails at once, with the cause. A job that began only in clouds [needed more](a-spot-notice-fails-a-spawn-of-a-job-that-began-in-a-cloud.md).
-
-## How it ended
-
-A drain no longer hurries commands, since by [the rule on endings](../endings.md) killing one fails the job. The script says `--kill-leftovers`.
