@@ -1,6 +1,6 @@
 # A mapped input never gets a lease after its ranks have left home
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-mapped-input-never-gets-a-lease-after-its-ranks-have-left-home`
 - Rank: 2 (model-labelled)
 - Kind: a lasting slowdown of 50 times, in plain use
@@ -13,6 +13,7 @@
 - Regression: no: 3256a696 is wrong too. But since 70fe10a3 a mapping that is never touched pays as well (4 of 5 runs, and 0 of 5 on e5adb7ec)
 - Found by: a review tester (a model)
 
-## Why it is open
+## The fix
 
-It was found late, and costs only time. No fix was tried. A mapping that is never touched [no longer pays](a-moved-ranks-idle-mapped-input-makes-each-message-wait-for-home.md).
+The tester's cause was right. `used_directly` is cleared whenever the job's record changes, as it does at each step of a move. The job then makes 761 exchanges a second (one run).
+A rank that stays at home with the file costs one more candidate after each change, and at most one in 10 s. A mapping that is never touched [no longer pays](a-moved-ranks-idle-mapped-input-makes-each-message-wait-for-home.md).

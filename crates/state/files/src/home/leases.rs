@@ -68,7 +68,8 @@ struct Table {
     checked: HashMap<NodeId, u64>,
     /// The sessions that can run no call until some lease is returned.
     stalled: HashSet<SessionId>,
-    /// The files that a rank has used directly while they had a lease or a candidate.
+    /// The files that a rank has used directly while they had a lease or a candidate, since the job last
+    /// changed. That rank may have left home in the change.
     used_directly: HashSet<u64>,
     /// The shared leases whose files have changed with no recall.
     outdated: HashSet<(SessionId, Handle)>,
@@ -332,6 +333,7 @@ impl Leases {
         let mut table = self.table();
         table.refuses_exclusive_files = refuses_exclusive_files;
         table.hosts.clone_from(hosts);
+        table.used_directly.clear();
         table.checked.retain(|host, _| hosts.contains(host));
     }
 
@@ -392,7 +394,7 @@ mod tests {
     }
 
     #[test]
-    fn a_direct_look_ends_a_shared_lease_for_good_and_does_not_wait() {
+    fn a_direct_look_ends_a_shared_lease_until_the_job_changes_and_does_not_wait() {
         let leases = Leases::default();
         assert_eq!(seek_twice(&leases, "a", LeaseKind::Shared), Ok(()));
         assert_eq!(
@@ -402,6 +404,8 @@ mod tests {
         leases.release(session("a"), Handle(1));
         leases.table().quiet.clear();
         assert_eq!(seek_twice(&leases, "a", LeaseKind::Shared), Err(Errno::BUSY));
+        leases.set_hosts(&BTreeSet::new(), false);
+        assert_eq!(seek_twice(&leases, "a", LeaseKind::Shared), Ok(()));
     }
 
     #[test]
