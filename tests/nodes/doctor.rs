@@ -5,7 +5,7 @@ use causeway_harness::{Lab, Process, compile, eventually};
 use crate::{add_to_cluster_file, ensemble, finish};
 
 #[test]
-fn a_kernel_without_clone3_or_openat2_gets_the_advice_that_fits() {
+fn a_kernel_that_lacks_a_call_gets_the_advice_that_fits() {
     let lab = Lab::up("--domain home:1 --relays 1 --registrars 1");
     let without = compile("tests/nodes/without.c");
     let run = |line: &str| lab.exec("home-login", &format!("{without} {line}"));
@@ -13,6 +13,9 @@ fn a_kernel_without_clone3_or_openat2_gets_the_advice_that_fits() {
     assert!(!healthy.contains("for lack of"), "{healthy}");
     let advice = run("clone3 causeway doctor").succeeded().said("for lack of clone3").stdout;
     assert!(!advice.contains("max_user_namespaces"), "{advice}");
+    for call in ["seccomp", "ptrace", "pidfd_getfd"] {
+        run(&format!("{call} causeway doctor")).succeeded().said(&format!("for lack of {call}"));
+    }
     run("openat2 causeway doctor").exited(1).said("for lack of openat2");
     run("openat2 causeway run -n 1 true").exited(1).said("for lack of openat2");
 

@@ -1,4 +1,4 @@
-/* without CALL COMMAND...: runs a command on a kernel that seems to lack clone3 or openat2. */
+/* without CALL COMMAND...: runs a command on a kernel that seems to lack one of these calls. */
 #include <errno.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
@@ -10,9 +10,14 @@
 
 int main(int count, char **words) {
     if (count < 3) return 2;
+    const char *names[] = {"clone3", "openat2", "seccomp", "ptrace", "pidfd_getfd"};
+    const int numbers[] = {SYS_clone3, SYS_openat2, SYS_seccomp, SYS_ptrace, SYS_pidfd_getfd};
+    int call = -1;
+    for (size_t at = 0; at < sizeof numbers / sizeof *numbers; at++)
+        if (!strcmp(words[1], names[at])) call = numbers[at];
     struct sock_filter steps[] = {
         BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
-        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, strcmp(words[1], "clone3") ? SYS_openat2 : SYS_clone3, 0, 1),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call, 0, 1),
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOSYS),
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
     };

@@ -22,6 +22,8 @@ use crate::witness::Witness;
 
 /// With this error a child turns its pid down. No other step before `exec` gives it.
 const WRONG_PID: i32 = libc::ENOTUNIQ;
+/// The same for one that must be watched, and cannot be.
+const UNWATCHED: i32 = libc::ENOPKG;
 
 /// Keepers that start together take each other's pids, and one in four is right by chance.
 const PID_TRIES_MAX: u32 = 1000;
@@ -87,6 +89,8 @@ impl Child {
         let (deaths, no_signals) = watch_deaths()?;
         launch.watch.clone().map(|plan| witness.start(*plan, covered)).transpose()?;
         let watcher = launch.watch.as_ref().filter(|plan| plan.at_once).map(|plan| plan.name);
+        // The kernel alone gets some calls on a mount wrong.
+        let needs_watch = launch.watch.as_ref().is_some_and(|plan| !plan.mounts.is_empty());
         // As with `mpiexec`, a bare name may mean a file in the job's directory.
         let here = Path::new(".").join(&launch.program);
         let mut command =
@@ -122,8 +126,11 @@ impl Child {
                         return Err(io::Error::last_os_error());
                     }
                 }
-                // The keeper finds out for itself whether this has worked.
-                watcher.map(|name| causeway_watch::submit(name, || {}));
+                // Otherwise the keeper finds out for itself whether this has worked.
+                let submitted = watcher.map(|name| causeway_watch::submit(name, || {}));
+                if needs_watch && !matches!(submitted, Some(Ok(()))) {
+                    return Err(io::Error::from_raw_os_error(UNWATCHED));
+                }
                 limits.apply()
             });
         }
@@ -135,6 +142,12 @@ impl Child {
                         io::Error::other("other ranks have every pid; raise kernel.pid_max")
                     })?;
                     *share.lock().unwrap() = rule.advance();
+                }
+                (Err(error), _) if error.raw_os_error() == Some(UNWATCHED) => {
+                    return Err(io::Error::other(
+                        "its node cannot watch its file calls, so served files would go wrong; \
+                         allow the agent seccomp and ptrace, and ask `causeway doctor` there",
+                    ));
                 }
                 (child, _) => break child?,
             }

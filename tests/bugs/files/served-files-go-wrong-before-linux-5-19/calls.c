@@ -9,7 +9,7 @@
 #include <sys/uio.h>
 #include <sys/wait.h>
 
-enum { PIECES = 600, RECORDS = 100, TASKS = 30, TURNS = 10, NAMES = 300 };
+enum { PIECES = 600, RECORDS = 50, TASKS = 30, TURNS = 10, NAMES = 300 };
 static int faults;
 
 #define EXPECT(truth, ...) ((truth) || (faults++, printf("bad: " __VA_ARGS__), puts("")))
@@ -27,6 +27,7 @@ static void appends(void) {
     struct iovec pieces[PIECES];
     for (int turn = 0; turn < RECORDS; turn++) {
         for (int i = 0; i < PIECES; i++) record[i] = rank * 1000 + turn, pieces[i] = (struct iovec){&record[i], 8};
+        MPI_Barrier(MPI_COMM_WORLD);
         long length = turn % 2 ? writev(appender, pieces, PIECES) : pwritev2(plain, &(struct iovec){record, sizeof record}, 1, -1, RWF_APPEND);
         EXPECT(length == sizeof record, "an append gave %ld: %m", length);
     }

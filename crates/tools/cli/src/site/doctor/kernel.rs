@@ -10,6 +10,8 @@ use super::{Findings, Verdict};
 
 const IN_CONTAINER: &str = "and in a container let its seccomp profile pass the call";
 
+const UNWATCHED: &str = "no rank can arrive here, use served files or be rolled back";
+
 /// `keeps_ids` says whether a restorer could make its namespaces here.
 pub fn examine(keeps_ids: bool, findings: &mut Findings) {
     if !has_call(libc::SYS_openat2) {
@@ -33,7 +35,12 @@ pub fn examine(keeps_ids: bool, findings: &mut Findings) {
         lacks.push(format!("files cannot follow ranks here, for lack of mount_setattr; use Linux 5.12 or later, {IN_CONTAINER}"));
     }
     if !can_watch_calls() {
-        lacks.push("a job with ranks here cannot be rolled back, for lack of seccomp's user notification; use Linux 5.7 or later".into());
+        lacks.push(format!("{UNWATCHED}, for lack of seccomp's user notification; use Linux 5.9 or later, {IN_CONTAINER}"));
+    } else if !can_borrow_descriptors() {
+        lacks.push(format!("ranks' calls on served files fail here, for lack of pidfd_getfd; use Linux 5.6 or later, {IN_CONTAINER}"));
+    }
+    if !causeway_mover::allows_tracing() {
+        lacks.push(format!("ranks can neither move nor be in a snapshot here, for lack of ptrace; set kernel.yama.ptrace_scope to at most 1, {IN_CONTAINER}"));
     }
     if !maps_served_files(&rustix::system::uname().release().to_string_lossy()) {
         lacks.push(
@@ -91,7 +98,17 @@ fn can_watch_calls() -> bool {
         | libc::SECCOMP_FILTER_FLAG_TSYNC_ESRCH;
     // SAFETY: the kernel checks the flags, and then fails to read a filter from the null pointer.
     unsafe { libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, 0usize) };
-    std::io::Error::last_os_error().raw_os_error() == Some(libc::EFAULT)
+    let has_listeners = std::io::Error::last_os_error().raw_os_error() == Some(libc::EFAULT);
+    // By this count a keeper knows which processes it watches.
+    has_listeners
+        && fs::read_to_string("/proc/self/status").is_ok_and(|it| it.contains("Seccomp_filters:"))
+}
+
+#[allow(unsafe_code)]
+fn can_borrow_descriptors() -> bool {
+    // SAFETY: this takes plain numbers, and fails for the first.
+    unsafe { libc::syscall(libc::SYS_pidfd_getfd, -1, 0, 0) };
+    std::io::Error::last_os_error().raw_os_error() == Some(libc::EBADF)
 }
 
 /// Only a mount could try this, and the user who runs `doctor` may be unable to make one.
