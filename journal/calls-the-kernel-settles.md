@@ -25,8 +25,7 @@ That costs each about 12 µs, beside the 70 or more of a request to the mount. R
 
 ## What remains
 
-- Before Linux 5.19 a signal can take a caller out of a call that the keeper is making, so there the keeper only prepares (`lseek`, splices) and makes none.
-- A `read` at the position that an append left, with no `lseek` between, starts at the kernel's idea of it.
+- Before Linux 5.19 the keeper at first made no call. It now [traces the caller](holding-a-caller.md). [Other limits](limits-of-served-files.md) have their own page.
 - A rename from a node's own temporary directory into the job's gives `EXDEV`, as it does at home on all but one-disk machines.
 
 ## Groups

@@ -10,7 +10,12 @@
 - Cause: the node answers `stat` from its own clock until it next asks home, whose kernel stamps the write as it arrives (`remote/knowledge.rs`, read).
 - Found by: a fixer (a model), who tried each of [the manual's caveats](../caveats.md)
 
-## Why it is open
+## So far
+
+A thread that began after the write waits for home in its `stat`, so commands see times that hold still. The mount reads the thread's start in `/proc`. Having the keeper tell the mount of each `exec` was
+not built, since in a cut its walk to the mount could hold up all of the rank's calls.
+
+## Why it is open for the writer
 
 One fix was built and run: after each write the node had home set the file's time of modification to the one that it had shown. It was undone, since it loses data.
 

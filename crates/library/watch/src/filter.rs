@@ -120,7 +120,8 @@ pub fn may_change_files(call: c_long) -> bool {
 }
 
 /// What a rank with [mounts](crate::mounted) shows besides.
-const ON_MOUNTS: [c_long; 8] = [
+const ON_MOUNTS: [c_long; 9] = [
+    libc::SYS_getcwd,
     libc::SYS_fstat,
     libc::SYS_fchown,
     libc::SYS_flock,

@@ -13,6 +13,7 @@
 //! | Access lists | `EOPNOTSUPP`, in a user namespace | Asks under another name |
 //! | `stat`, `chown` | Knows only the rank's own user and group | Reads home's, and sets the group |
 //! | `flock` on a directory | Locks it on this node alone | Has home lock it |
+//! | `getcwd` | Gives the path that it last saw | Has the mount look first |
 //!
 //! The watcher speaks to the mount by the extended attributes and the requests of `ioctl` that are named here.
 
@@ -24,6 +25,7 @@ mod local_groups;
 mod locks;
 mod names;
 mod sizes;
+mod working_directory;
 
 use std::ffi::OsString;
 use std::io;
@@ -84,6 +86,8 @@ pub struct Mounts {
     /// The first is one of the job's directories, if any is mounted.
     points: Vec<PathBuf>,
     devices: Vec<Device>,
+    /// The one among them that shows the rest of home, if any does.
+    view: Option<Device>,
     local_groups: Arc<Mutex<LocalGroups>>,
 }
 
@@ -103,11 +107,17 @@ impl Mounts {
     pub fn new(points: &[OsString]) -> Self {
         let points = Vec::from_iter(points.iter().map(PathBuf::from));
         let devices = points.iter().filter_map(|it| Some(look(it, AtFlags::empty())?.0)).collect();
-        Self { points, devices, local_groups: Arc::default() }
+        let view = points.iter().find(|it| it.parent().is_none());
+        let view = view.and_then(|it| Some(look(it, AtFlags::empty())?.0));
+        Self { points, devices, view, local_groups: Arc::default() }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
         self.devices.is_empty()
+    }
+
+    fn is_served(&self, device: Device) -> bool {
+        self.devices.contains(&device) && self.view != Some(device)
     }
 
     fn device(&self, path: &Path, flags: AtFlags) -> Option<Device> {
@@ -182,6 +192,7 @@ impl Mounts {
                 let flags = if data.nr == libc::SYS_pwritev2 as i32 { sixth as i32 } else { 0 };
                 self.write_pieces(caller, first, (second, third), offset, flags)
             }
+            libc::SYS_getcwd => return self.working_directory(thread, first, second),
             number => return self.access_list(caller, number, data.args),
         };
         result.map(Answer::of)

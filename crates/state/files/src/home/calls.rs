@@ -76,13 +76,14 @@ fn generation(file: &File) -> u64 {
 }
 
 /// A node cannot plant a set-user-id program at home.
-fn permissions(mode: u32) -> Mode {
-    Mode::from_bits_truncate(mode) - Mode::SUID - Mode::SGID
+fn permissions(mode: u32) -> io::Result<Mode> {
+    let mode = Mode::from_bits_truncate(mode & 0o7777);
+    if mode.contains(Mode::SUID) { Err(Errno::PERM.into()) } else { Ok(mode) }
 }
 
 /// Makes a file or directory under the rank's mask, and not under that of `run`.
 pub fn make<T>(mode: NewMode, make: impl FnOnce(Mode) -> io::Result<T>) -> io::Result<T> {
-    let (asked, umask) = (permissions(mode.asked), Mode::from_bits_truncate(mode.umask));
+    let (asked, umask) = (permissions(mode.asked)?, Mode::from_bits_truncate(mode.umask));
     // That gives this thread a mask of its own. A container's filter may forbid it.
     if nix::sched::unshare(CloneFlags::CLONE_FS).is_err() {
         return make(asked - umask);
@@ -146,7 +147,7 @@ pub fn alter(
         rustix::fs::chownat(found, "", None, group, AtFlags::EMPTY_PATH)?;
     }
     if let Some(mode) = mode {
-        let mode = permissions(mode).bits() | mode & libc::S_ISGID;
+        let mode = if kind.is_dir() { mode & 0o7777 } else { permissions(mode)?.bits() };
         std::fs::set_permissions(path_of(found), Permissions::from_mode(mode))?;
     }
     if let Some(size) = size {

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::HashSet;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use causeway_temporary::Ledger;
@@ -12,6 +12,7 @@ use causeway_watch::ProcessStatus;
 use nix::unistd::{Pid, getsid};
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 use rustix::io::Errno;
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::watchlist::Touch;
 
@@ -67,6 +68,26 @@ pub async fn is_opening(thread: u32) -> Option<bool> {
 /// Whether this thread only wants a link's text. In doubt, it may be following the link.
 pub async fn is_reading_link(thread: u32) -> bool {
     matches!(system_call(thread).await, Some(libc::SYS_readlink | libc::SYS_readlinkat))
+}
+
+/// Whether this thread reads at its descriptor's position, and not at one that it has named.
+pub async fn is_reading_on(thread: u32) -> bool {
+    matches!(system_call(thread).await, Some(libc::SYS_read | libc::SYS_readv))
+}
+
+/// Whether this thread, which waits in a `stat`, may have begun after that moment. `exec` makes no such call while it
+/// bars this file, and first waits for the other threads to end.
+pub fn is_younger_than(thread: u32, moment: Instant) -> bool {
+    /// Its place among the fields that follow the name, which may hold anything.
+    const START_FIELD: usize = 19;
+    let least_age = || {
+        let stat = fs::read(format!("/proc/{thread}/stat")).ok()?;
+        let stat = String::from_utf8_lossy(&stat);
+        let ticks: u64 = stat.rsplit_once(") ")?.1.split(' ').nth(START_FIELD)?.parse().ok()?;
+        let start = Duration::from_secs(ticks + 1) / rustix::param::clock_ticks_per_second() as u32;
+        Duration::try_from(clock_gettime(ClockId::Boottime)).ok()?.checked_sub(start)
+    };
+    least_age().is_none_or(|age| age <= moment.elapsed())
 }
 
 async fn system_call(thread: u32) -> Option<libc::c_long> {

@@ -63,7 +63,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn getattr(&self, caller: &Caller, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        self.0.describe(self.0.horizon(caller.pid()), ino, self.reply(caller, reply, attr));
+        self.0.describe_to(caller.pid(), ino, self.reply(caller, reply, attr));
     }
 
     fn setattr(
@@ -308,7 +308,7 @@ impl fuser::Filesystem for Filesystem {
         self.0.run(async move {
             // The kernel names an owner for a program's own reads, and none for its page cache's.
             reply(match owner {
-                Some(_) => volume.read(volume.horizon(thread), ino, handle, offset, length).await,
+                Some(_) => volume.read_for((thread, ino, handle), offset, length).await,
                 None => volume.read_pages(ino, handle, offset, length).await,
             })
         });

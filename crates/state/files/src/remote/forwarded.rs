@@ -8,6 +8,7 @@ use std::sync::Arc;
 use causeway_watch::mounted::{ALIAS_PREFIX, DESTINATION, LINK, RENAME};
 use fuser::{INodeNo, ReplyIoctl};
 
+use super::caller;
 use super::following::Reach;
 use super::replies::errno;
 use super::volume::Volume;
@@ -42,7 +43,7 @@ impl Name {
     }
 }
 
-/// The last append through a descriptor.
+/// The last append through a descriptor, and what has been read on from there.
 #[derive(Clone, Copy)]
 pub struct Append {
     /// Where the kernel takes it to have ended.
@@ -55,6 +56,13 @@ pub struct Append {
 pub fn name_at_home(name: &OsStr) -> OsString {
     let bytes = name.as_bytes();
     OsStr::from_bytes(bytes.strip_prefix(ALIAS_PREFIX.as_bytes()).unwrap_or(bytes)).into()
+}
+
+fn appended_to(outcome: Outcome) -> Result<u64, i32> {
+    match outcome? {
+        Answer::Written { appended_to, .. } => Ok(appended_to),
+        _ => Err(libc::EIO),
+    }
 }
 
 pub fn is_forwarded(attribute: &OsStr) -> bool {
@@ -112,6 +120,32 @@ impl Volume {
         }
     }
 
+    /// A program's own read. After an append, the kernel may be wrong about the descriptor's position.
+    pub async fn read_for(
+        self: &Arc<Self>,
+        (thread, number, handle): (u32, INodeNo, Handle),
+        offset: u64,
+        length: u32,
+    ) -> Outcome {
+        let horizon = self.horizon(thread);
+        let append = self.state().files.get(&handle).and_then(|file| file.last_append);
+        let append = append.filter(|it| it.believed_end == offset && it.end != Some(offset));
+        let start = match append {
+            Some(append) if caller::is_reading_on(thread).await => match append.end {
+                Some(end) => end,
+                None => appended_to(self.session.ask(Request::Room(handle)).await)?,
+            },
+            _ => return self.read(horizon, number, handle, offset, length).await,
+        };
+        let answer = self.read(horizon, number, handle, start, length).await?;
+        if let (Answer::Bytes(bytes), Some(file)) = (&answer, self.state().files.get_mut(&handle)) {
+            let read = bytes.len() as u64;
+            file.last_append =
+                Some(Append { believed_end: offset + read, end: Some(start + read) });
+        }
+        Ok(answer)
+    }
+
     pub fn tell_true_position(
         self: &Arc<Self>,
         (thread, number, handle): (u32, INodeNo, Handle),
@@ -129,9 +163,9 @@ impl Volume {
         }
         // Python asks after each line of a log.
         self.seek_lease(&mut state, number, handle, LeaseKind::Exclusive);
-        self.session.call(Request::Room(handle), |outcome| match outcome {
-            Ok(Answer::Written { appended_to, .. }) => reply.ioctl(0, &appended_to.to_ne_bytes()),
-            other => reply.error(errno(other)),
+        self.session.call(Request::Room(handle), |outcome| match appended_to(outcome) {
+            Ok(end) => reply.ioctl(0, &end.to_ne_bytes()),
+            Err(error) => reply.error(errno(Err(error))),
         });
     }
 }

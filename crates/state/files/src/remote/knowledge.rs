@@ -47,12 +47,14 @@ pub struct Knowledge {
     pub blob: Option<BlobId>,
     pub extents: Extents,
     pub is_renewing: bool,
+    /// Present while its times are by this node's clock. Home stamps a change when that arrives.
+    pub stamped_here: Option<Instant>,
 }
 
 impl Knowledge {
     pub fn new(stat: Stat, blob: Option<BlobId>, asked: Asked) -> Self {
         let extents = if stat.size == 0 { Extents::whole() } else { Extents::default() };
-        Self { stat, asked, blob, extents, is_renewing: false }
+        Self { stat, asked, blob, extents, is_renewing: false, stamped_here: None }
     }
 
     /// Takes home's word, and says whether the file is as it was known. The times prove that only for a
@@ -73,6 +75,7 @@ impl Knowledge {
     pub fn confirm(&mut self, stat: Stat, asked: Asked) {
         self.blob.take_if(|_| self.stat.version() != stat.version());
         (self.stat, self.asked, self.is_renewing) = (stat, asked, false);
+        self.stamped_here = None;
     }
 
     /// Whether all of the file is here, and home can check that quickly.
@@ -114,6 +117,6 @@ impl Knowledge {
             changed: now,
             ..self.stat
         };
-        self.blob = None;
+        (self.blob, self.stamped_here) = (None, Some(Instant::now()));
     }
 }

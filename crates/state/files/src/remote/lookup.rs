@@ -301,6 +301,23 @@ impl Volume {
         });
     }
 
+    /// For `stat`. A command such as `tar` or `make` must find that the times of earlier writes hold still, so it
+    /// waits for home's. The writer does not, since Fortran and HDF5 call `stat` at each `open`.
+    pub fn describe_to(
+        self: &Arc<Self>,
+        thread: u32,
+        number: INodeNo,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        let horizon = self.horizon(thread);
+        let stamped =
+            self.state().inodes.get(number).current(horizon).and_then(|it| it.stamped_here);
+        match stamped.is_some_and(|stamped| super::caller::is_younger_than(thread, stamped)) {
+            true => self.ask_for_description(number, then),
+            false => self.describe(horizon, number, then),
+        }
+    }
+
     pub fn describe(
         self: &Arc<Self>,
         horizon: Horizon,
@@ -314,8 +331,16 @@ impl Volume {
             drop(state);
             return then(Ok(Answer::Stat(stat)));
         }
-        let (volume, asked) = (self.clone(), self.asking());
         drop(state);
+        self.ask_for_description(number, then)
+    }
+
+    fn ask_for_description(
+        self: &Arc<Self>,
+        number: INodeNo,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        let (volume, asked) = (self.clone(), self.asking());
         self.verify(number, asked);
         self.call_about(number, Request::Stat, move |mut outcome| {
             let mut state = volume.state();

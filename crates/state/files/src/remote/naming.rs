@@ -2,7 +2,7 @@
 
 use std::ffi::OsStr;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use causeway_fence::{Horizon, Stamp};
 use fuser::{Generation, INodeNo};
@@ -164,7 +164,8 @@ impl Volume {
             move |outcome| volume.note_number_at_home(number, outcome),
         );
         let inode = state.inodes.found(path, &stat);
-        inode.knowledge = Some(Knowledge::new(Stat { links: 0, ..stat }, None, asked));
+        let known = Knowledge::new(Stat { links: 0, ..stat }, None, asked);
+        inode.knowledge = Some(Knowledge { stamped_here: Some(Instant::now()), ..known });
         inode.parent = Some(parent);
         inode.permitted = (stat.mode >> 6 & (libc::R_OK | libc::W_OK) as u32, stat.mode);
         self.set_name(&mut state, (parent, name), Some(INodeNo(number)), self.asking());
@@ -287,7 +288,7 @@ fn new_file(device: u64, number: u64, mode: NewMode, group: Option<u32>) -> Stat
         // Taking a number of a number gives the inode back.
         inode: inode_number(device, number),
         generation: 0,
-        mode: libc::S_IFREG | mode.asked & !mode.umask & 0o1777,
+        mode: libc::S_IFREG | mode.asked & !mode.umask & 0o7777,
         owner: None,
         group,
         links: 1,
