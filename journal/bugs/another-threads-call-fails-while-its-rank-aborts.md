@@ -1,6 +1,6 @@
 # Another thread's call fails while its rank aborts
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/another-threads-call-fails-while-its-rank-aborts`
 - Rank: 3 (model-labelled)
 - Kind: a false error
@@ -10,6 +10,10 @@
 - Regression: no, 3256a696 does the same
 - Found by: the independent check, in 1 of 8 jobs
 
-## Why it is open
+## The cause
 
-An abort disowns the library, so that an exit handler's calls fail and do not hang. That holds for every thread, though only the aborting one needs it; the others should wait for the end. No fix was tried.
+An abort disowns the library, so that an exit handler's calls fail and do not hang. That holds for every thread, though only the aborting one needs it; the others should wait for the end.
+
+## The fix
+
+Another thread's call now waits for the process's end. An exit handler that joins that thread waits out its 5 s. Ending the thread, as a leaver does, was rejected: open requests may still refer to its stack.

@@ -135,6 +135,13 @@ pub fn abort(status: i32, cause: std::fmt::Arguments) -> ! {
     abort::finish()
 }
 
+/// Once another thread has begun an abort, this one's call must not return an error that no death has caused.
+pub(crate) fn yield_to_abort() {
+    if IS_ABORTING.load(SeqCst) && !ABORTS.get() {
+        park();
+    }
+}
+
 fn park() -> ! {
     loop {
         std::thread::sleep(Duration::MAX);

@@ -185,8 +185,16 @@ fn started() -> Result<&'static (&'static Runtime<State>, MemberId)> {
 
 #[inline(always)]
 pub fn lock() -> Result<Library> {
-    ensure!(!has_ended(), Other, "MPI has been finalised, or this process is a fork of a rank");
+    if has_ended() {
+        return Err(refuse_call());
+    }
     Ok(Library(started()?.0.lock()))
+}
+
+#[cold]
+fn refuse_call() -> crate::Error {
+    crate::ending::yield_to_abort();
+    error!(Other, "MPI has been finalised, or this process is a fork of a rank")
 }
 
 /// This process's identity.
