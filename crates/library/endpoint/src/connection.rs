@@ -95,7 +95,7 @@ pub fn write(stream: &UnixStream, message: &ToAgent) {
 /// Says whether all of it was written.
 pub fn write_frame(stream: &UnixStream, mut rest: &[u8]) -> bool {
     while !rest.is_empty() {
-        match rustix::net::send(stream, rest, SendFlags::NOSIGNAL) {
+        match rustix::net::send(stream, rest, SendFlags::NOSIGNAL | causeway_watch::OWN_SEND) {
             Ok(written) => rest = &rest[written..],
             Err(Errno::INTR) => {}
             Err(_) => {

@@ -8,14 +8,21 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 
+use causeway_watch::OWN_SEND;
+use rustix::io::Errno;
+use rustix::net::{SocketAddrUnix, sendto};
 use rustix::rand::{GetRandomFlags, getrandom};
 
-fn address(name: u64) -> io::Result<SocketAddr> {
+fn address(name: u64) -> [u8; 30] {
     let mut text = *b"causeway-bell-0000000000000000";
     for (place, digit) in text.iter_mut().rev().take(16).enumerate() {
         *digit = b"0123456789abcdef"[(name >> (4 * place)) as usize & 15];
     }
-    SocketAddr::from_abstract_name(text)
+    text
+}
+
+fn ring(socket: &UnixDatagram, name: u64) -> Result<usize, Errno> {
+    sendto(socket, &[], OWN_SEND, &SocketAddrUnix::new_abstract_name(&address(name))?)
 }
 
 /// What a thread sleeps on. It is readable from a ring until [`Bell::clear`].
@@ -29,7 +36,7 @@ impl Bell {
         let mut name = [0; 8];
         getrandom(&mut name, GetRandomFlags::empty())?;
         let name = u64::from_ne_bytes(name);
-        let socket = UnixDatagram::bind_addr(&address(name)?)?;
+        let socket = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(address(name))?)?;
         socket.set_nonblocking(true)?;
         Ok(Self { socket, name })
     }
@@ -37,7 +44,7 @@ impl Bell {
     /// Rings this bell from inside its own process.
     pub fn ring(&self) {
         // A full queue means that it is ringing already.
-        let _ = address(self.name).and_then(|address| self.socket.send_to_addr(&[], &address));
+        let _ = ring(&self.socket, self.name);
     }
 
     /// Takes one ring away. With `all`, takes them all, at the cost of one more system call.
@@ -76,14 +83,12 @@ impl Ringer {
     }
 
     pub fn ring(&mut self, name: u64) {
-        let Ok(address) = address(name) else { return };
-        let sent = self.0.send_to_addr(&[], &address);
         // Unheard rings count against their sender, so hundreds of stopped ranks could silence it.
-        if sent.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+        if ring(&self.0, name) == Err(Errno::AGAIN)
             && let Ok(fresh) = Self::new()
         {
             *self = fresh;
-            let _ = self.0.send_to_addr(&[], &address);
+            let _ = ring(&self.0, name);
         }
     }
 }

@@ -2,6 +2,7 @@
 
 pub(crate) mod contact;
 pub(crate) mod locking;
+pub(crate) mod sending;
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -55,7 +56,7 @@ pub enum Call {
         line: String,
         program: Option<Found>,
     },
-    /// Opens a way to another process.
+    /// Opens a way to another process, or sends it a datagram.
     Contact(Peer),
     /// Runs this program, which the filter keeps from the rights of its owner or group.
     Disarm(PathBuf),

@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{FileType, OFlags};
 use rustix::io::Errno;
 
-use crate::call::contact::{Connection, Pipes, socket_path};
-use crate::call::{Call, Edit, Found, is_unwritable, locking, reads};
+use crate::call::contact::{Connection, Peer, Pipes, socket_path};
+use crate::call::{Call, Edit, Found, is_unwritable, locking, reads, sending};
 use crate::filter::{
     ARCHITECTURE, COMMANDS, FOREIGN_CALLS, SYS_REMOVEXATTRAT, SYS_SETXATTRAT, Watched,
 };
@@ -76,7 +76,10 @@ impl Decoder {
         if let Some(path) = look {
             calls.extend([Call::Look(path)].into_iter().chain(reading));
             return calls;
-        } else if !looks_at_files && !is_command && number != libc::SYS_connect {
+        } else if !looks_at_files
+            && !is_command
+            && !sending::uses_socket(thread, number, data.args[0])
+        {
             return calls;
         }
         match self.effects(thread, number, data.args) {
@@ -164,8 +167,11 @@ impl Decoder {
             libc::SYS_connect => {
                 let connection = Connection::of(thread, first, second, third)?;
                 self.result = connection.result;
-                Ok(Vec::from_iter(connection.peer.map(Call::Contact)))
+                contacts(connection.peer)
             }
+            libc::SYS_sendto => contacts(sending::peer(thread, first, (fifth, sixth))?),
+            libc::SYS_sendmsg => contacts(sending::peers(thread, first, second, 1)?),
+            libc::SYS_sendmmsg => contacts(sending::peers(thread, first, second, third as u32)?),
             libc::SYS_creat => {
                 open(thread.path(HERE, first)?, (libc::O_CREAT | libc::O_TRUNC) as u64)
             }
@@ -224,8 +230,10 @@ impl Decoder {
         flags: i32,
     ) -> Calls {
         let file = Found::at(thread.descriptor(descriptor)).map_err(Unread::of_thread)?;
-        if file.kind() != FileType::RegularFile {
-            return Ok(Vec::from_iter(self.pipes.before_write(&file).map(Call::Contact)));
+        match file.kind() {
+            FileType::RegularFile => {}
+            FileType::Socket => return contacts(sending::connected_peer(thread, descriptor)?),
+            _ => return contacts(self.pipes.before_write(&file)),
         }
         // Only a position that is read afterwards is sure to be past the writes that have returned.
         let is_crowded = self.writing.len() > WRITING_MAX;
@@ -294,6 +302,10 @@ fn cut(file: Found, size: u64) -> Option<Call> {
 }
 
 /// A socket of the file system's is made by its address.
+fn contacts(peers: impl IntoIterator<Item = Peer>) -> Calls {
+    Ok(peers.into_iter().map(Call::Contact).collect())
+}
+
 fn bind(thread: Thread, address: u64, length: u64) -> Calls {
     let bytes =
         thread.read(address, (length as u32 as usize).min(size_of::<libc::sockaddr_un>()))?;

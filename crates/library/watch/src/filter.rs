@@ -11,12 +11,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::call::locking::LOCK_COMMANDS;
 use crate::mounted::{ATTRIBUTE_CALLS, PIECES_SAFE};
-use crate::unwatched::{PASS, PASSING, SHOW};
+use crate::unwatched::{OWN_SEND, PASS, PASSING, SHOW};
 
 /// The calls to show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Watched {
-    /// Commands, connections, listings and calls with a path. The watcher looks at no file, since each look could cross a link.
+    /// Commands, connections, sends, listings and calls with a path. The watcher looks at no file, since each look could cross a link.
     Names = 1,
     /// Also writes, and whatever else a descriptor can change or tell.
     Lookups,
@@ -34,6 +34,10 @@ const ARCHITECTURE_AT: u32 = 4;
 const ARGUMENTS_AT: u32 = 16;
 
 pub const COMMANDS: [c_long; 2] = [libc::SYS_execve, libc::SYS_execveat];
+
+/// Each has its flags in the argument at this place.
+pub const SENDS: [(c_long, u32); 3] =
+    [(libc::SYS_sendto, 3), (libc::SYS_sendmsg, 2), (libc::SYS_sendmmsg, 3)];
 
 // These came with Linux 6.13, and the `libc` crate has no names for them.
 pub const SYS_SETXATTRAT: c_long = 463;
@@ -157,6 +161,9 @@ fn program(watched: Watched, has_mounts: bool) -> Vec<sock_filter> {
         let flags = load(ARGUMENTS_AT + 8 * place);
         [unless(BPF_JEQ, call as u32, 4), flags, unless(BPF_JSET, bits as u32, 1), with, without]
     };
+    for (call, place) in SENDS {
+        program.extend(by_flag(call, place, OWN_SEND.bits() as i32, [allow, show]));
+    }
     if has_mounts {
         program.extend(each(&ON_MOUNTS, show));
         program.extend(each(&ATTRIBUTE_CALLS, show));

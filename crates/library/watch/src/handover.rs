@@ -49,7 +49,7 @@ pub fn submit(name: u64, installed: impl FnOnce()) -> io::Result<()> {
             &watcher,
             &[IoSlice::new(&wish)],
             &mut ancillary,
-            SendFlags::NOSIGNAL,
+            SendFlags::NOSIGNAL | crate::OWN_SEND,
         )?;
     }
     let mut objection = String::new();

@@ -43,5 +43,6 @@ pub use remote::{RemoteEntry, RemoteStatus, is_among_remote};
 pub use shield::{is_shielded, shield_from_signals};
 pub use thread::Progress;
 pub use unwatched::{
-    PASS, lstat_unwatched, protect_watched, read_link_unwatched, stat_unwatched, unwatched,
+    OWN_SEND, PASS, lstat_unwatched, protect_watched, read_link_unwatched, stat_unwatched,
+    unwatched,
 };

@@ -1,16 +1,20 @@
-//! Calls that carry a mark for the filter. It lets the library's own looks at files pass, and those that a
+//! Calls that carry a mark for the filter. It lets the library's own sends and looks at files pass, and those that a
 //! [`Permit`](crate::Permit) covers.
 
 use std::ffi::{CStr, c_long};
 
 use rustix::fs::Stat;
 use rustix::io::Errno;
+use rustix::net::SendFlags;
 
 /// The filter lets the [`PASSING`] calls through if this is in the register for a sixth argument, which they ignore.
 pub const PASS: u32 = 0x6357_a71c;
 
 /// The filter shows `mprotect` only with this in the same register, since allocators call it all the time.
 pub const SHOW: u32 = 0x6357_5407;
+
+/// The filter lets a send with this flag through. It is `MSG_RST`, which no protocol reads.
+pub const OWN_SEND: SendFlags = SendFlags::from_bits_retain(libc::MSG_RST as u32);
 
 pub const PASSING: [c_long; 5] = [
     libc::SYS_newfstatat,

@@ -5,13 +5,18 @@
 //! Each piece's header and tag take the place of the bundle's bytes, which move to its end. So a bundle
 //! is cut and joined where it lies, with no copy.
 
+use std::cell::Cell;
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 
+use causeway_watch::OWN_SEND;
 use causeway_wire::{FRAME_BYTES_MAX, MemberId};
-use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
-use rustix::net::sockopt;
+use nix::sys::socket::setsockopt;
+use nix::sys::socket::sockopt::UdpGsoSegment;
+use quinn_udp::{RecvMeta, UdpSocketState};
+use rustix::io::{Errno, retry_on_intr};
+use rustix::net::{sendto, sockopt};
 
 use super::cipher::{Key, TAG_BYTES, wipe_stack};
 use super::replay::ReplayWindow;
@@ -221,6 +226,8 @@ fn split_frames(pieces: &mut [u8], mut take: impl FnMut(&[u8])) {
 pub struct Socket {
     pub udp: Arc<UdpSocket>,
     state: UdpSocketState,
+    /// Whether the kernel cuts a bundle into its pieces.
+    is_segmenting: Cell<bool>,
     read: Vec<u8>,
 }
 
@@ -231,7 +238,13 @@ impl Socket {
         let state = UdpSocketState::new((&udp).into())?;
         sockopt::set_socket_recv_buffer_size(&udp, SOCKET_BYTES)?;
         sockopt::set_socket_send_buffer_size(&udp, SOCKET_BYTES)?;
-        Ok(Self { udp: Arc::new(udp), state, read: vec![0; READS_A_CALL * READ_BYTES] })
+        let is_segmenting = setsockopt(&udp, UdpGsoSegment, &(PIECE_BYTES as i32)).is_ok().into();
+        Ok(Self {
+            udp: Arc::new(udp),
+            state,
+            is_segmenting,
+            read: vec![0; READS_A_CALL * READ_BYTES],
+        })
     }
 
     /// Whether the kernel gave room enough for several senders' chunks.
@@ -241,12 +254,15 @@ impl Socket {
 
     /// What the kernel refuses is lost, like any other datagram.
     pub fn send(&self, destination: SocketAddr, pieces: &[u8]) {
-        for contents in pieces.chunks(PIECE_BYTES * self.state.max_gso_segments()) {
-            let segment_size = (contents.len() > PIECE_BYTES).then_some(PIECE_BYTES);
-            let transmit =
-                Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
-            let _ = self.state.try_send((&*self.udp).into(), &transmit);
+        // `quinn_udp` cannot set the flag that spares each send a call to the rank's keeper.
+        let send = |bytes| retry_on_intr(|| sendto(&*self.udp, bytes, OWN_SEND, &destination));
+        if self.is_segmenting.get() {
+            // These are the only sign of a network card that cannot do it.
+            let Err(Errno::IO | Errno::INVAL) = send(pieces) else { return };
+            self.is_segmenting.set(false);
+            let _ = setsockopt(&*self.udp, UdpGsoSegment, &0);
         }
+        pieces.chunks(PIECE_BYTES).for_each(|piece| _ = send(piece));
     }
 
     /// What one system call gives, and whether more may be waiting.

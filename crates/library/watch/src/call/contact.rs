@@ -17,8 +17,11 @@ use crate::call::Found;
 use crate::naming::{Intent, Naming};
 use crate::thread::{HERE, Thread, Unread};
 
-/// DNS, the port mapper, and LDAP with and without TLS.
-const LOOKUP_PORTS: [u16; 4] = [53, 111, 389, 636];
+/// DNS, the port mapper, LDAP with and without TLS, the system's log, and the two kinds of multicast DNS.
+const LOOKUP_PORTS: [u16; 7] = [53, 111, 389, 636, 514, 5353, 5355];
+
+/// How Causeway's own abstract names begin.
+const OWN_PREFIX: &[u8] = b"causeway-";
 
 /// Where the C library asks for the names of users and hosts, as `ls -l` does, and writes the system's log.
 const LOOKUP_PLACES: [&str; 9] = [
@@ -45,6 +48,8 @@ pub enum Peer {
     Host(SocketAddr),
     /// A socket or a named pipe, by its path with no links.
     Local(PathBuf),
+    /// A socket with an abstract name, as `ss` shows it.
+    Abstract(String),
 }
 
 /// What comes of a call to `connect`.
@@ -56,21 +61,17 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    /// Datagram sockets are connected just to learn a route, and abstract names are Causeway's own.
+    /// Datagram sockets are often connected just to learn a route, so only their sends count.
     pub fn of(thread: Thread, socket: u64, address: u64, length: u64) -> Result<Self, Unread> {
-        let length = (length as u32 as usize).min(size_of::<libc::sockaddr_un>());
-        let address = thread.read(address, length)?;
-        if let Some(path) = socket_path(thread, &address) {
-            return Ok(Self { peer: Peer::at(Found::at(path)?, FileType::Socket)?, result: None });
-        }
-        let host = host_address(&address).filter(|host| !LOOKUP_PORTS.contains(&host.port()));
-        let Some(host) = host else { return Ok(Self::default()) };
+        let address = read_address(thread, (address, length))?;
+        let peer = Peer::named(thread, &address)?;
+        let Some(Peer::Host(host)) = peer else { return Ok(Self { peer, result: None }) };
         let begun = match thread.duplicate(socket).map(|it| (socket_type(&it), it)) {
             Ok((Ok(SocketType::DGRAM), _)) => return Ok(Self::default()),
             Ok((Ok(SocketType::STREAM), socket)) => Self::begin(&socket, &address, host).ok(),
             _ => None,
         };
-        Ok(begun.unwrap_or(Self { peer: Some(Peer::Host(host)), result: None }))
+        Ok(begun.unwrap_or(Self { peer, result: None }))
     }
 
     /// Starts the handshake on the caller's socket, to learn whether anybody answers before the caller can send.
@@ -149,6 +150,23 @@ impl Pipes {
 }
 
 impl Peer {
+    /// Whom a socket's address names, unless a replay may send there again.
+    pub(crate) fn named(thread: Thread, address: &[u8]) -> Result<Option<Self>, Unread> {
+        if let Some(path) = socket_path(thread, address) {
+            return Self::at(Found::at(path)?, FileType::Socket);
+        }
+        if let Some([0, name @ ..]) = address.strip_prefix(&(libc::AF_UNIX as u16).to_ne_bytes()) {
+            let shown = || format!("@{}", String::from_utf8_lossy(name).replace('\0', "@"));
+            return Ok((!name.starts_with(OWN_PREFIX)).then(shown).map(Self::Abstract));
+        }
+        Ok(host_address(address).and_then(Self::host))
+    }
+
+    pub(crate) fn host(address: SocketAddr) -> Option<Self> {
+        let address = SocketAddr::new(address.ip().to_canonical(), address.port());
+        (!LOOKUP_PORTS.contains(&address.port())).then_some(Self::Host(address))
+    }
+
     fn at(file: Found, kind: FileType) -> Result<Option<Self>, Unread> {
         if file.kind() != kind {
             return Ok(None);
@@ -169,8 +187,13 @@ impl std::fmt::Display for Peer {
         match self {
             Self::Host(address) => address.fmt(f),
             Self::Local(path) => path.display().fmt(f),
+            Self::Abstract(name) => name.fmt(f),
         }
     }
+}
+
+pub(crate) fn read_address(thread: Thread, (at, length): (u64, u64)) -> Result<Vec<u8>, Unread> {
+    thread.read(at, (length as u32 as usize).min(size_of::<libc::sockaddr_un>()))
 }
 
 /// The file that a socket's address names, if any.
@@ -231,7 +254,11 @@ mod tests {
         assert_eq!(connect_to_port(&server, 53).peer, None);
         let datagrams = UdpSocket::bind("127.0.0.1:0").unwrap();
         assert_eq!(connect_to_port(&datagrams, queue.port()).peer, None);
-        assert_eq!(connect(&server, libc::AF_UNIX, b"\0abstract").peer, None);
+        assert_eq!(connect(&server, libc::AF_UNIX, b"\0causeway-bell").peer, None);
+        assert_eq!(
+            connect(&server, libc::AF_UNIX, b"\0bus").peer,
+            Some(Peer::Abstract("@bus".into()))
+        );
         assert_eq!(connect(&server, libc::AF_UNIX, b"/absent/socket").peer, None);
     }
 

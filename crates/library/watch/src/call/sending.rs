@@ -1,0 +1,60 @@
+//! Where a call sends datagrams. A stream, and a socket with a name on this node, count when they are connected.
+
+use std::ffi::c_long;
+use std::mem::offset_of;
+use std::net::SocketAddr;
+use std::os::unix::ffi::OsStrExt;
+
+use rustix::net::sockopt::socket_type;
+use rustix::net::{SocketType, getpeername};
+
+use super::contact::{Peer, read_address};
+use crate::filter::SENDS;
+use crate::thread::{Thread, Unread};
+
+/// Whether a call connects or sends. This looks at no file, so it never waits for a mount.
+pub fn uses_socket(thread: Thread, number: c_long, descriptor: u64) -> bool {
+    match number {
+        libc::SYS_write | libc::SYS_writev => std::fs::read_link(thread.descriptor(descriptor))
+            .is_ok_and(|name| name.as_os_str().as_bytes().starts_with(b"socket:")),
+        _ => number == libc::SYS_connect || SENDS.iter().any(|&(send, _)| send == number),
+    }
+}
+
+/// For a send with an address and its length, which may be zero.
+pub fn peer(thread: Thread, socket: u64, address: (u64, u64)) -> Result<Option<Peer>, Unread> {
+    match address {
+        (at, length) if at == 0 || length as u32 == 0 => connected_peer(thread, socket),
+        _ => Peer::named(thread, &read_address(thread, address)?),
+    }
+}
+
+/// For the messages of `sendmmsg`, or the one of `sendmsg`. The kernel stops at the first that fails.
+pub fn peers(thread: Thread, socket: u64, messages: u64, count: u32) -> Result<Vec<Peer>, Unread> {
+    const _: () = assert!(
+        offset_of!(libc::msghdr, msg_name) == 0 && offset_of!(libc::msghdr, msg_namelen) == 8
+    );
+    let mut peers = Vec::new();
+    for index in 0..u64::from(count.min(libc::UIO_MAXIOV as u32)) {
+        let header =
+            thread.words(messages.wrapping_add(index * size_of::<libc::mmsghdr>() as u64), 2);
+        match header.and_then(|words| peer(thread, socket, (words[0], words[1]))) {
+            Ok(peer) => peers.extend(peer),
+            Err(Unread::Futile) => break,
+            Err(other) => return Err(other),
+        }
+    }
+    Ok(peers)
+}
+
+pub fn connected_peer(thread: Thread, socket: u64) -> Result<Option<Peer>, Unread> {
+    let socket = match thread.duplicate(socket) {
+        Err(error) if error.raw_os_error() == Some(libc::EBADF) => return Ok(None),
+        socket => socket.map_err(Unread::of_thread)?,
+    };
+    if socket_type(&socket).is_ok_and(|kind| kind == SocketType::STREAM) {
+        return Ok(None);
+    }
+    let address = getpeername(&socket).ok().flatten();
+    Ok(address.and_then(|it| SocketAddr::try_from(it).ok()).and_then(Peer::host))
+}
