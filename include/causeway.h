@@ -67,7 +67,7 @@ static inline int causeway_returned(int *flag, MPI_Comm *comm, int *tag, int *by
 }
 
 /* The node that this rank runs on now, in the form of MPI_Get_processor_name. That call gives the
- * rank's host, which no move changes. See docs/hosts.md. */
+ * rank's host, which no move changes. It may be called at any time, and runs no error handler. See docs/hosts.md. */
 static inline int causeway_node(char *name, int *length) {
     CAUSEWAY_FORWARD_("node", (char *, int *), (name, length));
     return MPI_Get_processor_name(name, length);

@@ -97,10 +97,6 @@ calls! {
         length.set(name.set_text(host.as_bytes(), NODE_NAME_BYTES)?)
     }
 
-    fn MPIX_Causeway_node(name: Out<c_char>, length: Out<i32>) {
-        length.set(name.set_text(causeway_endpoint::node_name().as_bytes(), NODE_NAME_BYTES)?)
-    }
-
     fn MPI_Alloc_mem(size: isize, hints: i32, address: Out<usize>) {
         let wanted = info::hints(hints)?.text("mpi_minimum_memory_alignment").and_then(|text| text.parse().ok());
         let alignment = wanted.filter(|bytes: &usize| bytes.is_power_of_two()).unwrap_or(0).max(ALIGNMENT_BYTES);
@@ -133,6 +129,12 @@ twins!("MPI_Finalize", fn() -> i32 {
 
 twins!("MPI_Wtime", fn() -> f64 { causeway_endpoint::program_time().as_secs_f64() });
 twins!("MPI_Wtick", fn() -> f64 { 1e-9 });
+
+// A logger may call this under its own lock, so it never runs a handler for an earlier call's error.
+twins!("MPIX_Causeway_node", fn(name: Out<c_char>, length: Out<i32>) -> i32 {
+    let written = name.set_text(causeway_endpoint::node_name().as_bytes(), NODE_NAME_BYTES);
+    written.and_then(|bytes| length.set(bytes)).map_or_else(|error| error.class() as i32, |()| 0)
+});
 
 // Buffers must be in the host's memory.
 twins!("MPIX_Query_cuda_support", fn() -> i32 { 0 });
