@@ -8,8 +8,7 @@ const LAB: &str = "--domain home:2 --domain east:2 --rtt-ms 10 --private-files .
 const ADVICE: &str = "--ranks-per-host 1";
 
 /// Each way of `sharers.c` that keeps its ranks where they are, and what the refusal says.
-const TIES: [(&str, &str); 8] = [
-    ("window", "shared memory (a window)"),
+const TIES: [(&str, &str); 7] = [
     ("segment", "POSIX segment or semaphore"),
     ("semaphore", "POSIX segment or semaphore"),
     ("queue", "System V objects or queues"),
@@ -20,7 +19,10 @@ const TIES: [(&str, &str); 8] = [
 ];
 
 fn ways() -> impl Iterator<Item = &'static str> {
-    TIES.into_iter().map(|(way, _)| way).filter(|way| !["segment", "semaphore"].contains(way))
+    TIES.into_iter()
+        .map(|(way, _)| way)
+        .chain(["window"])
+        .filter(|way| !["segment", "semaphore"].contains(way))
 }
 
 fn start(lab: &Lab, way: &str, options: &str) -> Stepper {

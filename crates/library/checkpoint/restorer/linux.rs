@@ -28,7 +28,6 @@ pub const SETHOSTNAME: i64 = 170;
 pub const UNSHARE: i64 = 272;
 pub const GETRANDOM: i64 = 318;
 pub const MEMFD_CREATE: i64 = 319;
-pub const MLOCK2: i64 = 325;
 pub const STATX: i64 = 332;
 pub const CLONE3: i64 = 435;
 pub const NO_SUCH_CALL: i64 = -1;
@@ -40,7 +39,6 @@ pub const MAP_GROWSDOWN: usize = 0x100;
 pub const MAP_NORESERVE: usize = 0x4000;
 pub const MAP_FIXED_NOREPLACE: usize = 0x10_0000;
 pub const MREMAP_MAYMOVE_FIXED: usize = 3;
-pub const MLOCK_ONFAULT: usize = 1;
 pub const MADV_POPULATE_WRITE: usize = 23;
 
 pub const AT_EMPTY_PATH_DONT_SYNC: usize = 0x5000;

@@ -112,22 +112,8 @@ pub fn map<'a>(
             syscall!(linux::MMAP, span.start, span.length(), protection, flags, descriptor, offset)
         }
         .or_cannot(format_args!("map {} bytes at {:#x}", span.length(), span.start))?;
-        advise(&mapping);
-    }
-}
-
-/// This comes before the pages, so that they are huge from the start. A target may lack huge pages, or
-/// allow less locked memory, and the mapping then does without.
-fn advise(mapping: &Mapping) {
-    let (start, length) = (mapping.span.start, mapping.span.length());
-    // SAFETY: none of these calls changes what the mapping holds.
-    unsafe {
-        for (_, advice) in Mapping::ADVICE.iter().filter(|(_, bit)| mapping.advice >> bit & 1 == 1) {
-            let _ = syscall!(linux::MADVISE, start, length, *advice);
-        }
-        if mapping.advice & Mapping::LOCKED != 0 {
-            let _ = syscall!(linux::MLOCK2, start, length, linux::MLOCK_ONFAULT);
-        }
+        // This comes before the pages, so that they are huge from the start.
+        Mapping::advise(span, mapping.advice);
     }
 }
 

@@ -6,10 +6,13 @@ use std::time::Duration;
 
 pub use crate::dump::is_written;
 pub use crate::freeze::Purpose;
-pub use crate::mappings::{SHIPPED_DIRECTORY, parse_inode};
+pub use crate::mappings::{SHIPPED_DIRECTORY, parse_segment};
 pub use crate::replaced::is_on_overlay;
-pub use crate::semaphore::Semaphore;
-pub use crate::shared::image::{ABANDONED, ACCEPTED, INVENTORY, READY, REFUSAL, ROLLBACK_VARIABLE};
+pub use crate::segments::exchange::{ASK, OFFER, receive_descriptor, send_descriptor};
+pub use crate::segments::holdings::is_segment;
+pub use crate::shared::image::{
+    ABANDONED, ACCEPTED, HOLDINGS, INVENTORY, READY, REFUSAL, ROLLBACK_VARIABLE,
+};
 pub use crate::shared::provisional::provisional_number;
 pub use crate::shared::sys::PAGE;
 pub use crate::verdict::{children, release};

@@ -6,6 +6,7 @@ use rustix::fs::{Mode, OFlags};
 
 use crate::lending::Lender;
 use crate::mappings::{self, Kind, Region};
+use crate::segments::Segments;
 use crate::shared::image::{Fingerprint, Header, Index, Mapping, Opening, READ, Record, Run, Span};
 use crate::shared::sys::{self, Attempt, Errno, PAGE, syscall};
 use crate::shared::text::{Failure, PathText};
@@ -21,7 +22,7 @@ const GUARD: u64 = 1 << 58;
 pub fn write<'a>(
     socket: RawFd,
     header: &Header,
-    views: &Views,
+    (views, segments): (&Views, &Segments),
     openings: impl Iterator<Item = (OFlags, &'a [u8])>,
 ) -> Result<(), Failure> {
     let pagemap = rustix::fs::open(c"/proc/self/pagemap", OFlags::CLOEXEC, Mode::empty());
@@ -38,10 +39,11 @@ pub fn write<'a>(
     let mut pages =
         Pages { socket, lender: Lender::new(socket), pagemap, index: Index::zeroed(), bytes: 0 };
     mappings::each(|region| match region.classify()? {
-        Kind::Kernel | Kind::File { shared: true } => Ok(()),
+        Kind::Kernel | Kind::Segment | Kind::File { shared: true } => Ok(()),
         _ if views.contains(region) => Ok(()),
         kind => pages.add_region(region, kind).or_cannot("send the image"),
     })?;
+    segments.pages().try_for_each(|page| pages.add_page(page, READ)).or_cannot("send the image")?;
     let end = Index::zeroed();
     let sent = pages.flush().and_then(|()| pages.lender.await_return());
     sent.and_then(|()| sys::send(socket, end.bytes())).or_cannot("send the image")
@@ -55,7 +57,7 @@ fn write_mappings(mut table: Table, pagemap: &OwnedFd, views: &Views) -> Result<
         mapping.kind = match region.classify()? {
             Kind::Kernel => return Ok(()),
             _ if views.contains(region) => Mapping::ANONYMOUS,
-            Kind::Anonymous | Kind::Copied => Mapping::ANONYMOUS,
+            Kind::Anonymous | Kind::Copied | Kind::Segment => Mapping::ANONYMOUS,
             Kind::Stack => Mapping::STACK,
             Kind::File { shared: false } => Mapping::PRIVATE_FILE,
             Kind::File { shared: true } => Mapping::SHARED_FILE,
@@ -211,7 +213,7 @@ fn is_backed(page: usize, region: &Region) -> bool {
     region.name == b"[vdso]" || touch() != Err(Errno(libc::EFAULT))
 }
 
-fn is_zero(page: usize) -> bool {
+pub fn is_zero(page: usize) -> bool {
     // SAFETY: the page is mapped and readable. The reads are volatile since it may be this very stack.
     let word = |at| unsafe { (page as *const u64).add(at).read_volatile() };
     // A cache line at a time, without a branch for each word.

@@ -16,6 +16,7 @@ use crate::directory::Directory;
 use crate::identity::Identities;
 use crate::inventory::Inventory;
 use crate::parking::{self, Parking};
+use crate::segments::Segments;
 use crate::shared::address::RESTORER;
 use crate::shared::image::{self, Handoff, Header, STREAM_DESCRIPTOR, Span};
 use crate::shared::sys::{self, Attempt, BOOTTIME, MONOTONIC};
@@ -82,6 +83,7 @@ struct Carried {
     directory: Directory,
     descriptors: Descriptors,
     views: Views,
+    segments: Segments,
     identities: Identities,
     temporary: TemporaryFiles,
     timers: Timers,
@@ -96,7 +98,7 @@ impl Carried {
         Some(&self.directory.path).filter(|path| self.temporary.carries(path.bytes()))
     }
 
-    fn restore_files(&self, handoff: &Handoff) -> Result<(), Failure> {
+    fn restore_files(&self, handoff: &Handoff, stream: RawFd) -> Result<(), Failure> {
         let is_rollback = !handoff.rollback.bytes().is_empty();
         self.temporary.restore(is_rollback)?;
         if let Some(path) = self.late_directory() {
@@ -104,7 +106,9 @@ impl Carried {
         } else if !is_rollback {
             self.directory.check_entered()?;
         }
-        self.descriptors.restore(handoff, is_rollback)?;
+        let segments = self.segments.restore(stream, &self.views, &self.descriptors)?;
+        self.descriptors.restore(handoff, &segments, is_rollback)?;
+        self.segments.finish(segments)?;
         self.views.restore()?;
         self.identities.restore(&self.temporary)
     }
@@ -128,18 +132,22 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     }
     let directory = Directory::save()?;
     crate::temporary::await_neighbours()?;
+    let mut segments = Segments::divide(stream.as_raw_fd())?;
     let mut temporary = TemporaryFiles::list()?;
     temporary.note_versions()?;
     let mut inventory = Inventory::begin(directory.path.bytes(), &[], &temporary)?;
     let descriptors = Descriptors::save(stream.as_raw_fd(), purpose, &temporary, &mut inventory)?;
     temporary.read_contents()?;
+    let views = Views::save(&descriptors, &temporary)?;
+    segments.load()?;
     // Pending signals are noted after this, so a timer that fires in between is not lost.
     let mut timers = Timers::save()?;
     timers.note_pending(parking.seal()?)?;
     let carried = Carried {
         attributes: Attributes::save()?,
         directory,
-        views: Views::save(&descriptors, &temporary)?,
+        views,
+        segments,
         descriptors,
         identities: Identities::save(stream.as_raw_fd(), &temporary)?,
         temporary,
@@ -176,7 +184,8 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
             carried.late_directory().map_or(carried.directory.path.bytes(), |_| b"/"),
         );
         let openings = [directory].into_iter().chain(carried.descriptors.openings());
-        written = dump::write(stream.as_raw_fd(), &header, &carried.views, openings);
+        let shared = (&carried.views, &carried.segments);
+        written = dump::write(stream.as_raw_fd(), &header, shared, openings);
     });
     if let Some(handoff) = &handoff {
         finish_new_copy(&carried, &parking, handoff);
@@ -253,7 +262,7 @@ fn finish_new_copy(carried: &Carried, parking: &Parking, handoff: &Handoff) {
     let ready = carried
         .actions
         .restore()
-        .and_then(|()| carried.restore_files(handoff))
+        .and_then(|()| carried.restore_files(handoff, stream))
         .and_then(|()| carried.descriptors.locks.claim(stream))
         .and_then(|()| carried.timers.restore(new_id))
         .and_then(|()| parking.queue_signals())

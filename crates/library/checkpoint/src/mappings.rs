@@ -3,7 +3,7 @@
 use crate::birth::Inode;
 use crate::procfs::{DELETED, MEMFD};
 use crate::replaced::is_replaced;
-use crate::semaphore::Semaphore;
+use crate::segments::holdings::is_segment;
 use crate::shared::address::RESTORER;
 use crate::shared::image::{self, ADDRESS_END, EXECUTE, Mapping, READ, Span, Vdso, WRITE};
 use crate::shared::sys::{PAGE, each_line};
@@ -11,9 +11,6 @@ use crate::shared::text::{Failure, Lossy, Text, failure, number, words};
 
 /// A target keeps a file that it lacked at `…/causeway-shipped/<hash>/<the file's own path>`.
 pub const SHIPPED_DIRECTORY: &str = "causeway-shipped";
-
-/// How the memory of an MPI window of several ranks shows.
-const WINDOW: &[u8] = b"/memfd:causeway-window";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
@@ -25,6 +22,8 @@ pub enum Kind {
     },
     /// Nothing on the target can supply it, so every page travels.
     Copied,
+    /// Other processes may have it too, and one of them carries it.
+    Segment,
     /// The target's kernel has its own.
     Kernel,
 }
@@ -37,6 +36,8 @@ pub struct Region<'a> {
     pub inode: Inode,
     /// As in [`Mapping`]. It is zero unless it comes from [`each_with_advice`].
     pub advice: u64,
+    /// The same for whether some of it is in swap.
+    pub is_swapped: bool,
     pub is_shared: bool,
 }
 
@@ -48,11 +49,13 @@ pub fn each(mut visit: impl FnMut(&Region) -> Result<(), Failure>) -> Result<(),
 pub fn each_with_advice(
     mut visit: impl FnMut(&Region) -> Result<(), Failure>,
 ) -> Result<(), Failure> {
-    let mut heading = Text::<{ 2 * PAGE }>::EMPTY;
+    let (mut heading, mut is_swapped) = (Text::<{ 2 * PAGE }>::EMPTY, false);
     each_line(format_args!("/proc/self/smaps"), |line| {
         let Some(flags) = line.strip_prefix(b"VmFlags:") else {
             if words(line).next().is_some_and(|first| !first.ends_with(b":")) {
                 heading = Text::from_bytes(line);
+            } else if let Some(amount) = line.strip_prefix(b"Swap:") {
+                is_swapped = words(amount).next() != Some(b"0");
             }
             return Ok(());
         };
@@ -63,12 +66,18 @@ pub fn each_with_advice(
             None if flag == b"gd" => Mapping::GROWS_DOWN,
             None => 0,
         };
-        visit(&Region { advice: words(flags).map(bit).sum(), ..Region::parse(heading.bytes())? })
+        let advice = words(flags).map(bit).sum();
+        visit(&Region { advice, is_swapped, ..Region::parse(heading.bytes())? })
     })
 }
 
-/// The file that a line of /proc/*/maps shows.
-pub fn parse_inode(line: &[u8]) -> Option<Inode> {
+/// The segment, if a line of /proc/*/maps shows one.
+pub fn parse_segment(line: &[u8]) -> Option<Inode> {
+    let region = Region::parse(line).ok()?;
+    (region.is_shared && is_segment(region.name)).then_some(region.inode)
+}
+
+fn parse_inode(line: &[u8]) -> Option<Inode> {
     let mut fields = words(line).skip(3);
     let mut device = fields.next()?.split(|&byte| byte == b':').map(|part| number(part, 16));
     let device = rustix::fs::makedev(device.next()?? as u32, device.next()?? as u32);
@@ -92,7 +101,16 @@ impl Region<'_> {
             [READ, WRITE, EXECUTE].into_iter().zip(flags).filter(|(_, flag)| **flag != b'-');
         let protection = allowed.map(|(bit, _)| bit).sum();
         let (inode, is_shared) = (parse_inode(line).unwrap_or_default(), flags[3] == b's');
-        Ok(Region { span, protection, offset, name, inode, advice: 0, is_shared })
+        Ok(Region {
+            span,
+            protection,
+            offset,
+            name,
+            inode,
+            advice: 0,
+            is_swapped: false,
+            is_shared,
+        })
     }
 
     pub fn classify(&self) -> Result<Kind, Failure> {
@@ -106,11 +124,10 @@ impl Region<'_> {
             Err(failure!("it uses addresses above {ADDRESS_END:#x}, which not every node has"))
         } else if self.span.start < RESTORER.end && RESTORER.start < self.span.end {
             Err(failure!("it uses the addresses from {:#x}, which a move needs", RESTORER.start))
-        } else if self.is_shared && may_change && Semaphore::of(self).is_none() {
-            Err(match name.starts_with(WINDOW) {
-                true => failure!("it has shared memory (a window); --ranks-per-host 1 avoids that"),
-                false => failure!("it has shared memory ({shown})"),
-            })
+        } else if self.is_shared && is_segment(name) {
+            Ok(Kind::Segment)
+        } else if self.is_shared && may_change {
+            Err(failure!("it has shared memory ({shown})"))
         } else if name == b"[vdso]" || name.ends_with(DELETED) || is_replaced(self.inode) {
             Ok(Kind::Copied)
         } else if name == b"[stack]" || name.is_empty() && self.advice & Mapping::GROWS_DOWN != 0 {

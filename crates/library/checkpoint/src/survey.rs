@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::descriptors::Lock;
 use crate::inventory::{Files, Inventory, OpenFile, Usage};
+use crate::segments::holdings::{self, Holding};
 use crate::shared::sys::{Errno, PAGE, syscall};
 use crate::shared::text::{Failure, failure};
 use crate::temporary::TemporaryFiles;
@@ -32,6 +33,8 @@ pub struct Survey {
     /// Its pid, unless it has moved before. A restorer passes everything on to the process.
     pub first_pid: Option<u32>,
     pub files: Files,
+    /// Its agent adds their bytes, and looks who else has them.
+    pub segments: Vec<Holding>,
     /// The temporary files that it has used, and that still exist. An image holds those that it has written.
     /// The named pipes that it has used elsewhere are here too, and those that it has made count as written.
     pub temporary: Vec<OpenFile>,
@@ -68,6 +71,7 @@ pub fn survey(review: Review, our_descriptors: &[RawFd], our_ranges: &[Range<usi
         Timers::save().map(drop),
         review.0,
         survey.add_mappings(our_ranges),
+        holdings::list(our_descriptors, our_ranges).map(|all| survey.segments = all.to_vec()),
         survey.add_files(our_descriptors, our_ranges),
     ];
     for failure in outcomes.into_iter().filter_map(Result::err) {
@@ -137,6 +141,7 @@ impl Survey {
             let lock = || Lock::once_created(descriptor.number, &path, deadline);
             let noted = descriptor.classify(&path, &all).and_then(|kind| match kind {
                 descriptors::Kind::Named => lock().map(|lock| named.push((descriptor, path, lock))),
+                descriptors::Kind::Segment => lock().map(drop),
                 descriptors::Kind::Deleted => {
                     self.bytes += descriptor.size().unwrap_or(0);
                     lock().map(drop)

@@ -1,17 +1,17 @@
 //! Shared mappings of files that travel in the image. They must show the file that the new copy makes, and so
 //! are mapped once that is there.
 
-use std::os::fd::{AsFd, BorrowedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 
 use rustix::fs::{Mode, OFlags};
 use rustix::mm::{self, MapFlags, ProtFlags};
 
+use crate::birth::Inode;
 use crate::descriptors::{Descriptors, reopen};
 use crate::list::List;
-use crate::mappings::{self, Region};
-use crate::semaphore::{self, Semaphore};
+use crate::mappings::{self, Kind, Region};
 use crate::shared::image::{Mapping, Span};
-use crate::shared::sys::{Attempt, Errno, PAGE};
+use crate::shared::sys::{Attempt, Errno};
 use crate::shared::text::{Failure, PathText};
 use crate::temporary::TemporaryFiles;
 
@@ -19,7 +19,7 @@ struct View {
     span: Span,
     protection: usize,
     offset: usize,
-    may_write: bool,
+    advice: u64,
     file: Source,
 }
 
@@ -27,7 +27,7 @@ struct View {
 enum Source {
     Temporary(PathText),
     Deleted(RawFd),
-    Semaphore([u8; PAGE]),
+    Segment(Inode),
 }
 
 pub struct Views(List<View>);
@@ -35,13 +35,13 @@ pub struct Views(List<View>);
 impl Views {
     pub fn save(descriptors: &Descriptors, temporary: &TemporaryFiles) -> Result<Views, Failure> {
         let source = |region: &Region| match region.is_shared {
+            true if matches!(region.classify(), Ok(Kind::Segment)) => {
+                Some(Source::Segment(region.inode))
+            }
             true if temporary.carries(region.name) => {
                 Some(Source::Temporary(PathText::from_bytes(region.name)))
             }
-            true => descriptors
-                .deleted(region.inode.1, region.name)
-                .map(Source::Deleted)
-                .or_else(|| Some(Source::Semaphore(Semaphore::of(region)?.content()))),
+            true => descriptors.deleted(region.inode.1, region.name).map(Source::Deleted),
             false => None,
         };
         let (mut views, mut has_any) = (List::new(), false);
@@ -51,10 +51,9 @@ impl Views {
         })?;
         if has_any {
             mappings::each_with_advice(|region| {
-                let Region { span, protection, offset, .. } = *region;
-                let may_write = region.advice & Mapping::MAY_WRITE_FILE != 0;
+                let Region { span, protection, offset, advice, .. } = *region;
                 source(region).map_or(Ok(()), |file| {
-                    views.push(View { span, protection, offset, may_write, file })
+                    views.push(View { span, protection, offset, advice, file })
                 })
             })?;
         }
@@ -66,14 +65,29 @@ impl Views {
         region.is_shared && self.0.iter().any(|view| view.span == region.span)
     }
 
+    /// Maps a segment's new file wherever the old one was.
+    pub fn show_segment(&self, segment: Inode, file: BorrowedFd) -> Result<(), Failure> {
+        let is_its = |view: &&View| matches!(view.file, Source::Segment(it) if it == segment);
+        let show = |view: &View| match view.access() {
+            OFlags::RDWR => view.map(file),
+            access => view.map(reopen(file.as_raw_fd(), access)?),
+        };
+        self.0.iter().filter(is_its).try_for_each(show).or_cannot("map its shared memory")
+    }
+
+    /// Maps all but the segments.
     pub fn restore(&self) -> Result<(), Failure> {
         self.0.iter().try_for_each(View::restore).or_cannot("map a temporary file on the target")
     }
 }
 
 impl View {
+    fn access(&self) -> OFlags {
+        if self.advice & Mapping::MAY_WRITE_FILE != 0 { OFlags::RDWR } else { OFlags::RDONLY }
+    }
+
     fn restore(&self) -> Result<(), Errno> {
-        let access = if self.may_write { OFlags::RDWR } else { OFlags::RDONLY };
+        let access = self.access();
         // SAFETY: the descriptor is in place, and no other thread runs.
         let own = |number| unsafe { BorrowedFd::borrow_raw(number) };
         let allows = |flags: OFlags| [access, OFlags::RDWR].contains(&(flags & OFlags::RWMODE));
@@ -83,7 +97,7 @@ impl View {
                 self.map(own(number))
             }
             Source::Deleted(number) => self.map(reopen(number, access)?),
-            Source::Semaphore(ref content) => self.map(semaphore::new_file(content)?),
+            Source::Segment(_) => Ok(()),
             Source::Temporary(ref path) => {
                 self.map(rustix::fs::open(path.as_c_str(), access, Mode::empty())?)
             }
@@ -98,6 +112,7 @@ impl View {
         );
         // SAFETY: the restorer has kept this place free, and no other thread runs.
         unsafe { mm::mmap(start, length, protection, flags, file, self.offset as u64) }?;
+        Mapping::advise(self.span, self.advice);
         Ok(())
     }
 }

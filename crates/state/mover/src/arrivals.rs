@@ -1,5 +1,5 @@
-//! What a target keeps about all the ranks that one attempt brings: the memory that they need, and
-//! the pages that have come ahead of them.
+//! What a target keeps about all the ranks that one attempt brings: the memory that they need, what they
+//! share, and the pages that have come ahead of them.
 //!
 //! While the ranks still run, each offers the keys of its pages. A page that two or more offer, or
 //! that has long been unchanged, is fetched from one of them, and the images then only name it.
@@ -15,6 +15,7 @@ use tokio::sync::{OnceCell, watch};
 use tokio::task::spawn_blocking;
 
 use crate::Refusal;
+use crate::exchange::Exchange;
 use crate::pages::{Key, Offer, Pool, Seed};
 use crate::transfer::joined;
 
@@ -37,6 +38,7 @@ pub struct Arrivals {
     shares: OnceCell<Shares>,
     supplied: watch::Sender<BTreeSet<MemberId>>,
     pub(crate) pool: Arc<RwLock<Pool>>,
+    pub(crate) exchange: Exchange,
 }
 
 impl Arrivals {
@@ -49,6 +51,7 @@ impl Arrivals {
             shares: OnceCell::new(),
             supplied: watch::Sender::default(),
             pool: Arc::default(),
+            exchange: Exchange::default(),
         }
     }
 

@@ -11,7 +11,7 @@ use causeway_program_store::Shown;
 use causeway_wire::{AttemptId, JobId, MemberId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Arrivals, Baggage, Turn};
+use crate::{Arrivals, Baggage, Company, Turn};
 
 /// One member's move in one attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -26,6 +26,11 @@ pub struct Passage {
 pub trait Source: Turn {
     /// The process that the rank's keeper started.
     fn pid(&self) -> u32;
+
+    /// This node's ranks that are copied with it, to the same place. It is one of them.
+    fn company(&self) -> Arc<Company> {
+        Company::new(vec![self.pid()])
+    }
 
     /// Whether the attempt brings other ranks to the same node, with which it could share pages.
     fn has_company(&self) -> bool;

@@ -9,9 +9,12 @@ mod arrivals;
 mod baggage;
 mod capture;
 mod chunk;
+mod company;
 mod environment;
 mod estimate;
+mod exchange;
 mod fetching;
+mod holders;
 mod host;
 mod likeness;
 mod locks;
@@ -24,7 +27,6 @@ mod platform;
 mod protocol;
 mod saving;
 mod scan;
-mod semaphores;
 mod shuffle;
 mod source;
 mod target;
@@ -44,13 +46,13 @@ pub use causeway_checkpoint::carrier::{ABANDONED, ROLLBACK_VARIABLE, children, r
 pub use causeway_checkpoint::{Cpu, DIRECTORIES_VARIABLE, Survey, Usage};
 use causeway_program_store::Store;
 use causeway_wire::AttemptId;
+pub use company::Company;
 pub use environment::{disks_variable, launch_environment};
 pub use fetching::Fetch;
 pub use host::{Passage, Restorer, Source, Target};
 pub use platform::Platform;
 pub use protocol::{read as read_message, write as write_message};
 pub use saving::{Captured, Pause, Room};
-pub use semaphores::shared_semaphores;
 pub use source::Staged;
 pub use target::Served;
 pub use transfer::{Sent, Turn};
@@ -89,6 +91,7 @@ struct Shared {
     restorer: PathBuf,
     store: Arc<Store>,
     archive: archive::Archive,
+    last_look: holders::LastLook,
 }
 
 impl Mover {
@@ -106,6 +109,7 @@ impl Mover {
             platform: Platform::detect(&restorer)?,
             allows_tracing,
             restorer,
+            last_look: Default::default(),
             archive: archive::Archive::new(state.join("images")),
             store: Arc::new(Store::new(state.join(carrier::SHIPPED_DIRECTORY))),
         })))

@@ -8,13 +8,14 @@ use causeway_checkpoint::Survey;
 use causeway_checkpoint::carrier::Purpose;
 use causeway_program_store::{Content, Store};
 use tempfile::NamedTempFile;
+use tokio::runtime::Handle;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::archive::Label;
 use crate::capture::{Buffer, Capture};
 use crate::chunk::Effort;
 use crate::manifest::{Entry, Manifest};
-use crate::source::ImageSocket;
+use crate::source::{Halted, ImageSocket};
 use crate::{Mover, Passage, Refusal, Source, Target, memory, source, transfer};
 
 /// Memory and a file for one rank's image.
@@ -97,16 +98,20 @@ impl Mover {
         Room(mut image): Room,
     ) -> Result<Captured, Refusal> {
         let survey = self.survey(source).await?;
-        let (_socket, files, mut input) = source::stop(source, Purpose::Snapshot).await?;
+        let Halted { socket: _socket, image: mut input, files, segments, seat } =
+            self.stop(source, Purpose::Snapshot).await?;
         let taken = SystemTime::now();
+        let runtime = Handle::current();
         let packing = spawn_blocking(move || {
             image.read(&mut input)?;
+            seat.note_read();
+            runtime.block_on(seat.await_carriers()).map_err(io::Error::other)?;
             source::accept(input)?;
             image.finish()
         });
         let describe = async {
             let (manifest, survey) =
-                self.describe(source, Survey { files, ..survey }, false).await?;
+                self.describe(source, Survey { files, segments, ..survey }, false).await?;
             self.blocking(|_| {
                 let mapped = survey.files.mapped.iter().map(|file| File::open(&file.local_path));
                 Ok((manifest, mapped.collect::<io::Result<_>>().map_err(Refusal::new)?, survey))
@@ -189,8 +194,8 @@ impl Mover {
             self.blocking(move |_| transfer::unpack_stored(file, &mut socket)).await?;
             Ok(((), note))
         };
-        let arguments = self.restorer_arguments(checked, taken.elapsed().unwrap_or_default())?;
-        self.run_restorer(target, image, arguments, deliver, report_wait).await
+        let age = taken.elapsed().unwrap_or_default();
+        self.run_restorer(target, image, (checked, age), deliver, report_wait).await
     }
 }
 

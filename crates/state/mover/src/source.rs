@@ -4,22 +4,26 @@ use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Write};
 use std::net::Shutdown;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_checkpoint::carrier::{ACCEPTED, INVENTORY, Purpose, REFUSAL};
-use causeway_checkpoint::{Files, Survey};
+use causeway_checkpoint::carrier::{
+    ACCEPTED, HOLDINGS, INVENTORY, Purpose, REFUSAL, receive_descriptor,
+};
+use causeway_checkpoint::{Files, Holding, Role, Survey};
 use causeway_program_store::Shown;
 use causeway_wire::codec;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, Interest};
 
+use crate::company::Seat;
 use crate::manifest::Manifest;
 use crate::pages::{Known, Seed};
 use crate::protocol::{self, Held, Opening, Outcome, Phase, Stopped, Wanted};
 use crate::scan::{self, Scan};
-use crate::{Baggage, Mover, Passage, Refusal, Sent, Source, locks, shared_semaphores, transfer};
+use crate::{Baggage, Mover, Passage, Refusal, Sent, Source, locks, transfer};
 
 /// A program that reads /proc or runs a short command is an obstacle for a moment only.
 const SURVEYS_MAX: u32 = 3;
@@ -32,7 +36,7 @@ const SCANNED_BYTES_MIN: u64 = 2 << 20;
 pub const REASON_BYTES_MAX: u64 = 1024;
 
 /// Room for as many mappings as Linux allows by default, each with a path of the greatest length.
-const INVENTORY_BYTES_MAX: u64 = 1 << 28;
+const LIST_BYTES_MAX: u64 = 1 << 28;
 
 /// A socket to a rank or restorer. Dropping this ends it for every copy, which wakes a blocked thread.
 pub struct ImageSocket(pub UnixStream);
@@ -50,8 +54,21 @@ impl ImageSocket {
     /// Tells a restorer that its image is good. The socket may be full, and the restorer may be
     /// waiting for a served file, and so for the caller's thread.
     pub async fn accept(&self) -> io::Result<()> {
+        self.write(vec![ACCEPTED]).await
+    }
+
+    async fn write(&self, bytes: Vec<u8>) -> io::Result<()> {
         let mut socket = self.0.try_clone()?;
-        transfer::joined(tokio::task::spawn_blocking(move || socket.write_all(&[ACCEPTED]))).await
+        transfer::joined(tokio::task::spawn_blocking(move || socket.write_all(&bytes))).await
+    }
+
+    /// Reads one byte, and gives the descriptor that came with it.
+    pub async fn read_descriptor(&self) -> io::Result<Option<OwnedFd>> {
+        self.0.set_nonblocking(true)?;
+        let socket = tokio::net::UnixStream::from_std(self.0.try_clone()?)?;
+        let receive = || Ok(receive_descriptor(socket.as_fd())?);
+        let file = socket.async_io(Interest::READABLE, receive).await;
+        self.0.set_nonblocking(false).and(file)
     }
 
     /// Reads until there are `bytes_max` or the other end has closed.
@@ -138,7 +155,8 @@ impl Mover {
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
     ) -> Result<Sent, Refusal> {
         let (surveyed, survey) = self.open(Phase::Prepare, passage, source, &mut stream).await?;
-        let (_socket, files, image) = stop(source, Purpose::Move).await?;
+        let Halted { socket: _socket, image, files, seat, .. } =
+            self.stop(source, Purpose::Move).await?;
         let locked = files.locked.clone();
         let mut news: Stopped = None;
         if !surveyed.cover(&files) {
@@ -150,6 +168,7 @@ impl Mover {
         let sending = async {
             let image = transfer::send(image, staged.known, source, accept, &mut stream);
             let (sent, note) = tokio::try_join!(image, async { Ok(source.note().await) })?;
+            seat.note_read();
             protocol::write(&mut stream, &note).await?;
             Ok(sent)
         };
@@ -178,7 +197,7 @@ impl Mover {
     }
 
     pub(crate) async fn survey(&self, source: &impl Source) -> Result<Survey, Refusal> {
-        let survey = clear_survey(source).await?;
+        let survey = self.clear_survey(source).await?;
         if source.is_at_home() {
             self.platform().admit_return(survey.needs)?;
         }
@@ -223,64 +242,79 @@ impl Mover {
     }
 }
 
-/// Freezes a rank, and gives its files and its image. That can be read for as long as its [`ImageSocket`] is kept.
-pub async fn stop(
-    source: &impl Source,
-    purpose: Purpose,
-) -> Result<(ImageSocket, Files, UnixStream), Refusal> {
-    let (mut socket, theirs) = ImageSocket::pair()?;
-    socket.0.write_all(&[purpose as u8])?;
-    source.freeze(theirs.into()).await.map_err(unreachable_rank)?;
+/// A rank that stands still.
+pub struct Halted {
+    pub socket: ImageSocket,
+    /// It can be read for as long as the socket is kept.
+    pub image: UnixStream,
+    pub files: Files,
+    pub segments: Vec<Holding>,
+    pub seat: Seat,
+}
+
+impl Mover {
+    /// Freezes a rank.
+    pub(crate) async fn stop(
+        &self,
+        source: &impl Source,
+        purpose: Purpose,
+    ) -> Result<Halted, Refusal> {
+        let mut seat = source.company().seat(source.pid());
+        let (socket, theirs) = ImageSocket::pair()?;
+        (&socket.0).write_all(&[purpose as u8])?;
+        source.freeze(theirs.into()).await.map_err(unreachable_rank)?;
+        let segments = Holding::decode_all(&read_list(&socket, HOLDINGS).await?);
+        socket.write(Role::encode_all(&seat.divide(self, &segments).await?)).await?;
+        let files = Files::decode(&read_list(&socket, INVENTORY).await?).ok_or_else(vanished)?;
+        Ok(Halted { image: socket.0.try_clone()?, socket, files, segments, seat })
+    }
+
+    /// A survey that shows no obstacle.
+    async fn clear_survey(&self, source: &impl Source) -> Result<Survey, Refusal> {
+        let mut surveys = 0;
+        loop {
+            let answer = source.survey().await.map_err(unreachable_rank)?;
+            let mut survey: Survey = codec::decode(&answer)?;
+            if survey.obstacles.is_empty() {
+                self.add_segments(&mut survey, source.pid(), source.company().pids()).await;
+            }
+            surveys += 1;
+            if survey.first_pid.is_some_and(|pid| pid != source.pid()) {
+                return Err(Refusal::new(
+                    "it was started by a wrapper that still waits for it; end the wrapper with `exec`",
+                ));
+            } else if survey.obstacles.is_empty() {
+                return Ok(survey);
+            } else if surveys == SURVEYS_MAX {
+                return Err(Refusal::new(survey.obstacles.join(", and ")));
+            }
+            tokio::time::sleep(SURVEY_PAUSE).await;
+        }
+    }
+}
+
+/// Reads one of the lists that come ahead of an image, or the rank's reason for having none.
+async fn read_list(socket: &ImageSocket, mark: [u8; 8]) -> Result<Vec<u8>, Refusal> {
     let start = socket.read_up_to(REFUSAL.len() as u64).await?;
     if start == REFUSAL {
-        return Err(Refusal::new(String::from_utf8_lossy(
-            &socket.read_up_to(REASON_BYTES_MAX).await?,
-        )));
+        let reason = socket.read_up_to(REASON_BYTES_MAX).await?;
+        return Err(Refusal::new(String::from_utf8_lossy(&reason)));
     }
-    let length =
-        socket.read_up_to(size_of::<u64>() as u64).await?.try_into().map(u64::from_le_bytes);
-    let mut files = None;
-    if let Some(length) =
-        length.ok().filter(|&length| start == INVENTORY && length <= INVENTORY_BYTES_MAX)
-    {
-        files = Files::decode(&socket.read_up_to(length).await?);
-    }
-    let files = files
-        .ok_or_else(|| Refusal::new("it ended, or lost its agent, before it could be stopped"))?;
-    shared_semaphore(source).await.map_or(Ok(()), |obstacle| Err(Refusal::new(obstacle)))?;
-    let image = socket.0.try_clone()?;
-    Ok((socket, files, image))
+    let length = socket.read_up_to(size_of::<u64>() as u64).await?.try_into();
+    let length = length.map(u64::from_le_bytes).ok().filter(|&length| length <= LIST_BYTES_MAX);
+    let length = length.filter(|_| start == mark).ok_or_else(vanished)?;
+    let list = socket.read_up_to(length).await?;
+    if list.len() as u64 == length { Ok(list) } else { Err(vanished()) }
+}
+
+fn vanished() -> Refusal {
+    Refusal::new("it ended, or lost its agent, before it could be stopped")
 }
 
 /// Tells the rank that all of its image has been read, so that it waits to be released.
 pub fn accept(mut image: UnixStream) -> io::Result<()> {
     let accepted = image.write_all(&[ACCEPTED]);
     accepted.map_err(|_| io::Error::other("the rank did not finish its image"))
-}
-
-/// A survey that shows no obstacle.
-async fn clear_survey(source: &impl Source) -> Result<Survey, Refusal> {
-    let mut surveys = 0;
-    loop {
-        let mut survey: Survey = codec::decode(&source.survey().await.map_err(unreachable_rank)?)?;
-        survey.obstacles.extend(shared_semaphore(source).await);
-        surveys += 1;
-        if survey.first_pid.is_some_and(|pid| pid != source.pid()) {
-            return Err(Refusal::new(
-                "it was started by a wrapper that still waits for it; end the wrapper with `exec`",
-            ));
-        } else if survey.obstacles.is_empty() {
-            return Ok(survey);
-        } else if surveys == SURVEYS_MAX {
-            return Err(Refusal::new(survey.obstacles.join(", and ")));
-        }
-        tokio::time::sleep(SURVEY_PAUSE).await;
-    }
-}
-
-async fn shared_semaphore(source: &impl Source) -> Option<String> {
-    let pid = source.pid();
-    transfer::joined(tokio::task::spawn_blocking(move || shared_semaphores(&[pid]))).await.pop()?
 }
 
 fn unreachable_rank(error: io::Error) -> Refusal {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_checkpoint::WAITING;
-use causeway_checkpoint::carrier::{self, PAGE, READY};
+use causeway_checkpoint::carrier::{self, ASK, OFFER, PAGE, READY};
 use causeway_program_store::SHIPPED_BYTES_MAX;
 use causeway_wire::MemberId;
 use causeway_wire::local::TICKET_VARIABLE;
@@ -171,17 +171,17 @@ impl Mover {
             checked = self.check(target, passage, manifest).await?;
         }
         let (pool, locked) = (checked.arrivals.pool.clone(), checked.locked.clone());
-        let arguments = self.restorer_arguments(checked, Duration::ZERO)?;
         let deliver = async |socket| {
             let inspector =
                 transfer::receive(stream, pool, Inspector::new(socket), u64::MAX).await?;
             Ok((inspector, protocol::read(stream).await?))
         };
-        let inspector = self.run_restorer(target, passage, arguments, deliver, drop).await?;
+        let inspector =
+            self.run_restorer(target, passage, (checked, Duration::ZERO), deliver, drop).await?;
         self.blocking(move |_| locks::check_waiters(&locked, 1)).await.map(|()| inspector)
     }
 
-    pub(crate) fn restorer_arguments(
+    fn restorer_arguments(
         &self,
         checked: Checked,
         age: Duration,
@@ -204,10 +204,12 @@ impl Mover {
         &self,
         target: &impl Target,
         passage: Passage,
-        arguments: Vec<OsString>,
+        (checked, age): (Checked, Duration),
         deliver: impl AsyncFnOnce(UnixStream) -> io::Result<(T, Vec<u8>)>,
         report_wait: impl Fn(String),
     ) -> Result<T, Refusal> {
+        let (arrivals, arguments) =
+            (checked.arrivals.clone(), self.restorer_arguments(checked, age)?);
         let (socket, theirs) = ImageSocket::pair()?;
         let restorer =
             Restorer { program: self.0.restorer.clone(), arguments, image: theirs.into() };
@@ -224,14 +226,11 @@ impl Mover {
         };
         let _ = socket.0.shutdown(Shutdown::Write);
         let mut answer = socket.read_up_to(1).await?;
-        while answer == [WAITING] {
-            let mut cause = Vec::new();
-            while cause.len() < REASON_BYTES_MAX as usize
-                && let [byte @ 1..=u8::MAX] = socket.read_up_to(1).await?[..]
-            {
-                cause.push(byte);
+        while let [request @ (WAITING | OFFER | ASK)] = answer[..] {
+            match request {
+                WAITING => report_wait(read_cause(&socket).await?.0),
+                _ => arrivals.exchange.serve(request, &socket).await?,
             }
-            report_wait(Refusal::new(String::from_utf8_lossy(&cause)).0);
             answer = socket.read_up_to(1).await?;
         }
         answer.extend(socket.read_up_to(REASON_BYTES_MAX).await?);
@@ -247,6 +246,16 @@ impl Mover {
             (_, reason) => Err(Refusal::new(String::from_utf8_lossy(reason))),
         }
     }
+}
+
+async fn read_cause(socket: &ImageSocket) -> io::Result<Refusal> {
+    let mut cause = Vec::new();
+    while cause.len() < REASON_BYTES_MAX as usize
+        && let [byte @ 1..=u8::MAX] = socket.read_up_to(1).await?[..]
+    {
+        cause.push(byte);
+    }
+    Ok(Refusal::new(String::from_utf8_lossy(&cause)))
 }
 
 /// Lets a source that may still be sending read its answer, which dropping the stream could discard.

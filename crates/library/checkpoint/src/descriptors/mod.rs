@@ -13,13 +13,15 @@ use rustix::event::{PollFd, PollFlags};
 use rustix::fs::{FileType, OFlags, StatFs, Timespec};
 
 pub use self::locks::{CREATION_PATIENCE, Lock, WAITING, check_mapped_locks, in_creation};
-pub use self::reopening::{reopen, write_all};
+pub use self::reopening::{Metadata, reopen, unnamed_file, write_all};
+pub use self::room::Room;
 pub use self::saved::{Descriptors, check};
 use crate::birth::{self, Inode};
 use crate::identity::is_in_job;
 use crate::inventory::{Inventory, Usage};
 use crate::list::List;
 use crate::procfs::{self, DELETED};
+use crate::segments::holdings::is_segment;
 use crate::shared::sys::{Attempt, syscall};
 use crate::shared::text::{Failure, PathText, failure};
 
@@ -30,7 +32,7 @@ const PLAIN_DEVICES: [&[u8]; 5] =
 #[derive(Clone, Copy)]
 pub struct Descriptor {
     pub number: RawFd,
-    inode: Inode,
+    pub inode: Inode,
     file_type: FileType,
     flags: OFlags,
 }
@@ -44,6 +46,8 @@ pub enum Kind {
     Device,
     /// A file without a name, whose content travels.
     Deleted,
+    /// The same in memory, where other processes may have it too.
+    Segment,
     /// A pipe with both ends in this process, or with no writer left, whose content travels.
     Pipe,
     Event,
@@ -93,6 +97,11 @@ pub fn look_up_viewed() -> Result<(), Failure> {
     crate::replaced::look_up(&names).map(drop)
 }
 
+/// The room that a file takes. A running process may have closed it since.
+pub fn stored_bytes(number: RawFd) -> u64 {
+    rustix::fs::fstat(borrow(number)).map_or(0, |file| file.st_blocks as u64 * 512)
+}
+
 fn borrow(number: RawFd) -> BorrowedFd<'static> {
     // SAFETY: a survey only asks about the descriptor, and during a move no other thread runs.
     unsafe { BorrowedFd::borrow_raw(number) }
@@ -127,6 +136,10 @@ impl Descriptor {
             Some(_) => Usage::Locks,
         };
         inventory.add_open(path.bytes(), usage, lock == Some(Lock::Exclusive))
+    }
+
+    pub fn is_segment(&self, path: &PathText) -> bool {
+        self.file_type == FileType::RegularFile && is_segment(path.bytes())
     }
 
     pub fn size(&self) -> Result<u64, Failure> {
@@ -206,6 +219,8 @@ impl Descriptor {
             // A private copy would hide later writes from whoever opens it by the other name.
             let cause = "it has been renamed or replaced, or was linked twice";
             Err(failure!("descriptor {number} is {path}, which still has another name: {cause}"))
+        } else if self.is_segment(path) {
+            Ok(Kind::Segment)
         } else if deleted {
             Ok(Kind::Deleted)
         } else {

@@ -101,20 +101,29 @@ impl Metadata {
         let made = unnamed_file(old_path)?;
         write_all(made.as_fd(), content)?;
         let file = reopen(made.as_raw_fd(), flags)?;
-        fs::fchmod(&made, self.mode)?;
+        self.apply(made.as_fd()).map(|()| file)
+    }
+
+    /// Whether a file that has this could not be opened and mapped for writing, as it once was.
+    pub fn bars_newcomers(&self) -> bool {
+        !self.mode.contains(Mode::RUSR | Mode::WUSR) || self.seals.contains(SealFlags::FUTURE_WRITE)
+    }
+
+    pub fn apply(&self, made: BorrowedFd) -> Result<(), Errno> {
+        fs::fchmod(made, self.mode)?;
         fs::futimens(
-            &made,
+            made,
             &Timestamps { last_access: self.accessed, last_modification: self.modified },
         )?;
         if !self.seals.is_empty() {
-            fs::fcntl_add_seals(&made, self.seals)?;
+            fs::fcntl_add_seals(made, self.seals)?;
         }
-        Ok(file)
+        Ok(())
     }
 }
 
 /// Beside the old one if that is possible, or else in /tmp or in memory.
-fn unnamed_file(old_path: &[u8]) -> Result<OwnedFd, Errno> {
+pub fn unnamed_file(old_path: &[u8]) -> Result<OwnedFd, Errno> {
     let create = |directory: &CStr| {
         fs::open(directory, OFlags::TMPFILE | OFlags::RDWR, Mode::RUSR | Mode::WUSR)
     };

@@ -19,6 +19,7 @@ use crate::birth::{self, Inode};
 use crate::freeze::Purpose;
 use crate::inventory::Inventory;
 use crate::list::List;
+use crate::segments::Opened;
 use crate::shared::async_syscall::AsyncSyscall;
 use crate::shared::image::{Handoff, OPENINGS_MAX, STREAM_DESCRIPTOR};
 use crate::shared::sys::{self, Attempt, Errno, syscall};
@@ -65,6 +66,7 @@ enum Recipe {
         path: Stored,
         content: Stored,
     },
+    Segment,
     Pipe {
         capacity: usize,
         content: Stored,
@@ -122,7 +124,7 @@ impl Descriptors {
         };
         // Saving closes copies of descriptors, which would drop a record lock on the same file.
         for descriptor in all.iter() {
-            if let (Kind::Named | Kind::Deleted, path) = classify(descriptor)?
+            if let (Kind::Named | Kind::Deleted | Kind::Segment, path) = classify(descriptor)?
                 && let Some(lock) = Lock::of(descriptor.number, &path)?
             {
                 this.locks.add(descriptor.number, lock)?;
@@ -274,6 +276,7 @@ impl Descriptors {
             }
             (Kind::Standard(stream), _) => Recipe::Standard(stream),
             (Kind::Deleted | Kind::Pipe, Some(sibling)) => Recipe::Sibling(sibling.number),
+            (Kind::Segment, _) => Recipe::Segment,
             (Kind::Deleted, None) => {
                 let content = self.bytes.grow(descriptor.size()? as usize)?;
                 reopen(number, OFlags::RDONLY)
@@ -349,7 +352,12 @@ impl Descriptors {
     }
 
     /// `opened` is what the restorer made of [`Descriptors::openings`].
-    pub fn restore(&self, handoff: &Handoff, is_rollback: bool) -> Result<(), Failure> {
+    pub fn restore(
+        &self,
+        handoff: &Handoff,
+        segments: &Opened,
+        is_rollback: bool,
+    ) -> Result<(), Failure> {
         let mut opened = handoff.opened;
         birth::note_launcher();
         let _room = Room::widen()?;
@@ -375,7 +383,7 @@ impl Descriptors {
             for (saved, named) in batch.iter().zip(named) {
                 saved.install(match named {
                     Some(found) => self.choose(saved, found, handoff, is_rollback)?,
-                    None => self.rebuild(saved, &streams)?,
+                    None => self.rebuild(saved, &streams, segments)?,
                 })?;
             }
         }
@@ -451,7 +459,12 @@ impl Descriptors {
         std::array::from_fn(|at| Some((wanted(at)?.0.to_bytes(), openings[at].finish().map(own))))
     }
 
-    fn rebuild(&self, saved: &Saved, streams: &[OwnedFd; 3]) -> Result<OwnedFd, Failure> {
+    fn rebuild(
+        &self,
+        saved: &Saved,
+        streams: &[OwnedFd; 3],
+        segments: &Opened,
+    ) -> Result<OwnedFd, Failure> {
         let flags = saved.opening_flags();
         let like = |file: OwnedFd| reopen(file.as_raw_fd(), flags);
         match saved.recipe {
@@ -464,6 +477,8 @@ impl Descriptors {
             Recipe::Deleted { path, metadata, content } => {
                 self.unnamed(path, metadata, content, flags)
             }
+            Recipe::Segment => reopen(segments.file(saved.inode).as_raw_fd(), flags)
+                .or_cannot("open its shared memory"),
             Recipe::Pipe { capacity, content } => {
                 let (reader, writer) = new_pipe(capacity)?;
                 write_all(writer.as_fd(), self.stored(content))

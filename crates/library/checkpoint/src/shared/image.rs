@@ -8,17 +8,18 @@
 //! 2. batches, each an [`Index`] followed by the pages of its runs;
 //! 3. an empty index.
 //!
-//! Ahead of it a process writes [`INVENTORY`], a length in eight bytes, and a list of its files. One that cannot be
-//! copied writes [`REFUSAL`] and its reason instead.
+//! Ahead of it a process writes two lists, each after its mark and its length in eight bytes: [`HOLDINGS`], for which it
+//! reads its roles, and [`INVENTORY`]. One that cannot be copied writes [`REFUSAL`] and its reason in place of either.
 
 use core::ffi::CStr;
 use core::ops::Range;
 
 use super::address::RESTORER;
-use super::sys::{Errno, File, PAGE};
+use super::sys::{Errno, File, PAGE, syscall};
 use super::text::{Failure, Text, failure};
 
 pub const MAGIC: [u8; 8] = *b"cwimage3";
+pub const HOLDINGS: [u8; 8] = *b"cwshares";
 pub const INVENTORY: [u8; 8] = *b"cwlisted";
 pub const REFUSAL: [u8; 8] = *b"cwrefuse";
 
@@ -245,6 +246,23 @@ impl Mapping {
     /// It is shared, and was made from a descriptor that could write, so `mprotect` can make it writable.
     pub const MAY_WRITE_FILE: u64 = 1 << 62;
     pub const GROWS_DOWN: u64 = 1 << 61;
+
+    /// Gives the new mapping at `span` its advice. A target may lack huge pages, or allow less locked memory, and the
+    /// mapping then does without.
+    pub fn advise(span: Span, advice: u64) {
+        const MADVISE: i64 = 28;
+        const MLOCK2: i64 = 325;
+        const MLOCK_ONFAULT: usize = 1;
+        // SAFETY: none of these calls changes what the mapping holds.
+        unsafe {
+            for (_, number) in Self::ADVICE.iter().filter(|(_, bit)| advice >> bit & 1 == 1) {
+                let _ = syscall!(MADVISE, span.start, span.length(), *number);
+            }
+            if advice & Self::LOCKED != 0 {
+                let _ = syscall!(MLOCK2, span.start, span.length(), MLOCK_ONFAULT);
+            }
+        }
+    }
 
     pub fn has_file(&self) -> bool {
         self.kind >= Self::PRIVATE_FILE

@@ -21,8 +21,11 @@ async fn a_damaged_image_gets_a_reason_and_never_a_crash() {
     subject.freeze(theirs.into()).await.unwrap();
     let mut image = Vec::new();
     ours.read_to_end(&mut image).unwrap();
-    let inventory_bytes = usize::from_le_bytes(image[8..16].try_into().unwrap());
-    image.drain(..16 + inventory_bytes);
+    for mark in [carrier::HOLDINGS, carrier::INVENTORY] {
+        assert_eq!(image[..8], mark);
+        let list_bytes = usize::from_le_bytes(image[8..16].try_into().unwrap());
+        image.drain(..16 + list_bytes);
+    }
     assert!(image.len() > 8 * PAGE && image.len() % PAGE == 0);
 
     let mut random = StdRng::seed_from_u64(1);

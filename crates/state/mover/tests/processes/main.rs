@@ -96,6 +96,11 @@ async fn semaphores_without_names_move_and_are_shared_with_later_children() {
 }
 
 #[tokio::test]
+async fn segments_keep_their_views_their_ends_and_their_holes() {
+    survives_moves("segments.c").await;
+}
+
+#[tokio::test]
 async fn handlers_timers_and_pending_signals_move() {
     survives_moves("signals.c").await;
 }
@@ -224,10 +229,11 @@ async fn what_cannot_move_is_named_and_runs_on() {
         ("epoll", "anon_inode:[eventpoll]"),
         ("lock", "which is not an HDF5 file"),
         ("record", "it holds a record lock"),
-        ("memfd", "it has shared memory"),
         ("seccomp", "a seccomp filter"),
-        ("shared", "it has shared memory"),
-        ("semaphore", "a semaphore that another process has too"),
+        ("shared", "which would stay behind"),
+        ("memfd", "which would stay behind"),
+        ("file", "it has shared memory"),
+        ("semaphore", "which would stay behind"),
         ("named", "a semaphore with a name"),
         ("linked", "still has another name"),
         ("proc", "/proc/uptime"),

@@ -6,7 +6,7 @@ use std::fs;
 use std::time::Duration;
 
 use causeway_membership::CopyId;
-use causeway_mover::{Survey, Usage, children, shared_semaphores};
+use causeway_mover::{Survey, Usage, children};
 use causeway_temporary::Instances;
 use causeway_wire::local::Question;
 use causeway_wire::{MemberId, codec};
@@ -156,22 +156,34 @@ impl Processes {
             surveys.extend(group);
         }
         let pid_of = |member| self.table().get(&copy_of(member)?)?.pid;
-        let pids = Vec::from_iter(answers.iter().map(|it| pid_of(it.0).unwrap_or_default()));
-        for ((member, answer), semaphore) in answers.iter_mut().zip(shared_semaphores(&pids)) {
+        let pids = Vec::from_iter(self.table().values().filter_map(|process| process.pid));
+        let add_segments = |(&member, survey)| {
+            self.scope.node.mover.add_segments(survey, pid_of(member).unwrap_or_default(), &pids)
+        };
+        join_all(surveys.iter_mut().map(add_segments)).await;
+        for (member, answer) in answers {
             let Some(mut survey) = surveys.remove(member) else { continue };
             let command = copy_of(*member).and_then(|copy| self.background_command(copy));
             let lasting = command.filter(|command| command.age >= COMMAND_PATIENCE);
-            survey
-                .obstacles
-                .extend(lasting.map(|command| command.obstacle()).into_iter().chain(semaphore));
+            survey.obstacles.extend(lasting.map(|command| command.obstacle()));
             survey.obstacles.extend(copy_of(*member).and_then(|it| self.entanglement(&job, it)));
             *answer = codec::encode(&survey);
         }
     }
 }
 
-/// Turns the temporary files that a node's ranks share, and that one of them writes, into companions.
+/// Makes companions of a node's ranks that share a segment, or a temporary file that one of them writes.
 pub fn tie(surveys: &mut [(MemberId, Survey)]) {
+    let mut first_holders = BTreeMap::new();
+    for at in 0..surveys.len() {
+        for holding in surveys[at].1.segments.clone() {
+            let first = *first_holders.entry(holding.segment()).or_insert(at);
+            for (one, other) in [(first, at), (at, first)].into_iter().filter(|_| first != at) {
+                let other = surveys[other].0;
+                surveys[one].1.companions.push(other.0);
+            }
+        }
+    }
     let mut users = BTreeMap::<_, Vec<(MemberId, Usage)>>::new();
     for (member, survey) in surveys.iter() {
         for file in &survey.temporary {

@@ -59,7 +59,8 @@ int main(int count, char **arguments) {
     if (!strcmp(obstacle, "epoll")) CHECK(epoll_create1(0) >= 0);
     if (!strcmp(obstacle, "lock")) CHECK(flock(open("locked", O_RDWR | O_CREAT, 0666), LOCK_EX) == 0);
     if (!strcmp(obstacle, "record")) CHECK(lockf(open("locked", O_RDWR | O_CREAT, 0666), F_LOCK, 0) == 0);
-    if (!strcmp(obstacle, "memfd")) mmap(NULL, 1, PROT_READ, MAP_SHARED, memfd_create("view", 0), 0);
+    if (!strcmp(obstacle, "memfd")) memfd_create("view", 0), start_heir();
+    if (!strcmp(obstacle, "file")) mmap(NULL, 1, PROT_WRITE, MAP_SHARED, open("mapped", O_RDWR | O_CREAT, 0666), 0);
     if (!strcmp(obstacle, "seccomp")) {
         struct sock_fprog filter = {1, &(struct sock_filter)BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)};
         CHECK(!prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) && !prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter));
@@ -73,7 +74,7 @@ int main(int count, char **arguments) {
     }
     if (!strcmp(obstacle, "listing")) CHECK(getdents64(dup2(open(".", O_RDONLY), 100), (char[64]){0}, 64) > 0);
     if (!strcmp(obstacle, "scratch")) CHECK(dup2(fileno(tmpfile()), 100) == 100);
-    if (!strcmp(obstacle, "shared")) mmap(NULL, 1, PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    if (!strcmp(obstacle, "shared")) mmap(NULL, 1, PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0), start_heir();
     if (!strcmp(obstacle, "semaphore")) make_semaphore(name), sem_unlink(name), start_heir();
     if (!strcmp(obstacle, "named")) make_semaphore(name);
     if (!strcmp(obstacle, "linked")) CHECK(creat("old", 0666) >= 0 && !link("old", "new") && !unlink("old"));

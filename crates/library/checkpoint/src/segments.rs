@@ -1,0 +1,189 @@
+//! Segments: memory with no name, which several processes may hold by mappings or descriptors.
+//!
+//! Each is in the image of one of them, its carrier. On the target the carrier makes it again, and the others take it from
+//! there. journal/group-images.md has the design.
+
+pub mod exchange;
+pub mod holdings;
+mod window;
+
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
+
+use rustix::fs::{Mode, OFlags};
+
+use self::holdings::{Holding, Role};
+use self::window::Window;
+use crate::birth::Inode;
+use crate::descriptors::{Descriptors, Metadata, Room, unnamed_file};
+use crate::list::List;
+use crate::procfs;
+use crate::shared::sys::{Attempt, PAGE, syscall};
+use crate::shared::text::{Failure, PathText, failure};
+use crate::views::Views;
+
+/// What /proc calls one whose old name no descriptor could show.
+const NAME: &[u8] = b"/memfd:causeway-segment (deleted)";
+
+struct Segment {
+    inode: Inode,
+    role: Role,
+    /// The one through which it is read, if the process carries it.
+    holding: Holding,
+    is_open: bool,
+    cargo: Option<Cargo>,
+}
+
+struct Cargo {
+    window: Window,
+    name: PathText,
+    metadata: Option<Metadata>,
+}
+
+/// Those that a stopped process holds, in the order of their inodes.
+pub struct Segments(List<Segment>);
+
+/// A new copy's descriptors for the segments that the program has open, under numbers that the program does not use.
+pub struct Opened(List<(Inode, Option<OwnedFd>)>);
+
+impl Segments {
+    /// Agrees with the process's company on who carries what.
+    pub fn divide(stream: RawFd) -> Result<Segments, Failure> {
+        let holdings = holdings::list(&[stream], &[])?;
+        let roles = holdings::declare(stream, &holdings)?;
+        let mut all = List::new();
+        holdings
+            .iter()
+            .zip(roles.iter())
+            .try_for_each(|(&holding, &role)| all.push((holding, role)))?;
+        all.sort_unstable_by_key(|(holding, role)| (holding.segment(), role.carries == 0));
+        let mut segments = List::new();
+        for held in all.chunk_by(|one, other| one.0.segment() == other.0.segment()) {
+            let (holding, role) = held[0];
+            let is_open = held.iter().any(|(holding, _)| holding.descriptor().is_some());
+            if role.sharers == 0 && held.len() == 1 && !is_open && is_mapped_elsewhere(&holding) {
+                return Err(failure!("it shares memory with a process that its agent cannot see"));
+            }
+            segments.push(Segment {
+                inode: holding.segment(),
+                role,
+                holding,
+                is_open,
+                cargo: None,
+            })?;
+        }
+        Ok(Segments(segments))
+    }
+
+    /// Maps what the process carries. Call this once its own mappings have been listed.
+    pub fn load(&mut self) -> Result<(), Failure> {
+        for segment in self.0.iter_mut().filter(|segment| segment.role.carries != 0) {
+            segment.cargo = Some(match segment.holding.descriptor() {
+                Some(number) => Cargo::of_file(number, segment.role.sharers > 0)?,
+                None => Cargo {
+                    window: Window::around(segment.holding.span(), segment.holding.offset)?,
+                    name: PathText::from_bytes(NAME),
+                    metadata: None,
+                },
+            });
+        }
+        Ok(())
+    }
+
+    /// The address of each page that the image is to hold.
+    pub fn pages(&self) -> impl Iterator<Item = usize> {
+        self.0.iter().flat_map(|segment| &segment.cargo).flat_map(|cargo| cargo.window.data())
+    }
+
+    /// Gives a new copy its mappings. It offers all before it asks for any, so no two copies wait for each other.
+    pub fn restore(
+        &self,
+        stream: RawFd,
+        views: &Views,
+        descriptors: &Descriptors,
+    ) -> Result<Opened, Failure> {
+        let (_room, mut opened) = (Room::widen()?, Opened(List::new()));
+        let carried = self.0.iter().filter(|segment| segment.cargo.is_some());
+        for segment in carried.chain(self.0.iter().filter(|segment| segment.cargo.is_none())) {
+            let file = segment.obtain(stream)?;
+            views.show_segment(segment.inode, file.as_fd())?;
+            if segment.is_open {
+                let file = descriptors.set_aside(file.into_raw_fd())?;
+                opened.0.push((segment.inode, Some(file)))?;
+            }
+        }
+        Ok(opened)
+    }
+
+    /// Seals and modes come once the descriptors and mappings are there, since they may forbid those.
+    pub fn finish(&self, opened: Opened) -> Result<(), Failure> {
+        for segment in self.0.iter() {
+            if let Some(metadata) = segment.cargo.as_ref().and_then(|cargo| cargo.metadata) {
+                metadata.apply(opened.file(segment.inode)).or_cannot("seal its shared memory")?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Segments {
+    fn drop(&mut self) {
+        self.0.iter_mut().for_each(|segment| segment.cargo = None);
+    }
+}
+
+impl Segment {
+    fn obtain(&self, stream: RawFd) -> Result<OwnedFd, Failure> {
+        let Role { key, sharers, .. } = self.role;
+        let Some(Cargo { window, name, .. }) = &self.cargo else {
+            return exchange::take(stream, key).or_cannot("get its shared memory from its carrier");
+        };
+        let file = unnamed_file(name.bytes()).or_cannot("make shared memory on the target")?;
+        window.empty_into(file.as_fd()).or_cannot("fill its shared memory on the target")?;
+        if sharers > 0 {
+            exchange::offer(stream, key, sharers, file.as_fd()).or_cannot("reach the agent")?;
+        }
+        Ok(file)
+    }
+}
+
+impl Cargo {
+    fn of_file(number: RawFd, is_shared: bool) -> Result<Cargo, Failure> {
+        let name = procfs::place(format_args!("/proc/self/fd/{number}"));
+        let name = name.or_cannot("name its shared memory")?;
+        // SAFETY: no other thread runs, so the descriptor stays open.
+        let metadata = Metadata::of(unsafe { BorrowedFd::borrow_raw(number) }, name.bytes());
+        let metadata = metadata.or_cannot(format_args!("examine {name}"))?;
+        if is_shared && metadata.bars_newcomers() {
+            return Err(failure!("it shares {name}, whose mode or seals forbid opening it again"));
+        }
+        Ok(Cargo { window: Window::onto_file(number)?, name, metadata: Some(metadata) })
+    }
+}
+
+impl Opened {
+    pub fn file(&self, segment: Inode) -> BorrowedFd<'_> {
+        let found =
+            self.0.iter().find_map(|(inode, file)| file.as_ref().filter(|_| *inode == segment));
+        found.expect("each open segment is restored").as_fd()
+    }
+}
+
+impl Drop for Opened {
+    fn drop(&mut self) {
+        self.0.iter_mut().for_each(|(_, file)| *file = None);
+    }
+}
+
+/// Shows a user of the first page that the agent may not inspect, such as another account's.
+fn is_mapped_elsewhere(holding: &Holding) -> bool {
+    const PRESENT: u64 = 1 << 63;
+    const EXCLUSIVE: u64 = 1 << 56;
+    let (mut entry, place) = ([0; 8], holding.start / PAGE * 8);
+    let pagemap = rustix::fs::open(c"/proc/self/pagemap", OFlags::CLOEXEC, Mode::empty());
+    // SAFETY: the first call only faults a page in, and the second fills `entry`.
+    let is_read = pagemap.is_ok_and(|pagemap| unsafe {
+        let _ = syscall!(libc::SYS_madvise, holding.start, PAGE, libc::MADV_POPULATE_READ);
+        syscall!(libc::SYS_pread64, pagemap.as_raw_fd(), entry.as_mut_ptr(), 8, place).is_ok()
+    });
+    is_read && u64::from_ne_bytes(entry) & (PRESENT | EXCLUSIVE) == PRESENT
+}

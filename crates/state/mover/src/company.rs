@@ -1,0 +1,145 @@
+//! The ranks of a node that are copied together, and who among them carries each segment that they share.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
+use std::time::Duration;
+
+use causeway_checkpoint::{Holding, Role};
+use tokio::sync::watch;
+
+use crate::holders::Segment;
+use crate::{Mover, Refusal};
+
+/// How long a stopped rank waits for the others to stop. Each of those gives its threads half of this.
+const STOP_PATIENCE: Duration = Duration::from_secs(20);
+
+/// The ranks that one attempt takes from a node to one target, or into a snapshot.
+pub struct Company {
+    /// The processes that their keepers started.
+    pids: Vec<u32>,
+    /// Makes keys that no other company's segments have.
+    keys: RandomState,
+    roll: watch::Sender<Roll>,
+}
+
+#[derive(Default)]
+struct Roll {
+    stopped: BTreeMap<u32, Vec<Holding>>,
+    /// The ranks whose images have been read.
+    read: BTreeSet<u32>,
+    has_failed: bool,
+}
+
+/// One rank's part in its company. If this is dropped before its image has been read, the others stop waiting.
+pub struct Seat {
+    company: Arc<Company>,
+    pid: u32,
+    is_sharing: bool,
+}
+
+impl Company {
+    pub fn new(pids: Vec<u32>) -> Arc<Self> {
+        Arc::new(Self { pids, keys: RandomState::new(), roll: Default::default() })
+    }
+
+    pub fn pids(&self) -> &[u32] {
+        &self.pids
+    }
+
+    pub(crate) fn seat(self: Arc<Self>, pid: u32) -> Seat {
+        Seat { company: self, pid, is_sharing: false }
+    }
+
+    /// Waits until `count` covers every rank.
+    async fn wait_for_all(&self, count: impl Fn(&Roll) -> usize) -> Result<(), Refusal> {
+        let (mut roll, size) = (self.roll.subscribe(), self.pids.len());
+        let roll = roll.wait_for(|roll| roll.has_failed || count(roll) >= size).await;
+        match roll.is_ok_and(|roll| count(&roll) >= size) {
+            true => Ok(()),
+            false => Err(Refusal::new("it may share memory with a rank that cannot be copied")),
+        }
+    }
+}
+
+impl Seat {
+    /// Takes what the rank holds now that it has stopped, and gives its roles. That waits until all stand still.
+    pub async fn divide(&mut self, mover: &Mover, own: &[Holding]) -> Result<Vec<Role>, Refusal> {
+        let company = &self.company;
+        company.roll.send_modify(|roll| drop(roll.stopped.insert(self.pid, own.to_vec())));
+        if own.is_empty() {
+            return Ok(Vec::new());
+        }
+        let all = company.wait_for_all(|roll| roll.stopped.len());
+        let late = |_| Refusal::new("another rank of its node has not stopped in time");
+        tokio::time::timeout(STOP_PATIENCE, all).await.map_err(late)??;
+        let named = mover.named(self.pid, own).await;
+        if let Some(obstacle) = named.or(mover.holders().await.outsider(own, &company.pids)) {
+            return Err(Refusal::new(obstacle));
+        }
+        let stopped = &company.roll.borrow().stopped;
+        if has_common_opening(stopped, self.pid) {
+            return Err(Refusal::new("it shares an open descriptor of memory with another rank"));
+        }
+        let roles = roles(stopped, self.pid, |segment| company.keys.hash_one(segment));
+        self.is_sharing = roles.iter().any(|role| role.sharers > 0);
+        Ok(roles)
+    }
+
+    pub fn note_read(&self) {
+        self.company.roll.send_modify(|roll| _ = roll.read.insert(self.pid));
+    }
+
+    /// Waits until the rank may run on: until it can change nothing that another's image has yet to take.
+    pub async fn await_carriers(&self) -> Result<(), Refusal> {
+        let done = |roll: &Roll| {
+            let is_done =
+                |(pid, held): &(&u32, &Vec<_>)| held.is_empty() || roll.read.contains(pid);
+            roll.stopped.iter().filter(is_done).count()
+        };
+        if self.is_sharing { self.company.wait_for_all(done).await } else { Ok(()) }
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.company.roll.send_modify(|roll| roll.has_failed |= !roll.read.contains(&self.pid));
+    }
+}
+
+/// The roles of one rank. A segment is read through the holding that reaches most of it, which a descriptor does.
+fn roles(
+    stopped: &BTreeMap<u32, Vec<Holding>>,
+    pid: u32,
+    key: impl Fn(Segment) -> u64,
+) -> Vec<Role> {
+    let mut choices = BTreeMap::<_, (BTreeSet<u32>, Option<_>)>::new();
+    for (&holder, holdings) in stopped {
+        for (at, holding) in holdings.iter().enumerate() {
+            let (holders, best) = choices.entry(holding.segment()).or_default();
+            let choice = (holding.descriptor().is_none(), holding.offset, (holder, at));
+            *best = Some(best.map_or(choice, |best| choice.min(best)));
+            holders.insert(holder);
+        }
+    }
+    let role = |(at, holding): (usize, &Holding)| {
+        let (holders, best) = &choices[&holding.segment()];
+        let carries = best.is_some_and(|(.., carrier)| carrier == (pid, at)).into();
+        Role { key: key(holding.segment()), sharers: holders.len() as u64 - 1, carries }
+    };
+    stopped[&pid].iter().enumerate().map(role).collect()
+}
+
+/// Each new copy opens a segment for itself, and so has an offset of its own.
+fn has_common_opening(stopped: &BTreeMap<u32, Vec<Holding>>, pid: u32) -> bool {
+    let rank = crate::scan::rank_pid;
+    let mut open = stopped[&pid].iter().filter(|holding| holding.descriptor().is_some());
+    open.any(|own| {
+        stopped.range(..pid).any(|(&other, held)| {
+            let mut same = held.iter().filter(|it| it.segment() == own.segment());
+            same.any(|it| {
+                it.descriptor().is_some() && own.shares_opening(rank(pid), it, rank(other))
+            })
+        })
+    })
+}

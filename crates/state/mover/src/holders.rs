@@ -1,0 +1,107 @@
+//! Which of a node's processes hold each segment. No process can see that for itself.
+
+use std::collections::{BTreeSet, HashMap};
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
+use std::sync::Arc;
+use std::time::Instant;
+
+use causeway_checkpoint::carrier::{is_segment, parse_segment};
+use causeway_checkpoint::{Holding, Survey};
+
+use crate::Mover;
+use crate::scan::rank_pid;
+
+/// A device and an inode.
+pub type Segment = (u64, u64);
+
+#[derive(Default)]
+pub struct Holders(HashMap<Segment, BTreeSet<u32>>);
+
+/// The last look at the node's processes, and when it began.
+pub type LastLook = tokio::sync::Mutex<Option<(Instant, Arc<Holders>)>>;
+
+impl Mover {
+    /// Looks at every process of the node. Ranks that ask together share one look.
+    pub(crate) async fn holders(&self) -> Arc<Holders> {
+        let asked = Instant::now();
+        let mut last = self.0.last_look.lock().await;
+        if let Some((_, holders)) = last.as_ref().filter(|(began, _)| *began >= asked) {
+            return holders.clone();
+        }
+        let began = Instant::now();
+        last.insert((began, Arc::new(self.blocking(|_| Holders::find()).await))).1.clone()
+    }
+
+    /// Completes the survey of the rank that a keeper started as `pid`, with its part of the segments' bytes and with
+    /// what keeps it from being copied among the ranks that were started as `company`.
+    pub async fn add_segments(&self, survey: &mut Survey, pid: u32, company: &[u32]) {
+        if survey.segments.is_empty() {
+            return;
+        }
+        // Names come first, since whoever opens one meanwhile then shows as a holder.
+        survey.obstacles.extend(self.named(pid, &survey.segments).await);
+        let holders = self.holders().await;
+        survey.obstacles.extend(holders.outsider(&survey.segments, company));
+        for holding in &survey.segments {
+            let sharers = holders.of(holding).count().max(1);
+            survey.bytes += holding.resident_bytes.div_ceil(sharers as u64);
+        }
+    }
+
+    /// The obstacle, if one of the segments still has a name. It is taken to if the names cannot be listed.
+    pub(crate) async fn named(&self, pid: u32, holdings: &[Holding]) -> Option<String> {
+        let doubtful = holdings.iter().filter(|holding| holding.may_have_name());
+        let inodes = BTreeSet::from_iter(doubtful.map(|holding| holding.segment().1));
+        inodes.first()?;
+        let are_absent = move |mut names: fs::ReadDir| {
+            names.all(|name| name.is_ok_and(|name| !inodes.contains(&name.ino())))
+        };
+        let list = move |_: &_| {
+            fs::read_dir(format!("/proc/{}/root/dev/shm", rank_pid(pid))).is_ok_and(are_absent)
+        };
+        (!self.blocking(list).await).then(|| "it has a semaphore with a name".into())
+    }
+}
+
+impl Holders {
+    fn find() -> Holders {
+        let mut holders = Holders::default();
+        let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+        let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+        // An agent has a segment for as long as it hands it over.
+        for pid in pids.filter(|&pid| pid != std::process::id()) {
+            for segment in held_by(pid) {
+                holders.0.entry(segment).or_default().insert(pid);
+            }
+        }
+        holders
+    }
+
+    fn of(&self, holding: &Holding) -> impl Iterator<Item = u32> {
+        self.0.get(&holding.segment()).into_iter().flatten().copied()
+    }
+
+    /// The obstacle, if a process holds one of these that is not among the ranks that were started as `company`.
+    pub fn outsider(&self, holdings: &[Holding], company: &[u32]) -> Option<String> {
+        let ranks = BTreeSet::from_iter(company.iter().flat_map(|&pid| [pid, rank_pid(pid)]));
+        let pid = holdings.iter().flat_map(|it| self.of(it)).find(|pid| !ranks.contains(pid))?;
+        let name = fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default();
+        let name = name.trim_end().escape_debug();
+        Some(format!("it shares memory with process {pid} ({name}), which would stay behind"))
+    }
+}
+
+/// A process that has ended holds none.
+fn held_by(pid: u32) -> Vec<Segment> {
+    let maps = fs::read(format!("/proc/{pid}/maps")).unwrap_or_default();
+    let mapped = maps.split(|&byte| byte == b'\n').filter_map(parse_segment);
+    let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    // Only a segment is examined, since any other file may be on a server that does not answer.
+    let open = descriptors.map(|entry| entry.path()).filter_map(|link| {
+        is_segment(fs::read_link(&link).ok()?.as_os_str().as_bytes()).then_some(())?;
+        fs::metadata(link).ok().map(|file| (file.dev(), file.ino()))
+    });
+    mapped.chain(open).collect()
+}

@@ -1,0 +1,41 @@
+# The image of a group
+
+## The problem
+
+A table in a node's shared memory kept its job at home, and took all its snapshots away. So did a POSIX segment, or a semaphore that two ranks use. ESMF, ADIOS2 and any model with one lookup table a node have these.
+A wrapper that waits is the same problem: several processes hold one object of the kernel's, and an image is of one process.
+
+## The design
+
+A group's image is its processes' images, with each shared object in exactly one of them.
+
+1. **Each process lists what it holds that another could hold too, once it has stopped.** It names each object by its device and inode.
+2. **When the whole company stands still, its agent checks that nobody else holds any of them, and chooses one carrier for each.** It gives each object a random key, and tells each process its roles.
+3. **On the target, the carrier makes the object and hands its descriptor to the agent. The others ask for it by key.** Each then puts it at its own addresses and numbers.
+
+A *company* is the ranks of a node that go to one target, or all of them in a snapshot. The agent knows nothing of what an object is, and holds no byte of it. Images stay what they were to everything that
+stores, codes or fetches them, so moves, snapshots and kept jobs need nothing more. A pipe between a wrapper and its child would be listed, carried and handed over in the same three steps.
+
+Two rules complete it. In a snapshot nobody who shares runs on until every carrier has been read. And a rollback restores ranks that shared on one node.
+
+| Option | Verdict |
+|---|---|
+| Each image holds all the bytes that its process maps | No agreement is needed, and pages that go ahead would cross once. But a snapshot would store a table 128 times, and the target would hold it so often for a moment |
+| The agent reads the object, and sends it as an image of its own | It needs `/proc/PID/map_files` or `mem`, and so root or kinship, which a restarted agent lacks. The log, the holders and the parity would all learn of a second kind of image |
+| The library of MPI carries its own windows | Small, and no use for what a program makes itself |
+| The first copy to arrive makes the object, and each fills the parts that it maps | No carrier is needed, but then every page needs an owner, and seals and sizes race |
+| **One carrier, and descriptors handed over by key** (chosen) | |
+
+## Segments
+
+The first kind of object is a *segment*: memory with no name, which a shared mapping or a descriptor holds. That covers MPI's windows, shared anonymous memory, memfds, and POSIX segments and semaphores that have been unlinked.
+It replaces the special case for a semaphore that only one process has.
+
+**Reading all of it.** The carrier is a process with a descriptor, or else the one whose mapping begins lowest. It may map only a part, while its neighbours map the rest. `mremap` with an old length of zero makes a second mapping
+of any length from that offset, with no descriptor. The end is found by halving, since a page beyond it cannot be faulted in. Nobody can reach what lies below the lowest mapping.
+
+**Holes.** Reading a hole in shared memory allocates it, so a sparse window of 100 GB must not be read. `mincore` shows the pages that are in memory, but calls a swapped one absent. So if `smaps` then counts any swap for the mapping, all of it is read.
+
+**Bytes arrive once.** The pages come in the carrier's image as private memory, and are written to the new segment a few megabytes at a time, each part being freed as it goes.
+
+**Who else has it.** A process cannot see that, so the agent reads the mappings and descriptors of the node's processes, once for all ranks that ask at the same time. Ranks that hold one segment are companions, and any other holder refuses the move.
