@@ -1,7 +1,7 @@
 # A feed that appends NetCDF records makes a lost node end the job
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-feed-that-appends-netcdf-records-makes-a-lost-node-end-the-job`
+- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `fed-netcdf-4`
 - Rank: 2 (model-labelled)
 - Kind: the job ends at an ordinary fault
 - Takes: a classic NetCDF forcing file that a rank keeps open (NC_SHARE), a feed that appends a record, and a node lost before the next snapshot is safe. The model waits for each record. Needs libnetcdf
@@ -18,3 +18,7 @@
 The cause was as read. The hash leaves out the count of records of the three classic formats.
 
 An append to a NetCDF-4 file, which is HDF5, rewrites more, and still counts as a change. So does one to a file that is [too large to hash](replay-silently-reads-a-corrected-record-of-a-large-file-that-also-grew.md). A new snapshot follows within seconds, and a node that is lost before it ends the job with the cause.
+
+## How it ended
+
+[The rule on inputs](../validating-inputs.md) has replaced the code above. An answer of this job's does change, so a new snapshot follows. A rollback before that stops and names `--feed`, and with that option it runs. Such a stop is no bug: a job whose replay would be wrong makes the same calls.

@@ -1,7 +1,7 @@
 # A home rank's replay silently follows a link that it had resolved and the user has turned
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-home-ranks-replay-silently-follows-a-link-that-it-had-resolved-and-the-user-has-turned`
+- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `resolved-link`, `entered-link`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault
@@ -17,3 +17,7 @@ The cause is as read. `readlink`, `chdir` and an open of a directory now note th
 A `stat` or a write through a link notes nothing at home.
 
 Other test: three cases of `an_input_that_another_process_has_changed_stops_a_rollback_across_the_change`.
+
+## How it ended
+
+[The rule on inputs](../validating-inputs.md) has replaced the code above. An answer of this job's changes, so a new snapshot follows, and a rollback before that stops with the name. No replay begins.

@@ -1,7 +1,7 @@
 # A home rank's replay silently runs a rebuilt command
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-home-ranks-replay-silently-runs-a-rebuilt-command`
+- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `rebuilt-command`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault, after the user has rebuilt a tool
@@ -17,3 +17,7 @@ The cause is as read. A command's program, and the links to it, are now noted as
 That was tried with a move home, two rebuilds and two lost nodes.
 
 Other test: a case of `an_input_that_another_process_has_changed_stops_a_rollback_across_the_change`.
+
+## How it ended
+
+[The rule on inputs](../validating-inputs.md) has replaced the code above. An answer of this job's changes, so a new snapshot follows, and a rollback before that stops with the name. No replay begins.

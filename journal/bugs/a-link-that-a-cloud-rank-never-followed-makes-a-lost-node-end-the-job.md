@@ -1,7 +1,7 @@
 # A link that a cloud rank never followed makes a lost node end the job
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-link-that-a-cloud-rank-never-followed-makes-a-lost-node-end-the-job`
+- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `fed-files`
 - Rank: 3 (model-labelled)
 - Kind: the job ends where it could go on
 - Takes: a cloud rank that runs `du` or `lstat`, a link that the user then removes or turns (an Emacs lock, `latest.png`), and a lost node before the next snapshot (some seconds in a lab)
@@ -16,3 +16,7 @@
 The cause was as read. A mount can follow a link without asking only once it has the text. So a lookup now notes a link only if that session has read it before. It costs the console eight bytes for each such link.
 
 A deferred `ReadLink` was not taken: if the link had been turned since the lookup, it would note a version that the rank did not follow. A link that a node has followed once still counts at each later `lstat` there.
+
+## How it ended
+
+[The rule on inputs](../validating-inputs.md) has replaced the code above. An answer of this job's does change, so a new snapshot follows. A rollback before that stops and names `--feed`, and with that option it runs. Such a stop is no bug: a job whose replay would be wrong makes the same calls.

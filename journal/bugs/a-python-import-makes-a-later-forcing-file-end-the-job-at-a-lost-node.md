@@ -1,7 +1,7 @@
 # A Python import makes a later forcing file end the job at a lost node
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-python-import-makes-a-later-forcing-file-end-the-job-at-a-lost-node`
+- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `new-file-by-name`, `fed-files`
 - Rank: 2 (model-labelled)
 - Kind: the job ends where it could go on
 - Takes: a Python script in its run directory, any first import since the snapshot, a new file there that the model opens by name, and a lost node before the next snapshot (some seconds in a lab)
@@ -14,3 +14,7 @@
 - Found by: the clients tester (a model)
 
 The cause was as read. A newcomer no longer stops a rollback: [the replay is checked instead](a-job-with-a-steady-feed-no-longer-survives-a-lost-node.md), and this one reads what the first course read.
+
+## How it ended
+
+[The rule on inputs](../validating-inputs.md) has replaced the code above. An answer of this job's does change, so a new snapshot follows. A rollback before that stops and names `--feed`, and with that option it runs. Such a stop is no bug: a job whose replay would be wrong makes the same calls.

@@ -1,7 +1,7 @@
 # A replay that cannot be checked ends with success
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-replay-that-cannot-be-checked-ends-with-success`
+- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `newest`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
 - Takes: a replay that passes over an input, and a journal that cannot be read or written at the job's end
@@ -12,3 +12,7 @@
 - Option: failing on any error as it stood would have failed a right replay on a full disk.
 - Cost: a right replay fails too if its journal is unreadable.
 - Found by: the lead (a model), in the code
+
+## How it ended
+
+[The rule on inputs](../validating-inputs.md) has replaced the code above. An answer of this job's changes, so a new snapshot follows, and a rollback before that stops with the name. No replay begins.

@@ -1,7 +1,7 @@
 # A stat in a cloud makes a right replay fail at its end
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-stat-in-a-cloud-makes-a-right-replay-fail-at-its-end`
+- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `fed-files`
 - Rank: 2 (model-labelled)
 - Kind: false failure; by the code, a longer job is ended two hours after the rollback
 - Takes: a model that waits for each forcing file. Cloud ranks read some just before a snapshot, and `stat` them (or run `ls -l`) just after it, within 5 s in all. Then a new file and a lost node
@@ -18,3 +18,7 @@
 The cause was as read. The mount's own open now carries `O_PATH`, which the journal does not take for a read. A rank's open is sent and noted as before. It costs nothing.
 
 [The read that a flag file caused](a-read-that-a-passing-flag-caused-fails-a-right-replay.md) has its own page.
+
+## How it ended
+
+[The rule on inputs](../validating-inputs.md) has replaced the code above. An answer of this job's does change, so a new snapshot follows. A rollback before that stops and names `--feed`, and with that option it runs. Such a stop is no bug: a job whose replay would be wrong makes the same calls.

@@ -1,7 +1,7 @@
 # A steady feed into a huge open file keeps its job from rolling back
 
 - Status: fixed
-- Test: `tests/bugs/rollback/a-steady-feed-into-a-huge-open-file-keeps-its-job-from-rolling-back`
+- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `fed-huge-file`
 - Rank: 2 (model-labelled)
 - Kind: the job ends where it could go on, and no snapshot helps
 - Takes: a feed that appends every few seconds to an open file of over 64 MiB, and a lost node
@@ -19,3 +19,7 @@ Other test: `a_huge_open_file_may_grow_once_a_snapshot_has_found_it_growing`.
 
 The costs: the console reads such a file at each snapshot, which is safe only after that, and at each look after it has grown. The ranks run meanwhile, so a record that is read and then corrected before the hash reaches it goes unnoticed.
 A file over 4 GiB is [still in the way](a-steady-feed-into-a-netcdf-4-file-keeps-its-job-from-rolling-back.md).
+
+## How it ended
+
+[The rule on inputs](../validating-inputs.md) has replaced the code above. An answer of this job's does change, so a new snapshot follows. A rollback before that stops and names `--feed`, and with that option it runs. Such a stop is no bug: a job whose replay would be wrong makes the same calls.

@@ -1,7 +1,7 @@
 # A steady feed into a NetCDF-4 file keeps its job from rolling back
 
-- Status: open
-- Test: `tests/bugs/rollback/a-steady-feed-into-a-netcdf-4-file-keeps-its-job-from-rolling-back`
+- Status: fixed
+- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `fed-netcdf-4`
 - Rank: 2 (model-labelled)
 - Kind: the job ends with the cause where it could go on. Nothing is lost
 - Takes: a feed that appends every few seconds to an open NetCDF-4 file, with HDF5's locks off, or to an open file of over 4 GiB, and a lost node
@@ -20,3 +20,7 @@ So by its bytes it is no append, and looks like [a corrected record](replay-sile
 | Pass over fixed bytes, as for a classic file | The places depend on the file's objects and chunks |
 | Compare the old records | Needs a reader of HDF5 and its filters in the console |
 | Let any change to an HDF5 file pass | A corrected record would give a wrong answer with status 0 |
+
+## How it ended
+
+[The rule on inputs](../validating-inputs.md) has replaced the code above. An answer of this job's does change, so a new snapshot follows. A rollback before that stops and names `--feed`, and with that option it runs. Such a stop is no bug: a job whose replay would be wrong makes the same calls.

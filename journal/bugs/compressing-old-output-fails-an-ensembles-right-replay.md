@@ -1,7 +1,7 @@
 # Compressing old output fails an ensemble's right replay
 
 - Status: fixed
-- Test: `tests/bugs/rollback/compressing-old-output-fails-an-ensembles-right-replay`
+- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `archived-output`, `numbered-by-listing`
 - Rank: 2 (model-labelled)
 - Kind: false failure
 - Takes: ranks that number their output each at its own pace (`member0.day3`, `member1.day9`) in a directory that they list, a user who compresses old output, a node lost before the new snapshot, and a slower member that passes its old point before a faster one has caught up
@@ -29,3 +29,7 @@ Other test: `a_slower_member_may_count_on_while_a_faster_one_catches_up`.
 The cost: a wrong replay whose names all seem to count on is failed that much later, so an archiver can take its files first.
 
 What is left: a slower member's right replay is still failed if all of its files had gone before the listing, and it had made none since the snapshot. It looks like one that starts again.
+
+## How it ended
+
+[The rule on inputs](../validating-inputs.md) has replaced the code above. An answer of this job's does change, so a new snapshot follows. A rollback before that stops and names `--feed`, and with that option it runs. Such a stop is no bug: a job whose replay would be wrong makes the same calls.

@@ -1,7 +1,7 @@
 # A replay silently applies a watched steering file too early
 
-- Status: open
-- Test: `tests/bugs/rollback/replay-silently-applies-a-watched-steering-file-too-early`
+- Status: fixed
+- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `watched-time`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer, status 0
 - Takes: a model that reads its steering file again when its time changes, an edit, and a lost node within seconds of the read
@@ -21,3 +21,7 @@ A file that is moved in with an old time is not seen.
 It costs a snapshot after each such file, in at most 5% of the job's time, now also for a model that waits for its forcing by `stat`.
 
 That model makes the same calls as this one, so stopping the rollback would [end jobs with a steady feed](a-job-with-a-steady-feed-no-longer-survives-a-lost-node.md). The replay cannot be given the old version, which is gone before anybody knows of the edit. See also [why no check can decide](replay-takes-appended-observations-at-an-earlier-step.md#why-no-check-can-decide).
+
+## How it ended
+
+[The rule on inputs](../validating-inputs.md) has replaced the code above. An answer of this job's changes, so a new snapshot follows, and a rollback before that stops with the name. No replay begins.

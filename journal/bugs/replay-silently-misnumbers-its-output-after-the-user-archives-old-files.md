@@ -1,7 +1,7 @@
 # A replay silently misnumbers its output after the user archives old files
 
 - Status: fixed
-- Test: `tests/bugs/rollback/replay-silently-misnumbers-its-output-after-the-user-archives-old-files`
+- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `numbered-by-listing`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer and lost data, status 0
 - Takes: a model that numbers its output from a listing, a user who moves away (or compresses to another ending) all output from before the snapshot, and a lost node before the next snapshot by the clock; no warning or extra snapshot comes
@@ -32,3 +32,7 @@ The costs: a snapshot after each such archiving, and one listing of each directo
 
 What is left, for a node that is lost in those seconds: the check comes every 5 s, so an archiver can take a misnumbered file first. Names that count in letters are not checked, and [dates can be missed](replay-silently-reuses-archived-dates-across-a-new-year.md).
 A right replay is failed if the job was just about to use an archived name again, and its ranks come in another order.
+
+## How it ended
+
+[The rule on inputs](../validating-inputs.md) has replaced the code above. An answer of this job's changes, so a new snapshot follows, and a rollback before that stops with the name. No replay begins.

@@ -1,7 +1,7 @@
 # A replay reads a corrected record of a large file that has also grown
 
 - Status: fixed
-- Test: `tests/bugs/rollback/replay-silently-reads-a-corrected-record-of-a-large-file-that-also-grew`
+- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `open`, `appended`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer with status 0
 - Takes: forcing over 1 MiB that a rank keeps open, a feed that corrects one record and appends another, and a lost node at any time before the next snapshot
@@ -20,3 +20,7 @@ The cause was as read, and the pieces are gone. A file has only grown if the has
 Other test: `a_large_open_file_may_only_grow`.
 
 The costs: the console reads up to 64 MiB more for each node at each snapshot. A job whose feed appends every few seconds to a larger open file does not outlive a lost node. Hashing everything would take gigabytes at each snapshot.
+
+## How it ended
+
+[The rule on inputs](../validating-inputs.md) has replaced the code above. An answer of this job's changes, so a new snapshot follows, and a rollback before that stops with the name. No replay begins.

@@ -1,7 +1,7 @@
 # A replay silently reads an input that was replaced or removed after the job had used it
 
 - Status: fixed
-- Test: `tests/bugs/rollback/replay-silently-reads-an-input-that-was-replaced-after-the-job-had-used-it`
+- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `replaced`
 - Rank: 1 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A fixed-size job that loses a node ends with the bits and files of an undisturbed run. docs/undo.md says that another process's changes stay, and that a clash ends the job with the cause. It lists no limit for inputs that were read and closed.
@@ -41,3 +41,7 @@ A first form fenced the reads of an old timeline too, which `a_writer_of_an_old_
 
 A change goes unnoticed if the input lies outside the job's directories, where the console may see other files than the rank does. So it does if the job has since changed or removed the file itself, and for a
 version that was open at the snapshot and is opened again. A name that was absent or empty when the job looked is taken for a flag.
+
+## How it ended
+
+[The rule on inputs](../validating-inputs.md) has replaced the code above. An answer of this job's changes, so a new snapshot follows, and a rollback before that stops with the name. No replay begins.

@@ -1,7 +1,7 @@
 # A replay silently reads new forcing through a file that was open at the snapshot
 
 - Status: fixed
-- Test: `tests/bugs/rollback/replay-silently-reads-new-forcing-through-a-file-that-was-open-at-the-snapshot`
+- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `open`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault
@@ -29,3 +29,7 @@ It costs the console one look for each such file in a snapshot and in an audit. 
 | Hash small files, so that `touch` does not count | Up to 1 MiB to read for each open output of each rank, at each snapshot. [Built later](a-job-with-a-steady-feed-no-longer-survives-a-lost-node.md), since an append must not count either |
 
 What is left: a change between the stop and the console's stamp, a moment after the ranks run again. And the lists do not outlast a rollback, so they do not guard a second one to the same snapshot.
+
+## How it ended
+
+[The rule on inputs](../validating-inputs.md) has replaced the code above. An answer of this job's changes, so a new snapshot follows, and a rollback before that stops with the name. No replay begins.

@@ -1,7 +1,7 @@
 # A replay silently reuses archived dates across a new year
 
-- Status: open
-- Test: `tests/bugs/rollback/replay-silently-reuses-archived-dates-across-a-new-year`
+- Status: fixed
+- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `numbered-by-listing`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer and lost data, status 0
 - Takes: a model that names its output by the date after the latest that it lists, a start in a later month than those that were last archived, and a node lost before the new snapshot
@@ -19,3 +19,7 @@ No fix has been built. `Numbering::follow` does compare each number by itself, a
 Ordering them as one tuple would fail replays that pass today, as [this check has done before](compressing-old-output-fails-an-ensembles-right-replay.md), and no tester had time for that.
 
 The next thing to try is to treat a name that is lower only as a tuple as doubtful, which fails a replay only if it does not catch up. `snapshot JOB` after the archiving closes the gap.
+
+## How it ended
+
+[The rule on inputs](../validating-inputs.md) has replaced the code above. An answer of this job's changes, so a new snapshot follows, and a rollback before that stops with the name. No replay begins.

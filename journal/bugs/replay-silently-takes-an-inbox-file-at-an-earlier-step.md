@@ -1,7 +1,7 @@
 # A replay silently takes an inbox file at an earlier step
 
-- Status: open
-- Test: `tests/bugs/rollback/replay-silently-takes-an-inbox-file-at-an-earlier-step`
+- Status: fixed
+- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `inbox`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer, status 0
 - Takes: a model that lists an inbox, reads what has come and then moves or removes it, and a lost node before the next snapshot by the clock
@@ -21,3 +21,7 @@ Stopping that rollback was built for other newcomers, and [ended every job with 
 Telling them apart needs the step at which each listing was made, which neither a keeper nor a mount knows.
 
 The first course's results are now kept if the replay writes others. See [why no check can decide](replay-takes-appended-observations-at-an-earlier-step.md#why-no-check-can-decide) which are right.
+
+## How it ended
+
+[The rule on inputs](../validating-inputs.md) has replaced the code above. An answer of this job's changes, so a new snapshot follows, and a rollback before that stops with the name. No replay begins.

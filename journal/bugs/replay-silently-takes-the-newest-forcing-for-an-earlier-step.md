@@ -1,7 +1,7 @@
 # A replay silently takes the newest forcing for an earlier step
 
 - Status: fixed
-- Test: `tests/bugs/rollback/replay-silently-takes-the-newest-forcing-for-an-earlier-step`
+- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `newest`
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: an ordinary fault
@@ -30,3 +30,7 @@ One that polls by `stat` or `INQUIRE` is not affected.
 | Any change of a listed directory | A user who adds or archives a file beside the output would rule out the rollback |
 
 What is left: a replay sees a new name too soon if the first course never read that file, and misses one that was listed, not read, and removed.
+
+## How it ended
+
+[The rule on inputs](../validating-inputs.md) has replaced the code above. An answer of this job's changes, so a new snapshot follows, and a rollback before that stops with the name. No replay begins.

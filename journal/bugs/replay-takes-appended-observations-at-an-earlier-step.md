@@ -1,7 +1,7 @@
 # A replay takes appended observations at an earlier step
 
-- Status: open
-- Test: `tests/bugs/rollback/replay-takes-appended-observations-at-an-earlier-step`
+- Status: fixed
+- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `appended`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer with status 0, after a warning
 - Takes: a rank that at each step reads whatever a feed has appended to an open file, and a lost node
@@ -30,3 +30,7 @@ One is wrong and one is right, so any verdict from calls and files is false for 
 Only giving the replay the first course's answers serves both. That needs a log of each `read`, `stat` and listing of each rank, which must be off the node before the call returns, and calls that come in the same order again. A rank that polls while it waits for a message has no such order.
 
 Test of what is kept: `after_a_revised_input_what_the_replay_does_not_write_again_is_kept`.
+
+## How it ended
+
+[The rule on inputs](../validating-inputs.md) has replaced the code above. An answer of this job's changes, so a new snapshot follows, and a rollback before that stops with the name. No replay begins.

@@ -1,7 +1,7 @@
 # A replay takes the newest forcing too soon, and succeeds, when tar stages it
 
 - Status: fixed
-- Test: `tests/bugs/rollback/replay-takes-the-newest-forcing-too-soon-when-tar-stages-it`
+- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `newest`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer, status 0
 - Takes: a model that takes the newest file, names that differ in letters (`jan.nc`, `feb.nc`), a feed that stages them one by one and gives the directory its source's time, as `tar -x` does, and a node lost before the new snapshot
@@ -23,3 +23,7 @@ That part of b4dd50a1 is undone: a replay again owes every file that the job had
 The cost: [a flag's read fails a right replay](a-read-that-a-passing-flag-caused-fails-a-right-replay.md) again, with the cause, and with nothing lost.
 
 Other test: `a_replay_may_not_leave_out_an_earlier_file_whatever_the_names_and_listings`.
+
+## How it ended
+
+[The rule on inputs](../validating-inputs.md) has replaced the code above. An answer of this job's changes, so a new snapshot follows, and a rollback before that stops with the name. No replay begins.

@@ -1,7 +1,7 @@
 # Touching an open input makes a lost node end the job
 
 - Status: fixed
-- Test: `tests/bugs/rollback/touching-an-open-input-makes-a-lost-node-end-the-job`
+- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`, row `touched-open-input`
 - Rank: 2 (model-labelled)
 - Kind: the job ends where it could go on
 - Takes: a `touch`, or a save in place with no change, of an input that a rank keeps open, and a lost node before the next snapshot (some seconds in a lab)
@@ -14,3 +14,7 @@
 - Found by: the clients tester (a model)
 
 The cause was as read. An open file of up to 1 MiB is now [known by its hash](a-job-with-a-steady-feed-no-longer-survives-a-lost-node.md). A larger one with a new time and its old size still stops a rollback, as any large input does, since an edit in place looks the same.
+
+## How it ended
+
+[The rule on inputs](../validating-inputs.md) has replaced the code above. It still knows a small file by its bytes.

@@ -8,8 +8,9 @@ use crate::cluster::{self, BRIEFLY, SPREAD};
 
 fn start_family(lab: &Lab) -> Process {
     let program = compile("tests/faults/programs/parent.c");
-    let family =
-        lab.run(&format!("--name family --history family --on home:1,east:2 -n 3 {program}"));
+    let family = lab.run(&format!(
+        "--name family --history family --feed spawn --on home:1,east:2 -n 3 {program}"
+    ));
     family.wait_for_lines("ready", 3);
     family
 }

@@ -147,6 +147,7 @@ class Job:
         line = ["run", "--name", self.name, "--label", "--files", str(self.logs), "--sends", plan.sends]
         line += ["--elastic"] * plan.is_elastic + ["--send-timeout", str(SEND_TIMEOUT_SECONDS)] * plan.has_send_timeout
         line += ["--snapshots", plan.snapshots] * lab.has_snapshots
+        line += ["--feed", str(self.logs)] if self.lab.has_feeds else []  # Files there begin the scenes.
         line += ["--scratch", str(scratch), "--genv", f"SCRATCH={scratch}"]
         line += ["--scratch", str(self.temporary), "--genv", f"TMPDIR={self.temporary}"]
         line += ["--genv", f"UNNAMED={scratch.parent}"] * ("trespass" in plan.features)

@@ -44,8 +44,9 @@ class Lab:
         self.environment = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin", "CAUSEWAY_OUTPUT": "live"}
         domains = [word for domain in DOMAINS for word in ("--domain", f"{domain}:{nodes_each}")]
         self.nodes = [f"{domain}-{number}" for domain in DOMAINS for number in range(nodes_each)]
-        # `--causeway` may name a release from before snapshots.
-        self.has_snapshots = b"--snapshots" in subprocess.check_output([causeway, "run", "--help"])
+        # `--causeway` may name a release from before snapshots or feeds.
+        usage = subprocess.check_output([causeway, "run", "--help"])
+        self.has_snapshots, self.has_feeds = b"--snapshots" in usage, b"--feed" in usage
         self.control("up", *domains, "--owner", str(os.getpid()), *options)
 
     def _line(self, action: str, *words: str) -> list[str]:

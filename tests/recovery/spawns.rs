@@ -19,7 +19,8 @@ struct Brood<'a> {
 impl<'a> Brood<'a> {
     fn start(lab: &'a Lab) -> Self {
         fs::create_dir(lab.path("out")).unwrap();
-        let options = "--name job --history history --snapshots 1000";
+        let options =
+            "--name job --history history --snapshots 1000 --feed out/turn-1 --feed out/turn-2";
         let job = lab.run(&format!("{options} {PLACES} {} out", compile(PROGRAM)));
         job.wait_for("step ");
         lab.causeway("snapshot job").succeeded();

@@ -39,7 +39,8 @@ fn a_console_that_served_files_is_replaced_by_way_of_a_rollback() {
     let gate = |step| input(step..step + 1).replace('\n', &format!(" ?outsider/{step}\n"));
     let lines = [input(0..3), gate(3), input(4..7), gate(7), input(8..STEPS)].concat();
     std::fs::create_dir(lab.path("job/outsider")).unwrap();
-    let run = lab.run(&scribe("job", "--detach --on home:2,east:2 --snapshots 3600"));
+    let run =
+        lab.run(&scribe("job", "--detach --on home:2,east:2 --snapshots 3600 --feed job/outsider"));
     run.write_input(&lines);
     run.wait().succeeded();
     let attached = lab.spawn_causeway("attach job");

@@ -177,6 +177,7 @@ fn what_fsync_confirmed_is_kept_if_the_job_fails_before_it_has_caught_up() {
     let confirmed =
         ["checkpoint.0.0", "state.3.0"].map(|name| (name, lab.read(&format!("job/{name}"))));
     lab.write("job/outsider", "");
+    lab.causeway("set job --feed job/outsider").succeeded();
     lab.kill("east-1");
     job.run.wait_for("the job runs again");
     let finished = job.run.wait().exited(2).said("rank 3, line");

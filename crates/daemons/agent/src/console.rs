@@ -83,11 +83,8 @@ pub struct ProgramContext {
 pub struct InUse {
     /// Those that a rollback must find in place.
     pub named: BTreeSet<OpenFile>,
-    pub all: BTreeSet<OsString>,
     /// Those from which they can read data at any time, with no call that is seen.
     pub readable: BTreeSet<OsString>,
-    /// Those with a shared mapping, which is there to show what others write, after a rollback too.
-    pub shared: BTreeSet<OsString>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

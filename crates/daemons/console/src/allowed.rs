@@ -8,7 +8,7 @@ use super::contacts::parse_destination;
 
 #[derive(clap::Args)]
 pub struct Allowed {
-    /// Others change this file or directory while the job runs, and its result may depend on when it sees that
+    /// Others change this file or directory while the job runs, and its result may depend on when it sees that [also: $CAUSEWAY_FEED]
     #[arg(long, value_name = "PATH")]
     feed: Vec<PathBuf>,
     /// A replay may send again what the job has sent to this HOST[:PORT], socket or named pipe, or anywhere
@@ -23,7 +23,10 @@ impl Allowed {
     pub fn resolve(&self) -> anyhow::Result<Allowances> {
         let mut allowances =
             Allowances { kill_leftovers: self.kill_leftovers, ..Allowances::default() };
-        for path in &self.feed {
+        // `mpiexec` has no `--feed`.
+        let list = std::env::var_os("CAUSEWAY_FEED").unwrap_or_default();
+        let listed = std::env::split_paths(&list).filter(|path| !path.as_os_str().is_empty());
+        for path in self.feed.iter().cloned().chain(listed) {
             allowances.feeds.insert(std::path::absolute(path)?.into());
         }
         for text in &self.may_repeat {

@@ -199,8 +199,7 @@ impl Console {
         let OpenFiles { timeline, snapshot, files } = reader.expect().await?;
         let journal = Journal::new(&self.context.places);
         let noted = spawn_blocking(move || {
-            journal.note_shared(timeline, snapshot, files.shared)?;
-            journal.note_open(timeline, snapshot, files.named, files.all, files.readable)
+            journal.note_open(timeline, snapshot, files.named, files.readable)
         })
         .await?;
         writer.send(&noted.map_err(|error| error.to_string())).await?;

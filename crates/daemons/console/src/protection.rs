@@ -1,7 +1,5 @@
 //! The console's part in snapshots and rollbacks: the job's files and standard streams.
 
-mod departures;
-
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -13,7 +11,7 @@ use causeway_membership::{Job, Outcome, RollbackStep, Snapshot, SnapshotStep};
 use causeway_membership_driver::Client;
 use causeway_mesh::Listener;
 use causeway_resize::OBSTACLE_SERVICE;
-use causeway_undo::{Journal, Places};
+use causeway_undo::{Journal, Obstacle, Places};
 use causeway_wire::{Change, Role, SnapshotId, Timeline};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -111,7 +109,6 @@ impl Protector {
         tokio::spawn(
             self.clone().answer_inquiries(client.mesh().listen(OBSTACLE_SERVICE), versions.clone()),
         );
-        tokio::spawn(self.clone().watch_replays(versions.clone()));
         tokio::spawn(self.clone().audit_safe_snapshot(versions.clone()));
         tokio::spawn(self.clone().audit_home_copy(client.clone(), versions.clone()));
         tokio::spawn(self.clone().renew_snapshot(client.clone(), versions.clone()));
@@ -280,20 +277,34 @@ impl Protector {
         let older =
             |job: &Job| at_home(job).filter(|&id| job.safe_snapshot().is_some_and(|it| it.id > id));
         let latest = || versions.borrow().clone();
+        let obstructed = || *self.obstructed.lock().unwrap();
         loop {
-            let (id, cause) = self.audit(&versions, older).await;
-            if *self.obstructed.lock().unwrap() < Some(id) {
+            let with_safe_snapshot = async {
+                loop {
+                    match at_home(&latest()).filter(|&id| Some(id) <= obstructed()) {
+                        Some(id) => return id,
+                        None => sleep(RETRY_DELAY).await,
+                    }
+                }
+            };
+            let by_itself = async {
+                let (id, cause) = self.audit(&versions, older).await;
                 let copy = format!("a newer copy at home than snapshot {}", id.0);
                 self.warn(format!("the job needs {copy} to outlive a cloud, since {cause}")).await;
-            }
-            // A new leader does not know what the last was told.
-            while at_home(&latest()) == Some(id) {
                 // By then it is known whether the safe snapshot would be a better copy.
                 sleep(AUDIT_PERIOD_MIN).await;
-                let job = latest();
-                if job.safe_snapshot().map(|it| it.id) > *self.obstructed.lock().unwrap() {
+                id
+            };
+            let id = tokio::select! { id = with_safe_snapshot => id, id = by_itself => id };
+            // A new leader does not know what the last was told.
+            while let job = latest()
+                && at_home(&job) == Some(id)
+            {
+                let has_successor = job.safe_snapshot().map(|it| it.id) > obstructed();
+                if has_successor {
                     let _ = client.protect(job.id(), ProtectionRequest::Obstructed(id)).await;
                 }
+                sleep(if has_successor { AUDIT_PERIOD_MIN } else { RETRY_DELAY }).await;
             }
         }
     }
@@ -310,9 +321,13 @@ impl Protector {
         loop {
             sleep(delay).await;
             let Some(id) = chosen() else { continue };
-            let (journal, began) = (self.journal.clone(), Instant::now());
+            let (journal, began) = (self.journal_of(&versions.borrow()), Instant::now());
             let found = spawn_blocking(move || journal.obstacles(id)).await.unwrap_or_default();
             delay = AUDIT_PERIOD_MIN.max(began.elapsed() * PERIOD_PER_AUDIT);
+            let has_input = |all: &BTreeSet<Obstacle>| all.iter().any(|it| it.is_input);
+            if has_input(&found) && !(suspects.0 == Some(id) && has_input(&suspects.1)) {
+                delay = Duration::ZERO;
+            }
             let (since, earlier) = std::mem::replace(&mut suspects, (Some(id), found));
             let lasting = earlier.into_iter().find(|it| suspects.1.contains(it)).map(|it| it.cause);
             if let Some(cause) = lasting.filter(|_| since == Some(id) && chosen() == since) {
@@ -341,8 +356,9 @@ impl Protector {
             }
             tokio::spawn(async move {
                 let (mut reader, mut writer) = stream.messages();
-                let (snapshot, timeline) = (reader.expect().await?, versions.borrow().timeline());
-                let cause = spawn_blocking(move || this.certain_obstacle(snapshot)).await?;
+                let (snapshot, job) = (reader.expect().await?, versions.borrow().clone());
+                let timeline = job.timeline();
+                let cause = spawn_blocking(move || this.certain_obstacle(&job, snapshot)).await?;
                 // What was seen during a rollback, or as a snapshot was dropped, proves nothing.
                 let job = versions.borrow().clone();
                 let is_steady = job.rollback().is_none()
@@ -354,16 +370,21 @@ impl Protector {
         }
     }
 
-    fn certain_obstacle(&self, snapshot: SnapshotId) -> Option<String> {
+    fn certain_obstacle(&self, job: &Job, snapshot: SnapshotId) -> Option<String> {
         if let Some(effect) = self.book.open().effects_since(snapshot, Channel::Irreversible).next()
         {
             return Some(format!("something cannot be undone ({effect})"));
         }
-        let mut suspects = self.journal.obstacles(snapshot);
+        let journal = self.journal_of(job);
+        let mut suspects = journal.obstacles(snapshot);
         suspects.retain(|it| it.is_certain);
         suspects.first()?;
         std::thread::sleep(AUDIT_PERIOD_MIN);
-        self.journal.obstacles(snapshot).intersection(&suspects).next().map(|it| it.cause.clone())
+        journal.obstacles(snapshot).intersection(&suspects).next().map(|it| it.cause.clone())
+    }
+
+    fn journal_of(&self, job: &Job) -> Journal {
+        self.journal.with_feeds(&job.spec().allowances.feeds)
     }
 
     fn mark(&self, timeline: Timeline, snapshot: SnapshotId) -> Result<(), String> {
@@ -399,7 +420,7 @@ impl Protector {
 
         let is_closed = self.is_closed.lock().unwrap();
         let undone = (!*is_closed)
-            .then(|| self.journal.roll_back(timeline, snapshot))
+            .then(|| self.journal_of(job).roll_back(timeline, snapshot))
             .ok_or("it has ended")?;
         drop(is_closed);
         let undone = undone.map_err(|error| format!("its files cannot be taken back: {error}"))?;

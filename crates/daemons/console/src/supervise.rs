@@ -57,7 +57,6 @@ pub async fn until_closed(
         }
     };
     console.take_last_words(&job).await;
-    protector.judge_replays(&job);
     console.book.enter(Entry::Closed(Vec::new()));
     let have_files_failed = console.book.open().have_files_failed;
     protector.close();

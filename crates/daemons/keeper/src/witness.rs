@@ -213,7 +213,12 @@ impl causeway_watch::Observer for Observer {
             return;
         }
         if let Call::Name(naming) = call {
-            return self.before_naming(naming);
+            self.before_naming(naming);
+            // Otherwise its mounts tell home what it finds.
+            if self.plan.watched == Watched::Lookups {
+                self.obey(self.with_recorder(|it| it.before(Caller::Thread(thread), call)));
+            }
+            return;
         }
         self.guard.iter_mut().for_each(|guard| guard.before(call));
         match call {
@@ -224,7 +229,6 @@ impl causeway_watch::Observer for Observer {
             )),
             Call::Execute { line, .. } => {
                 self.temporary.note_command(thread);
-                self.obey(self.with_recorder(|it| it.before(Caller::Thread(thread), call)));
                 self.tell(Channel::Command, line)
             }
             Call::Contact(peer) if peer.is_below(&self.plan.state_directory) && !peer.is_below(&self.plan.state_directory.join(UNCOVERED)) => {}

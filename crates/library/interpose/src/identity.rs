@@ -27,6 +27,7 @@ unsafe fn translate(
     let call = || unsafe {
         let seen = || Seen {
             inode: (*status).st_ino,
+            version: ((*status).st_size as u64, (*status).st_ctime, (*status).st_ctime_nsec),
             links: (*status).st_nlink,
             mode: (*status).st_mode,
             group: (*status).st_gid,
@@ -125,6 +126,11 @@ unsafe extern "C" fn statx(
     let call = || unsafe {
         let seen = || Seen {
             inode: (*status).stx_ino,
+            version: (
+                (*status).stx_size,
+                (*status).stx_ctime.tv_sec,
+                (*status).stx_ctime.tv_nsec.into(),
+            ),
             links: (*status).stx_nlink.into(),
             mode: (*status).stx_mode.into(),
             group: (*status).stx_gid,

@@ -2,6 +2,7 @@
 
 use std::ffi::{CStr, c_char, c_int, c_long};
 use std::io::Write;
+use std::mem::MaybeUninit;
 
 use causeway_watch::mounted::REGROUPED_BLOCK_BYTES;
 use causeway_watch::{Permit, UNMAPPED, is_shielded, read_link_unwatched, unwatched};
@@ -9,6 +10,8 @@ use causeway_watch::{Permit, UNMAPPED, is_shielded, read_link_unwatched, unwatch
 /// The parts of an answer that say whether the keeper would have given another.
 pub struct Seen {
     pub inode: u64,
+    /// Its size, and the seconds and nanoseconds of its last change.
+    pub version: (u64, i64, i64),
     pub links: u64,
     pub mode: libc::mode_t,
     pub group: libc::gid_t,
@@ -43,8 +46,16 @@ pub unsafe fn look(
             && !permit.vouches_for(outcome.as_ref().ok().map(|seen| seen.inode));
         // SAFETY: the kernel has read the path, if there is an answer.
         let is_kept = |seen: &Seen| permit.hides_links() && unsafe { may_be_kept(seen, &subject) };
+        let is_news = || match subject {
+            // SAFETY: these are the call's own arguments and outcome.
+            Subject::Path(path, flags) if permit.hides_links() => unsafe {
+                let outcome = outcome.as_ref().map_err(|error| error.raw_os_error());
+                !is_shown(permit, (arguments[0] as c_int, path, flags), outcome)
+            },
+            _ => false,
+        };
         match outcome {
-            _ if is_leased => {}
+            _ if is_leased || is_news() => {}
             Ok(seen) if is_kept(&seen) || permit.hides_links() && seen.group == UNMAPPED => {}
             // Its text may have a mark, which is no part of its size.
             Ok(seen) if permit.hides_links() && seen.mode & libc::S_IFMT == libc::S_IFLNK => {}
@@ -60,6 +71,38 @@ pub unsafe fn look(
     let [first, second, third, fourth, fifth] = arguments;
     // SAFETY: the kernel checks the caller's arguments.
     unsafe { crate::raw::call(number, first, second, third, fourth, fifth, 0) }
+}
+
+/// Whether the keeper has noted this answer among the job's inputs.
+///
+/// # Safety
+/// `outcome` must be that of a call with this path.
+unsafe fn is_shown(
+    permit: Permit,
+    (directory, path, flags): (c_int, *const c_char, c_int),
+    outcome: Result<&Seen, c_int>,
+) -> bool {
+    let answer = match outcome {
+        Ok(seen) if seen.mode & libc::S_IFMT == libc::S_IFDIR => Some((seen.inode, None)),
+        Ok(seen) => Some((seen.inode, Some(seen.version))),
+        Err(libc::ENOENT | libc::ENOTDIR) => None,
+        Err(_) => return false,
+    };
+    // SAFETY: the kernel has read the path.
+    let path = unsafe { CStr::from_ptr(path) }.to_bytes();
+    // The same relative path leads elsewhere after a `chdir`, or from a descriptor that was opened anew.
+    let mut base = MaybeUninit::<libc::stat>::zeroed();
+    if !path.starts_with(b"/") {
+        let (empty, flag) = (c"".as_ptr() as usize, libc::AT_EMPTY_PATH as usize);
+        let arguments = [directory as usize, empty, base.as_mut_ptr() as usize, flag, 0];
+        // SAFETY: there is room for the answer.
+        if unsafe { unwatched(libc::SYS_newfstatat, arguments) }.is_err() {
+            return false;
+        }
+    }
+    // SAFETY: it is all numbers.
+    let base = unsafe { base.assume_init() };
+    permit.has_shown((base.st_dev, base.st_ino, path, flags, answer))
 }
 
 /// Whether one of the file's links may be the undo journal's. Only a descriptor leads to a file that has no other.

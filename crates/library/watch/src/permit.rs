@@ -2,7 +2,9 @@
 //!
 //! The watcher needs such a call only if the file has a lease on it or a name in a store. The process can tell the
 //! second from the answer. For the first it asks for a permit, which lists the leased files and lasts a moment.
+//! A watcher that notes the job's inputs must also have seen each answer once since the last snapshot.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -28,6 +30,12 @@ static LEASED: [AtomicU64; WORDS] = [const { AtomicU64::new(0) }; WORDS];
 /// The end of the permit in nanoseconds, above the answer. While a thread asks, it is that with [`ASKING`] set.
 static STATE: AtomicU64 = AtomicU64::new(0);
 const ASKING: u64 = 1 << 63;
+
+/// Hashes of the calls, with their answers, that have been left to the watcher. One that is pushed out is shown again.
+static SHOWN: [AtomicU64; 4096] = [const { AtomicU64::new(0) }; 4096];
+
+/// Counts the snapshots and moves. It is part of each hash, so that a new one needs no pass over the table.
+static PAUSES: AtomicU64 = AtomicU64::new(0);
 
 fn place(inode: u64) -> (usize, u64) {
     // Fibonacci hashing spreads the numbers of one directory's files, which are close together.
@@ -76,8 +84,9 @@ impl Permit {
         STATE.compare_exchange(end | ASKING, granted, SeqCst, SeqCst).ok().map(|_| Self(granted))
     }
 
-    /// For a process that may have been copied to another node.
+    /// For a process that has stood still, and may have been copied to another node.
     pub fn revoke() {
+        PAUSES.fetch_add(1, SeqCst);
         STATE.store(0, SeqCst);
     }
 
@@ -86,7 +95,8 @@ impl Permit {
         self.0 & COVERS_PATHS as u64 != 0
     }
 
-    /// Whether the watcher may show a file with fewer links than the kernel does.
+    /// Whether the watcher keeps the undo journal. It then notes answers, and may show a file with fewer links
+    /// than the kernel does.
     pub fn hides_links(self) -> bool {
         self.0 & HIDES_LINKS as u64 != 0
     }
@@ -94,6 +104,13 @@ impl Permit {
     /// Whether the watcher shows the groups that [mounts](crate::mounted) cannot.
     pub fn shows_groups(self) -> bool {
         self.0 & SHOWS_GROUPS as u64 != 0
+    }
+
+    /// Whether the watcher has seen this call get this answer. If not, the caller must now show it.
+    pub fn has_shown(self, call_and_answer: impl Hash) -> bool {
+        let hash = BuildHasherDefault::<DefaultHasher>::new()
+            .hash_one((PAUSES.load(SeqCst), call_and_answer));
+        SHOWN[hash as usize % SHOWN.len()].swap(hash, SeqCst) == hash
     }
 
     /// Whether what a call has just found by a path, be it nothing, is what the watcher would have let it find.

@@ -46,7 +46,7 @@ pub struct Version {
     pub size: u64,
     /// In nanoseconds since 1970.
     pub modified: i128,
-    /// The same, for its inode. A rollback cannot put this back, so a file that it restores has none.
+    /// The same, for its inode. There is none for a file that the journal may have linked or restored.
     pub changed: Option<i128>,
     /// Of its bytes, if they are few.
     pub hash: Option<u128>,
@@ -65,6 +65,15 @@ impl Version {
 
     fn has_bytes_of(&self, other: &Self) -> bool {
         agree(self.hash, other.hash).unwrap_or_else(|| self.has_stamp_of(other))
+    }
+}
+
+impl Answer {
+    pub(crate) fn without_time_of_change(self) -> Self {
+        match self {
+            Self::File(version) => Self::File(Version { changed: None, ..version }),
+            other => other,
+        }
     }
 }
 

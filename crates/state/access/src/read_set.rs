@@ -80,12 +80,12 @@ pub trait Records {
         question: Question,
         answer: Answer,
     ) -> Result<(), Self::Error> {
-        if self.is_own(name, &answer)?
-            || question.is_same(&self.offer_answer(name, question, answer)?, &answer)
-        {
+        if self.is_own(name, &answer)? {
             return Ok(());
         }
-        self.mark_unsteady(name)
+        // A rollback between the two may have moved that time. If another process has, it still shows at the end.
+        let first = self.offer_answer(name, question, answer)?.without_time_of_change();
+        if question.is_same(&first, &answer) { Ok(()) } else { self.mark_unsteady(name) }
     }
 
     /// The job has been told something else than the name gives `now`, by a cache or a moment ago.

@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
+use causeway_undo::{Question, Seen};
 use causeway_wire::JobId;
 use serde::{Deserialize, Serialize};
 pub use stat::{FileTime, Identity, Stat, inode_number, is_fresh, now_since_1970};
@@ -301,6 +302,12 @@ pub enum Request {
     },
     /// Gives a lease back. Closing its handle does so too.
     Return(Handle),
+    /// A rank has had this answer about a path.
+    Seen {
+        path: OsString,
+        question: Question,
+        seen: Seen,
+    },
     /// Home puts this in the place of a call that must be made again.
     Postponed,
 }

@@ -174,10 +174,6 @@ impl History {
         }
     }
 
-    pub fn has_arrivals(&self) -> bool {
-        !self.arrived.is_empty() || self.unseen > 0
-    }
-
     /// The lines that would make it again.
     fn traffic(&self) -> impl Iterator<Item = Traffic> {
         let arrived = self.arrived.iter().flat_map(|(&file, &times)| {

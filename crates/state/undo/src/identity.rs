@@ -1,7 +1,6 @@
 //! How every host knows a file.
 
 use std::collections::HashMap;
-use std::fmt;
 use std::io::{
     self,
     ErrorKind::{NotADirectory, NotFound},
@@ -10,24 +9,12 @@ use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
+pub use causeway_access::FileId;
 use causeway_watch::{Found, handle_of, is_local};
 use rustix::fs::{AtFlags, StatxFlags};
 use serde::{Deserialize, Serialize};
 
 use crate::disk;
-
-/// It stands for one file for as long as that has a name, be it the journal's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct FileId {
-    pub volume: u64,
-    pub inode: u64,
-}
-
-impl fmt::Display for FileId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:x}-{:x}", self.volume, self.inode)
-    }
-}
 
 /// Tells apart the files that have had one name, even if they have had one inode number too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -6,15 +6,16 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use causeway_watch::is_local;
+use causeway_access::Question;
+use causeway_watch::{Found, is_local};
 use causeway_wire::{SnapshotId, Timeline};
+use rustix::fs::FileType;
 
 use crate::aside::{Aside, PIECE_INFIX, Pending};
-use crate::course::Course;
 use crate::disk::{explain, path_of, tolerate};
-use crate::inputs;
+use crate::inputs::{self, Noter};
 use crate::interval::Interval;
 use crate::keeping::Annexes;
 use crate::ledger::Trust;
@@ -27,11 +28,15 @@ use crate::rollback::Rollback;
 use crate::room;
 use crate::store::{NOTICE_AGE_MAX, Notice, Store};
 
+/// Of a large tree that has changed, this many names are enough to find one of them twice.
+const INPUTS_NAMED_MAX: usize = 16;
+
 /// All that it knows is in the stores, so another process can take its place.
 #[derive(Clone)]
 pub struct Journal {
     places: Places,
     stores: Vec<Store>,
+    feeds: Vec<PathBuf>,
 }
 
 /// What a rollback did.
@@ -39,7 +44,7 @@ pub struct Journal {
 pub struct Undone {
     /// Files that may have held another writer's bytes too.
     pub doubts: Vec<PathBuf>,
-    /// What the replay may repeat, or find too soon, in words.
+    /// What the replay may repeat, in words.
     pub warnings: Vec<String>,
 }
 
@@ -49,6 +54,8 @@ pub struct Obstacle {
     pub cause: String,
     /// False if a rollback may go ahead all the same, as when an equal copy has an open file's name.
     pub is_certain: bool,
+    /// Such a one is no passing state of a call, so it can be looked for again at once.
+    pub is_input: bool,
     state: [u64; 3],
 }
 
@@ -56,7 +63,12 @@ impl Journal {
     /// Touches no disk.
     pub fn new(places: &Places) -> Self {
         let stores = places.stores().0.into_iter().map(|directory| Store { directory });
-        Self { places: places.clone(), stores: stores.collect() }
+        Self { places: places.clone(), stores: stores.collect(), feeds: Vec::new() }
+    }
+
+    /// One that rolls back whatever others have done to these absolute paths, or below them.
+    pub fn with_feeds(&self, feeds: impl IntoIterator<Item: Into<PathBuf>>) -> Self {
+        Self { feeds: feeds.into_iter().map(Into::into).collect(), ..self.clone() }
     }
 
     /// The stores, which exist from the first mark.
@@ -77,38 +89,34 @@ impl Journal {
     }
 
     /// Comes after the snapshot's mark, so that [`Self::obstacles`] can watch over the `named` files.
-    /// The ranks have `all` open or mapped, and may take data from the `readable`.
+    /// The ranks may take data from the `readable` at any time, with no call that is seen.
     pub fn note_open(
         &self,
         timeline: Timeline,
         snapshot: SnapshotId,
         named: BTreeSet<OpenFile>,
-        all: BTreeSet<OsString>,
         readable: BTreeSet<OsString>,
     ) -> io::Result<()> {
-        let Some(store) = self.stores.first() else { return Ok(()) };
-        let interval = store.interval(timeline, snapshot);
-        open_files::note(&interval, &self.stores, &self.places.roots, named, all, readable)
-            .map_err(explain("write in", &store.directory))
-    }
-
-    /// The same for the files of which the ranks have a shared mapping.
-    pub fn note_shared(
-        &self,
-        timeline: Timeline,
-        snapshot: SnapshotId,
-        shared: BTreeSet<OsString>,
-    ) -> io::Result<()> {
-        let Some(store) = self.stores.first() else { return Ok(()) };
-        open_files::note_shared(&store.interval(timeline, snapshot), &self.places.roots, shared)
-            .map_err(explain("write in", &store.directory))
-    }
-
-    /// Stops the recording, until the next mark, unless [`Self::departure`] needs it.
-    pub fn rest(&self, timeline: Timeline) -> io::Result<()> {
-        if self.existing().any(Course::is_open) {
-            return Ok(());
+        let Some(first) = self.stores.first() else { return Ok(()) };
+        open_files::note(&first.interval(timeline, snapshot), &self.places, named)
+            .map_err(explain("write in", &first.directory))?;
+        let devices = self.stores.iter().map(|store| Ok(Found::at(store.root().into())?.device()));
+        let devices = devices.collect::<io::Result<Vec<_>>>()?;
+        let names =
+            readable.into_iter().map(PathBuf::from).filter(|name| self.places.may_be_input(name));
+        let files = names.flat_map(Found::named).filter(|it| it.kind() == FileType::RegularFile);
+        for file in files {
+            let beside = devices.iter().position(|&device| device == file.device());
+            let (store, device) = (&self.stores[beside.unwrap_or(0)], devices[beside.unwrap_or(0)]);
+            Noter::new(store.interval(timeline, snapshot), device, is_local(&store.directory))
+                .note_open(&file, beside.is_some())
+                .map_err(explain("write in", &store.directory))?;
         }
+        Ok(())
+    }
+
+    /// Stops the recording, until the next mark.
+    pub fn rest(&self, timeline: Timeline) -> io::Result<()> {
         self.existing().try_for_each(|store| store.post(Notice { timeline, snapshot: None }))
     }
 
@@ -116,7 +124,6 @@ impl Journal {
     /// taken in full: only that shows that no writer is left in an earlier interval.
     pub fn keep_only(&self, needed: &BTreeSet<SnapshotId>) -> io::Result<()> {
         for store in self.existing() {
-            Course::follow(store)?;
             let (mut intervals, undone) = store.intervals()?;
             undone.iter().try_for_each(|interval| store.discard(interval))?;
             intervals.retain(|interval| Some(&interval.snapshot) <= needed.last());
@@ -164,33 +171,26 @@ impl Journal {
             passages.push(passage);
         }
         let rotations = rollbacks.iter().flat_map(Rollback::rotations);
-        let mut warnings = Vec::from_iter(rotations.map(|rotation| rotation.to_string()));
+        let warnings = Vec::from_iter(rotations.map(|rotation| rotation.to_string()));
         // Once a rollback has begun to change the files, the job's own changes can no longer be told.
         if rollbacks.len() == self.stores.len()
             && !rollbacks.iter().any(|rollback| rollback.past.is_disturbed)
-            && let Some(store) = self.stores.first()
+            && let Some(name) = inputs::changed(&rollbacks, &self.feeds)?.first()
         {
-            let mut changes = inputs::changes(&rollbacks)?;
-            changes.causes.pop_first().map_or(Ok(()), |cause| Err(io::Error::other(cause)))?;
-            warnings.extend(
-                changes.additions().map(|text| format!("{text}; the replay finds that sooner")),
-            );
-            Course::expect(store, timeline, changes.series, changes.numberings)?;
+            return Err(io::Error::other(inputs::explain(name)));
         }
+        let asked = rollbacks.iter().flat_map(|rollback| rollback.past.reads.answers.keys());
+        let open = asked.filter(|(_, question)| *question == Question::Open);
+        let open = open.map(|(name, _)| name.into()).collect();
         for (rollback, passage) in rollbacks.into_iter().zip(passages) {
             locks::follow_names(&self.stores[0], timeline, &rollback.past)?;
             rollback.run(timeline, &passage)?;
         }
         self.mark(timeline, snapshot)?;
+        // The restored ranks have the same files open, and may roll back to here again.
+        self.note_open(timeline, snapshot, BTreeSet::new(), open)?;
         self.stores.iter().try_for_each(|store| make_room(store, timeline))?;
         Ok(Undone { doubts: doubts.into_iter().collect(), warnings })
-    }
-
-    /// Says so if a replay has taken a file that it found too soon, at least so long ago, and passed over another.
-    /// Also if it has gone back in the numbers of its output.
-    pub fn departure(&self, patience: Duration) -> io::Result<Option<String>> {
-        let Some(store) = self.stores.first() else { return Ok(None) };
-        Course::departure(store, patience)
     }
 
     /// After a rollback: the exclusive locks that the job may still hold on lost nodes, in words. The replay must
@@ -214,17 +214,15 @@ impl Journal {
     /// What would stop a rollback to this snapshot, as far as that shows without a look at any large file's bytes.
     /// The ledgers are read before the files, so while the job runs only one that is found twice is true.
     pub fn obstacles(&self, snapshot: SnapshotId) -> BTreeSet<Obstacle> {
-        let lasting = |cause| Obstacle { cause, is_certain: true, state: [0; 3] };
+        let lasting = |cause| Obstacle { cause, is_certain: true, is_input: false, state: [0; 3] };
         let find = || {
             let surveys = self.stores.iter().map(|store| Rollback::survey(store, snapshot));
             let (rollbacks, mut found) =
                 (surveys.collect::<io::Result<Vec<_>>>()?, BTreeSet::new());
             let pasts = Vec::from_iter(rollbacks.iter().map(|rollback| &rollback.past));
-            let changes = inputs::changes(&rollbacks)?;
-            found.extend(
-                changes.additions().map(|it| Obstacle { is_certain: false, ..lasting(it) }),
-            );
-            found.extend(changes.causes.into_iter().map(lasting));
+            for name in inputs::changed(&rollbacks, &self.feeds)?.iter().take(INPUTS_NAMED_MAX) {
+                found.insert(Obstacle { is_input: true, ..lasting(inputs::explain(name)) });
+            }
             for rollback in &rollbacks {
                 let certain = rollback.clashes()?.into_iter().filter(|clash| clash.is_certain);
                 found.extend(

@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use causeway_access::Records;
 use causeway_watch::{Edit, Found, Progress, Stores};
 use rustix::fs::FileType;
 
@@ -11,6 +12,7 @@ use crate::attributes::Attributes;
 use crate::directory_times;
 use crate::disk::{self, Entry};
 use crate::identity::{Birth, Volumes};
+use crate::inputs::Notes;
 use crate::interval::Interval;
 use crate::keeping;
 use crate::ledger::{Ledger, Line, Slot, Tally, Traffic, WriterId};
@@ -29,6 +31,7 @@ pub struct Page {
     writer: WriterId,
     is_local: bool,
     ledger: Ledger,
+    notes: Notes,
     volumes: Volumes,
     names: HashMap<PathBuf, Was>,
     /// Those whose time is saved.
@@ -83,6 +86,7 @@ impl Page {
     ) -> io::Result<Self> {
         Ok(Self {
             ledger: Ledger::create(&interval, is_local)?,
+            notes: Notes::new(interval.clone()),
             interval,
             writer,
             is_local,
@@ -131,6 +135,7 @@ impl Page {
         self.save_time(disk::parent(name));
         let key = Key::Name(NameId::of(name));
         self.interval.confirm_open()?;
+        self.notes.note_change(name, was.into())?;
         let first = self.interval.offer(key, was, name)?;
         self.ledger.add(&Line::Saved(key))?;
         self.names.insert(name.into(), first);

@@ -4,17 +4,18 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use causeway_access::{ReadSet, Records};
+
 use crate::account::Account;
 use crate::attributes::Attributes;
 use crate::directory_times::DirectoryTime;
 use crate::disk::{self, Entry, in_parallel, tolerate};
 use crate::identity::FileId;
-use crate::inputs::{self, Version};
+use crate::inputs::{self, Notes};
 use crate::interval::Interval;
 use crate::keeping::Annexes;
 use crate::ledger::Trust;
 use crate::link_record;
-use crate::listings::Listing;
 use crate::present::Present;
 use crate::record::{Key, NameId, Shape, Was};
 
@@ -32,10 +33,8 @@ pub struct Past {
     attributes: HashMap<Key, Attributes>,
     /// The first record of each directory's time.
     directory_times: HashMap<Key, PathBuf>,
-    /// What the job has read under each name.
-    pub inputs: BTreeMap<PathBuf, Vec<Version>>,
-    /// By directory.
-    pub listings: HashMap<NameId, Listing>,
+    /// What the job has been told about the files.
+    pub reads: ReadSet,
     pub account: Account,
     pub is_disturbed: bool,
 }
@@ -136,6 +135,10 @@ impl Past {
             Ok((id, OldFile { name, shape, whole: None, blocks: BTreeMap::new() }))
         };
         let files = in_parallel(&Vec::from_iter(shaped), old_file)?;
+        let mut reads = inputs::read(interval, &keys)?;
+        reads
+            .edited
+            .extend(files.iter().map(|(id, old)| (*id, old.shape.edited(old.name.clone()))));
         self.files.extend(files);
         let is_wanted = |key: &&Key| {
             matches!(key, Key::Attributes(_) | Key::DirectoryAttributes(_))
@@ -156,21 +159,13 @@ impl Past {
                 _ => file.whole = Some(interval.path(key)),
             }
         }
-        for (version, name) in read_inputs(interval, &keys)? {
-            self.inputs.entry(name).or_default().push(version);
-        }
-        let listed = keys.iter().filter_map(|key| match key {
-            Key::Listing(id) if !self.listings.contains_key(id) => Some(*id),
-            _ => None,
-        });
-        let listing = |&id: &NameId| Ok((id, interval.read(Key::Listing(id))?.0));
-        let listings = in_parallel(&Vec::from_iter(listed), listing)?;
-        self.listings.extend(listings);
         for &key in keys.iter().filter(|key| matches!(key, Key::DirectoryTime(_))) {
             self.directory_times.entry(key).or_insert_with(|| interval.path(key));
         }
-        let named = Vec::from_iter(keys.into_iter().filter(|key| matches!(key, Key::Name(_))));
-        in_parallel(&named, |&key| interval.read(key))
+        let named = read_names(interval, &keys)?;
+        reads.originals.extend(named.iter().map(|(was, name)| (name.clone(), (*was).into())));
+        self.reads.append(&reads);
+        Ok(named)
     }
 
     /// Finds the files that no link keeps, under the names that the job gave them, or else `in_transit`.
@@ -239,10 +234,9 @@ impl Past {
     }
 }
 
-fn read_inputs(interval: &Interval, keys: &[Key]) -> io::Result<Vec<(Version, PathBuf)>> {
-    in_parallel(&Vec::from_iter(keys.iter().filter(|key| key.is_input())), |&&key| {
-        interval.read(key)
-    })
+fn read_names(interval: &Interval, keys: &[Key]) -> io::Result<Vec<(Was, PathBuf)>> {
+    let named = Vec::from_iter(keys.iter().filter(|key| matches!(key, Key::Name(_))));
+    in_parallel(&named, |&&key| interval.read(key))
 }
 
 /// Moves into an interval what only the next one knows. Until that is discarded, both together still
@@ -260,13 +254,10 @@ pub fn merge(earlier: &Interval, later: &Interval, annexes: &Annexes) -> io::Res
     if !(account.read(later, &theirs)? && is_whole) {
         return earlier.mark_damaged();
     }
-    for (version, name) in read_inputs(later, &theirs)? {
-        inputs::offer(earlier, version, &name)?;
-    }
-    for &key in theirs.iter().filter(|key| !knows(key) && !key.is_input()) {
+    let take = |&key: &Key| {
         match key {
-            Key::Ledger(_) => continue,
-            Key::Block(id, _) if knows(&Key::Whole(id)) => continue,
+            Key::Ledger(_) => return Ok(()),
+            Key::Block(id, _) if knows(&Key::Whole(id)) => return Ok(()),
             Key::Name(_) => {
                 if let (Was::File(id), _) = later.read(key)? {
                     annexes.hand_over(later, earlier, id)?;
@@ -275,8 +266,14 @@ pub fn merge(earlier: &Interval, later: &Interval, annexes: &Annexes) -> io::Res
             _ => {}
         }
         let linked = std::fs::hard_link(later.path(key), earlier.path(key));
-        tolerate(io::ErrorKind::AlreadyExists, linked)?;
-    }
+        tolerate(io::ErrorKind::AlreadyExists, linked)
+    };
+    let mut reads = inputs::read(later, &theirs)?;
+    let named = read_names(later, &theirs)?;
+    reads.originals.extend(named.into_iter().map(|(was, name)| (name, was.into())));
+    Notes::new(earlier.clone()).absorb(&reads, |_| {
+        theirs.iter().filter(|key| !knows(key) && !key.is_note()).try_for_each(take)
+    })?;
     account.save(earlier, &earlier.keys()?)?;
     ledgers.iter().try_for_each(|&&key| std::fs::remove_file(earlier.path(key)))
 }

@@ -7,6 +7,14 @@ use std::path::{Path, PathBuf};
 use causeway_watch::{Stores, is_unwritable};
 use serde::{Deserialize, Serialize};
 
+use crate::store::is_store;
+
+const KERNELS: [&str; 2] = ["/proc", "/sys"];
+
+/// What lies there tells of one machine, and differs on the next.
+const MACHINES: [&str; 8] =
+    ["/dev", "/etc", "/run", "/tmp", "/var/cache", "/var/db", "/var/lib/sss", "/var/tmp"];
+
 /// All paths are canonical.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Places {
@@ -67,6 +75,14 @@ impl Places {
 
     pub(crate) fn is_private(&self, name: &Path) -> bool {
         depth(&self.private, name) > depth(&self.roots, name).max(depth(&self.exempt, name))
+    }
+
+    /// Whether the job's answers about a name count in the [rule on inputs](crate::inputs).
+    pub(crate) fn may_be_input(&self, name: &Path) -> bool {
+        let is_in_any = |tops: &[&str]| tops.iter().any(|top| name.starts_with(top));
+        // A job's directory may be the root.
+        let is_apart = is_in_any(&KERNELS) || is_in_any(&MACHINES) && !self.is_in_root(name);
+        !(is_apart || self.exempts(name) || self.is_private(name) || name.iter().any(is_store))
     }
 
     pub(crate) fn shares_consoles_kernel(&self) -> bool {

@@ -2,9 +2,10 @@
 
 use std::fmt;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use causeway_access::{Edited, Original, Question};
 use causeway_watch::Found;
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +14,9 @@ use crate::identity::{FileId, hash};
 /// Overwritten bytes are saved in these units. A smaller one would cost a network's file system more
 /// in names than it saves in bytes, and a larger one would make each rewritten header dear.
 pub const BLOCK_BYTES: u64 = 1 << 20;
+
+const QUESTIONS: [Question; 4] =
+    [Question::Kind, Question::Status, Question::Contents, Question::Open];
 
 /// The hash of a path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,11 +43,11 @@ pub enum Key {
     DirectoryAttributes(NameId),
     /// A [`Was`].
     Name(NameId),
-    /// The first [`Version`](crate::inputs::Version) that the job read under a name.
-    Input(NameId),
-    /// One that differs from that.
-    OtherInput(NameId),
-    /// The first [`Listing`](crate::listings::Listing) of a directory.
+    /// The first [`Answer`](causeway_access::Answer) to a question about a name.
+    Answer(NameId, Question),
+    /// Says that the job has had another one too.
+    Unsteady(NameId),
+    /// The first [`Listing`](causeway_access::Listing) of a directory.
     Listing(NameId),
     /// One writer's [`Ledger`](crate::ledger::Ledger).
     Ledger(u64),
@@ -56,8 +60,8 @@ impl Key {
         matches!(self, Self::Block(..) | Self::Whole(_))
     }
 
-    pub fn is_input(&self) -> bool {
-        matches!(self, Self::Input(_) | Self::OtherInput(_))
+    pub fn is_note(&self) -> bool {
+        matches!(self, Self::Answer(..) | Self::Unsteady(_) | Self::Listing(_))
     }
 
     pub fn parse(text: &str) -> Option<Self> {
@@ -71,8 +75,10 @@ impl Key {
             ("attributes", &[volume, inode]) => Self::Attributes(id(volume, inode)),
             ("attributes", &[hash]) => Self::DirectoryAttributes(NameId(hash)),
             ("name", &[hash]) => Self::Name(NameId(hash)),
-            ("input", &[hash]) => Self::Input(NameId(hash)),
-            ("other", &[hash]) => Self::OtherInput(NameId(hash)),
+            ("answer", &[hash, question]) => {
+                Self::Answer(NameId(hash), *QUESTIONS.iter().find(|&&it| it as u128 == question)?)
+            }
+            ("unsteady", &[hash]) => Self::Unsteady(NameId(hash)),
             ("listing", &[hash]) => Self::Listing(NameId(hash)),
             ("ledger", &[writer]) => Self::Ledger(writer as u64),
             ("time", &[hash]) => Self::DirectoryTime(NameId(hash)),
@@ -90,8 +96,10 @@ impl fmt::Display for Key {
             Self::Attributes(file) => write!(f, "attributes-{file}"),
             Self::DirectoryAttributes(NameId(hash)) => write!(f, "attributes-{hash:x}"),
             Self::Name(NameId(hash)) => write!(f, "name-{hash:x}"),
-            Self::Input(NameId(hash)) => write!(f, "input-{hash:x}"),
-            Self::OtherInput(NameId(hash)) => write!(f, "other-{hash:x}"),
+            Self::Answer(NameId(hash), question) => {
+                write!(f, "answer-{hash:x}-{:x}", *question as u8)
+            }
+            Self::Unsteady(NameId(hash)) => write!(f, "unsteady-{hash:x}"),
             Self::Listing(NameId(hash)) => write!(f, "listing-{hash:x}"),
             Self::Ledger(writer) => write!(f, "ledger-{writer:x}"),
             Self::DirectoryTime(NameId(hash)) => write!(f, "time-{hash:x}"),
@@ -120,6 +128,16 @@ impl Was {
     }
 }
 
+impl From<Was> for Original {
+    fn from(was: Was) -> Self {
+        match was {
+            Was::Absent => Self::Absent,
+            Was::File(id) => Self::File(id),
+            Was::Directory { .. } => Self::Directory,
+        }
+    }
+}
+
 /// All but the bytes of a regular file, when its interval began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {
@@ -134,6 +152,11 @@ pub struct Shape {
 }
 
 impl Shape {
+    /// `name` is the one by which the job first changed the file.
+    pub fn edited(&self, name: PathBuf) -> Edited {
+        Edited { name, has_other_names: self.links > 1 }
+    }
+
     pub fn of(file: &Found) -> Self {
         let (stat, time) = (&file.stat, file.stat.stx_mtime);
         let modified = Duration::new(time.tv_sec.max(0) as u64, time.tv_nsec);

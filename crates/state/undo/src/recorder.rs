@@ -1,12 +1,15 @@
 //! A writer's side: saving the old state before each change, and noting afterwards what came of it.
 
+use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
+use causeway_access::Question;
 use causeway_watch::Call;
 use causeway_wire::Timeline;
 
+use crate::inputs::Seen;
 use crate::places::Places;
 use crate::writer::Writer;
 
@@ -56,7 +59,7 @@ impl Recorder {
         self.writer().read_notices()
     }
 
-    /// Saves whatever is needed to undo a call.
+    /// Saves whatever is needed to undo a call, and notes what it is about to be told.
     pub fn before(&self, caller: Caller, call: &Call) -> Result<(), Refusal> {
         let mut writer = self.writer();
         let verdict = writer.before(caller, call);
@@ -64,6 +67,11 @@ impl Recorder {
             self.tick_while_unsettled(&writer);
         }
         verdict
+    }
+
+    /// Notes what a mount has told a rank about a name.
+    pub fn note_seen(&self, name: &Path, question: Question, seen: Seen) -> Result<(), Refusal> {
+        self.writer().note_seen(name, question, seen)
     }
 
     /// The caller's last call has returned.

@@ -11,7 +11,6 @@ use causeway_watch::{ANNEX_PREFIX, STORE_PREFIX};
 use causeway_wire::{SnapshotId, Timeline};
 
 use crate::caches::LIST_PREFIX;
-use crate::course::COURSE;
 use crate::disk::{make_private_directory, tolerate};
 use crate::interval::Interval;
 use crate::keeping::Annexes;
@@ -146,8 +145,7 @@ impl Store {
             tolerate(io::ErrorKind::NotFound, std::fs::remove_dir_all(annex))?;
         }
         let is_note = |name: &&OsString| {
-            let prefixes =
-                [ANNEX_PREFIX, REPLACED_PREFIX, LIST_PREFIX, NOTICE, COURSE].map(str::as_bytes);
+            let prefixes = [ANNEX_PREFIX, REPLACED_PREFIX, LIST_PREFIX, NOTICE].map(str::as_bytes);
             prefixes.iter().any(|prefix| name.as_encoded_bytes().starts_with(prefix))
         };
         let names = self.names()?;

@@ -6,15 +6,15 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use causeway_watch::{Call, Edit, Found, is_dead_end, is_local, is_unwritable};
+use causeway_access::Question;
+use causeway_watch::{Call, Disk, Edit, Found, Naming, is_dead_end, is_local, is_unwritable};
 use causeway_wire::Timeline;
 use rustix::fs::FileType;
 
 use crate::disk::{self, Entry};
-use crate::inputs::{self, Noted};
+use crate::inputs::{self, Noter, Seen};
 use crate::interval::Interval;
 use crate::ledger::WriterId;
-use crate::listings;
 use crate::page::{Page, Source};
 use crate::places::Places;
 use crate::recorder::{Caller, Refusal};
@@ -28,7 +28,6 @@ pub struct Writer {
     shelves: Vec<Shelf>,
     /// By device.
     gauges: HashMap<u64, Gauge>,
-    inputs: Noted,
 }
 
 /// One store, and what this writer has done in its open interval.
@@ -40,6 +39,7 @@ struct Shelf {
     notice: Option<Notice>,
     read_at: Option<Instant>,
     page: Option<Page>,
+    noter: Option<Noter>,
     has_mappings: bool,
 }
 
@@ -95,11 +95,11 @@ impl Writer {
             notice: (timeline.0 > 0).then_some(Notice { timeline, snapshot: None }),
             read_at: None,
             page: None,
+            noter: None,
             has_mappings: false,
         };
         let shelves = places.stores().0.into_iter().map(shelf).collect();
-        let (id, inputs) = (WriterId(rand::random()), Noted::default());
-        Self { id, shelves, gauges: HashMap::new(), inputs, places, timeline }
+        Self { id: WriterId(rand::random()), shelves, gauges: HashMap::new(), places, timeline }
     }
 
     pub fn pages(&mut self) -> impl Iterator<Item = &mut Page> {
@@ -111,10 +111,9 @@ impl Writer {
     }
 
     pub fn pause(&mut self) {
-        self.inputs = Noted::default();
-        self.shelves
-            .iter_mut()
-            .for_each(|shelf| (shelf.page, shelf.read_at, shelf.notice_file) = (None, None, None));
+        for shelf in &mut self.shelves {
+            (shelf.page, shelf.noter, shelf.read_at, shelf.notice_file) = (None, None, None, None);
+        }
     }
 
     /// Whatever fails here, a rollback only takes more care.
@@ -133,8 +132,16 @@ impl Writer {
         if !matches!(call, Call::Name(_) | Call::Look(_) | Call::Read(_) | Call::List(_)) {
             self.pages().for_each(|page| page.settle_ended_namings(caller));
         }
+        self.in_open_interval(|this| this.record(caller, call))
+    }
+
+    /// A record fails if the console has closed its interval meanwhile, and is then made again.
+    fn in_open_interval(
+        &mut self,
+        record: impl Fn(&mut Self) -> Result<(), Refusal>,
+    ) -> Result<(), Refusal> {
         loop {
-            let Err(refusal) = self.record(caller, call) else { return Ok(()) };
+            let Err(refusal) = record(self) else { return Ok(()) };
             let notices =
                 |this: &Self| this.shelves.iter().map(|shelf| shelf.notice).collect::<Vec<_>>();
             let earlier = notices(self);
@@ -148,16 +155,14 @@ impl Writer {
 
     fn record(&mut self, caller: Caller, call: &Call) -> Result<(), Refusal> {
         match call {
-            Call::Name(_)
-            | Call::Look(_)
-            | Call::Execute { program: None, .. }
+            Call::Look(_)
+            | Call::Read(_)
+            | Call::Execute { .. }
             | Call::Contact(_)
             | Call::Disarm(_) => Ok(()),
             // An abandoned timeline takes no more locks.
             Call::Lock { .. } => self.read_notices(),
-            Call::Read(file) | Call::Execute { program: Some(file), .. } => {
-                self.before_reading(file)
-            }
+            Call::Name(naming) => self.before_naming(naming),
             Call::List(directory) => self.before_listing(directory),
             Call::Hidden(cause) => Err(Refusal::Irreversible(cause.clone())),
             Call::Create(name) | Call::Reopen(name) => self.before_making(caller, name, None),
@@ -173,32 +178,39 @@ impl Writer {
         }
     }
 
+    fn with_store(&self) -> impl Iterator<Item = usize> {
+        (0..self.shelves.len()).filter(|&at| self.shelves[at].notice.is_some())
+    }
+
+    /// Whether the console cannot reach a name, which is on the same disk as `near`.
+    fn is_on_own_disk(&self, name: &Path, near: &Found) -> bool {
+        !self.places.is_in_root(name)
+            && Disk::of(&near.path, near.device()).is_ok_and(|disk| disk.is_some())
+            && !self.places.shares_consoles_kernel()
+    }
+
     /// The shelf for a change at `name`, unless the change need not be recorded.
     fn shelf(&mut self, name: &Path, has_other_names: bool) -> Result<Option<usize>, Refusal> {
         // Pipes, sockets and the like have names such as `pipe:[7]`.
         if name.iter().any(is_store) || !name.is_absolute() {
             return Ok(None);
         }
-        let nearest = || name.ancestors().skip(1).find_map(|path| Found::at(path.into()).ok());
         let is_exempt = self.places.exempts(name);
         // A file that was moved to a temporary directory may have to come back as it was.
-        let Some(directory) = (!is_exempt || has_other_names).then(nearest).flatten() else {
+        let Some(directory) =
+            (!is_exempt || has_other_names).then(|| nearest_directory(name)).flatten()
+        else {
             return Ok(None);
         };
         self.read_notices()?;
-        let with_store = || (0..self.shelves.len()).filter(|&at| self.shelves[at].notice.is_some());
-        let beside = with_store().find(|&at| self.shelves[at].device == directory.device());
+        let beside = self.with_store().find(|&at| self.shelves[at].device == directory.device());
         if is_exempt && beside.is_none() {
             return Ok(None);
         }
         let is_in_root = self.places.is_in_root(name);
         let is_out_of_reach = self.places.is_private(name)
-            || !is_in_root
-                && beside.is_none()
-                && causeway_watch::Disk::of(&directory.path, directory.device())
-                    .is_ok_and(|disk| disk.is_some())
-                && !self.places.shares_consoles_kernel();
-        let cause = match beside.or_else(|| with_store().next()) {
+            || beside.is_none() && self.is_on_own_disk(name, &directory);
+        let cause = match beside.or_else(|| self.with_store().next()) {
             Some(at) if !is_out_of_reach => return Ok(Some(at)),
             // No snapshot has been taken.
             None if is_in_root && !self.shelves.is_empty() => return Ok(None),
@@ -226,14 +238,10 @@ impl Writer {
 
     pub fn read_notices(&mut self) -> Result<(), Refusal> {
         for shelf in &mut self.shelves {
-            let earlier = shelf.notice;
             shelf.read_notice().map_err(|error| {
                 let store = shelf.store.directory.display();
                 Refusal::Irreversible(format!("its undo journal {store} cannot be read: {error}"))
             })?;
-            if shelf.notice != earlier {
-                self.inputs = Noted::default();
-            }
             if shelf.notice.is_some_and(|notice| self.timeline < notice.timeline) {
                 return Err(Refusal::Fenced);
             }
@@ -241,40 +249,66 @@ impl Writer {
         Ok(())
     }
 
-    /// Inputs need no ledger, so the loss of a writer that only reads takes nothing from the trust in them.
-    fn interval_for_inputs(&mut self) -> Result<Option<Interval>, Refusal> {
+    fn notes_answers(&mut self) -> Result<bool, Refusal> {
         match self.read_notices() {
             // What an old timeline reads has no effect.
-            Err(Refusal::Fenced) => Ok(None),
-            outcome => outcome.map(|()| self.shelves.iter().find_map(Shelf::interval)),
+            Err(Refusal::Fenced) => Ok(false),
+            outcome => {
+                outcome.map(|()| self.shelves.iter().any(|shelf| shelf.interval().is_some()))
+            }
         }
     }
 
-    fn may_be_input(&self, name: &Path) -> bool {
-        let places = &self.places;
-        let is_apart = places.exempts(name) || places.is_private(name) || name.iter().any(is_store);
-        // A job's directory may be the root.
-        let is_kernels = ["/proc", "/sys"].iter().any(|top| name.starts_with(top));
-        places.is_in_root(name) && !is_apart && !is_kernels
+    /// An answer is noted on the shelf that would have a change of its name.
+    fn with_noter(
+        &mut self,
+        name: &Path,
+        found: Option<&Found>,
+        note: impl FnOnce(&mut Noter) -> io::Result<()>,
+    ) -> Result<(), Refusal> {
+        if !self.places.may_be_input(name) {
+            return Ok(());
+        }
+        let Some(near) = found.cloned().or_else(|| nearest_directory(name)) else { return Ok(()) };
+        let beside = self.with_store().find(|&at| self.shelves[at].device == near.device());
+        // The console could not tell whether it has changed.
+        if beside.is_none() && self.is_on_own_disk(name, &near) {
+            return Ok(());
+        }
+        let at = beside.or_else(|| self.with_store().next());
+        at.and_then(|at| self.shelves[at].noter()).map_or(Ok(()), note).map_err(|error| {
+            Refusal::Irreversible(format!(
+                "its look at {} could not be noted: {error}",
+                name.display()
+            ))
+        })
     }
 
     fn before_listing(&mut self, directory: &Found) -> Result<(), Refusal> {
-        let name = directory.name().ok().filter(|name| self.may_be_input(name));
-        let Some(name) = name else { return Ok(()) };
-        let Some(interval) = self.interval_for_inputs()? else { return Ok(()) };
-        listings::note(&interval, directory, &name).map_err(irreversible(&name))
+        let (true, Ok(name)) = (self.notes_answers()?, directory.name()) else { return Ok(()) };
+        self.with_noter(&name, Some(directory), |noter| noter.before_listing(directory, &name))
     }
 
-    fn before_reading(&mut self, file: &Found) -> Result<(), Refusal> {
-        let interval = self.interval_for_inputs()?;
-        let Some(interval) = interval.filter(|_| !self.inputs.has(file)) else { return Ok(()) };
-        for input in inputs::on_the_way_to(file) {
-            if self.may_be_input(&input.path) {
-                inputs::note(&interval, &input).map_err(irreversible(&input.path))?;
-            }
+    fn before_naming(&mut self, naming: &Naming) -> Result<(), Refusal> {
+        if !self.notes_answers()? {
+            return Ok(());
         }
-        self.inputs.add(file);
-        Ok(())
+        inputs::walk(naming).into_iter().try_for_each(|step| {
+            let (name, found) = (&step.name, step.found.as_ref());
+            self.with_noter(name, found, |noter| noter.before(name, step.question, found))
+        })
+    }
+
+    pub fn note_seen(
+        &mut self,
+        name: &Path,
+        question: Question,
+        seen: Seen,
+    ) -> Result<(), Refusal> {
+        self.in_open_interval(|this| match this.notes_answers()? {
+            true => this.with_noter(name, None, |noter| noter.note(name, question, seen)),
+            false => Ok(()),
+        })
     }
 
     /// For a call that makes something under a name, or gives that name to `linked`.
@@ -352,8 +386,9 @@ impl Writer {
         }
         let name = || file.name().map_err(irreversible(&file.path));
         let goes_by_name = match file.kind() {
-            FileType::Directory => is_about_attributes,
-            FileType::Symlink | FileType::Fifo | FileType::Socket => edit == Edit::Attributes,
+            FileType::Directory | FileType::Symlink | FileType::Fifo | FileType::Socket => {
+                is_about_attributes
+            }
             _ => false,
         };
         if goes_by_name {
@@ -401,6 +436,10 @@ impl Writer {
     }
 }
 
+fn nearest_directory(name: &Path) -> Option<Found> {
+    name.ancestors().skip(1).find_map(|path| Found::at(path.into()).ok())
+}
+
 /// Whether the user may be allowed to change any of a file's attributes or times.
 fn may_alter(file: &Found) -> bool {
     file.is_own() || rustix::process::geteuid().is_root() || !is_unwritable(&file.path)
@@ -430,6 +469,7 @@ impl Shelf {
         }
         let notice = self.notice_file.as_ref().map_or(Ok(None), Notice::read)?;
         self.page.take_if(|page| notice != self.notice || page.is_crowded());
+        self.noter.take_if(|_| notice != self.notice);
         (self.notice, self.read_at) = (notice, Some(began));
         Ok(())
     }
@@ -438,6 +478,13 @@ impl Shelf {
     fn interval(&self) -> Option<Interval> {
         let Notice { timeline, snapshot } = self.notice?;
         Some(self.store.interval(timeline, snapshot?))
+    }
+
+    fn noter(&mut self) -> Option<&mut Noter> {
+        if self.noter.is_none() {
+            self.noter = Some(Noter::new(self.interval()?, self.device, self.is_local));
+        }
+        self.noter.as_mut()
     }
 
     fn page(&mut self, writer: WriterId) -> io::Result<Option<&mut Page>> {

@@ -55,16 +55,12 @@ impl Capture {
         self.frozen.push((member, survey.clone()));
         if self.frozen.len() == self.ranks {
             let mut surveys = std::mem::take(&mut self.frozen);
-            for (_, Survey { files, .. }) in &surveys {
+            for (_, Survey { files, temporary, .. }) in &surveys {
                 used.named.extend(files.named.iter().cloned());
-                used.all.extend(files.open.iter().map(|file| file.path.clone()));
-                used.all.extend(files.mapped.iter().map(|file| file.path.clone()));
                 let data = files.mapped.iter().filter(|file| !file.is_code).map(|file| &file.path);
-                for path in files.readable.iter().chain(data) {
-                    let is_shared = files.mapped.iter().any(|it| it.is_shared && &it.path == path);
-                    let paths = if is_shared { &mut used.shared } else { &mut used.readable };
-                    paths.insert(path.clone());
-                }
+                let is_lasting =
+                    |path: &&OsString| temporary.iter().all(|file| file.path != **path);
+                used.readable.extend(files.readable.iter().chain(data.filter(is_lasting)).cloned());
             }
             tie(&mut surveys);
             self.is_tied |= surveys.iter().any(|(_, survey)| !survey.companions.is_empty());

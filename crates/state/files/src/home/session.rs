@@ -35,8 +35,6 @@ pub struct Session {
     files: Files,
     /// The open files that lie behind links, outside the job's directories, or are dot files. They can only be read.
     link_targets: HashSet<Handle>,
-    /// The numbers of the links whose text the mount has, and which it follows without asking.
-    known_links: HashSet<u64>,
     locks: Locks,
     /// Changes that ran while a lease was still in their way.
     pub unsettled: Vec<Touch>,
@@ -79,9 +77,6 @@ impl Session {
         }
         if let Some(answer) = self.read_dot_file(home, &request)? {
             return Ok(answer);
-        }
-        if let Request::ReadLink(link) = &request {
-            self.note_link(home, admission, link)?;
         }
         if let Some(answer) = self.screen(home, &request)? {
             return Ok(answer);
@@ -237,6 +232,9 @@ impl Session {
                 return Ok(Answer::Stat(removed));
             }
             Request::Outside(query) => return home.answer_query(query),
+            Request::Seen { path, question, seen } => {
+                admission.note_seen(home, path.as_ref(), question, seen)
+            }
             Request::Return(_) => {}
             // These are taken apart in `caching`, and none may lie inside another.
             Request::Anchored(..)

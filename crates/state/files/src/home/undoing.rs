@@ -6,8 +6,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard, Weak};
 
-use causeway_undo::{Caller, Claims, Places, Recorder, Refusal, Snag};
-use causeway_watch::{Call, Edit, Found, Stores, is_unwritable, reads};
+use causeway_undo::{Caller, Claims, Places, Question, Recorder, Refusal, Seen, Snag};
+use causeway_watch::{Call, Edit, Found, Stores, is_unwritable};
 use causeway_wire::Timeline;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
@@ -17,6 +17,7 @@ use super::session::Session;
 use super::{Home, Server, Trouble};
 use crate::descriptors::path_of;
 use crate::protocol::{Lock, Place, Reply, Request, Target};
+use crate::sight::Query;
 
 /// Those of every job that this process has served. Their names are unique.
 static STORES: RwLock<Stores> = RwLock::new(Stores(Vec::new()));
@@ -151,6 +152,19 @@ impl Drop for Recording<'_> {
 }
 
 impl Admission<'_> {
+    fn recorder(&self) -> Option<&Recorder> {
+        self.recorders.each.get(self.session as usize % RECORDERS)
+    }
+
+    pub fn note_seen(&self, home: &Home, path: &Path, question: Question, seen: Seen) {
+        let recorder = self.recorder().filter(|_| path.is_absolute());
+        if let Some(Err(Refusal::Irreversible(cause))) =
+            recorder.map(|it| it.note_seen(path, question, seen))
+        {
+            (home.report)(Trouble::Irreversible(cause));
+        }
+    }
+
     /// Saves what a request is about to change. Fails if another console has rolled
     /// the job back. `find` gives the file of a target that the session may reach.
     pub fn before(
@@ -159,7 +173,7 @@ impl Admission<'_> {
         request: &Request,
         mut find: impl FnMut(&Target) -> io::Result<Arc<File>>,
     ) -> io::Result<Option<Recording<'_>>> {
-        let Some(recorder) = self.recorders.each.get(self.session as usize % RECORDERS) else {
+        let Some(recorder) = self.recorder() else {
             return Ok(None);
         };
         let mut file = None;
@@ -207,7 +221,6 @@ fn changes(
         home.tree.parent(path).map(|_| Path::new(path).components().collect::<PathBuf>())
     };
     let truncates = |flags: &u32| OFlags::from_bits_retain(*flags).contains(OFlags::TRUNC);
-    let is_reading = |flags: &u32| reads(OFlags::from_bits_retain(*flags));
     let emptying =
         |file: Found| (!is_unwritable(&file.path)).then_some(Call::Edit(file, Edit::Resize(0)));
     Ok(match request {
@@ -215,9 +228,8 @@ fn changes(
             Err(error) if is_shortage(&error) => return Err(error),
             Err(_) => vec![Call::Create(name(path)?)],
             Ok(file) => {
-                let reading = is_reading(flags).then(|| Call::Read(file.clone()));
                 let emptying = truncates(flags).then(|| emptying(file)).flatten();
-                emptying.into_iter().chain(reading).chain(name(path).map(Call::Reopen)).collect()
+                emptying.into_iter().chain(name(path).map(Call::Reopen)).collect()
             }
         },
         Request::MakeDirectory { path, .. }
@@ -233,9 +245,10 @@ fn changes(
         Request::Open { target, flags, .. } if truncates(flags) => {
             Vec::from_iter(emptying(find(target)?))
         }
-        Request::Open { target, flags, .. } if is_reading(flags) => vec![Call::Read(find(target)?)],
-        Request::ReadLink(target) => vec![Call::Read(find(target)?)],
         Request::List { target, position: 0 } => vec![Call::List(find(target)?)],
+        Request::Outside(Query::List { path, position: 0, .. }) => {
+            vec![Call::List(Found::at(path.into())?)]
+        }
         Request::Alter { target, mode, group, size, .. } => {
             let other =
                 if mode.is_some() || group.is_some() { Edit::Attributes } else { Edit::Times };

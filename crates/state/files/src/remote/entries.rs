@@ -1,16 +1,19 @@
 //! Tells the kernel which file has a name.
 
 use std::ffi::{OsStr, OsString};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use causeway_fence::Stamp;
+use causeway_undo::{Question, Seen};
 use fuser::{Errno, Generation, INodeNo, ReplyEntry};
 
 use super::following::Reach;
 use super::knowledge::Asked;
 use super::lookup::{Found, stat_in};
 use super::replies::{attributes, waypoint};
+use super::seen::seen;
 use super::volume::Volume;
 use crate::protocol::{Outcome, Request};
 
@@ -92,7 +95,7 @@ impl Volume {
     ) {
         let volume = self.clone();
         let own_path = path.clone();
-        let answer = move |found: Found| match found {
+        let answer = move |found: Found| match volume.tell_found(thread, parent, &path, found) {
             Ok((stat, _)) if stat.is_special() => drop(volume.runtime.clone().spawn(async move {
                 match volume.admit_to_special(thread, &path, stat).await {
                     Ok(Some(real)) => volume.redirect(path, real, reply),
@@ -102,6 +105,27 @@ impl Volume {
             _ => volume.enter(thread, parent, path, found, reply),
         };
         self.look_up(thread, parent, own_path, self.timed(thread, answer));
+    }
+
+    /// The kernel does not say what a lookup is for, so it counts as a `stat`.
+    fn tell_found(&self, thread: u32, parent: Option<INodeNo>, path: &Path, found: Found) -> Found {
+        let mut state = self.state();
+        let (seen, number) = match found {
+            Ok((stat, asked)) => {
+                let inode = state.inodes.find(INodeNo(stat.number()));
+                let is_unchanged = inode.is_none_or(|inode| inode.changed == Stamp::default());
+                (seen(&stat, is_unchanged || asked.is_some()), Some(stat.identity().number))
+            }
+            Err(libc::ENOENT) => (Seen::Absent, None),
+            Err(_) => return found,
+        };
+        // The answer may have shown that the directory has moved.
+        let place = parent.and_then(|parent| state.inodes.find(parent)).zip(path.file_name());
+        let path = place.map_or_else(|| path.into(), |(directory, name)| directory.path.join(name));
+        if !self.leads_to_local(&path) {
+            self.session.tell_seen(thread, (&path, Question::Status), seen, number);
+        }
+        found
     }
 
     /// With a time, what was `found` is home's word and is kept.

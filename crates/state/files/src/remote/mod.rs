@@ -32,6 +32,7 @@ mod reading;
 mod renewal;
 mod replies;
 mod rooms;
+mod seen;
 mod session;
 mod settling;
 mod special;
@@ -117,7 +118,7 @@ pub fn mount(plan: MountPlan) -> io::Result<()> {
     let mut namespace = Namespace::enter(&plan)?;
     let agent = Arc::new(Agent::new(plan.job, &plan.agent_socket)?);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let session = Session::new(Arc::new(Fence::open(&plan.fence)?), plan.timeline);
+    let session = Session::new(Arc::new(Fence::open(&plan.fence)?), plan.timeline, agent.clone());
     let spill_directory = plan.fence.parent().ok_or(io::ErrorKind::InvalidFilename)?;
     let reader = Reader::new(agent.clone());
     let (errands, runner) = errands::channel();
@@ -222,6 +223,7 @@ async fn obey(agent: &Agent, session: &Session) -> io::Result<()> {
         tokio::select! {
             request = reader.expect() => {
                 let () = request?;
+                session.forget_seen();
                 flushes.push_back(session.ask(Request::FlushAll));
             }
             Some(flushed) = flushes.next() => writer.send(&flushed.map(drop).map_err(explain)).await?,

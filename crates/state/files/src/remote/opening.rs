@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use causeway_fence::Horizon;
+use causeway_undo::{Question, Seen};
 use fuser::INodeNo;
 
 use super::following::Reach;
@@ -37,6 +38,10 @@ impl Volume {
         let only_reads = access_for(flags) == libc::R_OK as u32;
         if only_reads {
             state.inodes.get(number).note_reader(thread, handle);
+        }
+        if access_for(flags) & libc::R_OK as u32 != 0 && !truncates(flags) {
+            let path = &state.inodes.get(number).path;
+            self.session.tell_seen(thread, (path, Question::Contents), Seen::Unknown, number.0);
         }
         let is_meant = match state.holds.take_confirmation(thread, number) {
             Confirmation::Final => true,

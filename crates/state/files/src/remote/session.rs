@@ -17,6 +17,7 @@ use tokio::sync::{Notify, oneshot};
 use super::agent::{Agent, RETRY_DELAY};
 use super::forwarded::Forwarded;
 use super::knowledge::Asked;
+use super::seen::Told;
 use crate::protocol::{
     Call, Delivery, Handle, MountRequest, Outcome, POSTPONED, Reply, Request, now_since_1970,
 };
@@ -41,6 +42,7 @@ pub struct Session {
     called: Notify,
     pub fence: Arc<Fence>,
     pub deferred: Notify,
+    pub told: Told,
     pub forwarded: Mutex<Forwarded>,
     /// How many volumes have mappings that a message must refresh.
     mapping_volumes: Mutex<isize>,
@@ -70,7 +72,7 @@ fn cost(request: &Request) -> usize {
 }
 
 impl Session {
-    pub fn new(fence: Arc<Fence>, timeline: Timeline) -> Arc<Self> {
+    pub fn new(fence: Arc<Fence>, timeline: Timeline, agent: Arc<Agent>) -> Arc<Self> {
         Arc::new(Self {
             id: rand::random(),
             timeline,
@@ -79,6 +81,7 @@ impl Session {
             called: Notify::new(),
             fence,
             deferred: Notify::new(),
+            told: Told::new(agent),
             forwarded: Mutex::default(),
             mapping_volumes: Mutex::new(0),
             refreshed: Mutex::default(),

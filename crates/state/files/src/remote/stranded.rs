@@ -83,9 +83,9 @@ mod tests {
     fn idle_volume() -> Arc<Volume> {
         let state = tempfile::tempdir().unwrap();
         let fence = Fence::create(&state.path().join("fence")).unwrap();
-        let agent = Agent::new(JobId(1), &state.path().join("socket")).unwrap();
+        let agent = Arc::new(Agent::new(JobId(1), &state.path().join("socket")).unwrap());
         let (session, reader) =
-            (Session::new(fence.into(), Timeline::default()), Reader::new(agent.into()));
+            (Session::new(fence.into(), Timeline::default(), agent.clone()), Reader::new(agent));
         let (runtime, errands) = (tokio::runtime::Handle::current(), (errands::channel().0, 0));
         Volume::new("/".into(), Default::default(), session, reader, runtime, errands)
     }

@@ -99,6 +99,7 @@ fn a_rollback_that_stops_half_way_is_finished_by_the_next() {
     let before = job.tree();
     job.run("echo more >> b; mv a moved; rm d/a; echo new > n");
     job.outside("mv d away");
+    job.journal = job.journal.with_feeds([job.at("d")]);
     assert!(job.roll_back(1).unwrap_err().contains("removed its directory"));
     job.outside("mv away d");
     assert_eq!((job.roll_back(1), job.tree()), (Ok(()), before));

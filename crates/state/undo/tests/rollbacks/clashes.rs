@@ -14,6 +14,7 @@ fn other_writers_files_stay() {
     job.outside("echo before >> a");
     job.run("rm -f STOP; echo ours >> a; touch -c STOP");
     job.outside("touch STOP; echo theirs >> d/a");
+    job.journal = job.journal.with_feeds([job.at("STOP")]);
     job.roll_back(1).unwrap();
     let read = |name| fs::read_to_string(job.at(name)).unwrap();
     assert_eq!(["STOP", "a", "d/a"].map(read), ["", "one\nbefore\n", "two\ntheirs\n"]);
@@ -81,6 +82,7 @@ fn calls_that_failed_claim_no_name_and_a_flag_stays_under_a_name_that_the_job_ha
     let mut job = Job::new(&format!("{SETUP}; mkdir archive"));
     job.run("touch STOP; rm STOP; mv d archive; mv -n a b; rmdir archive; echo ours >> a");
     job.outside("touch STOP; echo theirs > archive/a; echo new > n; mv n b; chmod 600 a");
+    job.journal = job.journal.with_feeds(["STOP", "b"].map(|name| job.at(name)));
     job.roll_back(1).unwrap();
     let read = |name| fs::read_to_string(job.at(name)).unwrap();
     assert_eq!(["STOP", "archive/a", "b", "d/a"].map(read), ["", "theirs\n", "new\n", "two\n"]);

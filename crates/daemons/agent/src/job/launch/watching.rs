@@ -32,7 +32,8 @@ impl Launcher {
         // Elsewhere, all that a rank can change is temporary or goes through the console.
         let writes_directly =
             self.scope.node.follower.node().domain() == DomainId::HOME || !places.roots.is_empty();
-        let view = setting.view.as_ref().map(|_| "/".into());
+        let view = setting.view.as_ref().map(|_| OsString::from("/"));
+        places.exempt.extend(view.clone());
         Some(WatchPlan {
             name: watcher_name(tag.secret),
             watched: if writes_directly { Watched::Lookups } else { Watched::Names },

@@ -15,7 +15,7 @@ impl Recovery {
         snapshot: SnapshotId,
         files: InUse,
     ) -> Result<(), String> {
-        if files.all.is_empty() && files.named.is_empty() && files.readable.is_empty() {
+        if files.named.is_empty() && files.readable.is_empty() {
             return Ok(());
         }
         let job =

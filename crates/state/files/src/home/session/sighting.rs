@@ -31,10 +31,6 @@ impl Session {
         let target = Target::Path(path.into());
         let found = self.run(home, admission, Request::Stat(target.clone())).and_then(|answer| {
             let Answer::Stat(stat) = answer else { return Err(Errno::IO.into()) };
-            let is_link = stat.mode & libc::S_IFMT == libc::S_IFLNK;
-            if is_link && self.known_links.contains(&stat.number()) {
-                self.note_link(home, admission, &target)?;
-            }
             if stat.is_regular() && !home.tree.is_private(path.as_ref()) {
                 self.hold(home, &target, hold, must_hold)
             } else {
@@ -48,19 +44,6 @@ impl Session {
         };
         let prospects = self.prospects(home, path.as_ref(), wants_census && file.is_none());
         Ok(Sighting { file, is_held, ..prospects.unwrap_or_default() })
-    }
-
-    /// Makes a link one of the job's inputs, now and at each later lookup.
-    pub(super) fn note_link(
-        &mut self,
-        home: &Home,
-        admission: &Admission,
-        link: &Target,
-    ) -> io::Result<()> {
-        let stat = self.files.find(home, link).and_then(|found| calls::stat(&found));
-        self.known_links.extend(stat.map(|stat| stat.number()));
-        let reading = Request::ReadLink(link.clone());
-        admission.before(home, &reading, |target| self.files.find(home, target)).map(drop)
     }
 
     /// Describes a file, and says whether it has been kept under the handle `hold`.

@@ -7,6 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
+use causeway_undo::{Question, Seen};
 use causeway_watch::mounted::{GROUP, LOCK_DIRECTORY};
 use fuser::{
     AccessFlags, Errno, FileHandle, FileType, FopenFlags, Generation, INodeNo, IoctlFlags,
@@ -23,7 +24,7 @@ use crate::protocol::{Answer, Lock, Stat};
 use crate::remote::filesystem::Filesystem;
 use crate::remote::locks::directory_lock;
 use crate::remote::replies::{attributes, done, errno, extended, group_attribute, kind, waypoint};
-use crate::sight::{Change, Query};
+use crate::sight::{Change, Query, describes_machine};
 
 #[derive(Clone)]
 pub struct ViewFilesystem {
@@ -72,6 +73,22 @@ impl ViewFilesystem {
         self.spawn(async |this| reply(errno(this.view.ask(query).await)));
     }
 
+    /// Home looks for itself, since the view shows some paths otherwise than it has them.
+    async fn find(&self, thread: u32, path: &Path) -> Result<Node, i32> {
+        let found = self.view.find(thread, path).await;
+        let detail = match &found {
+            Ok(Node::Code(stat, _) | Node::Copy(stat, _)) => (Some(Some(stat.version())), None),
+            Ok(Node::Directory(_)) => (Some(None), None),
+            Ok(Node::Link(text)) => (None, Some(text)),
+            Err(libc::ENOENT) => (None, None),
+            Ok(Node::Own(_) | Node::Target) | Err(_) => return found,
+        };
+        if !describes_machine(path) {
+            self.view.session.tell_seen(thread, (path, Question::Status), Seen::Unknown, detail);
+        }
+        found
+    }
+
     fn new_handle(&self) -> FileHandle {
         FileHandle(self.view.session.new_handle().0)
     }
@@ -96,7 +113,7 @@ impl fuser::Filesystem for ViewFilesystem {
 
     fn lookup(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (path, thread) = (self.path(parent).join(name), caller.pid());
-        self.spawn(async move |this| match this.view.find(thread, &path).await {
+        self.spawn(async move |this| match this.find(thread, &path).await {
             Err(number) => reply.error(Errno::from_i32(number)),
             Ok(Node::Target) => this.targets.0.find_entry(thread, None, path, reply),
             Ok(node) => {

@@ -1,0 +1,215 @@
+//! Keeps a read set among an interval's records.
+
+use std::collections::{HashMap, HashSet};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use causeway_access::{
+    Answer, Edited, FileId, Listing, Original, Question, ReadSet, Records, Version,
+};
+use causeway_watch::Found;
+use rustix::fs::FileType;
+use serde::de::DeserializeOwned;
+
+use super::looks::{self, Seen, nanoseconds};
+use crate::disk::in_parallel;
+use crate::identity::Volumes;
+use crate::interval::Interval;
+use crate::record::{Key, NameId, Shape, Was};
+
+/// Past this many answers a writer forgets what it has noted, and asks the store again.
+const REMEMBERED_MAX: usize = 1 << 16;
+
+pub struct Notes {
+    interval: Interval,
+    /// A first listing never changes, and each new name in its directory is held against it.
+    listings: HashMap<PathBuf, Listing>,
+}
+
+impl Notes {
+    pub fn new(interval: Interval) -> Self {
+        Self { interval, listings: HashMap::new() }
+    }
+
+    fn find<T: DeserializeOwned>(&self, key: Key) -> io::Result<Option<(T, PathBuf)>> {
+        match self.interval.read(key) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            record => record.map(Some),
+        }
+    }
+}
+
+impl Records for Notes {
+    type Error = io::Error;
+
+    fn original(&mut self, name: &Path) -> io::Result<Option<Original>> {
+        Ok(self.find::<Was>(Key::Name(NameId::of(name)))?.map(|(was, _)| was.into()))
+    }
+
+    fn edited(&mut self, file: FileId) -> io::Result<Option<Edited>> {
+        Ok(self.find::<Shape>(Key::Shape(file))?.map(|(shape, name)| shape.edited(name)))
+    }
+
+    fn listing(&mut self, directory: &Path) -> io::Result<Option<Listing>> {
+        if !self.listings.contains_key(directory)
+            && let Some((names, _)) = self.find(Key::Listing(NameId::of(directory)))?
+        {
+            self.listings.insert(directory.into(), names);
+        }
+        Ok(self.listings.get(directory).cloned())
+    }
+
+    fn offer_listing(&mut self, directory: &Path, names: Listing) -> io::Result<Listing> {
+        match self.listing(directory)? {
+            Some(first) => Ok(first),
+            None => self.interval.offer(Key::Listing(NameId::of(directory)), names, directory),
+        }
+    }
+
+    fn offer_answer(
+        &mut self,
+        name: &Path,
+        question: Question,
+        answer: Answer,
+    ) -> io::Result<Answer> {
+        self.interval.offer(Key::Answer(NameId::of(name), question), answer, name)
+    }
+
+    fn mark_unsteady(&mut self, name: &Path) -> io::Result<()> {
+        self.interval.offer(Key::Unsteady(NameId::of(name)), (), name)
+    }
+}
+
+/// The notes among these keys of an interval, without its write set.
+pub fn read(interval: &Interval, keys: &[Key]) -> io::Result<ReadSet> {
+    let those = |is_it: fn(&&Key) -> bool| Vec::from_iter(keys.iter().filter(is_it));
+    let answers = in_parallel(&those(|key| matches!(key, Key::Answer(..))), |&&key| {
+        let (Key::Answer(_, question), (answer, name)) = (key, interval.read(key)?) else {
+            unreachable!("only answers were chosen")
+        };
+        Ok(((name, question), answer))
+    })?;
+    let listings = in_parallel(&those(|key| matches!(key, Key::Listing(_))), |&&key| {
+        interval.read(key).map(|(names, directory)| (directory, names))
+    })?;
+    let unsteady = in_parallel(&those(|key| matches!(key, Key::Unsteady(_))), |&&key| {
+        interval.read(key).map(|((), name)| name)
+    })?;
+    Ok(ReadSet {
+        answers: answers.into_iter().collect(),
+        listings: listings.into_iter().collect(),
+        unsteady: unsteady.into_iter().collect(),
+        ..ReadSet::default()
+    })
+}
+
+/// Tells a name's answers apart with no further call: its inode, size and time of change.
+type Glance = Option<(u64, u64, i128)>;
+
+fn glance(found: &Found) -> (u64, u64, i128) {
+    (found.stat.stx_ino, found.stat.stx_size, nanoseconds(found.stat.stx_ctime))
+}
+
+/// One writer's part in an interval's read set. It needs no ledger, so the loss of a writer that only reads
+/// takes nothing from the trust in those.
+pub struct Noter {
+    notes: Notes,
+    volumes: Volumes,
+    is_local: bool,
+    /// A listing has no question.
+    noted: HashSet<(NameId, Option<Question>, Glance)>,
+}
+
+impl Noter {
+    /// `device` is the store's.
+    pub fn new(interval: Interval, device: u64, is_local: bool) -> Self {
+        let (notes, volumes) = (Notes::new(interval), Volumes::new(device));
+        Self { notes, volumes, is_local, noted: HashSet::new() }
+    }
+
+    fn once(
+        &mut self,
+        key: (NameId, Option<Question>, Glance),
+        note: impl FnOnce(&mut Self) -> io::Result<()>,
+    ) -> io::Result<()> {
+        if self.noted.contains(&key) {
+            return Ok(());
+        }
+        note(self)?;
+        if self.noted.len() >= REMEMBERED_MAX {
+            self.noted.clear();
+        }
+        self.noted.insert(key);
+        Ok(())
+    }
+
+    /// A host may remember that a record was absent, until it sees that the interval has changed.
+    fn refresh(&self) -> io::Result<()> {
+        if self.is_local {
+            Ok(())
+        } else {
+            Found::named(self.notes.interval.directory.clone()).map(drop)
+        }
+    }
+
+    /// For a call that is about to ask about a name, at which this host's cache has `cached`.
+    pub fn before(
+        &mut self,
+        name: &Path,
+        question: Question,
+        cached: Option<&Found>,
+    ) -> io::Result<()> {
+        let is_directory = |found: &Found| found.kind() == FileType::Directory;
+        let glance = cached
+            .map(|found| if is_directory(found) { Default::default() } else { glance(found) });
+        self.once((NameId::of(name), Some(question), glance), |this| {
+            this.note(name, question, Seen::Unknown)
+        })
+    }
+
+    /// Asks the disk itself, and holds that against what the job has `seen`.
+    pub fn note(&mut self, name: &Path, question: Question, seen: Seen) -> io::Result<()> {
+        let found = looks::look(name)?;
+        let answer = found.as_ref().map_or(Answer::Absent, |found| {
+            looks::answer(found, self.volumes.identify(found, name))
+        });
+        self.refresh()?;
+        if !seen.describes(found.as_ref()) {
+            return self.notes.note_outdated(name, &answer);
+        }
+        let (Answer::File(version), Some(found)) = (answer, found) else {
+            return self.notes.note_answer(name, question, answer);
+        };
+        // Of 2,000 ranks that open one file, only the first reads it for its hash.
+        let first = self.notes.find(Key::Answer(NameId::of(name), question))?;
+        let is_noted =
+            matches!(first, Some((Answer::File(first), _)) if first.has_stamp_of(&version));
+        if is_noted || self.notes.is_own(name, &answer)? {
+            return Ok(());
+        }
+        let hash = looks::hash(&found, question);
+        self.notes.note_answer(name, question, Answer::File(Version { hash, ..version }))
+    }
+
+    /// For a file that a rank had open at the snapshot, and has been able to read since.
+    pub fn note_open(&mut self, file: &Found, is_beside_store: bool) -> io::Result<()> {
+        // The ranks have run since the snapshot. Only one disk's times can be compared, and a file from a host
+        // with a wrong clock may be dated after every snapshot.
+        let began = i128::from(self.notes.interval.stamp()?);
+        let times = [file.stat.stx_mtime, file.stat.stx_ctime].map(nanoseconds);
+        if is_beside_store && times.iter().all(|&time| time > began) {
+            let answer = looks::answer(file, self.volumes.identify(file, &file.path));
+            self.notes.note_outdated(&file.path, &answer)?;
+        }
+        self.note(&file.path, Question::Open, Seen::Unknown)
+    }
+
+    /// For a call that is about to list a directory, which has this `name`.
+    pub fn before_listing(&mut self, directory: &Found, name: &Path) -> io::Result<()> {
+        self.once((NameId::of(name), None, Some(glance(&directory.afresh()?))), |this| {
+            let Some(names) = looks::listing(&directory.path)? else { return Ok(()) };
+            this.refresh()?;
+            this.notes.note_listing(name, names)
+        })
+    }
+}

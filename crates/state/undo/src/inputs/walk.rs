@@ -1,0 +1,102 @@
+//! Follows a call's path as the kernel will, and finds the question that it asks of each name.
+
+use std::path::{Component, Path, PathBuf};
+
+use causeway_access::Question;
+use causeway_watch::{AccessMode, CallKind, Found, Intent, Naming};
+use rustix::fs::{AtFlags, CWD, FileType, StatxFlags};
+use rustix::io::Errno;
+
+/// Linux follows no more in one path.
+const LINKS_MAX: usize = 40;
+
+pub struct Step {
+    /// It has no link before its last part.
+    pub name: PathBuf,
+    /// As this host's cache has it.
+    pub found: Option<Found>,
+    pub question: Question,
+}
+
+pub fn walk(naming: &Naming) -> Vec<Step> {
+    let reads = naming.kind == CallKind::Open && naming.access != Some(AccessMode::WriteOnly);
+    let question = match naming.intent {
+        Intent::Look | Intent::Change | Intent::MakeOrChange if reads => Question::Contents,
+        Intent::Look => Question::Status,
+        _ => Question::Kind,
+    };
+    let mut steps = Vec::new();
+    // A call that makes a file leaves a record that the name was free. One that opens or makes it is not told which.
+    let is_told = |last: Option<&Found>| match naming.intent {
+        Intent::Make => last.is_some(),
+        Intent::MakeOrChange | Intent::Overwrite => reads && last.is_some(),
+        _ => true,
+    };
+    follow(&naming.path, naming.follows, question, is_told, &mut steps);
+    match &naming.intent {
+        Intent::RenameTo(to) => follow(to, false, Question::Kind, |_| false, &mut steps),
+        Intent::RenameToFree(to) | Intent::LinkAs(to) | Intent::ExchangeWith(to) => {
+            follow(to, false, Question::Kind, |_| true, &mut steps)
+        }
+        _ => {}
+    }
+    steps
+}
+
+/// Splits off the link in `/proc` that stands for a working directory or a descriptor.
+fn start(path: &Path) -> Option<(PathBuf, &Path)> {
+    let mut parts = path.iter();
+    let (_, top, _, kind) = (parts.next(), parts.next(), parts.next(), parts.next());
+    let length = match top.and_then(|it| it.to_str()).zip(kind.and_then(|it| it.to_str())) {
+        Some(("proc", "cwd")) => 4,
+        Some(("proc", "fd")) => 5,
+        _ => return Some(("/".into(), path)),
+    };
+    let link = PathBuf::from_iter(path.iter().take(length));
+    let base = link.read_link().ok().filter(|base| base.is_absolute())?;
+    Some((base, path.strip_prefix(link).ok()?))
+}
+
+fn follow(
+    path: &Path,
+    follows: bool,
+    question: Question,
+    is_told: impl Fn(Option<&Found>) -> bool,
+    steps: &mut Vec<Step>,
+) {
+    let Some((mut name, rest)) = start(path) else { return };
+    let parts = |path: &Path| Vec::from_iter(path.iter().rev().map(PathBuf::from));
+    let (mut left, mut links) = (parts(rest), 0);
+    while let Some(part) = left.pop() {
+        let Some(Component::Normal(_)) = part.components().next() else {
+            match part.to_str() {
+                Some("/") => name = part,
+                Some("..") => _ = name.pop(),
+                _ => {}
+            }
+            continue;
+        };
+        name.push(part);
+        let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT;
+        let found = match rustix::fs::statx(CWD, &name, flags, StatxFlags::BASIC_STATS) {
+            Ok(stat) => Some(Found { path: name.clone(), stat }),
+            Err(Errno::NOENT) => None,
+            Err(_) => return,
+        };
+        let (kind, is_last) = (found.as_ref().map(Found::kind), left.is_empty());
+        let turns = kind == Some(FileType::Symlink) && (follows || !is_last);
+        if turns || !is_last {
+            steps.push(Step { name: name.clone(), found, question: Question::Kind });
+        } else if is_told(found.as_ref()) {
+            steps.push(Step { name: name.clone(), found, question });
+        }
+        if turns {
+            links += 1;
+            let Some(text) = name.read_link().ok().filter(|_| links <= LINKS_MAX) else { return };
+            name.pop();
+            left.extend(parts(&text));
+        } else if kind != Some(FileType::Directory) {
+            return;
+        }
+    }
+}
