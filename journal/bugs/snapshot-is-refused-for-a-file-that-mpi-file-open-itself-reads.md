@@ -13,3 +13,5 @@
 - Found by: the clients tester (a model)
 
 The survey already tried again for such an obstacle, and the stop did not. A rank that finds, as it stops, a descriptor that cannot move or a listing under way now lets its threads run for a millisecond, and stops again, up to 20 times. That covers the library's other looks at /proc, and glibc's and the program's own.
+
+A longer table of mounts brought it back, since all 20 tries could find the rank in that read. MPI-IO now reads the table once an epoch for each device.

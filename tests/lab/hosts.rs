@@ -1,8 +1,15 @@
 //! Commands, faults and files on hosts, and the life of a lab.
 
+use std::collections::BTreeSet;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 use causeway_harness::{Lab, Process, Signal, causeway, eventually};
+use rustix::process::geteuid;
+
+const NOBODY: u32 = 65534;
 
 fn bare(options: &str) -> Lab {
     Lab::up(&format!("--domain home:2 --domain east:2 --relays 1 --no-daemons {options}"))
@@ -88,6 +95,77 @@ fn private_files_are_empty_everywhere_but_at_home() {
     assert!(!lab.path("scratch").exists());
 }
 
+/// Each prints something that tells one real machine from another.
+const MARKS: [&str; 8] = [
+    "cat /proc/sys/kernel/random/boot_id",
+    "cat /etc/machine-id",
+    "stat -c %d /dev",
+    "stat -c %d /dev/shm",
+    "stat -c %d /tmp",
+    "stat -c %d /var/tmp",
+    "stat -c %d /usr/bin/env",
+    "stat -Lc %i /lib64/ld-linux-x86-64.so.2",
+];
+
+#[track_caller]
+fn assert_hosts_differ(marks: &[&str], ask: impl Fn(&str, &str) -> String) {
+    for mark in marks {
+        let hosts = ["home-login", "home-0", "home-1", "east-0", "east-relay-0"];
+        let answers = hosts.map(|host| ask(host, mark));
+        assert_eq!(BTreeSet::from_iter(&answers).len(), hosts.len(), "{mark}: {answers:?}");
+    }
+}
+
+#[test]
+fn hosts_differ_as_machines_do() {
+    let lab = bare("");
+    let ask = |host: &str, line: &str| lab.exec(host, line).succeeded().stdout;
+    assert_hosts_differ(&MARKS, ask);
+    if geteuid().is_root() {
+        assert_hosts_differ(&["stat -c %d /dev/null"], ask);
+    }
+}
+
+#[test]
+fn hosts_differ_without_root_too() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::copy(causeway(), folder.path().join("causeway")).unwrap();
+    fs::set_permissions(folder.path(), Permissions::from_mode(0o777)).unwrap();
+    let lab = |line: &str| {
+        let mut command = Command::new(folder.path().join("causeway"));
+        command.arg("lab").args(line.split(' ')).current_dir(folder.path());
+        if geteuid().is_root() {
+            command.uid(NOBODY).gid(NOBODY);
+        }
+        Process::start(command).wait().succeeded().stdout
+    };
+    // One domain needs no tunnel device, which some machines keep for root.
+    lab(&format!("up lab --domain home:2 --owner {}", std::process::id()));
+    for mark in MARKS {
+        let ask = |host| lab(&format!("exec lab {host} -- {mark}"));
+        assert_ne!(ask("home-0"), ask("home-1"), "{mark}");
+    }
+    lab("exec lab home-0 -- unshare --map-root-user --pid --fork --mount-proc true");
+    lab("exec lab home-login -- ./causeway run -n 2 touch made");
+    assert!(folder.path().join("made").exists());
+    lab("down lab");
+}
+
+#[test]
+fn a_host_sees_in_the_machines_tmp_only_what_is_shared() {
+    let [named, other] = [(); 2].map(|()| tempfile::tempdir_in("/tmp").unwrap());
+    let (named, other) = (named.path().display(), other.path().display());
+    let seen_by = |lab: &Lab, path: &dyn std::fmt::Display| {
+        let sees = |host| lab.exec(host, &format!("test -d {path}")).code == 0;
+        ["home-login", "home-1", "east-0"].map(sees)
+    };
+    let lab = bare(&format!("--shared-files {named}"));
+    assert_eq!(seen_by(&lab, &lab.path("").display()), [true; 3]);
+    assert_eq!(seen_by(&lab, &named), [true; 3]);
+    assert_eq!(seen_by(&lab, &other), [true, false, false]);
+    assert_eq!(seen_by(&bare("--shared-tmp"), &other), [true, true, false]);
+}
+
 #[test]
 fn nodes_can_have_their_own_cores_and_domains_their_own_uptime() {
     let lab = Lab::up(
@@ -113,7 +191,7 @@ fn a_lab_leaves_nothing_behind_and_spares_the_users_files() {
     let lab = |line: &str| lab_command(folder.path(), line);
     let owner = Process::start(Command::new("cat"));
     let up = format!("up . --domain home:1 --domain east:1 --no-daemons --owner {}", owner.id());
-    std::fs::write(folder.path().join("mine"), "").unwrap();
+    fs::write(folder.path().join("mine"), "").unwrap();
     lab(&up).wait().succeeded();
     lab(&up).wait().exited(1).said("already");
 
@@ -133,7 +211,7 @@ fn a_lab_leaves_nothing_behind_and_spares_the_users_files() {
 #[test]
 fn a_lab_does_not_replace_a_folder_that_it_did_not_make() {
     let folder = tempfile::tempdir().unwrap();
-    std::fs::create_dir(folder.path().join("logs")).unwrap();
+    fs::create_dir(folder.path().join("logs")).unwrap();
     lab_command(folder.path(), "up . --domain home:1").wait().exited(1).said("in the way");
     lab_command(folder.path(), "down .").wait().exited(1).said("no lab");
     assert!(folder.path().join("logs").exists());

@@ -105,10 +105,9 @@ fn ranks_that_a_move_brings_together_each_make_and_remove_a_directory_of_one_nam
 #[test]
 fn ranks_that_a_rollback_brings_together_keep_their_own_files_of_one_name() {
     let world = World::start("east-0,east-1", 2, "obeys");
-    world.lab.write("stage", "cd $1; truncate -s 65M mesh; chmod 644 mesh; touch -d @17 mesh");
-    let script = tempfile::NamedTempFile::new().unwrap();
-    std::fs::copy(world.lab.path("stage"), &script).unwrap();
-    let stage = format!("sh -e {} {}", script.path().display(), world.temporary.path().display());
+    let folder = world.temporary.path().display();
+    let stage =
+        format!("sh -ec 'cd {folder}; truncate -s 65M mesh; chmod 644 mesh; touch -d @17 mesh'");
     ["east-0", "east-1"].into_iter().for_each(|node| _ = world.lab.exec(node, &stage).succeeded());
     let both = |commands: &str| {
         world.lab.write("first-orders", &format!("own=first; {commands}"));

@@ -151,14 +151,12 @@ fn a_rollback_does_not_pass_over_a_change_to_a_file_that_no_snapshot_holds() {
 #[test]
 fn var_tmp_is_temporary_too() {
     let world = World::start("home-0", 1, "obeys");
-    let folder = tempfile::tempdir_in("/var/tmp").unwrap();
-    let log = folder.path().join("log");
     for moves in ["0:east-0", "0:home-0"] {
-        world.obey(&format!("printf . >> {}", log.display()));
+        world.obey("printf . >> /var/tmp/log");
         world.lab.resize(&format!("move j {moves}")).done();
     }
     world.finish();
-    assert_eq!(fs::read_to_string(log).unwrap(), "..");
+    assert_eq!(world.lab.exec("home-0", "cat /var/tmp/log").stdout, "..");
 }
 
 #[test]
@@ -273,9 +271,7 @@ fn a_targets_own_large_file_stands_in_only_if_it_holds_the_same() {
     let world = World::start_after("home-0", 1, "obeys", &script);
     let folder = world.temporary.path().display();
     let own = format!("cd {folder}; {}; {}", stage("mesh", "0"), stage("part", "1"));
-    let mut file = tempfile::NamedTempFile::new().unwrap();
-    std::io::Write::write_all(&mut file, own.as_bytes()).unwrap();
-    world.lab.exec("east-0", &format!("sh -e {}", file.path().display())).succeeded();
+    world.lab.exec("east-0", &format!("sh -ec '{own}'")).succeeded();
     world.lab.resize("move j 0:east-0").done();
     world.obey("head -c 1 $TMPDIR/mesh > /dev/null");
     world.order("head -c 1 $TMPDIR/part; true");

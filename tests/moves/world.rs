@@ -22,8 +22,9 @@ impl World {
     pub fn start_after(hosts: &str, ranks: usize, part: &str, script: &str) -> World {
         let temporary = tempfile::tempdir().unwrap();
         let folder = temporary.path().display();
+        // At home both directories are in one mount, so that a hard link can join them.
         let lab = Lab::up(&format!(
-            "--domain home:2 --domain east:2 --rtt-ms 10 --private-files . --private-files {folder}"
+            "--domain home:2 --domain east:2 --rtt-ms 10 --shared-tmp --private-files . --private-files {folder}"
         ));
         fs::write(temporary.path().join("staged"), "by the job script").unwrap();
         fs::copy(&*program("world"), lab.path("model")).unwrap();

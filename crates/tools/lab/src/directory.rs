@@ -74,6 +74,11 @@ impl Directory {
         self.host(host).join(format!("private-{number}"))
     }
 
+    /// What a host has in `/usr`, `/etc` and so on in place of the machine's files.
+    pub(crate) fn system_files(&self, host: &str) -> PathBuf {
+        self.host(host).join("system")
+    }
+
     /// A stand-in for `ssh`, through which stock `mpiexec` starts ranks on an open lab.
     pub fn remote_shell(&self) -> PathBuf {
         self.hosts().join("remote-shell")

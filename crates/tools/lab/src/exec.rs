@@ -64,7 +64,10 @@ pub fn forward_signals(mut host: UnixStream) -> io::Result<()> {
 pub fn command(invocation: Invocation, streams: [OwnedFd; 3]) -> anyhow::Result<Command> {
     let Invocation { command: words, directory, environment, umask: mask, limits } = invocation;
     let (program, arguments) = words.split_first().context("no command")?;
-    ensure!(Path::new(&directory).is_dir(), "it has no directory {directory:?}");
+    ensure!(
+        Path::new(&directory).is_dir(),
+        "it has no directory {directory:?}; if that is in /tmp, `lab up --shared-files` shows it to every host"
+    );
     let [input, output, errors] = streams;
     let mut command = Command::new(program);
     command.args(arguments).current_dir(directory).env_clear().envs(environment);

@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 use crate::line::tunnel;
 use crate::protocol::{self, ToHost, ToSupervisor};
 use crate::{
-    Adjustment, Directory, HostReport, LinkReport, Plan, Target, exec, namespace, network,
+    Adjustment, Directory, HostReport, LinkReport, Plan, Target, exec, files, namespace, network,
 };
 
 /// Where the `mpiexec` of MPICH, Open MPI 4 and Open MPI 5 look for a remote shell.
@@ -48,7 +48,7 @@ impl Starting {
 impl Lab {
     /// Builds the hosts and the network, with no daemons yet. The running program must be
     /// `causeway`. If there is an `owner`, the lab ends when that process does.
-    pub fn up(path: &Path, plan: Plan, owner: Option<Pid>) -> anyhow::Result<Starting> {
+    pub fn up(path: &Path, mut plan: Plan, owner: Option<Pid>) -> anyhow::Result<Starting> {
         network::find_tools()?;
         if plan.options.domains.len() > 1 {
             tunnel::open_clone_device()?;
@@ -67,6 +67,7 @@ impl Lab {
                 );
             }
         }
+        files::share_needed(&mut plan.options, directory.path(), &program)?;
         let lock = File::open(directory.path())?;
         ensure!(
             lock.try_lock().is_ok() && protocol::connect(&directory.hosts()).is_err(),

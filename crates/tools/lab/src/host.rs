@@ -17,11 +17,11 @@ use anyhow::{Context, anyhow, bail, ensure};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::mount::{MountFlags, mount, mount_bind};
+use rustix::mount::{MountFlags, mount};
 use rustix::process::{WaitOptions, wait};
 
 use crate::protocol::{self, HostReport, Invocation, Target, ToHost};
-use crate::{Directory, HostKind, exec, namespace};
+use crate::{Directory, HostKind, exec, files, namespace};
 
 /// To `kill`, every process in this namespace but the caller.
 const EVERYTHING: Pid = Pid::from_raw(-1);
@@ -84,17 +84,9 @@ impl Init {
         namespace::mount_own_proc()?;
         namespace::pin(&host.cores)?;
         rustix::system::sethostname(name.as_bytes())?;
-        mount_bind(directory.names(&domain), "/etc/hosts").context("cannot replace /etc/hosts")?;
         // MPI libraries find their devices here. Where this is forbidden, only they will miss it.
         let _ = mount("sysfs", "/sys", "sysfs", MountFlags::NOSUID | MountFlags::NODEV, None);
-        if host.domain != 0 {
-            for (number, path) in plan.options.private_files.iter().enumerate() {
-                let own = directory.private_files(name, number);
-                fs::create_dir(&own)?;
-                mount_bind(&own, path)
-                    .with_context(|| format!("cannot hide {}", path.display()))?;
-            }
-        }
+        files::make_own(directory, &plan, host)?;
         let init = Self {
             directory: directory.clone(),
             name: name.to_owned(),

@@ -7,8 +7,10 @@
 //! talks to both.
 
 mod daemons;
+mod devices;
 mod directory;
 mod exec;
+mod files;
 mod handle;
 pub mod host;
 mod line;

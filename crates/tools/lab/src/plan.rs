@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, bail, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity};
 use serde::{Deserialize, Serialize};
 
+use crate::devices::LAB_FILES;
 use crate::{Adjustment, Conditions};
 
 /// The one port that a domain's firewall admits, for TCP and UDP.
@@ -75,6 +76,14 @@ pub struct Options {
     /// Make this an empty folder everywhere but at home
     #[arg(long, value_name = "PATH")]
     pub private_files: Vec<PathBuf>,
+    /// Let every host see the machine's PATH, where it would have its own: in /tmp, /var/tmp, /dev, /usr or /etc
+    #[arg(long, value_name = "PATH")]
+    #[serde(default)]
+    pub shared_files: Vec<PathBuf>,
+    /// Give all of home's hosts the machine's /tmp
+    #[arg(long)]
+    #[serde(default)]
+    pub shared_tmp: bool,
     /// Drop the firewalls, and route every host to every other
     #[arg(long)]
     pub open: bool,
@@ -131,6 +140,11 @@ impl Plan {
             let context = format!("--private-files {}", path.display());
             *path = path.canonicalize().context(context.clone())?;
             ensure!(path.is_dir(), "{context}: not a folder");
+        }
+        for path in &mut options.shared_files {
+            let context = format!("--shared-files {}", path.display());
+            *path = path.canonicalize().context(context.clone())?;
+            ensure!(!Path::new(LAB_FILES).starts_with(path), "{context}: name what is in it");
         }
         let conditions = Conditions::default().adjusted(&options.conditions)?;
         let allowed = sched_getaffinity(None)?;
@@ -284,6 +298,7 @@ mod tests {
             ("--domain home:2000 --cores-per-node 64", "needs 128000 cores"),
             ("--domain home:1 --loss-percent 101", "--loss-percent"),
             ("--domain home:1 --rtt-ms nan", "--rtt-ms"),
+            ("--domain home:1 --shared-files /dev", "name what is in it"),
             ("--domain home:1 --dial-out-only east", "no domain"),
         ] {
             let error = format!("{:#}", plan(arguments).unwrap_err());

@@ -1,0 +1,66 @@
+# Hosts that differ as machines do
+
+## The problem
+
+On 143 separate machines `grow` was refused for every rank but one: "it reads /dev/null, which is missing or different on the
+target". Every test had passed. At the stop, a rank listed its open devices among the files that the target must have. The target
+took a file for the same if its boot id, device and inode agreed, and for a copy if its size and time did. Each machine makes its own `/dev/null`
+at boot, and the lab's hosts shared one. The fix is one condition. The larger fault was a lab in which such a comparison could not fail.
+
+## What else compares between machines
+
+Every use of a device number or a boot id was read. No other was wrong, but three lists of local file systems had drifted apart
+(6, 7 and 8 entries), and four places paired a boot id with a device in their own way. `Disk::of` now does that for the mover,
+for temporary directories and for the undo journal.
+
+## `/dev`, and the temporary directories
+
+Each is a tmpfs. It needs no cleaning, and its inode numbers start from 1 on every host, as those of cloned disks agree.
+Without root no device can be made, so the machine's are bound into the host's own `/dev`, and that lab would still not show the bug above.
+
+A lab or a job in `/tmp` must go on working.
+
+| Option | Outcome |
+|---|---|
+| Share a folder with all hosts when `lab exec` is first run in it | Not built. It needs a request to every host, and a rule for a folder that was removed and made again |
+| **The login host keeps the machine's `/tmp`; all hosts see the folders of the lab, the binary and `up`** | Chosen. A job elsewhere in `/tmp` is served to the nodes, as it would be on a real cluster |
+
+## System files
+
+| Option | Outcome |
+|---|---|
+| Copy `/usr` for each host | Gigabytes a host |
+| An overlay with `xino`, whose inode numbers differ in their high bits | Not built. The code compares the low 32 bits in places, so it would prove little |
+| **A read-only overlay, with copies of the libraries that every program loads** | Chosen. Every file has another device, and the C library and loader another inode, for 3 MB a host |
+
+The mover excuses a mapped file on an overlay from its check for replacement. So the lab no longer tries that check on `/usr`, though it does on the job's libraries.
+
+## The boot id
+
+Binding a file over `/proc/sys/kernel/random/boot_id` had been tried before: moves were refused, and 8 of 14 scripts failed. There were three things to mend.
+
+1. The kernel lets a user namespace mount a new `/proc` only while it finds one with no part covered. Each host now keeps a second, whole one.
+2. A moved rank's new `/proc` showed the machine's boot id, and its agent's the host's. The restorer now carries such a mount over.
+3. Home's shared directory is on ext4, and a local file system under two boot ids is, rightly, two cloned disks.
+
+For the third:
+
+| Option | Outcome |
+|---|---|
+| Serve the shared disk through FUSE or NFS | Not built. Every test would run through another file system, and NFS needs root |
+| One boot id for all of home | Not built. Home would never need a marker to recognise the job's directory, as it does on NFS |
+| Take the console's boot id once a marker has been found | Not built. It is true, but it undoes the lab's difference, and needs the answer passed to every rank |
+| **The host lists the machine's disks, and `Disk::of` treats those as a file server's** | Chosen. It is one `access` call in the product for the lab's sake. In return, home takes the paths that it takes on NFS |
+
+The list changes only whose disk it is. Caching and the undo journal's trust still follow the type, so NFS's stale answers are not modelled.
+
+## What the stricter lab showed
+
+Of 484 scripts of fixed bugs, on four overloaded cores, 479 passed at once.
+
+| Failure | Cause |
+|---|---|
+| A rollback across a link to a second shared disk | The undo journal had its own pairing of type and boot id |
+| A snapshot of a program that opens an MPI file at each step | `MPI_File_open` read the table of mounts twice, and a stop gives up after 20 tries that each find a file of `/proc` open. The table was now longer. It is read once an epoch |
+| A power cut on loop devices | Hosts had none. They do now |
+| Two more | One needs five cores. One passed its time limit under a load of 100, and was right when run again |
