@@ -41,4 +41,5 @@ These can still differ with no word from Causeway. Likeliest first.
 | A shared `fcntl` lock on a directory is seen only on its node | Ask with `F_GETLK` | Not tried. Nothing can conflict with it |
 | `ESTALE` for a directory that has left the served ones, or an `O_PATH` descriptor of a file that another node has renamed; `SIGBUS` past the end of a nameless file after `mremap` | Ignore the error | The program is told, but not the cause |
 | `/proc/self/cwd` may show a renamed directory's old path | Read that link, and not call `getcwd` | Not tried |
+| A directory that a rollback makes anew has another inode number | Keep it across the rollback | [Parking it](bugs/rollback-leaves-directory-times-inode-numbers-and-link-owners.md) would lose files in runs with no fault |
 | An open system file keeps its old contents | Have it overwritten in place at home. Package managers rename | Not tried |

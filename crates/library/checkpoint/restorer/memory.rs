@@ -6,6 +6,7 @@ use crate::shared::async_syscall::AsyncSyscall;
 use crate::shared::image::{
     ADDRESS_END, Fingerprint, Index, Mapping, READ, Record, STREAM_DESCRIPTOR, Span, WRITE,
 };
+use crate::shared::provisional::may_be_one_file;
 use crate::shared::sys::{self, Attempt, File, PAGE, syscall};
 use crate::shared::text::{Failure, Lossy, PathText, failure};
 
@@ -117,8 +118,6 @@ pub fn map<'a>(
     }
 }
 
-/// The file service may keep only the low half of an inode's number. With the top bit set, the number is one
-/// that a mount chose for a new file, and tells nothing on another node.
 fn has_inode(file: &File, inode: u64) -> bool {
     const INODE_WORD: usize = 4;
     let (mut status, how) = ([0u64; 32], linux::AT_EMPTY_PATH_DONT_SYNC);
@@ -126,8 +125,7 @@ fn has_inode(file: &File, inode: u64) -> bool {
     let found = unsafe {
         syscall!(linux::STATX, file.0, c"".as_ptr(), how, linux::STATX_INO, status.as_mut_ptr())
     };
-    let is_provisional = (inode | status[INODE_WORD]) >> 63 == 1;
-    found.is_ok() && (is_provisional || status[INODE_WORD] as u32 == inode as u32)
+    found.is_ok() && may_be_one_file(inode, status[INODE_WORD])
 }
 
 /// Reads the image's pages straight into place.

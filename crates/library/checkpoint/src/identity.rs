@@ -30,9 +30,6 @@ pub const DIRECTORIES_VARIABLE: &str = "CAUSEWAY_DIRECTORIES";
 /// The same for one path on each further file system that is mounted in them, or that their links lead to.
 pub const DISKS_VARIABLE: &str = "CAUSEWAY_DISKS";
 
-/// Set in a provisional number.
-pub(crate) const PROVISIONAL_BIT: u64 = 1 << 63;
-
 static DIRECTORIES: OnceLock<Vec<CString>> = OnceLock::new();
 static DISKS: OnceLock<Vec<CString>> = OnceLock::new();
 
@@ -80,6 +77,7 @@ fn join_mounts() -> Result<(), Failure> {
             shown: mounts[0],
             anchor: 0,
             inode_difference: 0,
+            is_borrowed: false,
         })?;
     }
     if rules.devices.len() > 1 { install(rules) } else { Ok(()) }

@@ -569,10 +569,10 @@ fn check_rights(descriptor: &Descriptor, path: &PathText) -> Result<(), Failure>
     Ok(())
 }
 
-/// A mount gives a new file a number of its own, with the top bit set, and can tell home's.
+/// A mount gives a new file a number of its own, and can tell home's.
 fn lasting_inode(number: RawFd, mut inode: u64) -> u64 {
     const NUMBER_AT_HOME: usize = 0x8008_4302;
-    if inode & crate::identity::PROVISIONAL_BIT != 0 {
+    if crate::shared::provisional::may_be_provisional(inode) {
         // SAFETY: the request's size is that of `inode`. Another file system refuses it, and writes nothing.
         let _ = unsafe { syscall!(libc::SYS_ioctl, number, NUMBER_AT_HOME, &raw mut inode) };
     }

@@ -11,7 +11,8 @@ use crate::mappings::{self, Kind};
 use crate::replaced::look_up;
 use crate::shared::text::{Failure, PathText, failure};
 
-use super::{PROVISIONAL_BIT, is_in_job};
+use super::is_in_job;
+use crate::shared::provisional::may_be_one_file;
 
 /// No file has this device, so the library matches none.
 const NO_DEVICE: u64 = u64::MAX;
@@ -109,12 +110,7 @@ pub fn renumber() -> Result<(), Failure> {
         Ok(())
     })?;
     for ((numbers, is_shipped), found) in named.iter_mut().zip(look_up(&names)?.iter()) {
-        // A mount keeps the low half of an inode's number, unless it has made the file itself.
-        let is_same = |&(_, inode): &Inode| {
-            !*is_shipped
-                || (inode | numbers[1]) & PROVISIONAL_BIT != 0
-                || inode as u32 == numbers[1] as u32
-        };
+        let is_same = |&(_, inode): &Inode| !*is_shipped || may_be_one_file(inode, numbers[1]);
         **numbers = found.filter(is_same).map_or(**numbers, Into::into);
     }
     Ok(())

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicUsize;
 
 use rustix::fs::{Mode, OFlags};
 
-use super::{Birth, PROVISIONAL_BIT, mounted_devices};
+use super::{Birth, mounted_devices};
 use crate::birth::Inode;
 use crate::list::List;
 use crate::procfs;
@@ -18,6 +18,9 @@ const OTHER_BIT: u64 = 1 << 62;
 
 /// Far above the numbers that a disk gives out.
 const NEXT_NUMBER_STEP: u64 = 1 << 52;
+
+/// The upper halves of one device's numbers lie this near each other, unless it spreads them over all bits.
+const DISTANCE_MAX: u64 = 1 << 8;
 
 pub struct Rules {
     pub devices: List<DeviceRule>,
@@ -57,6 +60,8 @@ pub struct DeviceRule {
     /// the upper half of the inode number, so it has a rule for each, and the nearest applies.
     pub anchor: u64,
     pub inode_difference: u64,
+    /// It was found on another mount, so it comes after this one's own unless its anchor is near.
+    pub is_borrowed: bool,
 }
 
 impl Rules {
@@ -111,14 +116,17 @@ impl Rules {
         for at in 0..self.devices.len() {
             let rule = self.devices[at];
             for &real in mounts.iter().filter(|_| mounts.contains(&rule.real)) {
-                self.add_device(DeviceRule { real, ..rule })?;
+                self.add_device(DeviceRule { real, is_borrowed: true, ..rule })?;
             }
         }
         Ok(())
     }
 
     pub fn by_device(&self, (device, inode): Inode) -> Inode {
-        let distance = |rule: &&DeviceRule| ((inode ^ rule.anchor) & !PROVISIONAL_BIT) >> 32;
+        let distance = |rule: &&DeviceRule| {
+            let distance = (inode ^ rule.anchor) >> 32;
+            (rule.is_borrowed && distance >= DISTANCE_MAX, distance)
+        };
         match self.devices.iter().filter(|rule| rule.real == device).min_by_key(distance) {
             Some(rule) => (rule.shown, inode ^ rule.inode_difference),
             None if self.devices.iter().any(|rule| rule.shown == device) => {

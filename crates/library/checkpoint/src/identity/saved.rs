@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, BorrowedFd, RawFd};
 use rustix::fs::{CWD, FileType, Mode, OFlags, getxattr};
 
 use super::rules::{DeviceRule, Renumbering, Rules, find};
-use super::{DIRECTORIES, DISKS, PROVISIONAL_BIT, Place, Translation, install, loader};
+use super::{DIRECTORIES, DISKS, Place, Translation, install, loader};
 use crate::birth::{self, Inode};
 use crate::list::List;
 use crate::procfs;
@@ -124,18 +124,21 @@ impl Identities {
             }
         }
         inherited.sort_unstable();
-        let mut renumbered = List::new();
+        let (mut renumbered, mut provisional) = (List::new(), List::new());
         each_provisional(|here, at_home| {
+            provisional.push(rules.by_device(here))?;
             let shown =
                 find(&inherited, rules.by_device(here)).unwrap_or(rules.by_number(here, true));
             renumbered.push((rules.by_device(at_home), shown))
         })?;
         renumbered.sort_unstable();
+        provisional.sort_unstable();
         // A later file overrules an older one that had its number at home.
         for older in [&inherited, &rules.renumbered] {
             let count = renumbered.len();
             for &(plain, shown) in older.iter() {
-                if plain.1 & PROVISIONAL_BIT == 0 && find(&renumbered[..count], plain).is_none() {
+                let is_homes = provisional.binary_search(&plain).is_err();
+                if is_homes && find(&renumbered[..count], plain).is_none() {
                     renumbered.push((plain, shown))?;
                 }
             }
@@ -164,7 +167,14 @@ impl Identities {
             let is_original = kind == FileType::Directory || matches!(way, Way::Directory(_));
             if inode_difference as u32 == 0 && is_original {
                 let (real, anchor) = real;
-                rules.add_device(DeviceRule { real, shown: shown.0, anchor, inode_difference })?;
+                let (shown, is_borrowed) = (shown.0, false);
+                rules.add_device(DeviceRule {
+                    real,
+                    shown,
+                    anchor,
+                    inode_difference,
+                    is_borrowed,
+                })?;
             }
         }
         rules.cover_view()?;

@@ -28,9 +28,6 @@ const UNANSWERED_BYTES_MAX: usize = 128 << 20;
 /// What a call costs beyond its bytes, so that many tiny writes are bounded too.
 const CALL_BYTES: usize = 256;
 
-/// Marks the number of a file that home has yet to make. Home's own numbers lack it.
-const PROVISIONAL_BIT: u64 = 1 << 63;
-
 type Then = Box<dyn FnOnce(Asked, Outcome) + Send>;
 type SystemObserver = Box<dyn Fn(&[OsString]) + Send + Sync>;
 
@@ -128,7 +125,7 @@ impl Session {
 
     /// Random, so that it is not one that a rank has brought along from another node.
     pub fn new_provisional_number(&self) -> u64 {
-        PROVISIONAL_BIT | self.id.wrapping_add(self.new_handle().0)
+        causeway_checkpoint::carrier::provisional_number(self.id.wrapping_add(self.new_handle().0))
     }
 
     pub fn on_recall(&self, handle: Handle, give_back: impl FnOnce() + Send + 'static) {
