@@ -1,11 +1,68 @@
 //! What a job has sent to processes outside it. A replay would send that again, so no rollback passes over it
 //! unless `--may-repeat` names the address.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::path::Path;
 
 use anyhow::Context;
+use causeway_wire::{MemberId, SnapshotId};
 
 const ALL: &str = "all";
+
+/// Further addresses count as one with no name, which only [`ALL`] covers.
+const ADDRESSES_MAX: usize = 4096;
+
+/// Every address is kept, allowed or not, so that `set --may-repeat` also covers what was sent before it.
+#[derive(Default)]
+pub struct Contacts(BTreeMap<String, Contact>);
+
+struct Contact {
+    /// The latest snapshot after which the job sent there.
+    after: SnapshotId,
+    /// The first that did.
+    sender: MemberId,
+}
+
+impl Contacts {
+    pub fn note(&mut self, after: SnapshotId, sender: MemberId, address: &str) {
+        let has_room = self.0.len() < ADDRESSES_MAX || self.0.contains_key(address);
+        let address = if has_room { address } else { "" };
+        let contact = self.0.entry(address.into()).or_insert(Contact { after, sender });
+        contact.after = contact.after.max(after);
+    }
+
+    /// Forgets what came before all of these snapshots.
+    pub fn keep_for(&mut self, needed: &[SnapshotId]) {
+        self.0.retain(|_, contact| needed.iter().any(|&snapshot| snapshot <= contact.after));
+    }
+
+    /// For each address that rules out a rollback to `snapshot`: the cause, and the option that lifts it.
+    pub fn obstacles(
+        &self,
+        snapshot: SnapshotId,
+        allowed: &BTreeSet<String>,
+    ) -> impl Iterator<Item = String> {
+        let since = self.0.iter().filter(move |(_, contact)| contact.after >= snapshot);
+        since.filter(|(address, _)| !allowed.iter().any(|it| covers(it, address))).map(|(address, contact)| {
+            let (place, value) = match address.as_str() {
+                "" => ("more addresses than can be listed", ALL),
+                address => (address, address),
+            };
+            format!(
+                "rank {} or its command sent to {place}; if a replay may do so again, use --may-repeat {value}",
+                contact.sender.0
+            )
+        })
+    }
+}
+
+/// A host covers all its ports, and a directory all that is below it.
+fn covers(allowed: &str, address: &str) -> bool {
+    [ALL, address].contains(&allowed)
+        || allowed.starts_with('/') && Path::new(address).starts_with(allowed)
+        || address.parse().is_ok_and(|it: SocketAddr| allowed.parse() == Ok(it.ip()))
+}
 
 /// Turns a value of `--may-repeat` into the forms in which keepers report addresses.
 pub fn parse_destination(text: &str) -> anyhow::Result<Vec<String>> {
@@ -27,4 +84,60 @@ pub fn parse_destination(text: &str) -> anyhow::Result<Vec<String>> {
         host => host.to_string(),
     };
     Ok(found.map(show).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn obstacles(contacts: &Contacts, snapshot: u32, allowed: &[&str]) -> Vec<String> {
+        let allowed = allowed.iter().flat_map(|text| parse_destination(text).unwrap()).collect();
+        contacts.obstacles(SnapshotId(snapshot), &allowed).collect()
+    }
+
+    #[test]
+    fn an_allowance_covers_just_what_it_names() {
+        let cases = [
+            ("127.0.0.1:8125", "127.0.0.1:8125", true),
+            ("127.0.0.1:8125", "127.0.0.1:8126", false),
+            ("localhost:8125", "127.0.0.1:8125", true),
+            ("127.0.0.1", "127.0.0.1:8125", true),
+            ("127.0.0.1", "127.0.0.10:8125", false),
+            ("::ffff:127.0.0.1", "127.0.0.1:1", true),
+            ("0:0::1", "[::1]:8125", true),
+            ("[::1]:8125", "[::1]:8125", true),
+            ("/absent/queue", "/absent/queue/socket", true),
+            ("/absent/queue", "/absent/queue2", false),
+            ("@bus", "@bus", true),
+            ("@bus", "@bus2", false),
+            ("/", "", false),
+            ("all", "", true),
+        ];
+        for (allowed, address, is_covered) in cases {
+            let mut contacts = Contacts::default();
+            contacts.note(SnapshotId(1), MemberId(0), address);
+            assert_eq!(
+                obstacles(&contacts, 1, &[allowed]).is_empty(),
+                is_covered,
+                "{allowed} {address}"
+            );
+        }
+        for bad in ["127.0.0.1:port", "127.0.0.1:65536", "[::1]:"] {
+            assert!(parse_destination(bad).unwrap_err().to_string().contains("HOST:PORT"));
+        }
+    }
+
+    #[test]
+    fn a_send_bars_only_earlier_snapshots_and_none_is_lost_among_many() {
+        let mut contacts = Contacts::default();
+        contacts.note(SnapshotId(2), MemberId(3), "@bus");
+        contacts.keep_for(&[SnapshotId(1), SnapshotId(3)]);
+        assert_eq!([1, 2, 3].map(|id| obstacles(&contacts, id, &[]).len()), [1, 1, 0]);
+        for port in 0..=ADDRESSES_MAX {
+            contacts.note(SnapshotId(3), MemberId(0), &format!("127.0.0.1:{port}"));
+        }
+        assert!(obstacles(&contacts, 3, &["127.0.0.1"])[0].ends_with("--may-repeat all"));
+        contacts.keep_for(&[SnapshotId(4)]);
+        assert!(obstacles(&contacts, 1, &[]).is_empty());
+    }
 }

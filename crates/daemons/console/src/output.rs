@@ -117,7 +117,7 @@ impl<W: Write> Printer<W> {
                 self.awaited_input = chunk.bytes[..].try_into().ok().map(u64::from_le_bytes);
                 Ok(())
             }
-            Channel::Command | Channel::Irreversible => Ok(()),
+            Channel::Command | Channel::Irreversible | Channel::Contact => Ok(()),
         }
     }
 

@@ -1,5 +1,7 @@
 //! The console's part in snapshots and rollbacks: the job's files and standard streams.
 
+mod effects;
+
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -46,7 +48,7 @@ pub struct Protector {
     journal: Journal,
     /// Held while old records are merged or applied. It says whether the job has ended.
     is_closed: Mutex<bool>,
-    /// The last snapshot whose files another process has made unfit for a rollback.
+    /// The last snapshot that an effect of the job, or a change by another process, has made unfit for a rollback.
     obstructed: Mutex<Option<SnapshotId>>,
 }
 
@@ -110,6 +112,7 @@ impl Protector {
             self.clone().answer_inquiries(client.mesh().listen(OBSTACLE_SERVICE), versions.clone()),
         );
         tokio::spawn(self.clone().audit_safe_snapshot(versions.clone()));
+        tokio::spawn(self.clone().audit_effects(versions.clone()));
         tokio::spawn(self.clone().audit_home_copy(client.clone(), versions.clone()));
         tokio::spawn(self.clone().renew_snapshot(client.clone(), versions.clone()));
         let (book, feeder) = (self.book.clone(), self.feeder.clone());
@@ -236,16 +239,13 @@ impl Protector {
         let mut delay = RETRY_DELAY;
         loop {
             sleep(delay).await;
-            let (job, book) = (versions.borrow().clone(), self.book.clone());
+            let job = versions.borrow().clone();
             let may_begin = job.takes_snapshots() && job.unsafe_snapshot().is_none();
             let Some(safe) = job.safe_snapshot().filter(|_| may_begin).map(|it| it.id) else {
                 continue;
             };
             let is_obstructed = *self.obstructed.lock().unwrap() == Some(safe);
-            let is_barred = move || {
-                is_obstructed || book.open().effects_since(safe, Channel::Irreversible).count() > 0
-            };
-            if job.rollback().is_some() || !spawn_blocking(is_barred).await.unwrap_or(false) {
+            if job.rollback().is_some() || !is_obstructed {
                 delay = RETRY_DELAY;
                 continue;
             }
@@ -262,7 +262,7 @@ impl Protector {
         let safe = |job: &Job| Some(job.safe_snapshot()?.id).filter(|&id| obstructed() != Some(id));
         loop {
             let (id, cause) = self.audit(&versions, safe).await;
-            *self.obstructed.lock().unwrap() = Some(id);
+            self.note_obstructed(id);
             self.warn(format!(
                 "the job needs a newer snapshot than {} to roll back, since {cause}",
                 id.0
@@ -336,6 +336,11 @@ impl Protector {
         }
     }
 
+    fn note_obstructed(&self, snapshot: SnapshotId) {
+        let mut last = self.obstructed.lock().unwrap();
+        *last = (*last).max(Some(snapshot));
+    }
+
     async fn warn(&self, text: String) {
         let book = self.book.clone();
         let _ = spawn_blocking(move || book.say(format!("warning: {text}"))).await;
@@ -371,9 +376,8 @@ impl Protector {
     }
 
     fn certain_obstacle(&self, job: &Job, snapshot: SnapshotId) -> Option<String> {
-        if let Some(effect) = self.book.open().effects_since(snapshot, Channel::Irreversible).next()
-        {
-            return Some(format!("something cannot be undone ({effect})"));
+        if let Some(cause) = self.book.open().obstacles(snapshot, &job.spec().allowances).next() {
+            return Some(cause);
         }
         let journal = self.journal_of(job);
         let mut suspects = journal.obstacles(snapshot);
@@ -410,8 +414,8 @@ impl Protector {
         if !transcript.printer.has_mark(snapshot) {
             return Err("the console has no record of its output at that snapshot".into());
         }
-        if let Some(effect) = transcript.effects_since(snapshot, Channel::Irreversible).next() {
-            return Err(format!("something since the snapshot cannot be undone ({effect})"));
+        if let Some(cause) = transcript.obstacles(snapshot, &job.spec().allowances).next() {
+            return Err(cause);
         }
         let commands =
             transcript.effects_since(snapshot, Channel::Command).collect::<Vec<_>>().join(", ");

@@ -8,9 +8,10 @@ use std::io::{self, Write};
 
 use causeway_keeper::{Channel, Chunk};
 use causeway_membership::CopyId;
-use causeway_wire::{MemberId, NodeId, SnapshotId, Timeline};
+use causeway_wire::{Allowances, MemberId, NodeId, SnapshotId, Timeline};
 use serde::{Deserialize, Serialize};
 
+use super::contacts::Contacts;
 use super::output::Printer;
 
 /// Of each kind, this many effects are kept for each snapshot, and named by a rollback.
@@ -58,6 +59,7 @@ pub struct Transcript {
     pub printer: Printer<Sink>,
     latest_mark: Option<SnapshotId>,
     effects: Vec<Effect>,
+    contacts: Contacts,
     /// The timeline of the last rollback that is done.
     pub timeline: Timeline,
     pub served: BTreeSet<NodeId>,
@@ -72,6 +74,7 @@ impl Transcript {
             printer,
             latest_mark: None,
             effects: Vec::new(),
+            contacts: Contacts::default(),
             timeline: Timeline::default(),
             served: BTreeSet::new(),
             have_files_failed: false,
@@ -94,6 +97,11 @@ impl Transcript {
                         (Channel::Irreversible, rank) => {
                             self.note(chunk.channel, format!("rank {rank}: {}", text()))
                         }
+                        (Channel::Contact, _) => {
+                            if let Some(after) = self.latest_mark {
+                                self.contacts.note(after, copy.member, &text());
+                            }
+                        }
                         (Channel::Output | Channel::Error | Channel::InputAwaited, _) => {}
                     }
                 }
@@ -109,6 +117,7 @@ impl Transcript {
             &Entry::Safe(snapshot) => self.printer.cover(snapshot)?,
             Entry::Live => self.printer.go_live()?,
             Entry::Keep(needed) => {
+                self.contacts.keep_for(needed);
                 self.effects
                     .retain(|effect| needed.iter().any(|&snapshot| snapshot <= effect.after));
                 self.printer.retain_marks(needed)?;
@@ -141,6 +150,17 @@ impl Transcript {
         if self.effects_since(after, channel).count() < EFFECTS_KEPT_MAX {
             self.effects.push(Effect { after, channel, text });
         }
+    }
+
+    /// What the job has done since a snapshot that rules a rollback to it out.
+    pub fn obstacles(
+        &self,
+        snapshot: SnapshotId,
+        allowances: &Allowances,
+    ) -> impl Iterator<Item = String> {
+        let effects = self.effects_since(snapshot, Channel::Irreversible);
+        let effects = effects.map(|effect| format!("something cannot be undone ({effect})"));
+        effects.chain(self.contacts.obstacles(snapshot, &allowances.may_repeat))
     }
 
     /// The first few, if there are many.

@@ -87,6 +87,8 @@ pub enum Channel {
     Irreversible,
     /// The process has begun to wait for standard input, at the offset in the chunk's 8 bytes. With none, it has ceased.
     InputAwaited,
+    /// Each chunk is an address outside the job that it has sent to. An empty one stands for any address.
+    Contact,
 }
 
 /// A piece of a process's output. Pieces count from zero, over all channels.

@@ -22,6 +22,8 @@ use crate::protocol::Channel;
 
 /// Of each kind, the console hears of this many effects between two snapshots. They are for people to read.
 const EFFECTS_TOLD_MAX: usize = 4;
+/// It hears of this many addresses, since each may be the one that the user has not allowed.
+const CONTACTS_TOLD_MAX: usize = 256;
 const EFFECT_CHARACTERS_MAX: usize = 400;
 
 /// How to watch a rank, once it submits to that.
@@ -143,20 +145,22 @@ impl Witness {
 }
 
 impl Shared {
-    /// Returns what to wait for, if this is the first of its kind: the node may die straight after the
+    /// Returns what to wait for, if this is a new address or the first of its kind: the node may die straight after the
     /// call, and a rollback must still know that there was one.
     fn note(&self, channel: Channel, text: &str) -> Option<mpsc::Receiver<()>> {
-        let effect = (channel, text.chars().take(EFFECT_CHARACTERS_MAX).collect::<String>());
         let mut effects = self.effects.lock().unwrap();
         let earlier = effects.since_pause.iter().filter(|(kind, _)| *kind == channel).count();
-        if earlier >= EFFECTS_TOLD_MAX || effects.since_pause.contains(&effect) {
+        let is_contact = channel == Channel::Contact;
+        let text = if is_contact && earlier >= CONTACTS_TOLD_MAX { "" } else { text };
+        let effect = (channel, text.chars().take(EFFECT_CHARACTERS_MAX).collect::<String>());
+        if !is_contact && earlier >= EFFECTS_TOLD_MAX || effects.since_pause.contains(&effect) {
             return None;
         }
         let (sender, receiver) = mpsc::channel();
         effects.since_pause.push(effect.clone());
         effects.untold.push((channel, effect.1, sender));
         let _ = rustix::io::write(&self.bell, &1u64.to_ne_bytes());
-        (earlier == 0).then_some(receiver)
+        (is_contact || earlier == 0).then_some(receiver)
     }
 }
 
@@ -232,10 +236,7 @@ impl causeway_watch::Observer for Observer {
                 self.tell(Channel::Command, line)
             }
             Call::Contact(peer) if peer.is_below(&self.plan.state_directory) && !peer.is_below(&self.plan.state_directory.join(UNCOVERED)) => {}
-            Call::Contact(peer) => self.tell(
-                Channel::Irreversible,
-                &format!("it or its command called {peer}, and a replay would do so again"),
-            ),
+            Call::Contact(peer) => self.tell(Channel::Contact, &peer.to_string()),
             _ => self.obey(self.with_recorder(|it| it.before(Caller::Thread(thread), call))),
         }
         if matches!(call, Call::Lock { .. }) {

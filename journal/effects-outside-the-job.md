@@ -1,0 +1,44 @@
+# Effects outside the job
+
+## The problem
+
+A rollback cannot take a datagram back, and [the replay sent it again with no word](bugs/a-rollback-repeats-a-datagram-with-no-word.md). An earlier fix counted `sendto` and was undone: a job with a metric at each step
+had no rollback left. Only the user knows whether a repeat matters, so both were wrong for somebody.
+
+## The rule
+
+A send to a name service or the system's log may be repeated. Any other rules a rollback out until the next snapshot, unless `--may-repeat` names it.
+
+Keepers report every address, and only the console applies the allowances. So `set --may-repeat` covers what was sent before it, and the warning can be acted on before a loss. The price is one round trip to the console for
+each address, rank and snapshot: the first send waits until it is recorded, since its node may die straight after. Past 256 addresses for a rank, or 4,096 for the job, the rest count as one that only `all` covers.
+
+## Seeing sends
+
+The library sends datagrams itself, for doorbells and direct sessions, and those must not wake the keeper.
+
+| Option | Verdict |
+|---|---|
+| Count the `socket` or `connect` of a datagram socket | No hot path, but `socket` has no address, and the C library connects one just to learn a route |
+| Let the library's descriptors pass by number | The filter is for life, and the numbers change with each move. Commands inherit the filter too |
+| The mark in the sixth register, as for file calls | `sendto` has six arguments |
+| A flag that no protocol reads, `MSG_RST` | Chosen |
+
+`quinn_udp` takes no flags, so direct sessions now send with `sendto` and the socket's own segment size. They keep its fall-back for a network card that cannot segment, which no test here reaches. The speed was not measured.
+
+The call that hands the filter's listener to the keeper is a `sendmsg`, so it needs the flag too: nobody could answer for it yet.
+
+A stream counts at its `connect`, since no rank has a socket open at a snapshot. For the same reason a client that keeps its socket gets no new snapshot, and needs `--may-repeat` to roll back at all.
+
+Not seen: a signal to a process outside the job, and `io_uring` in a cloud.
+
+## Slurm's signals
+
+Slurm signals every process of a step, and `run` passes its own signal on for the sake of ranks in clouds. So a rank in the allocation has two paths.
+
+| Single path | Why not |
+|---|---|
+| Only Slurm's, for ranks in the allocation | A signal to the batch script alone reaches `run` and no rank, and `run` cannot tell which kind it has had |
+| Only `run`'s | Nothing can keep Slurm's from a process in the step's control group, and ranks outside it would escape its limits and accounting |
+| Drop the second in the rank | The library would have to own the program's handlers, and could not tell a repeat from a second signal |
+
+So the contract is at least once. The keeper still drops the echo when Slurm's signal comes first, which is the usual case.
