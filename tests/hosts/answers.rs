@@ -4,7 +4,24 @@ use causeway_harness::Lab;
 
 use crate::Stepper;
 
-const LAB: &str = "--domain home:3 --domain east:1 --rtt-ms 10 --private-files .";
+/// Each domain knows only its own nodes' names, and asks no name server.
+fn lab() -> Lab {
+    let lab = Lab::up("--domain home:3 --domain east:1 --rtt-ms 10 --private-files .");
+    let sources = lab.path("../nsswitch.conf");
+    std::fs::write(
+        &sources,
+        "passwd: files
+group: files
+hosts: files
+",
+    )
+    .unwrap();
+    for host in ["home-login", "home-0", "home-1", "home-2", "east-0"] {
+        lab.exec(host, &format!("mount --bind {} /etc/nsswitch.conf", sources.display()))
+            .succeeded();
+    }
+    lab
+}
 
 fn start(lab: &Lab, name: &str, line: &str) -> Stepper {
     Stepper::start(lab, "answers", &format!("--name {name} --genv HOSTNAME=login {line}"))
@@ -19,7 +36,7 @@ fn look(job: &mut Stepper) -> String {
 
 #[test]
 fn hosts_outlast_moves_and_rollbacks() {
-    let lab = Lab::up(LAB);
+    let lab = lab();
     let line = "--hosts home-0:3,home-1,east-0,home-2 -n 5 PROGRAM";
     let hosts = [
         ("whole", "", ["home-0", "home-0", "home-0", "home-1", "east-0"]),
@@ -51,7 +68,7 @@ fn hosts_outlast_moves_and_rollbacks() {
 
 #[test]
 fn a_spawned_rank_shares_a_whole_node_and_no_small_host() {
-    let lab = Lab::up(LAB);
+    let lab = lab();
     for (name, option, expected) in [
         ("whole", "", "home-0@home-0 home-0@home-0 home-0@home-0"),
         ("small", "--ranks-per-host 2", "home-0-h0@home-0 home-0-h1@home-0 home-0-h1@home-0"),
@@ -63,8 +80,22 @@ fn a_spawned_rank_shares_a_whole_node_and_no_small_host() {
 }
 
 #[test]
+fn a_joiner_shares_the_host_that_began_on_its_node() {
+    let lab = lab();
+    let mut job = start(&lab, "j", "--elastic --genv GROWS=1 --hosts home-0 -n 2 PROGRAM");
+    lab.resize("move j 1:east-0").done();
+    let joining = lab.spawn_causeway("join j home-0:1 east-0:1");
+    while joining.is_running() {
+        job.step();
+    }
+    joining.wait().succeeded();
+    assert_eq!(look(&mut job), "home-0@home-0 home-0@east-0 home-0@home-0 east-0@east-0");
+    job.finish();
+}
+
+#[test]
 fn a_wrapper_that_clears_the_environment_changes_no_answer() {
-    let lab = Lab::up(LAB);
+    let lab = lab();
     let clear = r#"exec env -i GROWS=1 HOSTNAME="$(uname -n)" PATH="$PATH" "$@""#;
     lab.write("clear", clear);
     let mut job = start(&lab, "j", "--ranks-per-host 1 --hosts home-0 -n 2 sh clear PROGRAM");

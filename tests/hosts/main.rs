@@ -1,6 +1,8 @@
 //! What ranks are told about who shares their machine, and what becomes of those that act on it.
 
 mod answers;
+mod outlook;
+mod races;
 mod ties;
 
 use causeway_harness::{Lab, Process, compile_with};

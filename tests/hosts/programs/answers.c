@@ -2,12 +2,14 @@
    Each step prints every rank's host and node. With an argument, it first spawns that many more ranks. */
 #include "steps.h"
 
+#include <netdb.h>
 #include <sys/utsname.h>
 
 enum { RANKS_MAX = 16, NAME = MPI_MAX_PROCESSOR_NAME };
 
 struct answers {
     char processor[NAME], host[NAME], system[NAME], file[NAME], command[NAME], variable[NAME], commands_id[NAME];
+    char entry[NAME], canonical[NAME];
     long id;
     int leader;
 };
@@ -27,6 +29,11 @@ static void ask(MPI_Comm all, struct answers *own) {
     first_line(fopen("/proc/sys/kernel/hostname", "r"), own->file, fclose);
     first_line(popen("uname -n", "r"), own->command, pclose);
     first_line(popen("hostid", "r"), own->commands_id, pclose);
+    struct hostent *entry = gethostbyname(own->host);
+    struct addrinfo *found;
+    CHECK(entry && getaddrinfo(own->host, NULL, &(struct addrinfo){.ai_flags = AI_CANONNAME}, &found) == 0);
+    strcpy(own->entry, entry->h_name), strcpy(own->canonical, found->ai_canonname);
+    freeaddrinfo(found);
     own->id = gethostid();
     MPI_Comm_rank(all, &own->leader);
     MPI_Comm_split_type(all, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &host);
@@ -58,8 +65,8 @@ int main(int count, char **words) {
         ask(world, &own);
         if (!steps++) first = own;
         CHECK(!memcmp(&first, &own, sizeof own));
-        char *names[] = {own.host, own.system, own.file, own.command, own.variable};
-        for (int at = 0; at < 5; at++) CHECK(!strcmp(names[at], own.processor));
+        char *names[] = {own.host, own.system, own.file, own.command, own.variable, own.entry, own.canonical};
+        for (int at = 0; at < 7; at++) CHECK(!strcmp(names[at], own.processor));
         CHECK(strtoul(own.commands_id, NULL, 16) == (unsigned)own.id);
         if (!getenv("GROWS")) check_variables();
 

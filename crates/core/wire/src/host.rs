@@ -74,6 +74,13 @@ impl Host {
         let domain = if fits { domain } else { "" };
         (self.is_small || self.has_namesake).then(|| format!("{label}{number}{domain}"))
     }
+
+    /// The node's name that [`Self::own_name`] would have made `name` from.
+    pub fn node_name(name: &str) -> Option<String> {
+        let (label, domain) = name.split_at(name.find('.').unwrap_or(name.len()));
+        let (label, number) = label.rsplit_once("-h")?;
+        number.parse::<u32>().ok().map(|_| format!("{label}{domain}"))
+    }
 }
 
 #[cfg(test)]
@@ -109,6 +116,8 @@ mod tests {
         let names = start(&mut seats, &[a, b, a, b, a], 2);
         assert_eq!(names, ["a-h0", "b-h1.site", "a-h0", "b-h1.site", "a-h4"]);
         assert_eq!(start(&mut seats, &[a], 2), ["a-h5"]);
+        assert_eq!(Host::node_name(&names[1]).as_deref(), Some("b.site"));
+        assert_eq!(Host::node_name("a-host"), None);
     }
 
     #[test]

@@ -1,5 +1,5 @@
-//! What a console does for its job unasked: it measures it, checks each `grow`, reunites tied ranks,
-//! and takes it off nodes that drain themselves.
+//! What a console does for its job unasked: it measures it, warns of obstacles, checks each `grow`,
+//! reunites tied ranks, and takes it off nodes that drain themselves.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use causeway_membership_driver::Client;
 use causeway_resize::{heed_warnings, reunite_on_request, review};
 use tokio::sync::{Notify, oneshot};
 
-use super::meter;
+use super::{meter, outlook};
 
 /// Time for the last reading of the links, even with a relay dead, and for logging it.
 const LAST_READING_WAIT: Duration = Duration::from_secs(1);
@@ -28,12 +28,13 @@ impl Attendant {
         std::thread::Builder::new().name("attendant".into()).spawn(move || {
             let reviews = review::review_grows(&client, reviews, watch.clone());
             let reunions = reunite_on_request(&client, id, &parted);
+            let outlook = outlook::warn_of_obstacles(&client, watch.clone());
             let measure = async {
                 meter::measure(&client, watch).await;
                 drop(done);
             };
             runtime.block_on(async {
-                tokio::join!(measure, heed_warnings(&client, id), reviews, reunions)
+                tokio::join!(measure, heed_warnings(&client, id), reviews, reunions, outlook)
             });
         })?;
         Ok(Self { has_measured })

@@ -22,6 +22,7 @@ mod input;
 mod libraries;
 mod meter;
 mod options;
+mod outlook;
 mod output;
 mod patient;
 mod pids;

@@ -12,6 +12,7 @@ mod identity;
 mod listing;
 mod looks;
 mod mapping;
+mod names;
 mod next;
 mod processes;
 mod raw;

@@ -1,0 +1,26 @@
+//! `run` says early what would keep a job at home.
+
+use causeway_harness::Lab;
+
+use crate::Stepper;
+
+#[test]
+fn run_warns_unasked_of_ranks_that_could_not_burst() {
+    let lab = Lab::up("--domain home:1 --domain east:1 --rtt-ms 10");
+    let start = |line| {
+        let mut job = Stepper::start(&lab, "sharers", line);
+        job.step();
+        job
+    };
+    let free = start("--ranks-per-host 1 -n 3 PROGRAM kill");
+    let tied = start("--ranks-per-host 2 -n 3 PROGRAM kill");
+    assert_eq!(
+        tied.run.wait_for("could not burst"),
+        "causeway: warning: 2 of 3 ranks could not burst now, and the job could have no snapshot. \
+         Rank 0: it shares signals with rank 1; --ranks-per-host 1 avoids that"
+    );
+    // It began first, so it has had the same looks.
+    assert_eq!(free.run.stderr(), "");
+    tied.finish();
+    free.finish();
+}
