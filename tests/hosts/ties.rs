@@ -8,9 +8,7 @@ const LAB: &str = "--domain home:2 --domain east:2 --rtt-ms 10 --private-files .
 const ADVICE: &str = "--ranks-per-host 1";
 
 /// Each way of `sharers.c` that keeps its ranks where they are, and what the refusal says.
-const TIES: [(&str, &str); 7] = [
-    ("segment", "POSIX segment or semaphore"),
-    ("semaphore", "POSIX segment or semaphore"),
+const TIES: [(&str, &str); 5] = [
     ("queue", "System V objects or queues"),
     ("shmget", "System V objects or queues"),
     ("semget", "System V objects or queues"),
@@ -19,10 +17,7 @@ const TIES: [(&str, &str); 7] = [
 ];
 
 fn ways() -> impl Iterator<Item = &'static str> {
-    TIES.into_iter()
-        .map(|(way, _)| way)
-        .chain(["window"])
-        .filter(|way| !["segment", "semaphore"].contains(way))
+    TIES.into_iter().map(|(way, _)| way).chain(["window"])
 }
 
 fn start(lab: &Lab, way: &str, options: &str) -> Stepper {
@@ -40,6 +35,25 @@ fn tied_ranks_are_refused_and_run_on() {
         }
         lab.resize(&format!("grow {way} east --spread")).refused().said(cause).said(ADVICE);
         lab.causeway(&format!("snapshot {way}")).failed().said(cause).said(ADVICE);
+        job.step();
+        job.finish();
+    }
+}
+
+#[test]
+fn ranks_that_share_memory_move_together_and_only_so() {
+    let lab = Lab::up(LAB);
+    for way in ["window", "segment", "semaphore"] {
+        let mut job = start(&lab, way, "-n 2");
+        for place in ["east-0", "home-1"] {
+            job.step();
+            for rank in 0..2 {
+                let refusal = lab.resize(&format!("move {way} {rank}:{place}")).refused();
+                refusal.said("shares memory with rank").said(ADVICE);
+            }
+            lab.resize(&format!("move {way} 0-1:{place}")).done();
+            lab.causeway(&format!("snapshot {way}")).succeeded();
+        }
         job.step();
         job.finish();
     }

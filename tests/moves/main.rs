@@ -1,5 +1,6 @@
 //! Moves of live MPI ranks on a real lab. What one process carries is tested in `crates/state/mover`.
 
+mod groups;
 mod origins;
 mod pids;
 mod refusals;

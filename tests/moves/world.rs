@@ -221,7 +221,7 @@ fn a_mapped_file_keeps_its_content_when_another_takes_its_name() {
 #[test]
 fn a_group_that_makes_shared_windows_stays_on_one_node_while_it_lasts() {
     let world = World::start("home-0", 2, "windows");
-    world.refuses("1:east", "shared windows with rank 0");
+    world.refuses("1:east", "shares memory with rank 0");
     world.move_and_look("0-1:east-0");
     world.lab.write("part", "");
     causeway_harness::eventually("the ranks can part", || {

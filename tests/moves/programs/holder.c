@@ -8,6 +8,12 @@
 /* The shift hides the short period of the low bytes, which shuffled bytes would show. */
 static unsigned long next(unsigned long noise) { return (noise ^ noise >> 32) * 6364136223846793005ul + 1; }
 
+enum { WORDS = 2 << 20 };
+
+static void check_noise(unsigned long *words) {
+    for (unsigned long at = 0, noise = 1; at < WORDS; at++) CHECK(words[at] == (noise = next(noise)));
+}
+
 int main(int count, char **arguments) {
     int rank, held = -1;
     MPI_Init(NULL, NULL);
@@ -22,16 +28,31 @@ int main(int count, char **arguments) {
         close(file);
     }
     /* The same noise in every rank, apart from a word that keeps changing. */
-    enum { WORDS = 2 << 20 };
     unsigned long *table = strcmp(thing, "table") ? NULL : malloc(WORDS * sizeof *table), noise = 1;
     for (int at = 0; table && at < WORDS; at++) table[at] = noise = next(noise);
+    /* The same noise once, in the middle of a window that is mostly holes. */
+    unsigned long *shared = NULL;
+    MPI_Win window;
+    MPI_Comm sharers;
+    MPI_Comm_split(MPI_COMM_WORLD, !strcmp(thing, "window"), 0, &sharers);
+    if (!strcmp(thing, "window")) {
+        MPI_Aint bytes = rank ? 0 : 64l << 30;
+        MPI_Win_allocate_shared(bytes, 1, MPI_INFO_NULL, sharers, &shared, &window);
+        MPI_Win_shared_query(window, 0, &bytes, &(int){0}, &shared);
+        shared += bytes / 16;
+        for (int at = 0; rank == 0 && at < WORDS; at++) shared[at] = noise = next(noise);
+    }
     all_say("ready");
 
     for (int dropped = 0; !all_stop(); usleep(20000)) {
         if (table) table[(rank + 1) * 1000] += 1, noise -= 1;
-        if (dropped || access("drop", F_OK) != 0) continue;
+        int drops = !dropped && access("drop", F_OK) == 0;
+        if (shared) MPI_Allreduce(MPI_IN_PLACE, &drops, 1, MPI_INT, MPI_MAX, sharers);
+        if (!drops) continue;
         dropped = 1;
         close(held);
+        if (shared) check_noise(shared), shared = NULL, MPI_Win_free(&window), MPI_Comm_free(&sharers);
+        if (!strcmp(thing, "late-socket")) CHECK(socket(AF_UNIX, SOCK_STREAM, 0) >= 0);
         wait(NULL);
         printf("dropped %s\n", thing);
         fflush(stdout);
@@ -40,6 +61,7 @@ int main(int count, char **arguments) {
         ticks += table[at] - (again = next(again));
         if (at == WORDS - 1) CHECK(again - ticks == noise);
     }
+    if (shared) check_noise(shared);
     if (mapped) printf("mapped %s\n", mapped);
     all_say("ok");
     MPI_Finalize();

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use causeway_wire::{DomainId, NodeId};
 
-use crate::{Node, Situation, Workload};
+use crate::{Cargo, Node, Situation, Workload};
 
 /// Measured work is noisy, so a packing may pass the tightest limit by this much. Without it, ranks
 /// would move and nodes be kept for differences that are not there.
@@ -16,8 +16,8 @@ const FAST_NODE_SHARE: f64 = 0.7;
 
 pub(crate) struct Packer<'a> {
     situation: &'a Situation<'a>,
-    /// The core seconds to allow for each rank.
-    work: Vec<f64>,
+    /// Tied ranks are packed as their lowest, and the units of the others are empty.
+    units: Vec<Unit>,
     /// Sorted by domain.
     nodes: &'a [&'a Node],
     /// The bytes that may arrive at each of `nodes`.
@@ -27,6 +27,28 @@ pub(crate) struct Packer<'a> {
     /// Each rank's present place in `nodes` and in `domains`, unless it must leave it.
     old_nodes: Vec<Option<usize>>,
     old_domains: Vec<Option<usize>>,
+}
+
+/// Ranks that go to one node.
+#[derive(Clone)]
+struct Unit {
+    ranks: Vec<usize>,
+    core_seconds: f64,
+    bytes: u64,
+    movable: bool,
+}
+
+fn units(cargo: &[Cargo], workload: &Workload) -> Vec<Unit> {
+    let empty = Unit { ranks: Vec::new(), core_seconds: 0.0, bytes: 0, movable: true };
+    let mut units = vec![empty; cargo.len()];
+    for (rank, (cargo, allowance)) in cargo.iter().zip(allowances(workload)).enumerate() {
+        let unit = &mut units[cargo.tie.unwrap_or(rank)];
+        unit.ranks.push(rank);
+        unit.core_seconds += allowance;
+        unit.bytes += cargo.bytes;
+        unit.movable &= cargo.movable;
+    }
+    units
 }
 
 /// What each node can still take.
@@ -89,7 +111,7 @@ impl<'a> Packer<'a> {
         let room_bytes = nodes.iter().map(|node| rooms[&node.id]).collect();
         Self {
             situation,
-            work: allowances(workload),
+            units: units(situation.cargo, workload),
             nodes,
             room_bytes,
             domains,
@@ -100,14 +122,17 @@ impl<'a> Packer<'a> {
 
     /// A node for each rank, with each cluster in one domain and the busiest node as idle as can be found.
     pub fn tightest(&self, clusters: &[Vec<usize>], seconds_min: f64) -> Option<Vec<NodeId>> {
-        let mut clusters: Vec<_> = clusters.iter().map(|ranks| self.cluster(ranks)).collect();
-        let stuck = |cluster: &Cluster| {
-            cluster.ranks.iter().any(|&rank| !self.situation.cargo[rank].movable)
-        };
+        let leads = |rank: &usize| !self.units[*rank].ranks.is_empty();
+        let leaders = Vec::from_iter(
+            clusters.iter().map(|ranks| Vec::from_iter(ranks.iter().copied().filter(leads))),
+        );
+        let mut clusters: Vec<_> = leaders.iter().map(|ranks| self.cluster(ranks)).collect();
+        let stuck = |cluster: &Cluster| cluster.ranks.iter().any(|&rank| !self.units[rank].movable);
         clusters.sort_by_cached_key(|cluster| (!stuck(cluster), -cluster.class));
 
         let powers = self.nodes.iter().map(|node| self.situation.pool.power(node.id));
-        let all = self.work.iter().sum::<f64>() / powers.fold(1.0, f64::min);
+        let all = self.units.iter().map(|unit| unit.core_seconds).sum::<f64>()
+            / powers.fold(1.0, f64::min);
         let (mut low, mut high) = (seconds_min, all.max(seconds_min) * TOLERANCE);
         let mut best = self.pack(&clusters, high)?;
         for _ in 0..BISECTIONS {
@@ -122,26 +147,28 @@ impl<'a> Packer<'a> {
         let order: Vec<usize> =
             clusters.iter().flat_map(|cluster| cluster.ranks).copied().collect();
         self.domains.iter().for_each(|domain| self.settle(domain, &order, limit, &mut places));
-        Some(places.into_iter().map(|at| self.nodes[at].id).collect())
+        let node =
+            |(rank, cargo): (usize, &Cargo)| self.nodes[places[cargo.tie.unwrap_or(rank)]].id;
+        Some(self.situation.cargo.iter().enumerate().map(node).collect())
     }
 
-    fn cluster(&self, ranks: &'a [usize]) -> Cluster<'a> {
+    fn cluster<'b>(&self, ranks: &'b [usize]) -> Cluster<'b> {
         let core_seconds: f64 = ranks.iter().map(|&rank| self.work(rank)).sum();
         let mut bytes = vec![0; self.domains.len()];
         for &rank in ranks {
             if let Some(domain) = self.old_domains[rank] {
-                bytes[domain] += 1 + self.situation.cargo[rank].bytes;
+                bytes[domain] += 1 + self.units[rank].bytes;
             }
         }
         let domain = (0..bytes.len()).rev().filter(|&at| bytes[at] > 0).max_by_key(|&at| bytes[at]);
-        let mean = self.work[0].max(1e-9);
+        let mean = self.work(0).max(1e-9);
         let class = (core_seconds.max(1e-9) / mean / ranks.len() as f64).log2().round() as i32
             + (ranks.len() as f64).log2().round() as i32;
         Cluster { ranks, core_seconds, class, domain }
     }
 
     fn work(&self, rank: usize) -> f64 {
-        self.work[rank]
+        self.units[rank].core_seconds
     }
 
     fn rooms(&self, limit: f64) -> Vec<Room> {
@@ -152,7 +179,7 @@ impl<'a> Packer<'a> {
         let mut rooms: Vec<Room> = self.nodes.iter().zip(&self.room_bytes).map(room).collect();
         for (rank, old) in self.old_nodes.iter().enumerate() {
             let Some(at) = *old else { continue };
-            if !self.situation.cargo[rank].movable {
+            if !self.units[rank].movable {
                 rooms[at].core_seconds -= self.work(rank);
             }
         }
@@ -205,18 +232,16 @@ impl<'a> Packer<'a> {
     ) -> bool {
         let mut candidates = untried.clone();
         for (done, &rank) in ranks.iter().enumerate() {
-            let place = if self.situation.cargo[rank].movable {
+            let place = if self.units[rank].movable {
                 self.next_fit(rank, &mut candidates, rooms)
             } else {
                 self.old_nodes[rank].filter(|_| self.old_domains[rank] == Some(domain))
             };
             let Some(place) = place else {
-                for &rank in
-                    ranks[..done].iter().filter(|&&rank| self.situation.cargo[rank].movable)
-                {
+                for &rank in ranks[..done].iter().filter(|&&rank| self.units[rank].movable) {
                     self.charge(rank, places[rank], rooms, -1.0);
                 }
-                if ranks.len() == 1 && self.situation.cargo[rank].movable {
+                if ranks.len() == 1 && self.units[rank].movable {
                     untried.start = untried.end.saturating_sub(1).max(untried.start);
                 }
                 return false;
@@ -240,17 +265,18 @@ impl<'a> Packer<'a> {
     }
 
     fn has_room(&self, rank: usize, at: usize, rooms: &[Room]) -> bool {
+        let runs_there = |&rank: &usize| (self.situation.runs_on)(rank, self.nodes[at].id);
         rooms[at].core_seconds >= self.work(rank)
             && (self.old_nodes[rank] == Some(at)
-                || rooms[at].bytes >= self.situation.cargo[rank].bytes as f64
-                    && (self.situation.runs_on)(rank, self.nodes[at].id))
+                || rooms[at].bytes >= self.units[rank].bytes as f64
+                    && self.units[rank].ranks.iter().all(runs_there))
     }
 
     /// A mover's old copy holds its memory until the move is decided, so a node gets none back in time.
     fn charge(&self, rank: usize, at: usize, rooms: &mut [Room], sign: f64) {
         rooms[at].core_seconds -= sign * self.work(rank);
         if self.old_nodes[rank] != Some(at) {
-            rooms[at].bytes -= sign * self.situation.cargo[rank].bytes as f64;
+            rooms[at].bytes -= sign * self.units[rank].bytes as f64;
         }
     }
 
@@ -259,7 +285,7 @@ impl<'a> Packer<'a> {
         let mut rooms = self.rooms(limit);
         let (mut settled, mut movers) = (Vec::new(), Vec::new());
         for &rank in order {
-            if !domain.contains(&places[rank]) || !self.situation.cargo[rank].movable {
+            if !domain.contains(&places[rank]) || !self.units[rank].movable {
                 continue;
             }
             match self.old_nodes[rank]

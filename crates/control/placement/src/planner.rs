@@ -28,9 +28,9 @@ pub struct Cargo {
     /// The memory that it needs on its target, and what crosses once that is compressed.
     pub bytes: u64,
     pub coded_bytes: u64,
-    /// Whether it may be sent anywhere by itself.
+    /// Whether it may leave its node, with those that it is tied to.
     pub movable: bool,
-    /// The same for all ranks that must share a node.
+    /// The lowest of the ranks that it must share a node with, itself included.
     pub tie: Option<usize>,
 }
 
@@ -81,7 +81,7 @@ impl Situation<'_> {
         let packer = Packer::new(self, workload, usable);
         // A link's cost is weighed against all of the job's time, also that which no placement changes.
         let compute = seconds_min + self.unexplained(workload);
-        let partitions = partitions(workload, self.round_trip(usable), compute);
+        let partitions = partitions(workload, self.cargo, self.round_trip(usable), compute);
         partitions.iter().filter_map(|clusters| packer.tightest(clusters, seconds_min)).collect()
     }
 

@@ -25,7 +25,7 @@ pub struct Ranks<'a> {
     free_bytes: BTreeMap<NodeId, u64>,
 }
 
-/// `grow` moves no other rank. Those with companions move as a group, when their node is released or they are named.
+/// `grow --spread` moves no other rank. Those with companions move as a group, by a plan or when they are named.
 pub fn can_move_alone(survey: &Survey) -> bool {
     survey.obstacles.is_empty() && survey.companions.is_empty()
 }
@@ -73,7 +73,7 @@ impl<'a> Ranks<'a> {
         let cargo = |(survey, tie): (&Survey, _)| Cargo {
             bytes: survey.bytes,
             coded_bytes: survey.coded_bytes,
-            movable: can_move_alone(survey),
+            movable: survey.obstacles.is_empty(),
             tie,
         };
         question(&Situation {

@@ -28,9 +28,7 @@ pub trait Source: Turn {
     fn pid(&self) -> u32;
 
     /// This node's ranks that are copied with it, to the same place. It is one of them.
-    fn company(&self) -> Arc<Company> {
-        Company::new(vec![self.pid()])
-    }
+    fn company(&self) -> Arc<Company>;
 
     /// Whether the attempt brings other ranks to the same node, with which it could share pages.
     fn has_company(&self) -> bool;

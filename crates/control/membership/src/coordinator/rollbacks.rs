@@ -153,7 +153,7 @@ pub(super) fn plan<'a>(
 
     // The node of ranks that have finished may have been released, or lost.
     let occupied = job.occupied_hosts();
-    let is_displaced = |seat: &&Seat| {
+    let is_displaced = |seat: &Seat| {
         let must_leave =
             |at: &Rollback| at.displaced.contains(&seat.member) || at.failed.contains(&seat.node);
         let has_failed = failed == Some(seat.node) && rollback.is_some_and(must_leave);
@@ -170,13 +170,22 @@ pub(super) fn plan<'a>(
 
     let candidates =
         |domain| Vec::from_iter(usable(domain).into_iter().filter(|at| !lost.contains(&at.id)));
-    let (mut moves, mut targets) = (Vec::new(), BTreeMap::new());
+    let (mut moves, mut targets) = (BTreeMap::new(), BTreeMap::new());
     let mut seats = job.seats_of(snapshot);
+    let leaders = leaders(snapshot, &seats);
+    // Tied ranks follow their leader in all that comes below, from wherever they are now.
+    let leader = |seat: &Seat| *leaders.get(&seat.member).unwrap_or(seat);
+    let is_displaced = |seat: &&Seat| is_displaced(&leader(seat));
+    for seat in seats.iter_mut().filter(|seat| leader(seat).node != seat.node) {
+        seat.node = leader(seat).node;
+        moves.insert(seat.member, seat.node);
+    }
     if let Some(rollback) = rollback.filter(|rollback| rollback.snapshot != snapshot.id) {
         let nodes = job.domains().into_iter().flat_map(candidates);
         let makers = makers(snapshot, nodes.filter(|node| seating.failed.contains(&node.id)));
         seats.retain(|seat| {
-            let is_adrift = rollback.displaced.contains(&seat.member) || is_displaced(&seat);
+            let is_adrift =
+                rollback.displaced.contains(&leader(seat).member) || is_displaced(&seat);
             let Some(&maker) = makers.get(&seat.member).filter(|_| is_adrift) else { return true };
             moves.extend((seat.node != maker.id).then_some((seat.member, maker.id)));
             targets.entry(maker.id).or_insert_with(|| NodeEntry::from(maker));
@@ -210,8 +219,23 @@ pub(super) fn plan<'a>(
             targets.entry(node.id).or_insert_with(|| NodeEntry::from(node));
         }
     }
+    let moves = moves.into_iter().collect();
     let (lost, targets) = (lost.into_iter().collect(), targets.into_values().collect());
     Ok(RollbackPlan { snapshot: snapshot.id, lost, failed, moves, targets, cause, token })
+}
+
+/// For each member that must be restored with others, the seat of one of those. A move may have parted them since they
+/// stopped sharing. The leader is one that has stayed where the images were made, if any has.
+fn leaders(snapshot: &Snapshot, seats: &[Seat]) -> BTreeMap<MemberId, Seat> {
+    let seat = |member: &MemberId| {
+        seats.binary_search_by_key(member, |seat| seat.member).ok().map(|at| seats[at])
+    };
+    let mut leaders = BTreeMap::new();
+    for set in snapshot.sets.iter().filter(|_| snapshot.is_tied) {
+        let leader = set.members.iter().filter_map(seat).min_by_key(|seat| seat.node != set.owner);
+        leaders.extend(set.members.iter().filter_map(|&member| Some((member, leader?))));
+    }
+    leaders
 }
 
 /// The node on which each member's image was made, if that is one of `nodes`.

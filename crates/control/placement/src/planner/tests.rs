@@ -172,6 +172,17 @@ fn a_rank_that_cannot_move_keeps_its_group_with_it() {
 }
 
 #[test]
+fn tied_ranks_go_to_one_node_and_stay_if_one_of_them_must() {
+    let mut case = Case::new(&[1, 4], "home", 8);
+    (0..8).for_each(|rank| case.cargo[rank].tie = Some(rank / 2 * 2));
+    case.cargo[7].movable = false;
+    let busy = |_, actor: &mut Actor| actor.compute(100);
+    let (map, gain) = case.resize(&watch(&case, 2, busy), "east", "").unwrap();
+    assert_eq!((domains(&map).as_str(), gain), ("eeeeeehh", 4.0));
+    assert!(map.seats().chunks(2).all(|pair| pair[0].node == pair[1].node));
+}
+
+#[test]
 fn a_release_brings_a_whole_group_back_if_memory_allows() {
     let mut case = Case::new(&[2, 4, 4], "east:4 west:4", 8);
     let blocks = |rank: usize, actor: &mut Actor| {

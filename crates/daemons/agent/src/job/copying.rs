@@ -6,10 +6,13 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use causeway_keeper::ToKeeper;
 use causeway_membership::CopyId;
-use causeway_mover::{Baggage, ROLLBACK_VARIABLE, Restorer, Source, Survey, rollback_value};
+use causeway_mover::{
+    Baggage, Company, ROLLBACK_VARIABLE, Restorer, Source, Survey, rollback_value,
+};
 use causeway_program_store::Shown;
 use causeway_temporary::{Footprint, Instances};
 use causeway_wire::local::{Question, ToRank};
@@ -19,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::job::keepers::Keepers;
 use crate::job::launch::Launcher;
 use crate::job::mount::Mount;
+use crate::job::processes::sharing::Sharing;
 use crate::job::processes::{Process, Processes, Tag};
 use crate::job::scope::Scope;
 use crate::job::setup::{Setup, Surroundings};
@@ -33,8 +37,7 @@ pub struct Original<'a> {
     pub attempt: AttemptId,
     /// For a move: its target, and all of the attempt's moves.
     pub departure: Option<(NodeId, &'a [(MemberId, NodeId)])>,
-    /// How many of this node's ranks are copied with it, to the same place.
-    pub company: usize,
+    pub company: Arc<Company>,
     /// For a move: this node's turn to send.
     pub turn: Option<&'a Turn>,
 }
@@ -46,6 +49,7 @@ pub struct Note {
     signals: usize,
     is_terminated: bool,
     own_pid: Option<u32>,
+    sharing: Sharing,
     surroundings: Surroundings,
     pub footprint: Footprint,
 }
@@ -83,6 +87,10 @@ impl Source for Original<'_> {
             .unwrap_or_default()
     }
 
+    fn company(&self) -> Arc<Company> {
+        self.company.clone()
+    }
+
     fn has_company(&self) -> bool {
         self.departure.is_some_and(|(target, moves)| {
             moves.iter().any(|&(member, node)| node == target && member != self.copy.member)
@@ -116,7 +124,7 @@ impl Source for Original<'_> {
         let answer = answer.ok_or_else(ended)?.await.map_err(|_| ended())?;
         let mut survey: Survey = codec::decode(&answer)?;
         let job = self.copier.scope.replica().await;
-        survey.obstacles.extend(self.copier.processes.entanglement(&job, self.copy));
+        self.copier.processes.add_sharing(&job, self.copy, &mut survey);
         // A snapshot parts no ranks, and must not keep the others frozen while it waits for a command.
         let Some((target, moves)) = self.departure else { return Ok(codec::encode(&survey)) };
         let is_parted = |member| {
@@ -136,7 +144,7 @@ impl Source for Original<'_> {
         let target = self.departure.map(|(target, _)| target);
         self.copier
             .temporary
-            .stop_in_company(self.copy, (self.attempt, target), self.company)
+            .stop_in_company(self.copy, (self.attempt, target), self.company.pids().len())
             .await?;
         let is_between_connections =
             |process: &Process| process.link.is_none() && !process.has_ended();
@@ -174,6 +182,7 @@ impl Source for Original<'_> {
                     .map_err(|error| format!("cannot list its temporary files: {error}"))?,
                 input_offset: flushed.await.map_err(|_| "it has ended")?,
                 signals: tag.signals,
+                sharing: tag.sharing.clone(),
                 is_terminated: tag.is_terminated,
                 surroundings: self.copier.setup.surroundings(setting, &tag),
                 own_pid: self.copier.processes.own_pid(self.copy),
@@ -280,8 +289,15 @@ impl Copier {
         taken_in: AttemptId,
         note: &[u8],
     ) -> Result<(), String> {
-        let Note { input_offset, signals, is_terminated, own_pid, surroundings, footprint } =
-            Note::decode(note)?;
+        let Note {
+            input_offset,
+            signals,
+            is_terminated,
+            own_pid,
+            sharing,
+            surroundings,
+            footprint,
+        } = Note::decode(note)?;
         if taken_in == copy.made_by && !self.temporary.instances_for(&footprint.roots).is_empty() {
             let cause = "a rollback has given the ranks that it began with temporary directories of their own there";
             return Err(format!("{cause}; choose another node"));
@@ -290,7 +306,7 @@ impl Copier {
         self.setup.provide(setting, &surroundings).map_err(|error| format!("{error:#}"))?;
         let taken = self.processes.with(copy, |process| {
             process.retag(|tag| {
-                (tag.signals, tag.own_pid) = (signals, own_pid);
+                (tag.signals, tag.own_pid, tag.sharing) = (signals, own_pid, sharing);
                 tag.is_terminated |= is_terminated;
                 tag.library = Some(surroundings.library);
             });

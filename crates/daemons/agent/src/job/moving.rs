@@ -233,8 +233,11 @@ impl Moves {
             Some(Change::Move(moves)) => &moves[..],
             _ => &[],
         };
-        let is_here =
-            |member| job.seat(member).is_some_and(|it| it.node == self.scope.node.follower.node());
+        let targets = BTreeSet::from_iter(transfer.outgoing.iter().map(|mover| mover.target));
+        let companies = BTreeMap::from_iter(targets.into_iter().map(|target| {
+            let going = transfer.outgoing.iter().filter(|mover| mover.target == target);
+            (target, self.processes.company(going.map(|mover| mover.copy)))
+        }));
         let one = async |&Mover { copy, target, .. }: &Mover| {
             let stream = self
                 .scope
@@ -244,13 +247,12 @@ impl Moves {
                 .for_job(self.scope.id);
             let unfinished = Unfinished::new(&stream);
             let passage = Passage { job: self.scope.id, attempt, member: copy.member };
-            let company = moves.iter().filter(|&&(member, node)| node == target && is_here(member));
             let source = Original {
                 copier: &self.copier,
                 copy,
                 attempt,
                 departure: Some((target, moves)),
-                company: company.count(),
+                company: companies[&target].clone(),
                 turn: Some(turn),
             };
             let outcome = phase(passage, source, stream).await;

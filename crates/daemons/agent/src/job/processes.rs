@@ -2,7 +2,7 @@
 
 mod link;
 mod process;
-mod sharing;
+pub mod sharing;
 mod shutdown;
 mod signals;
 mod ties;

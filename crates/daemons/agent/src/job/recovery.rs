@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use causeway_membership::timing::FREEZE_TIME_MAX;
 use causeway_membership::{CaptureStep, CopyId, ImageFacts, ImageId, Job, Progress, Snapshot};
-use causeway_mover::{Arrivals, Buffer, Passage, Pause, Restorer, Survey, Target};
+use causeway_mover::{Arrivals, Buffer, Company, Passage, Pause, Restorer, Survey, Target};
 use causeway_program_store::Shown;
 use causeway_wire::{Epoch, JobId, MemberId, SnapshotId};
 
@@ -172,7 +172,9 @@ impl Recovery {
             .filter_map(|job| job.attempt())
             .any(|attempt| !attempt.is_decided());
         let (last_epoch, mut buffers) = self.buffers.replace((epoch, BTreeMap::new()));
+        let company = self.processes.company(copies.iter().copied());
         for copy in copies {
+            let company = company.clone();
             // An epoch's first snapshot follows a resize or rollback, which wants it soon more than it
             // wants a short pause.
             let pause = match (precedes_move, last_epoch == epoch) {
@@ -182,7 +184,7 @@ impl Recovery {
             };
             let (job, image) = (self.clone(), ImageId { snapshot, member: copy.member });
             self.scope.node.acquire_image(self.scope.id, image, async move {
-                let Err(cause) = job.capture_rank(copy, image, ranks, pause).await else {
+                let Err(cause) = job.capture_rank(copy, image, company, pause).await else {
                     return Ok(());
                 };
                 let rank = job.scope.replica().await.map().rank(copy.member).unwrap_or_default();
@@ -215,10 +217,11 @@ impl Recovery {
         self: &Rc<Self>,
         copy: CopyId,
         image: ImageId,
-        ranks: usize,
+        company: Arc<Company>,
         pause: Pause,
     ) -> Result<(), String> {
-        let (mover, snapshot) = (&self.scope.node.mover, image.snapshot);
+        let (mover, snapshot, ranks) =
+            (&self.scope.node.mover, image.snapshot, company.pids().len());
         // After a restart of the agent, it says which files the job's own service supplies.
         self.setup.setting().await.map_err(|error| format!("{error:#}"))?;
         self.processes.watch_ranks(&[copy]).await?;
@@ -227,7 +230,7 @@ impl Recovery {
             copy,
             attempt: snapshot.attempt(),
             departure: None,
-            company: ranks,
+            company,
             turn: None,
         };
         let room = mover.make_room(&source, ranks, pause).await.map_err(|cause| cause.0)?;

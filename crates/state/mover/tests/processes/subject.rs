@@ -13,7 +13,8 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use causeway_mover::{
-    Arrivals, Baggage, Mover, Passage, Refusal, Restorer, Sent, Served, Source, Staged, Target,
+    Arrivals, Baggage, Company, Mover, Passage, Refusal, Restorer, Sent, Served, Source, Staged,
+    Target,
 };
 use causeway_wire::local::{Question, TICKET_VARIABLE, ToRank};
 use causeway_wire::{AttemptId, JobId, MemberId, codec};
@@ -298,6 +299,10 @@ impl causeway_mover::Turn for Subject {}
 impl Source for Subject {
     fn pid(&self) -> u32 {
         self.process.as_ref().unwrap().id()
+    }
+
+    fn company(&self) -> Arc<Company> {
+        Company::new(vec![self.pid()])
     }
 
     fn has_company(&self) -> bool {

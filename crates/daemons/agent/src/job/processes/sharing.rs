@@ -1,11 +1,11 @@
-//! What no image of one rank can hold: signals and named objects that it shares with others, and
-//! namespaces of its own.
+//! The signals and named objects that a rank shares with others, and namespaces of its own, which no image holds.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 
 use causeway_membership::{CopyId, Job};
+use causeway_mover::Survey;
 use causeway_wire::MemberId;
 use causeway_wire::local::{Shared, TieAnswer};
 use serde::{Deserialize, Serialize};
@@ -20,8 +20,9 @@ pub const SMALL_HOSTS: &str = "--ranks-per-host 1 avoids that";
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sharing {
     signalled: BTreeSet<MemberId>,
-    /// With its whole host.
-    objects: Option<Shared>,
+    /// These are shared with its whole host.
+    has_system_v: bool,
+    has_segments: bool,
 }
 
 impl Processes {
@@ -63,9 +64,23 @@ impl Processes {
         // Also while the rank waits, since the copy may still be refused.
         table.get_mut(&asker).expect("it has just been found").retag(|tag| match shared {
             Shared::Signals(_) => tag.sharing.signalled.extend(others),
-            Shared::SystemV | Shared::Segment => tag.sharing.objects = Some(shared),
+            Shared::SystemV => tag.sharing.has_system_v = true,
+            Shared::Segment => tag.sharing.has_segments = true,
         });
         answer
+    }
+
+    /// Adds to a rank's survey whom it must stay with, and why it cannot be copied at all.
+    pub fn add_sharing(&self, job: &Job, copy: CopyId, survey: &mut Survey) {
+        survey.obstacles.extend(self.entanglement(job, copy));
+        let host = |member| job.seat(member).map(|seat| seat.host);
+        let ties_it = |(other, process): (&CopyId, &Process)| {
+            process.tag().sharing.has_segments && host(other.member) == host(copy.member)
+        };
+        if self.table().iter().any(ties_it) {
+            let others = ranks_of_host(job, copy.member).filter(|&other| other != copy.member);
+            survey.companions.extend(others.map(|other| other.0));
+        }
     }
 
     /// Why a copy of this rank would not be what it is. This holds for moves and snapshots alike.
@@ -76,16 +91,13 @@ impl Processes {
             Some(format!("it shares signals with rank {rank}; {SMALL_HOSTS}"))
         };
         let tie = |(other, process): (&CopyId, &Process)| {
-            let Sharing { signalled, objects } = &process.tag().sharing;
-            match objects.filter(|_| job.seat(other.member).is_some_and(|it| it.host == host)) {
-                Some(Shared::SystemV) => {
-                    Some(format!("its host's ranks use System V objects or queues; {SMALL_HOSTS}"))
-                }
-                Some(_) => Some(format!(
-                    "its host's ranks share a POSIX segment or semaphore; {SMALL_HOSTS}"
-                )),
-                None if *other == copy => signalled.iter().copied().find_map(signals),
-                None => signals(other.member).filter(|_| signalled.contains(&copy.member)),
+            let Sharing { signalled, has_system_v, .. } = &process.tag().sharing;
+            if *has_system_v && job.seat(other.member).is_some_and(|it| it.host == host) {
+                Some(format!("its host's ranks use System V objects or queues; {SMALL_HOSTS}"))
+            } else if *other == copy {
+                signalled.iter().copied().find_map(signals)
+            } else {
+                signals(other.member).filter(|_| signalled.contains(&copy.member))
             }
         };
         let own = || own_namespace(self.rank_pid(copy)?);

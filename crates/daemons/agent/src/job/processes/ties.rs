@@ -3,10 +3,11 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_membership::CopyId;
-use causeway_mover::{Survey, Usage, children};
+use causeway_mover::{Company, Survey, Usage, children};
 use causeway_temporary::Instances;
 use causeway_wire::local::Question;
 use causeway_wire::{MemberId, codec};
@@ -90,6 +91,13 @@ impl Processes {
         }
     }
 
+    pub fn company(&self, copies: impl Iterator<Item = CopyId>) -> Arc<Company> {
+        let table = self.table();
+        Company::new(
+            copies.map(|copy| table.get(&copy).and_then(|it| it.pid).unwrap_or_default()).collect(),
+        )
+    }
+
     /// The obstacle, if a rank must stay with one of those for which `is_parted` holds.
     pub async fn broken_tie(
         &self,
@@ -101,7 +109,7 @@ impl Processes {
         let parted = |member| job.map().rank(member).filter(|_| is_parted(member));
         if let Some(rank) = survey.companions.iter().find_map(|&member| parted(MemberId(member))) {
             return Some(format!(
-                "it makes shared windows with rank {rank}, so they move only together; {SMALL_HOSTS}"
+                "it shares memory with rank {rank}, so they move only together; {SMALL_HOSTS}"
             ));
         }
         let own: BTreeMap<_, _> = survey.temporary.iter().map(|it| (&it.path, it.usage)).collect();
@@ -166,7 +174,7 @@ impl Processes {
             let command = copy_of(*member).and_then(|copy| self.background_command(copy));
             let lasting = command.filter(|command| command.age >= COMMAND_PATIENCE);
             survey.obstacles.extend(lasting.map(|command| command.obstacle()));
-            survey.obstacles.extend(copy_of(*member).and_then(|it| self.entanglement(&job, it)));
+            copy_of(*member).inspect(|&copy| self.add_sharing(&job, copy, &mut survey));
             *answer = codec::encode(&survey);
         }
     }

@@ -1,0 +1,81 @@
+//! Ranks that share memory are moved and rolled back as one.
+
+use causeway_harness::{Lab, Process};
+
+use crate::{finish, program};
+
+const HOSTS: &str = "--hosts home-0:4,home-1:2 -n 6";
+
+fn next_phase(job: &Process, phase: usize) {
+    job.write_input("\n");
+    job.wait_for(&format!("phase {phase}"));
+}
+
+/// `GROUP_SEEDS` names other seeds to try, between commas.
+#[test]
+fn random_groups_see_what_an_undisturbed_run_sees() {
+    let lab = Lab::up_for_faults(
+        "--domain home:2 --domain east:3 --relays 1 --registrars 1 --rtt-ms 4 --private-files .",
+    );
+    let (groups, seeds) = (program("groups"), std::env::var("GROUP_SEEDS"));
+    for seed in seeds.as_deref().unwrap_or("1,2,3").split(',') {
+        let job = lab.run(&format!("--name j{seed} --snapshots 3600 {HOSTS} {groups} {seed}"));
+        job.wait_for("phase 0");
+        lab.resize(&format!("move j{seed} 0-3:east-0")).done();
+        next_phase(&job, 1);
+        lab.resize(&format!("move j{seed} 0-3:east-1 4-5:east-1")).done();
+        job.wait_for_more("phase 1", 3);
+        lab.causeway(&format!("snapshot j{seed}")).succeeded();
+        job.wait_for_more("phase 1", 3);
+        lab.kill("east-1");
+        job.wait_for("runs again");
+        lab.start("east-1");
+        next_phase(&job, 2);
+        lab.resize(&format!("shrink j{seed} east")).done();
+        next_phase(&job, 3);
+        job.write_input("\n");
+        let outcome = job.wait().succeeded().stdout;
+
+        let (_, steps) = outcome.trim().split_once(" after ").unwrap();
+        let undisturbed = lab.run(&format!("{HOSTS} {groups} {seed} {steps}"));
+        assert_eq!(undisturbed.wait().succeeded().stdout, outcome, "seed {seed}");
+        lab.wait_until_ready();
+    }
+    lab.assert_daemons_survived();
+}
+
+#[test]
+fn a_table_crosses_once_and_its_ranks_are_not_parted() {
+    let lab = Lab::up("--domain home:1 --domain east:2 --rtt-ms 10");
+    let (holder, things) = (program("holder"), "window ".repeat(6));
+    let job = lab.run(&format!("--name j --snapshots off -n 6 {holder} {things}"));
+    job.wait_for("ready");
+    lab.resize("move j 0-2:east-0 3-5:east-1").refused();
+    let before = lab.wide_area_bytes();
+    lab.resize("move j 0-5:east-0").done();
+    // It has 16 MiB of noise in 64 GiB.
+    let crossed = lab.wide_area_bytes() - before;
+    assert!((16 << 20..30 << 20).contains(&crossed), "{crossed} bytes crossed");
+    lab.resize("shrink j east").done();
+    finish(&lab, &job);
+}
+
+#[test]
+fn a_rollback_reunites_ranks_that_shared_memory_in_its_snapshot() {
+    let lab = Lab::up_for_faults("--domain home:4 --relays 1 --registrars 1");
+    let (holder, options) = (program("holder"), "--snapshots 3600 --feed drop --feed stop");
+    let hosts = "--hosts home-0:2,home-1,home-2 -n 4";
+    let job = lab.run(&format!("--name j {options} {hosts} {holder} window window late-socket"));
+    job.wait_for("ready");
+    lab.causeway("snapshot j").succeeded();
+    // The socket rules out any later snapshot.
+    lab.write("drop", "");
+    job.wait_for_lines("dropped", 4);
+    lab.resize("move j 1:home-3").done();
+    lab.kill("home-2");
+    job.wait_for("runs again");
+    let seats = lab.seats("j");
+    assert_eq!((seats[0].node.as_str(), seats[1].node.as_str()), ("home-0", "home-0"));
+    lab.write("stop", "");
+    job.wait().succeeded().said("ok");
+}

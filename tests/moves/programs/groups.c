@@ -1,0 +1,179 @@
+/* groups SEED [STEPS...]
+ *
+ * Random groups of a host's ranks share random objects, and fold all that they see of them into one digest. Each phase
+ * replaces some objects, and then steps until a line comes on standard input, or for as many steps as an argument says.
+ * The digest depends only on the seed and the steps. */
+#include "check.h"
+#include <fcntl.h>
+#include <poll.h>
+#include <semaphore.h>
+#include <stdatomic.h>
+#include <stdint.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+enum { PHASES = 4, OBJECTS = 12, PAGE = 4096, WORDS = PAGE / 8, PAGES_MAX = 300, ADDITIONS = 3000 };
+enum kind { WINDOW, UNLINKED, SEMAPHORE, ANONYMOUS, MEMFD, KINDS };
+
+struct object {
+    enum kind kind;
+    MPI_Comm group;
+    MPI_Win window;
+    sem_t *semaphore;
+    /* This rank maps `pages` from `first`, and may have a descriptor for all `bytes`. */
+    uint64_t *view;
+    long first, pages, bytes;
+    int descriptor, may_write;
+};
+
+static struct object objects[OBJECTS];
+static int rank, host_rank;
+static MPI_Comm host;
+/* All of a host's ranks draw the same from the first, and each its own from the second. */
+static uint64_t common, own, digest;
+
+static uint64_t draw(uint64_t *state, uint64_t limit) {
+    uint64_t value = *state += 0x9e3779b97f4a7c15;
+    value = (value ^ value >> 30) * 0xbf58476d1ce4e5b9;
+    return ((value ^ value >> 27) * 0x94d049bb133111eb >> 8) % limit;
+}
+
+static void see(uint64_t value) { digest = (digest ^ value) * 0x100000001b3 + (digest >> 40); }
+
+/* Maps some of the file, or none, and keeps the descriptor or not. */
+static void hold(struct object *object, int file) {
+    long whole = object->bytes / PAGE, keeps = draw(&own, 3) == 0;
+    object->first = draw(&own, 2) ? 0 : draw(&own, whole);
+    object->pages = keeps && draw(&own, 2) ? 0 : 1 + draw(&own, whole - object->first);
+    object->may_write = draw(&own, 4) > 0;
+    if (object->pages) {
+        int access = object->may_write ? PROT_READ | PROT_WRITE : PROT_READ;
+        object->view = mmap(NULL, object->pages * PAGE, access, MAP_SHARED, file, object->first * PAGE);
+        CHECK(object->view != MAP_FAILED);
+    }
+    if (keeps) CHECK(lseek(object->descriptor = file, draw(&own, 1000), SEEK_SET) >= 0);
+    else close(file);
+}
+
+static void make(struct object *object, int number) {
+    *object = (struct object){.kind = draw(&common, KINDS), .descriptor = -1, .may_write = 1};
+    object->pages = 1 + draw(&common, PAGES_MAX);
+    object->bytes = object->pages * PAGE + draw(&common, 2) * draw(&common, PAGE);
+    int place, maker = getpid(), groups = 1 + draw(&common, 3), file, unit;
+    int colour = object->kind == ANONYMOUS || object->kind == MEMFD ? host_rank : draw(&own, groups);
+    MPI_Comm_split(host, colour, draw(&own, 100), &object->group);
+    MPI_Comm_rank(object->group, &place);
+    MPI_Bcast(&maker, 1, MPI_INT, 0, object->group);
+    char name[64];
+    sprintf(name, "/causeway-test-%d-%d", maker, number);
+    MPI_Aint size;
+    switch (object->kind) {
+    case WINDOW:
+        MPI_Win_allocate_shared(place ? 0 : object->pages * PAGE, 8, MPI_INFO_NULL, object->group, &object->view, &object->window);
+        MPI_Win_shared_query(object->window, 0, &size, &unit, &object->view);
+        break;
+    case UNLINKED:
+        if (place == 0) CHECK((file = shm_open(name, O_RDWR | O_CREAT | O_EXCL, 0600)) >= 0 && !ftruncate(file, object->bytes));
+        MPI_Barrier(object->group);
+        if (place > 0) CHECK((file = shm_open(name, O_RDWR, 0)) >= 0);
+        MPI_Barrier(object->group);
+        if (place == 0) CHECK(shm_unlink(name) == 0);
+        hold(object, file);
+        break;
+    case SEMAPHORE:
+        if (place == 0) CHECK((object->semaphore = sem_open(name, O_CREAT | O_EXCL, 0600, 0)) != SEM_FAILED);
+        MPI_Barrier(object->group);
+        if (place > 0) CHECK((object->semaphore = sem_open(name, 0)) != SEM_FAILED);
+        MPI_Barrier(object->group);
+        if (place == 0) CHECK(sem_unlink(name) == 0);
+        object->pages = 0;
+        break;
+    case ANONYMOUS:
+        object->view = mmap(NULL, object->pages * PAGE, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+        CHECK(object->view != MAP_FAILED);
+        break;
+    default:
+        CHECK((file = memfd_create("table", 0)) >= 0 && ftruncate(file, object->bytes) == 0);
+        hold(object, file);
+    }
+}
+
+static void unmake(struct object *object) {
+    if (object->kind == WINDOW) MPI_Win_free(&object->window);
+    else if (object->kind == SEMAPHORE) CHECK(sem_close(object->semaphore) == 0);
+    else if (object->pages) CHECK(munmap(object->view, object->pages * PAGE) == 0);
+    if (object->descriptor >= 0) CHECK(close(object->descriptor) == 0);
+    MPI_Comm_free(&object->group);
+}
+
+/* Each rank has a word of its own in each page, and all add to the first. A snapshot that cut through that would miscount. */
+static void change(struct object *object) {
+    int place, size;
+    MPI_Comm_rank(object->group, &place);
+    MPI_Comm_size(object->group, &size);
+    if (object->semaphore && place == 0)
+        for (int posts = 0; posts < size; posts++) CHECK(!usleep(200) && !sem_post(object->semaphore));
+    if (object->semaphore && place > 0) CHECK(sem_wait(object->semaphore) == 0);
+    if (object->pages && object->may_write) {
+        uint64_t *page = object->view + draw(&own, object->pages) * WORDS;
+        page[1 + host_rank] = draw(&own, UINT64_MAX);
+        for (int count = 0; count < ADDITIONS; count++) atomic_fetch_add((_Atomic uint64_t *)page, 1);
+    }
+    if (object->descriptor >= 0) {
+        uint64_t value = draw(&own, UINT64_MAX);
+        CHECK(pwrite(object->descriptor, &value, 8, draw(&own, object->bytes / PAGE) * PAGE + 8 * (100 + host_rank)) == 8);
+    }
+}
+
+static void look(struct object *object, int at_all) {
+    int value = 0;
+    CHECK(!object->semaphore || sem_getvalue(object->semaphore, &value) == 0);
+    see(value);
+    long first = at_all || !object->pages ? 0 : draw(&own, object->pages), count = at_all ? object->pages : object->pages > 0;
+    for (long at = first * WORDS; at < (first + count) * WORDS; at++) see(object->view[at]);
+    if (object->descriptor >= 0) {
+        struct stat status;
+        uint64_t page[WORDS] = {0};
+        CHECK(fstat(object->descriptor, &status) == 0);
+        see(status.st_size), see(status.st_mode), see(lseek(object->descriptor, 1, SEEK_CUR));
+        see(pread(object->descriptor, page, PAGE, draw(&own, object->bytes / PAGE + 1) * PAGE));
+        for (int at = 0; at < WORDS; at++) see(page[at]);
+    }
+}
+
+static int has_line(void) {
+    char byte;
+    return poll(&(struct pollfd){0, POLLIN}, 1, 5) == 1 && read(0, &byte, 1) == 1;
+}
+
+int main(int count, char **arguments) {
+    MPI_Init(NULL, NULL);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &host);
+    MPI_Comm_rank(host, &host_rank);
+    common = atol(arguments[1]) * 1000 + rank - host_rank, own = ~(common * 1000 + rank);
+    long steps[PHASES] = {0};
+    for (int phase = 0; phase < PHASES; phase++) {
+        for (int at = 0; at < OBJECTS; at++) {
+            if (phase > 0 && draw(&common, 3) > 0) continue;
+            if (phase > 0) unmake(&objects[at]);
+            make(&objects[at], phase * OBJECTS + at);
+        }
+        for (int has_ended = 0; !has_ended;) {
+            MPI_Barrier(host);
+            for (int at = 0; at < OBJECTS; at++) change(&objects[at]);
+            MPI_Barrier(host);
+            for (int at = 0; at < OBJECTS; at++) look(&objects[at], 0);
+            steps[phase]++;
+            if (rank == 0 && count == 2) fprintf(stderr, "phase %d\n", phase);
+            if (rank == 0) has_ended = count == 2 ? has_line() : steps[phase] == atol(arguments[2 + phase]);
+            MPI_Bcast(&has_ended, 1, MPI_INT, 0, MPI_COMM_WORLD);
+        }
+        for (int at = 0; at < OBJECTS; at++) look(&objects[at], 1);
+        MPI_Barrier(host);
+    }
+    for (int at = 0; at < OBJECTS; at++) unmake(&objects[at]);
+    MPI_Allreduce(MPI_IN_PLACE, &digest, 1, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);
+    if (rank == 0) printf("%lx after %ld %ld %ld %ld\n", digest, steps[0], steps[1], steps[2], steps[3]);
+    MPI_Finalize();
+}
