@@ -64,3 +64,21 @@ Of 484 scripts of fixed bugs, on four overloaded cores, 479 passed at once.
 | A snapshot of a program that opens an MPI file at each step | `MPI_File_open` read the table of mounts twice, and a stop gives up after 20 tries that each find a file of `/proc` open. The table was now longer. It is read once an epoch |
 | A power cut on loop devices | Hosts had none. They do now |
 | Two more | One needs five cores. One passed its time limit under a load of 100, and was right when run again |
+
+Among the Rust tests, four had passed files to a node through the machine's `/tmp`, or linked across two folders there.
+
+## A second kernel
+
+One kernel still hides the vDSO, the processor and every system call that is newer than a site's. So one test has a node in an emulator.
+
+| Option | Outcome |
+|---|---|
+| A disk made by `debootstrap`, as `tests/site/boot` has | Minutes to build, and that script has never passed. It stays, since only it has systemd, cloud-init and NFS |
+| An initial file system with copies of what a test needs | An earlier prototype did this, with a list of libraries to keep right. `pivot_root` does not work from there either |
+| **The host's files over 9p, read-only, and BusyBox to mount them** | Chosen. Any program of the machine runs there, and only the kernel is fetched |
+
+The whole cluster could run inside one guest, but then no rank would cross between two kernels. So the guest takes a lab host's
+cable, name and address, and everything else stays outside, at full speed.
+
+It boots in 9 s without `/dev/kvm`. The test took 59 s on two cores, and 80 s on four that other work was using. Beside ten more labs on those four, its first move missed
+the 31 s deadline. It found no fault in the product: the one refusal, of an agent with another `--library`, was right.

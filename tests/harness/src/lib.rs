@@ -15,6 +15,7 @@
 //! Command lines are split as a shell would split them, and nothing is expanded. A failed test
 //! prints the end of each daemon's log. With `CAUSEWAY_KEEP=1` it also keeps its lab's files.
 
+mod guest;
 mod lab;
 mod process;
 mod programs;

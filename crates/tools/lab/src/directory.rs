@@ -60,7 +60,7 @@ impl Directory {
     }
 
     /// Where every agent unpacks the MPI library.
-    pub(crate) fn library(&self) -> PathBuf {
+    pub fn library(&self) -> PathBuf {
         self.0.join("library")
     }
 
