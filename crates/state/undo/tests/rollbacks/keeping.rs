@@ -53,6 +53,17 @@ fn the_late_writes_of_a_host_that_was_lost_on_a_network_disk_lead_nowhere() {
 }
 
 #[test]
+fn the_times_of_a_link_and_a_pipe_go_back() {
+    let mut job = Job::new(&format!("{SETUP}; mkfifo pipe; touch -h -d yesterday l pipe"));
+    let times = |job: &Job| job.shell("stat -c %y l pipe").output().unwrap().stdout;
+    let before = times(&job);
+    job.run("touch -h l pipe");
+    assert_ne!(times(&job), before);
+    job.roll_back(1).unwrap();
+    assert_eq!(times(&job), before);
+}
+
+#[test]
 fn link_counts_leave_the_journal_out() {
     let script = "mv b moved; mv a again; mv l link; exec 3< d/a; rm d/a; \
         stat -c %h moved again link - <&3 > counts; python3 -c \"import os; \
