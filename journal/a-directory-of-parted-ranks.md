@@ -1,5 +1,7 @@
 # A directory of parted ranks
 
+This was replaced by [one table of claims](one-table-of-claims.md).
+
 Ranks that began on one node share its temporary directories. After a move, a directory that they share has a copy on each node where one of them uses it. Programs make such a directory
 with `mkdir -p`, use it as a lock, and leave its removal to the last one out.
 

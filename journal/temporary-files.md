@@ -80,6 +80,8 @@ are compared by digest at the first use, if the first node still answers.
 
 ## Partings and meetings
 
+All that follows was replaced by [one table of claims](one-table-of-claims.md), but for the ticket and the question to the first node.
+
 Ties and the census describe one instant. What a rank would find undisturbed is simple to state: the directory of the node where it began, as job scripts and the ranks that began there
 (its kin) have changed it since. After a move that directory is spread over several nodes.
 

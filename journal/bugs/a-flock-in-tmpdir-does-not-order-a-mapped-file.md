@@ -1,7 +1,7 @@
 # A flock in $TMPDIR does not order a mapped file
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-flock-in-tmpdir-does-not-order-a-mapped-file`
+- Test: `tests/moves/sharing.txt`, "a flock orders a mapped file"
 - Rank: 2 (model-labelled)
 - Kind: lost updates, status 0
 - Takes: parted ranks that read a file of the job through a shared mapping, under a `flock` in `$TMPDIR`
@@ -18,3 +18,8 @@
 The cause was as read, and the other half was missing too: the last holder's node did not write its stores back. Both agents now refresh the node's mappings, as a rank does at a message: one before it yields the lock, and the other before the call returns. The same script with stores through the mapping counts right too.
 
 The cost: on a node that has shared mappings of the job's files, each such lock drops their pages.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

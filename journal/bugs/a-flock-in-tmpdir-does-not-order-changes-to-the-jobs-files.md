@@ -1,7 +1,7 @@
 # A flock in $TMPDIR does not order parted ranks' changes to the job's files
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-flock-in-tmpdir-does-not-order-changes-to-the-jobs-files`
+- Test: `tests/moves/sharing.txt`, "a flock orders changes to the job's files"
 - Rank: 2 (model-labelled)
 - Kind: lost data
 - Takes: a move, and ranks of one node that guard a file in the job's directory by a lock in `$TMPDIR`
@@ -17,3 +17,8 @@
 - Not kept: Doubting at each such answer. Waiters on the holder's own node get one every 20 ms, and `parted_ranks_take_turns_by_a_lock_on_a_temporary_name` timed out.
 - Cost: Such a lock may wait a round trip more, and the node's next use of a job's file takes one.
 - Left: (read) stores to a shared mapping that stays mapped are not written back by such a lock.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

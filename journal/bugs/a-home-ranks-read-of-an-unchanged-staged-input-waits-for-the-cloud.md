@@ -15,7 +15,7 @@
 
 ## The fix
 
-Forks were [undone](parted-neighbours-that-both-change-a-staged-file-each-read-their-own.md#why-it-is-open). A lease on them would have been a new mechanism, which no tester had time for.
+Forks were [undone](parted-neighbours-that-both-change-a-staged-file-each-read-their-own.md#why-it-stayed-open). A lease on them would have been a new mechanism, which no tester had time for.
 The tester's script timed 100 opens. It now has the home rank read while the cloud is cut off.
 
 - Cost: that bug is open again, and so is [this one](a-shared-scratch-file-that-two-ranks-wrote-before-a-move-silently-comes-apart.md).

@@ -1,7 +1,7 @@
 # A lock directory in $TMPDIR does not order changes to the job's files
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-lock-directory-in-tmpdir-does-not-order-changes-to-the-jobs-files`
+- Test: `tests/moves/sharing.txt`, "eight ranks contend for a lock directory"
 - Rank: 2 (model-labelled)
 - Kind: lost updates, status 0
 - Takes: ranks of one node that take turns at a file of the job under a `mkdir` lock in `$TMPDIR`, with no message between, and a move that parts them
@@ -22,3 +22,8 @@ Not chosen: to settle before every answer, or in the remover's call. Every scrat
 A lock *file* that a rank finds taken on another node stops the job, as before.
 
 The cost: a question to the node's own agent for each removal once a rank has come or gone. A parted rank's `mkdir` or `mkstemp` has the job's files checked again at their next use, as a message from another node does.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

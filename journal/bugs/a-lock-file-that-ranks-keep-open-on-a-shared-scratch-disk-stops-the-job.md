@@ -1,7 +1,7 @@
 # A lock file that ranks keep open on a shared scratch disk stops the job
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-lock-file-that-ranks-keep-open-on-a-shared-scratch-disk-stops-the-job`
+- Test: `tests/moves/sharing.txt`, "a lock file that all keep open"
 - Rank: 2 (model-labelled)
 - Kind: the job is stopped where it ran before
 - Takes: plain use. Home's nodes share `$TMPDIR`, one rank has moved, and ranks either keep one empty lock file there open (`w` or `a`), or one holds it through flock(1) for over 15 s (`WAY=command`), as around an unpacking or a compilation
@@ -34,3 +34,8 @@ The tester's cause was right. Turns (crates/state/temporary/src/guard/turns.rs) 
 - Left: a log that parted ranks keep open, and that none reads, no longer stops the job. The cloud's lines stay on its node, like its other temporary files.
 - Unexplained: in a trial a home rank held the lock through flock(1), and a cloud rank expected `flock -n` to fail. Once in about 140 runs, under heavy load, the job exited with 1.
   Its output was not kept, so two holders are not ruled out. That trial is not among the tests, and `WAY=command` is run only by hand.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

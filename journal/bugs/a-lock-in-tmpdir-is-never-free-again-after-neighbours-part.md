@@ -1,7 +1,7 @@
 # A lock directory in $TMPDIR is never free again once the ranks that share it have parted
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-lock-in-tmpdir-is-never-free-again-after-neighbours-part`
+- Test: `tests/moves/sharing.txt`, "eight ranks contend for a lock directory"
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause. No hang outlasts a fault.
@@ -14,3 +14,8 @@
 ## The fix
 
 A copy that belonged to another rank, and went when that rank's had, was the wrong design, and is deleted. The loser of a `mkdir` gets `EEXIST` and no copy, and `rmdir` removes every copy before it returns. See [the journal](../a-directory-of-parted-ranks.md).
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

@@ -1,7 +1,7 @@
 # A former neighbour's rmdir, which should fail, takes away a scratch directory that is in use
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-neighbours-rmdir-takes-a-scratch-directory-that-is-in-use`
+- Test: `tests/moves/sharing.txt`, "the last one out removes the directory"
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause.
@@ -14,3 +14,8 @@
 ## The fix
 
 The cause was as the tester read it. `rmdir` lists the copies on the former neighbours' nodes, and fails with `ENOTEMPTY` if any holds a name of theirs. See [the journal](../a-directory-of-parted-ranks.md).
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

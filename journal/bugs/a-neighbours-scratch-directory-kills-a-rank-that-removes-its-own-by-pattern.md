@@ -1,7 +1,7 @@
 # A moved rank that lists $TMPDIR is killed if a former neighbour has a directory there
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-neighbours-scratch-directory-kills-a-rank-that-removes-its-own-by-pattern`
+- Test: `tests/moves/sharing.txt`, "each finds its own files by a pattern"
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A running job grows and shrinks with no change to its code. docs/moving.md says that `rm $TMPDIR/rank0.*` works after a move.
@@ -14,3 +14,8 @@
 
 The cause was as the tester read it, and had a second part: a directory that was made before the watch got no record, so its node took it for staged and withheld its name. The census now says of each name
 whether a rank has written it, and `Journal::adopt` records directories too.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

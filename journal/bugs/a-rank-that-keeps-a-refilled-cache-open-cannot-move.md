@@ -1,7 +1,7 @@
 # A rank cannot move while it has a temporary file open that it renamed onto a former neighbour's equal one
 
-- Status: open
-- Test: `tests/bugs/moves/a-rank-that-keeps-a-refilled-cache-open-cannot-move`
+- Status: fixed
+- Test: `tests/moves/sharing.txt`, "a refilled cache that a mover keeps open"
 - Rank: 3 (model-labelled)
 - Kind: broken promise
 - Takes: an unusual case (parted neighbours each fill one cache in `$TMPDIR`, and one keeps it open)
@@ -19,3 +19,8 @@ To put it under its name on the target, the ledger would have to name its writer
 - Cost: each image holds the file while it is open.
 
 It gave [a wrong answer](an-open-replica-becomes-a-private-file-when-its-rank-comes-home.md), which is worse than this refusal.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

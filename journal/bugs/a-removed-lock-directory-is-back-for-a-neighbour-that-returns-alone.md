@@ -1,7 +1,7 @@
 # A removed lock directory is back for a neighbour that returns alone
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-removed-lock-directory-is-back-for-a-neighbour-that-returns-alone`
+- Test: `tests/moves/sharing.txt`, "a lock directory that was dropped in a cloud"
 - Rank: 2 (model-labelled)
 - Kind: wrong answer, and a hang for a program that waits for the lock
 - Takes: plain use, and moves
@@ -21,3 +21,8 @@ Sweeping the copy later, from what a node lacks, is [the design that failed](../
 
 - Cost: removing or renaming such a directory takes up to three round trips to the first node, and waits through a cut.
 - Left: a copy on any other node that all those ranks have left.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

@@ -1,7 +1,7 @@
 # A removed lock directory is back on a cloud node that its ranks had left
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-removed-lock-directory-is-back-on-a-cloud-node-that-its-ranks-had-left`
+- Test: `tests/moves/sharing.txt`, "a lock directory on a cloud node that its ranks had left"
 - Rank: 3 (model-labelled)
 - Kind: wrong answer, and a hang for a program that waits for the lock
 - Takes: three moves, the last of which parts a node's ranks
@@ -19,3 +19,8 @@ It removes the directory if its maker no longer has it. One that came as a copy 
 - Not chosen: to send each `rmdir` to the nodes that they have left. Those may be switched off, and come back.
 - Cost: one round trip for each such directory that the rank uses.
 - Left, by reading: a directory that a rank of another node with the same shared disk has left, and a copy on a node to which two neighbours return without its maker.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

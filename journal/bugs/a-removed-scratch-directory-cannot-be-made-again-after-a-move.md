@@ -1,7 +1,7 @@
 # A rank cannot make the scratch directory that it has just removed, once a neighbour has moved
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-removed-scratch-directory-cannot-be-made-again-after-a-move`
+- Test: `tests/moves/sharing.txt`, "one rank clears the tree, and makes it again"
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause.
@@ -14,3 +14,8 @@
 ## The fix
 
 The cause was as the tester read it. `rmdir`, and the renaming of a directory, remove its copies on the former neighbours' nodes. See [the journal](../a-directory-of-parted-ranks.md).
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

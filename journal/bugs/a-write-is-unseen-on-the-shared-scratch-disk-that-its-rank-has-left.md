@@ -1,7 +1,7 @@
 # A file that a moved rank writes in a scratch directory that home's nodes share is absent for the ranks there
 
 - Status: fixed
-- Test: `tests/bugs/moves/a-write-is-unseen-on-the-shared-scratch-disk-that-its-rank-has-left`
+- Test: `tests/moves/sharing.txt`, "a mover's file on a shared disk"
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use, on a site whose `TMPDIR` is on a shared disk, by ranks that pass files through it
@@ -18,3 +18,8 @@ neighbours. So rank 0 is stopped with the file's name, and locks, listings and r
 - Other test: [`ranks-that-leave-a-shared-scratch-disk-miss-each-others-names`](ranks-that-leave-a-shared-scratch-disk-miss-each-others-names.md).
 - Cost: a moved rank asks home before each new name there, and waits through a cut. A name that many moved ranks write costs a question to each of their nodes. That was not measured beyond three nodes.
 - Left, by reading: notices are lost while every home node of the job is switched off. A rank that is started later, on a node that had none, is checked from the next move of a rank that has never moved.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

@@ -1,7 +1,7 @@
 # An open replica becomes a private file when its rank comes home
 
 - Status: fixed
-- Test: `tests/bugs/moves/an-open-replica-becomes-a-private-file-when-its-rank-comes-home`
+- Test: `tests/moves/sharing.txt`, "a file that a rank has opened in a cloud, and brings home"
 - Rank: 2 (model-labelled)
 - Kind: a wrong answer, with status 0
 - Takes: home's nodes share `$TMPDIR`. A cloud rank opens a file there that another rank has made, keeps it open, and comes home by a move or a rollback (`BACK=loss`)
@@ -16,3 +16,8 @@
 ## Fix
 
 That part of 03d27dbb is undone, so [the move is refused again](a-rank-that-keeps-a-refilled-cache-open-cannot-move.md).
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

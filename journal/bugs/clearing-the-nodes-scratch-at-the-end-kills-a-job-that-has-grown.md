@@ -1,7 +1,7 @@
 # Clearing the node's scratch directory at the end kills a job in which a rank has moved
 
 - Status: fixed
-- Test: `tests/bugs/moves/clearing-the-nodes-scratch-at-the-end-kills-a-job-that-has-grown`
+- Test: `tests/moves/sharing.txt`, "one rank clears the tree, and makes it again"
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: A running job grows and shrinks with no change to its code, and a moved job ends with the bits of an undisturbed run.
@@ -17,3 +17,8 @@ By the same change, a job is now killed if each rank fills a cache with equal by
 `unlink` removes the writer's file too, on the writer's node (crates/state/temporary/src/removal.rs). That is what it would do at home, also for a descriptor that is open.
 
 - Left: replacing a former neighbour's file still stops the job, unless [the bytes are equal](parted-neighbours-that-fill-one-cache-with-equal-bytes-stop-the-job.md). `rm` also still stops at a file that is only on the other node, since it looks first.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

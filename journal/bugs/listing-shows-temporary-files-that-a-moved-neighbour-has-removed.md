@@ -1,7 +1,7 @@
 # A listing shows temporary files that a moved neighbour has since removed or renamed
 
 - Status: fixed
-- Test: `tests/bugs/moves/listing-shows-temporary-files-that-a-moved-neighbour-has-removed`
+- Test: `tests/moves/sharing.txt`, "a listing after each has renamed its marker"
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause. docs/moving.md says that all ranks of a node are checked against what they would have found had nobody moved.
@@ -17,3 +17,8 @@ Hiding them from the listing alone would have left `rmdir` failing. A copy goes 
 
 - Other test: `a_directory_can_be_removed_once_a_former_neighbour_has_removed_its_files`.
 - Left: a listing of a common directory, such as `/tmp` itself, is not asked about.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

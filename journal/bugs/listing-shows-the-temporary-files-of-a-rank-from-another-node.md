@@ -1,7 +1,7 @@
 # A listing of $TMPDIR shows the files of a rank that began on another node
 
 - Status: fixed
-- Test: `tests/bugs/moves/listing-shows-the-temporary-files-of-a-rank-from-another-node`
+- Test: `tests/moves/sharing.txt`, "hosts that meet each have their own names"
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause. docs/moving.md says that all ranks of a node are checked against what they would have found had nobody moved.
@@ -18,3 +18,8 @@ The first try chose the names before the directory was read, and showed a file t
 
 - Cost: once a rank has come or gone, about ten calls of the keeper's for each name that is listed.
 - Other test: `ranks_that_a_move_brings_together_each_make_and_remove_a_directory_of_one_name`.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

@@ -1,7 +1,7 @@
 # Listing $TMPDIR kills a moved rank if a neighbour's file has the inode number of one of its own
 
 - Status: fixed
-- Test: `tests/bugs/moves/listing-tmpdir-kills-a-moved-rank-if-a-neighbours-file-has-its-inode-number`
+- Test: `tests/moves/sharing.txt`, "each finds its own files by a pattern"
 - Rank: 1 (model-labelled)
 - Kind: crash of the job, with a false cause
 - Takes: plain use, and a move
@@ -18,3 +18,8 @@
 The tester's cause was right. The library's look at an entry's time of birth now passes the watch, since the program may never use that name. An entry from another node also has bit 62 set in its number, so it equals no file's here.
 
 - Cost: none.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

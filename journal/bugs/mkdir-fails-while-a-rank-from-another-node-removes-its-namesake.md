@@ -1,7 +1,7 @@
 # `mkdir` fails while a rank from another node removes its namesake
 
 - Status: fixed
-- Test: `tests/bugs/moves/mkdir-fails-while-a-rank-from-another-node-removes-its-namesake`
+- Test: `tests/moves/sharing.txt`, "hosts that meet each have their own names"
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (ranks that began on different nodes share one, and use one name in `$TMPDIR`)
@@ -17,3 +17,8 @@
   Its text and its age were read apart, and its keeper could complete it in between, so that the file had no author. A record that does not fit is now read again.
 - Cost: Two more `flock` calls for a `mkdir` in a temporary directory, once ranks have moved.
 - Not kept: Looking again, as a listing does. A directory that is remade within one step of the clock can have the same inode number and time of birth.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

@@ -1,7 +1,7 @@
 # A rank that stays reads the outdated copy of a temporary file that its moved neighbour has since rewritten
 
 - Status: fixed
-- Test: `tests/bugs/moves/neighbour-reads-stale-temporary-file-of-moved-rank`
+- Test: `tests/moves/sharing.txt`, "a file that a mover rewrites and its neighbour reads"
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (one rank of a node keeps a file in $TMPDIR, another first reads it later; the writer moves)
@@ -17,3 +17,8 @@
 - Cause: As the tester read it: only a rank that had moved was guarded.
 - Fix: The ranks that stay are watched from the move on. One that uses a file whose writer has gone asks the writer's node, and is stopped by name unless that has the same version. See [the design](../temporary-files.md#partings-and-meetings).
 - Cost: A round trip for each such use.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

@@ -1,7 +1,7 @@
 # Parted neighbours both hold a flock in $TMPDIR
 
 - Status: fixed
-- Test: `tests/bugs/moves/parted-neighbours-both-hold-a-flock-in-tmpdir`
+- Test: `tests/moves/sharing.txt`, "a flock on a staged file"
 - Rank: 2 (model-labelled)
 - Kind: wrong answer (two holders of an exclusive lock)
 - Takes: plain use, and a move
@@ -30,3 +30,8 @@ The first version let two ranks of a shared disk lock `$TMPDIR` itself, since th
 - Cost: a round trip for each lock, unless the rank alone has written the file. A waiter asks every 20 ms, and has no place in a queue.
 - Left: such a lock [does not order changes to the job's files](a-flock-in-tmpdir-does-not-order-changes-to-the-jobs-files.md).
 - Left, by reading: record locks, kernels before 5.19, and a call that was already waiting in the kernel when another node first asked. On a shared disk, an exclusive lock misses a shared one of a moved rank that began on another node.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

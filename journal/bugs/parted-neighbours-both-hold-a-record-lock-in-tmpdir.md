@@ -1,7 +1,7 @@
 # Parted neighbours both hold a record lock in $TMPDIR
 
-- Status: open
-- Test: `tests/bugs/moves/parted-neighbours-both-hold-a-record-lock-in-tmpdir`
+- Status: fixed
+- Test: `tests/moves/sharing.txt`, "a record lock on a staged file"
 - Rank: 2 (model-labelled)
 - Kind: no mutual exclusion, lost updates, status 0
 - Takes: a lock file that the job script made in `$TMPDIR`, `lockf` or `fcntl` on it, and a move that parts the ranks
@@ -13,7 +13,7 @@
 - Regression: no, 3256a696 is wrong too
 - Found by: the clients and files tester (a model)
 
-## Why it is open
+## Why it stayed open
 
 No fix was built. These were weighed, by reading:
 
@@ -22,3 +22,8 @@ No fix was built. These were weighed, by reading:
 - To let the keeper wait until no other node has those bytes locked. All the rank's other file calls, and so its snapshots, would wait too.
 
 A fix must hold the call in another thread, ask the other nodes about its bytes under a claim, and keep the claim until the kernel has given the lock. It must also find deadlocks between nodes.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

@@ -1,7 +1,7 @@
 # Two ranks that began on one node both win a lock in $TMPDIR once one has moved
 
 - Status: fixed
-- Test: `tests/bugs/moves/parted-neighbours-both-win-a-lock-in-tmpdir`
+- Test: `tests/moves/sharing.txt`, "one winner of each directory"
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause.
@@ -18,3 +18,8 @@ first claims the name (crates/state/temporary/src/guard/claims.rs).
 
 - Other tests: `former_neighbours_that_make_a_directory_at_once_have_one_winner_each_time` and `former_neighbours_take_turns_at_a_directory_that_serves_as_a_lock`.
 - The first fix [did not hold under contention](parted-neighbours-that-contend-for-a-lock-both-hold-it.md).
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

@@ -1,7 +1,7 @@
 # Parted neighbours that have both opened a staged file for writing each read their own
 
-- Status: open
-- Test: `tests/bugs/moves/parted-neighbours-that-both-change-a-staged-file-each-read-their-own`
+- Status: fixed
+- Test: `tests/moves/sharing.txt`, "a staged file that one of its two users changes"
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
 - Takes: a move, and two ranks of one node that open a job script's file for writing before either changes it
@@ -11,7 +11,7 @@
 - Regression: no. On 3256a696 the script also reads the old bytes, with status 0.
 - Found by: a fixer (a model)
 
-## Why it is open
+## Why it stayed open
 
 0bdefb1b fixed it, and was undone. A rank that opened a staged file for writing told its former neighbours' nodes which version it took, and the name was then *forked* there.
 A writer of a forked file asked at each later `open`, and was stopped if another copy had changed. That broke plain use:
@@ -29,3 +29,8 @@ Those are worse than this bug, which takes ranks that work together in one tempo
 | Stop at any difference | The rank that alone has changed the file reads the right bytes |
 
 To try next: forks with a lease for readers, which a removal clears and an overwrite turns into twins. Test with three ranks.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

@@ -1,7 +1,7 @@
 # Parted neighbours that contend for a lock in $TMPDIR still both hold it
 
 - Status: fixed
-- Test: `tests/bugs/moves/parted-neighbours-that-contend-for-a-lock-both-hold-it`
+- Test: `tests/moves/sharing.txt`, "eight ranks contend for a lock directory"
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause. docs/moving.md: "only one of them wins a `mkdir`". The fixed parted-neighbours-both-win-a-lock-in-tmpdir comes back by another road.
@@ -14,3 +14,8 @@
 ## The fix
 
 A report dropped the claims on a name wherever it found a directory, also a copy that bound nobody (read, not traced). The keeper now makes `mkdir` and `rmdir` itself, under a claim that it withdraws afterwards, so no claim is guessed to be over. See [the journal](../a-directory-of-parted-ranks.md).
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

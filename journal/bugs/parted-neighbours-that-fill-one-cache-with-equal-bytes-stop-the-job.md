@@ -1,7 +1,7 @@
 # Parted neighbours that each rename equal bytes onto one temporary name stop the job
 
 - Status: fixed
-- Test: `tests/bugs/moves/parted-neighbours-that-fill-one-cache-with-equal-bytes-stop-the-job`
+- Test: `tests/moves/sharing.txt`, "one cache that both fill with equal bytes"
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model), beside [another bug](clearing-the-nodes-scratch-at-the-end-kills-a-job-that-has-grown.md)
 - Promise: a running job grows and shrinks with no change to its code
@@ -21,3 +21,8 @@ A replica is checked at each use, like a version that a mover has left. No image
 
 - Cost: one more round trip, and both files are read.
 - Left: other bytes still stop the job, as does a look for the file before the rank has put its own there. So does a read after the rank has moved again, unless it has joined the writer.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

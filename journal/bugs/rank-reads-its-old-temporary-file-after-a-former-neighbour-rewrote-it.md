@@ -1,7 +1,7 @@
 # A rank reads its own old version of a temporary file that a former neighbour has since rewritten
 
 - Status: fixed
-- Test: `tests/bugs/moves/rank-reads-its-old-temporary-file-after-a-former-neighbour-rewrote-it`
+- Test: `tests/moves/sharing.txt`, "a file that both rewrite"
 - Rank: 1 (model-labelled)
 - Found by: a tester (a model)
 - Promise: What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause. docs/moving.md says that the job stops if a rank uses a file that a rank which began on the same node has written, if that rank is now elsewhere with another version.
@@ -16,3 +16,8 @@
 [the journal](../temporary-files.md#one-rule-for-asking). The second writer is stopped, by name, before it makes its file, so the first one's own file stays true.
 
 - Cost: a round trip for each new temporary name, `mkstemp`'s too, while a former neighbour is on another node. It waits through a cut.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

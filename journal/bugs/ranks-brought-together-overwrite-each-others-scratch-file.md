@@ -1,7 +1,7 @@
 # Ranks that a shrink puts on one node overwrite each other's scratch files, and read each other's data
 
 - Status: fixed
-- Test: `tests/bugs/moves/ranks-brought-together-overwrite-each-others-scratch-file`
+- Test: `tests/moves/sharing.txt`, "a host that comes to another's first node"
 - Rank: 1 (model-labelled)
 - Kind: wrong answer
 - Takes: plain use (a scratch name that is unique within a node, such as $TMPDIR/spill.$MPI_LOCALRANKID, made and removed at each step; one shrink)
@@ -17,3 +17,8 @@
 - Cause: As the tester read it: a clash was looked for only at the instant of the move.
 - Fix: Each record names the directory in which its writer began. A rank that uses a file whose writer began in another is stopped by name, before the call runs. See [the design](../temporary-files.md#partings-and-meetings).
 - Cost: The job stops where a refusal would have been kinder. Two ranks that take turns with a name, and remove it each time, are not stopped.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

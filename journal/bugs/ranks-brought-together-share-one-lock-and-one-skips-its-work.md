@@ -1,7 +1,7 @@
 # Ranks that a move brings onto one node share one lock in $TMPDIR, and one skips its work
 
 - Status: fixed
-- Test: `tests/bugs/moves/ranks-brought-together-share-one-lock-and-one-skips-its-work`
+- Test: `tests/moves/sharing.txt`, "hosts that meet each have their own names"
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause. docs/moving.md says that all ranks of a node are checked against what they would have found had nobody moved.
@@ -13,3 +13,8 @@
 ## The fix
 
 The cause was as the tester read it. `mkdir` succeeds once for each origin, also when two try at the same moment. See [the journal](../temporary-files.md#directories-after-a-meeting).
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

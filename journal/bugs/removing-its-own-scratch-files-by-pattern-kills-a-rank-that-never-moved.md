@@ -1,7 +1,7 @@
 # After a move, `rm $TMPDIR/r0.*` kills a rank, even one that never moved
 
 - Status: fixed
-- Test: `tests/bugs/moves/removing-its-own-scratch-files-by-pattern-kills-a-rank-that-never-moved`
+- Test: `tests/moves/sharing.txt`, "each finds its own files by a pattern"
 - Rank: 2 (model-labelled)
 - Kind: the job ends
 - Takes: plain use (ranks make short-lived scratch files with names of their own, and remove them by a pattern)
@@ -38,3 +38,8 @@ Tests in `tests/moves/temporary.rs`: `a_listing_shows_a_former_neighbours_files_
 Names that ranks have written reach their former neighbours' nodes in plain text. The job is still stopped if they do not
 fit in the caller's buffer (32 KiB with glibc), if the kernel lets the keeper answer no calls, or if the lister looks at
 each entry, as `ls -l` does. `seekdir` to the place of such a name starts the listing again.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

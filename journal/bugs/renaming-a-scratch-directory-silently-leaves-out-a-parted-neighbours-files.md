@@ -1,7 +1,7 @@
 # Renaming a scratch directory silently leaves out a parted neighbour's files
 
 - Status: fixed
-- Test: `tests/bugs/moves/renaming-a-scratch-directory-silently-leaves-out-a-parted-neighbours-files`
+- Test: `tests/moves/sharing.txt`, "one rank renames a directory in which both have files"
 - Rank: 1 (model-labelled)
 - Kind: lost data
 - Takes: plain use, and a move
@@ -21,3 +21,8 @@ Renaming the copies too was weighed. Records, ledgers, notices and censuses all 
 
 - Cost: a round trip for each directory below it that has a copy elsewhere.
 - Left: `chmod` of such a directory reaches only one copy.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

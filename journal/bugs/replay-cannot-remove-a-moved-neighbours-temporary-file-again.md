@@ -1,7 +1,7 @@
 # A replay cannot remove a moved neighbour's temporary file again
 
-- Status: open
-- Test: `tests/bugs/rollback/replay-cannot-remove-a-moved-neighbours-temporary-file-again`
+- Status: fixed
+- Test: `tests/moves/sharing.txt`, "a replay removes a mover's file again"
 - Rank: 2 (model-labelled)
 - Kind: a silent wrong answer
 - Takes: home nodes that share `$TMPDIR`, a move, one rank that removes another's file, and a lost node
@@ -21,3 +21,8 @@
 - Cost: two empty files in the job's store for each such name. On a full disk a removal runs without its notice.
 - Unexplained: with the fix, the script has shown the old answer once in 223 runs, on a loaded machine. The search for its cause found [another bug](a-replay-misses-the-temporary-file-of-a-neighbour-that-resumes-later.md), but there both ranks see the file, and here rank 0 waits for rank 1 first.
 - It then showed again, in a run of all scripts on 27ef211e, which has that other fix. So the bug is open, though its script is nearly always right. A missing notice on the shared disk would give this answer.
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

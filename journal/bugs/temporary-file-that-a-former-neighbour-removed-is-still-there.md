@@ -1,7 +1,7 @@
 # A temporary file that a former neighbour has removed is still there for its writer
 
 - Status: fixed
-- Test: `tests/bugs/moves/temporary-file-that-a-former-neighbour-removed-is-still-there`
+- Test: `tests/moves/sharing.txt`, "each removes the other's file"
 - Rank: 2 (model-labelled)
 - Found by: a tester (a model)
 - Promise: What a rank relied on stays true after a move, or the move is refused, or the job stops with the cause.
@@ -14,3 +14,8 @@
 
 `check_sharing` chose which calls to ask about by what they were likely to mean. The rule is now that every use of a name asks, unless the file there is the rank's own; see
 [the journal](../temporary-files.md#one-rule-for-asking). Removing a file that a former neighbour has on another node removes it there. At first it stopped the job, which [ended jobs that tidy up](clearing-the-nodes-scratch-at-the-end-kills-a-job-that-has-grown.md).
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

@@ -1,7 +1,7 @@
 # Three ranks that stage a file again after a move stop the job
 
 - Status: fixed
-- Test: `tests/bugs/moves/three-ranks-that-stage-a-file-again-after-a-move-stop-the-job`
+- Test: `tests/moves/sharing.txt`, "all stage one input again"
 - Rank: 1 (model-labelled)
 - Kind: The job is stopped
 - Takes: Plain use: three home nodes with a shared $TMPDIR, `cp table $TMPDIR` by each rank before and after a move of any rank but 0. `(flock 9) 9>lock` does it too (WAY=lock)
@@ -15,6 +15,11 @@
 
 ## The fix
 
-Forks were [undone](parted-neighbours-that-both-change-a-staged-file-each-read-their-own.md#why-it-is-open). To twin them would have been a new mechanism, which no tester had time for.
+Forks were [undone](parted-neighbours-that-both-change-a-staged-file-each-read-their-own.md#why-it-stayed-open). To twin them would have been a new mechanism, which no tester had time for.
 
 - Cost: that bug is open again, and so is [this one](a-shared-scratch-file-that-two-ranks-wrote-before-a-move-silently-comes-apart.md).
+
+## How it ended
+
+Copies of a temporary file are no longer compared. A directory that the job's nodes share is served, and gives one kernel's answers.
+In a host's own, [one table](../one-table-of-claims.md) stops the job before a call that clashes, and hosts that meet have instances.

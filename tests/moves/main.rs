@@ -4,6 +4,7 @@ mod groups;
 mod origins;
 mod pids;
 mod refusals;
+mod sharing;
 mod teams;
 mod temporary;
 mod world;

@@ -183,49 +183,6 @@ fn a_directory_that_is_made_after_the_move_is_there_and_its_files_are_missed() {
 }
 
 #[test]
-fn a_rank_that_stays_does_not_miss_what_its_former_neighbour_makes() {
-    let world = World::start("home-0:2", 2, "obeys");
-    world.lab.resize("move j 1:east-0").done();
-    world.obey("echo 1 > $TMPDIR/table");
-    world.lab.write("first-orders", "test ! -e $TMPDIR/absent && echo 1 > $TMPDIR/own");
-    world.obey("true");
-    world.lab.write("first-orders", "cd $TMPDIR; test -f table && [ $(stat -c %s table) = 2 ]");
-    world.obey("true");
-    world.lab.write("first-orders", "cat $TMPDIR/table; true");
-    world.order("true");
-    world.job.wait().failed().said("table\", which a rank that began on its node has written");
-}
-
-#[test]
-fn a_listing_shows_a_former_neighbours_files_and_their_use_stops_the_job() {
-    let world = World::start("home-0:2", 2, "obeys");
-    world.lab.resize("move j 1:east-0").done();
-    let many = "$(seq -f many/%0200g 400)";
-    world.obey(&format!("cd $TMPDIR; echo 1 > table; mkdir many; tee {many} < table"));
-    for command in [
-        "[ \"$(echo *)\" = 'many staged table' ]".into(),
-        format!("[ \"$(echo many/*)\" = \"$(echo {many})\" ]"),
-        "rm -f many/* && [ -z \"$(ls many)\" ]".into(),
-    ] {
-        world.lab.write("first-orders", &format!("cd $TMPDIR; {command}"));
-        world.obey("true");
-    }
-    world.lab.write("first-orders", "cat $TMPDIR/t*; true");
-    world.order("true");
-    world.job.wait().failed().said("table\", which a rank that began on its node has written");
-}
-
-#[test]
-fn a_moved_rank_lists_what_its_former_neighbour_had_at_the_move() {
-    let world = World::start("home-0:2", 2, "obeys");
-    world.lab.write("first-orders", "[ -e $TMPDIR/table ] || echo 1 > $TMPDIR/table");
-    world.obey("true");
-    world.lab.resize("move j 1:east-0").done();
-    world.obey("cd $TMPDIR; [ \"$(echo *)\" = 'staged table' ]");
-    world.finish();
-}
-
-#[test]
 fn a_key_that_the_rank_has_read_stays_at_home() {
     let script = "echo MC4CAQAwBQYDK2VwBCIEIA > $TMPDIR/copy";
     let world = World::start_after("home-0", 1, "obeys", script);

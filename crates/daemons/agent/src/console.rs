@@ -3,11 +3,14 @@
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 
+use causeway_access::{Claimant, Claims, DirectoryId, TemporaryName};
 use causeway_files::{Cargo, MountTable, Share};
 use causeway_keeper::{Chunk, Input, Limits, OpenFile, Places};
 use causeway_membership::CopyId;
 use causeway_mover::Cpu;
-use causeway_wire::{SnapshotId, Timeline};
+use causeway_temporary::Application;
+pub use causeway_temporary::Site;
+use causeway_wire::{JobId, SnapshotId, Timeline};
 use serde::{Deserialize, Serialize};
 
 /// The agent sends `()` and gets the [`Context`]. If it sends a second, it gets one whose shares have
@@ -29,13 +32,33 @@ pub const OPEN_FILES_SERVICE: &str = "open-files";
 /// Carries [`ToConsole`] and [`FromConsole`] for all of a node's ranks.
 pub const TERMINAL_SERVICE: &str = "terminal";
 
-/// The agent's service. The console sends a [`TemporaryQuestion`], and gets its answer.
+/// The agent's service. The console sends a [`TemporaryQuestion`], and gets the bytes of its answer.
 pub const TEMPORARY_SERVICE: &str = "temporary";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum TemporaryQuestion {
     /// The answer is a [`Sight`].
     Sees(Vec<Share>),
+    /// The answer has each claimant on the node, with its claims.
+    Claims(JobId),
+    /// A rank is about to leave these directories. The answer is a `Result<(), String>`.
+    Part(JobId, Vec<Site>),
+}
+
+/// The agent sends a [`ToTable`], and gets the bytes of its answer.
+pub const CLAIMS_SERVICE: &str = "claims";
+
+/// Each may be repeated.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToTable {
+    /// The answer is `()`.
+    Restate(Vec<(Claimant, Claims)>),
+    /// The answer is that of [`Application::put_to`].
+    Apply(Application),
+    /// The answer has those of the names that a rank has written in another directory.
+    Outdated(Vec<(TemporaryName, DirectoryId)>),
+    /// Passes a [`TemporaryQuestion::Part`] to the nodes of the asker's domain.
+    Part(Vec<Site>),
 }
 
 /// Which of the console's directories a node has too.

@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex, Once, Weak};
 use std::time::Duration;
 
 use causeway_agent::console::{
-    CONTEXT_SERVICE, Context, FromConsole, OPEN_FILES_SERVICE, OpenFiles, PIDS_SERVICE,
-    REPLACED_SERVICE, TARGETS_SERVICE, TERMINAL_SERVICE, ToConsole,
+    CLAIMS_SERVICE, CONTEXT_SERVICE, Context, FromConsole, OPEN_FILES_SERVICE, OpenFiles,
+    PIDS_SERVICE, REPLACED_SERVICE, TARGETS_SERVICE, TERMINAL_SERVICE, ToConsole,
 };
 use causeway_files::{LEASE_SERVICE, Marker, SESSION_SERVICE, Server, Share};
 use causeway_fleet::reach;
@@ -21,6 +21,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::spawn_blocking;
 
 use super::book::Book;
+use super::claims::ClaimsService;
 use super::input::Feeder;
 use super::pids::Pids;
 use super::scope::Served;
@@ -45,6 +46,7 @@ pub struct Console {
     pub book: Arc<Book>,
     feeder: Arc<Feeder>,
     pids: Arc<Pids>,
+    claims: ClaimsService,
     /// Ranks have asked to be put on one node.
     pub parted: Arc<Notify>,
     nodes: watch::Sender<Nodes>,
@@ -86,6 +88,7 @@ impl Console {
             book: tenure.book.clone(),
             feeder: tenure.feeder.clone(),
             pids: Pids::start(client),
+            claims: ClaimsService::new(mesh, tenure),
             parted: Arc::default(),
             nodes: watch::Sender::default(),
         });
@@ -94,6 +97,7 @@ impl Console {
         console.offer(mesh, CONTEXT_SERVICE, |nodes| &nodes.hosts, Self::serve_context);
         console.offer(mesh, TARGETS_SERVICE, |nodes| &nodes.hosts, Self::serve_targets);
         console.offer(mesh, PIDS_SERVICE, |nodes| &nodes.hosts, Self::serve_pids);
+        console.offer(mesh, CLAIMS_SERVICE, |nodes| &nodes.hosts, Self::serve_claims);
         console.offer(mesh, REPLACED_SERVICE, |nodes| &nodes.hosts, Self::serve_replaced);
         console.offer(mesh, OPEN_FILES_SERVICE, |nodes| &nodes.hosts, Self::serve_open_files);
         console.offer(mesh, TERMINAL_SERVICE, |nodes| &nodes.ever, Self::serve_terminal);
@@ -108,6 +112,9 @@ impl Console {
             tokio::spawn(self.book.clone().log_failures(self.client.clone(), job.id()));
         });
         self.pids.follow(job);
+        if let Err(error) = self.claims.follow(job) {
+            self.book.fail(error);
+        }
         if job.hosts().iter().any(|node| node.domain() != DomainId::HOME) {
             self.mark_directories();
         }
@@ -213,6 +220,10 @@ impl Console {
         writer.send(&spawn_blocking(move || journal.replaced()).await??).await?;
         while reader.receive().await?.is_some() {}
         Ok(())
+    }
+
+    async fn serve_claims(self: Arc<Self>, stream: Stream) -> io::Result<()> {
+        self.claims.serve(stream).await
     }
 
     async fn serve_pids(self: Arc<Self>, stream: Stream) -> io::Result<()> {

@@ -13,6 +13,7 @@ mod allowed;
 mod attach;
 mod attendant;
 mod book;
+mod claims;
 mod console;
 mod contacts;
 mod daemon;

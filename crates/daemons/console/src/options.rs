@@ -55,7 +55,7 @@ pub struct Options {
     /// Serve this directory from home too, like the working directory
     #[arg(long, value_name = "DIR")]
     pub files: Vec<PathBuf>,
-    /// Let ranks outside home write in their own node's directory of this name, which is lost with the node
+    /// Treat this as each host's own temporary directory, like /tmp, even if it is a $TMPDIR that all nodes share
     #[arg(long, value_name = "DIR")]
     pub scratch: Vec<PathBuf>,
     /// Hold ranks to these processor features, such as x86-64-v3, so that they can move to older processors

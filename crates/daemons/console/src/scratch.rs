@@ -2,16 +2,16 @@
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
-use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use causeway_agent::console::{Sight, TEMPORARY_SERVICE, TemporaryQuestion};
-use causeway_files::{Marker, Share};
+use causeway_agent::console::{Sight, TemporaryQuestion};
+use causeway_files::Marker;
 use causeway_mesh::Mesh;
-use causeway_wire::{Lane, NodeId, Seat};
+use causeway_wire::Seat;
 use futures::future::try_join_all;
 
+use crate::claims::ask_node;
 use crate::options::{Options, Part};
 
 /// Every process of a machine uses these, so they are never opened to a cloud.
@@ -46,7 +46,9 @@ pub async fn shared(
     }
     let marker = Marker::place(candidates.iter());
     let nodes: BTreeSet<_> = seats.iter().map(|seat| seat.node).collect();
-    let asked = try_join_all(nodes.into_iter().map(|node| ask(mesh, node, &marker.shares)));
+    let question = TemporaryQuestion::Sees(marker.shares.clone());
+    let asked =
+        try_join_all(nodes.into_iter().map(|node| ask_node::<Sight>(mesh, node, &question)));
     let Ok(Ok(sights)) = tokio::time::timeout(ANSWER_TIME_MAX, asked).await else {
         return Vec::new();
     };
@@ -59,11 +61,4 @@ pub async fn shared(
 
 fn own_files_will_do(options: &Options) -> bool {
     options.scratch.iter().any(|path| path == Path::new("/"))
-}
-
-async fn ask(mesh: &Mesh, node: NodeId, shares: &[Share]) -> io::Result<Sight> {
-    let (mut reader, mut writer) =
-        mesh.connect(node.0, TEMPORARY_SERVICE, Lane::Control).messages();
-    writer.send(&TemporaryQuestion::Sees(shares.into())).await?;
-    reader.expect().await
 }

@@ -49,14 +49,14 @@ impl Child {
                 .map_err(|error| format!("cannot reach the job's files: {error}"))?;
         }
         if let Some(name) = &launch.host_name {
-            let named =
-                unshare(UnshareFlags::NEWUTS).and_then(|()| Ok(sethostname(name.as_bytes())?));
+            let named = unshare(UnshareFlags::NEWUTS, launch)
+                .and_then(|()| Ok(sethostname(name.as_bytes())?));
             named.map_err(|error| {
                 format!("cannot give it the host name {name}: {error}; `causeway doctor` says how to allow namespaces")
             })?;
         }
         let covered =
-            launch.watch.as_ref().map(|plan| mount_instances(&plan.temporary)).transpose();
+            launch.watch.as_ref().map(|plan| mount_instances(&plan.temporary, launch)).transpose();
         let covered = covered
             .map_err(|error| format!("cannot give it temporary directories of its own: {error}"))?;
         let directory = Path::new(&launch.directory);
@@ -226,10 +226,11 @@ fn enter_namespaces(pid: u32) -> io::Result<()> {
 
 /// Gives the keeper new namespaces, in a user namespace of its own if it lacks the privilege.
 #[allow(unsafe_code)]
-fn unshare(spaces: UnshareFlags) -> io::Result<()> {
+fn unshare(spaces: UnshareFlags, launch: &Launch) -> io::Result<()> {
     // SAFETY: the descriptor table is not unshared, and no other thread exists.
     let unshare = |spaces| unsafe { unshare_unsafe(spaces) };
     if unshare(spaces).is_err() {
+        launch.watch.iter().for_each(|plan| plan.temporary.agent.appoint_as_deputy());
         let maps = causeway_files::id_maps(geteuid().as_raw(), getegid().as_raw());
         unshare(UnshareFlags::NEWUSER | spaces)?;
         for (path, text) in maps {
@@ -239,11 +240,11 @@ fn unshare(spaces: UnshareFlags) -> io::Result<()> {
     Ok(())
 }
 
-fn mount_instances(plan: &Plan) -> io::Result<Covered> {
+fn mount_instances(plan: &Plan, launch: &Launch) -> io::Result<Covered> {
     if plan.instances.is_empty() {
         return Ok(Covered::default());
     }
-    unshare(UnshareFlags::NEWNS)?;
+    unshare(UnshareFlags::NEWNS, launch)?;
     mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
     plan.instances.mount(&plan.directories)
 }

@@ -1,6 +1,6 @@
 //! Sees the rank's file calls and commands, and makes sure that a rollback can deal with each.
 
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsString;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::PathBuf;
@@ -12,7 +12,7 @@ use causeway_files::{GuardPlan, LeaseGuard, UNCOVERED};
 use causeway_temporary::{Covered, Guard, Objection};
 use causeway_undo::{Caller, Claims, Places, Recorder, Refusal, Snag};
 use causeway_watch::mounted::Mounts;
-use causeway_watch::{Amendment, Call, Intent, Naming, Watched, Watcher};
+use causeway_watch::{Call, Intent, Naming, Watched, Watcher};
 use causeway_wire::Timeline;
 use rustix::event::EventfdFlags;
 use serde::{Deserialize, Serialize};
@@ -183,19 +183,7 @@ struct Observer {
 impl causeway_watch::Observer for Observer {
     fn looks_wanted(&mut self) -> Option<Vec<u64>> {
         let leased = self.guard.as_mut().map_or(Some(Vec::new()), LeaseGuard::barred_looks);
-        leased.filter(|_| !self.temporary.is_disturbed() && !self.mounts.has_local_groups())
-    }
-
-    fn amendment(&mut self) -> Option<Amendment> {
-        self.temporary.take_amendment()
-    }
-
-    fn shows(&self, name: &OsStr) -> bool {
-        self.temporary.shows(name)
-    }
-
-    fn before_partial_listing(&mut self) {
-        self.stop(&format!("a moved rank is stopped: {}", self.temporary.partial_listing()))
+        leased.filter(|_| !self.temporary.is_parted() && !self.mounts.has_local_groups())
     }
 
     fn cannot_hold(&mut self, thread: u32, cause: &io::Error) {
@@ -219,7 +207,7 @@ impl causeway_watch::Observer for Observer {
         if let Call::Name(naming) = call {
             self.before_naming(naming);
             // Otherwise its mounts tell home what it finds.
-            if self.plan.watched == Watched::Lookups {
+            if self.plan.watched == Watched::Lookups && naming.intent != Intent::Write {
                 self.obey(self.with_recorder(|it| it.before(Caller::Thread(thread), call)));
             }
             return;
@@ -276,7 +264,7 @@ impl Observer {
             }
         }
         // Nodes may share their temporary directories too.
-        if !matches!(naming.intent, Intent::Look | Intent::List) {
+        if !matches!(naming.intent, Intent::Look | Intent::List | Intent::Write) {
             self.obey(self.with_recorder(Recorder::check));
         }
         match self.temporary.before(naming) {

@@ -1,14 +1,10 @@
 //! Answers the calls through which a program would notice the undo journal or its user namespace: a listing
 //! that holds a store, the link count of a file that a store keeps, a file's [group](crate::groups),
 //! and the size of a link with a [mark](crate::mounted::link_text).
-//! Also completes a listing with names that lie on other nodes.
 
-use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
 use std::mem::{MaybeUninit, offset_of};
-use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
 
 use rustix::fs::{FileType, RawDir};
 use rustix::io::Errno;
@@ -16,34 +12,15 @@ use rustix::io::Errno;
 use crate::call::Found;
 use crate::caller::Caller;
 use crate::filter::ARCHITECTURE;
-use crate::groups::Groups;
+use crate::groups::{Groups, real_owner};
 use crate::kept::{STORE_PREFIX, Stores};
 use crate::mounted::link_text::unmarked_at;
-use crate::remote::{RemoteEntry, RemoteStatus, is_among_remote, position_at};
 use crate::status::{Shown, StatCall};
-use crate::thread::Thread;
 
 /// A listing may always be shorter than its buffer. The C library asks for 32 KiB.
 const LISTING_BYTES_MAX: usize = 1 << 20;
 
 const NAME_AT: usize = offset_of!(libc::dirent64, d_name);
-
-/// An entry with the longest name.
-const ENTRY_BYTES_MAX: usize = size_of::<libc::dirent64>();
-
-pub type LockAttempt = Box<dyn FnMut(&File) -> io::Result<()> + Send>;
-
-/// How a call on a temporary name must differ from what the kernel would make of it.
-pub enum Amendment {
-    /// Its observer is asked about each name. Unless it `is_needed`, the kernel's would have done a moment ago.
-    Listing { added: Vec<RemoteEntry>, is_needed: bool },
-    /// For a `stat` of a name in this directory.
-    Status { directory: PathBuf, file: RemoteStatus },
-    /// For `flock`: tries to lock the caller's open file, and does not wait for a holder.
-    Lock(LockAttempt),
-    /// The call does not run.
-    Outcome(io::Result<()>),
-}
 
 /// What the watcher does in the place of the kernel.
 pub struct Answer {
@@ -80,11 +57,13 @@ pub fn answer(
     let links = stores.own_links(&Found { path: call.path.clone(), stat });
     let is_link = FileType::from_raw_mode(stat.stx_mode.into()) == FileType::Symlink;
     let size = is_link.then(|| unmarked_at(&call.path)).flatten().map(|text| text.len() as u64);
-    (links.is_some() || size.is_some() || groups.is_hidden(stat.stx_gid, thread)).then_some(())?;
+    let (_, group) = real_owner(&call.path, call.flags, (0, stat.stx_gid));
+    (links.is_some() || size.is_some() || groups.is_hidden(group, thread)).then_some(())?;
     call.answer(|shown| {
         Some(Shown {
             links: links.unwrap_or(shown.links),
             size: size.unwrap_or(shown.size),
+            group: if shown.group == stat.stx_gid { group } else { shown.group },
             ..shown
         })
     })
@@ -101,59 +80,20 @@ fn list(
     let mut directory = File::from(caller.thread.duplicate(descriptor).ok()?);
     caller.hold()?;
     let start = directory.stream_position().ok()?;
-    let listed = visible_entries(&directory, length.min(LISTING_BYTES_MAX), |_| true);
+    let listed = visible_entries(&directory, length.min(LISTING_BYTES_MAX));
     // The kernel will then meet the same error.
     let bytes = listed.inspect_err(|_| _ = directory.seek(SeekFrom::Start(start))).ok()?;
     Some(Answer { result: bytes.len() as i64, bytes, address })
 }
 
-/// Answers `getdents64`, with the remote entries first.
-pub fn list_with(
-    (remote, is_shown): (&[RemoteEntry], impl Fn(&OsStr) -> bool),
-    thread: Thread,
-    [descriptor, address, length, ..]: [u64; 6],
-) -> io::Result<Answer> {
-    let mut directory = File::from(thread.duplicate(descriptor)?);
-    let (position, room) =
-        (directory.stream_position()?, (length as u32 as usize).min(LISTING_BYTES_MAX));
-    let mut bytes = Vec::new();
-    if position == 0 || is_among_remote(position) {
-        let mut rest = Vec::from_iter(remote.iter().filter(|it| it.key() >= position as u32));
-        rest.sort_by_cached_key(|it| it.key());
-        for alike in rest.chunk_by(|one, other| one.key() == other.key()) {
-            if bytes.len() + (alike.len() + 1) * ENTRY_BYTES_MAX > room {
-                let next = position_at(alike[0].key());
-                if bytes.is_empty() || directory.seek(SeekFrom::Start(next))? != next {
-                    return Err(Errno::INVAL.into());
-                }
-                return Ok(Answer { result: bytes.len() as i64, bytes, address });
-            }
-            let next = position_at(alike[0].key() + 1);
-            for RemoteEntry { name, inode, mode } in alike {
-                let kind = FileType::from_raw_mode(*mode);
-                push_entry(&mut bytes, (*inode, next), kind, name.as_encoded_bytes());
-            }
-        }
-        if position != 0 {
-            directory.rewind()?;
-        }
-    }
-    bytes.extend(visible_entries(&directory, room - bytes.len(), is_shown)?);
-    Ok(Answer { result: bytes.len() as i64, bytes, address })
-}
-
-/// The next entries that are shown, and are not stores. There are none only at the end.
-fn visible_entries(
-    directory: &File,
-    length: usize,
-    is_shown: impl Fn(&OsStr) -> bool,
-) -> io::Result<Vec<u8>> {
+/// The next entries that are not stores. There are none only at the end.
+fn visible_entries(directory: &File, length: usize) -> io::Result<Vec<u8>> {
     let mut buffer = vec![MaybeUninit::uninit(); length];
     let (mut entries, mut bytes) = (RawDir::new(directory, &mut buffer), Vec::new());
     while bytes.is_empty() || !entries.is_buffer_empty() {
         let Some(entry) = entries.next().transpose()? else { break };
         let name = entry.file_name().to_bytes();
-        if !name.starts_with(STORE_PREFIX.as_bytes()) && is_shown(OsStr::from_bytes(name)) {
+        if !name.starts_with(STORE_PREFIX.as_bytes()) {
             push_entry(
                 &mut bytes,
                 (entry.ino(), entry.next_entry_cookie()),

@@ -14,7 +14,7 @@ use crate::call::{Call, Edit, Found, is_unwritable, locking, reads, sending};
 use crate::filter::{
     ARCHITECTURE, COMMANDS, FOREIGN_CALLS, SYS_REMOVEXATTRAT, SYS_SETXATTRAT, Watched,
 };
-use crate::naming::{Intent, Naming, open_flags};
+use crate::naming::{Intent, Naming, may_store, open_flags};
 use crate::status::is_fstat;
 use crate::thread::{HERE, Progress, Thread, Unread, name, name_to_create};
 
@@ -60,7 +60,8 @@ impl Decoder {
         }
         let naming = Naming::of(thread, number, data.args);
         let is_command = COMMANDS.contains(&number);
-        let looked_at = naming.as_ref().filter(|it| it.intent == Intent::Look && !is_command);
+        let only_looks = !is_command && number != libc::SYS_connect;
+        let looked_at = naming.as_ref().filter(|it| it.intent == Intent::Look && only_looks);
         let look = looked_at.filter(|_| self.watched == Watched::Lookups).map(|it| it.path.clone());
         let looks_at_files = self.watched == Watched::Lookups;
         let flags = open_flags(thread, number, data.args);
@@ -312,10 +313,8 @@ fn bind(thread: Thread, address: u64, length: u64) -> Calls {
     socket_path(thread, &bytes).iter().map(|path| Ok(Call::Create(name(path)?))).collect()
 }
 
-/// A mapping that is made only for reading counts if its descriptor could write: a static program's `mprotect` is not shown.
 fn map(thread: Thread, flags: u64, descriptor: u64, mapping: Edit) -> Calls {
-    let is_shared = flags as i32 & (libc::MAP_ANONYMOUS | libc::MAP_SHARED) == libc::MAP_SHARED;
-    if !is_shared || !thread.opening(descriptor)?.flags.contains(OFlags::RDWR) {
+    if !may_store(thread, flags, descriptor)? {
         return Ok(Vec::new());
     }
     edit(Found::at(thread.descriptor(descriptor))?, mapping)

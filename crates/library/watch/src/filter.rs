@@ -16,9 +16,9 @@ use crate::unwatched::{OWN_SEND, PASS, PASSING, SHOW};
 /// The calls to show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Watched {
-    /// Commands, connections, sends, listings and calls with a path. The watcher looks at no file, since each look could cross a link.
+    /// Only the names that calls use, commands, connections and sends. The watcher looks at no file, since each look could cross a link.
     Names = 1,
-    /// Also writes, and whatever else a descriptor can change or tell.
+    /// Also what each call does to which file.
     Lookups,
 }
 
@@ -114,7 +114,7 @@ const BY_NAME: &[c_long] = &[
 const BY_EITHER: [(c_long, u32); 2] = [(libc::SYS_newfstatat, 3), (libc::SYS_statx, 2)];
 
 /// The requests of `ioctl` that give a file another's blocks, as `cp` does on XFS and Btrfs.
-const CLONES: [libc::Ioctl; 2] = [libc::FICLONE, libc::FICLONERANGE];
+pub const CLONES: [libc::Ioctl; 2] = [libc::FICLONE, libc::FICLONERANGE];
 
 /// Their queues would carry writes past the filter. Libraries fall back to plain calls without them.
 const WITHHELD: [c_long; 2] = [libc::SYS_io_uring_setup, libc::SYS_io_setup];
@@ -180,22 +180,20 @@ fn program(watched: Watched, has_mounts: bool) -> Vec<sock_filter> {
     for (call, place) in BY_EITHER {
         program.extend(by_flag(call, place, libc::AT_EMPTY_PATH, [on_descriptor, show]));
     }
+    program.extend(each(&BY_DESCRIPTOR, show));
+    program.extend(each(&[libc::SYS_flock], show));
+    program.extend(each(&WITHHELD, answer(SECCOMP_RET_ERRNO | libc::ENOSYS as u32)));
+    program.extend(by_flag(libc::SYS_mmap, 3, libc::MAP_SHARED, [show, allow]));
     if watched == Watched::Lookups {
-        program.extend(each(&BY_DESCRIPTOR, show));
-        program.extend(each(&WITHHELD, answer(SECCOMP_RET_ERRNO | libc::ENOSYS as u32)));
-        program.extend(by_flag(libc::SYS_mmap, 3, libc::MAP_SHARED, [show, allow]));
         program.extend([unless(BPF_JEQ, libc::SYS_mprotect as u32, 4), load(ARGUMENTS_AT + 8 * 5)]);
         program.extend([unless(BPF_JEQ, SHOW, 1), show, allow]);
-        program.extend(each(&[libc::SYS_flock], show));
     }
     let mut by_request = |call: c_long, requests: &[c_long]| {
         let steps = each(requests, show);
         let other = unless(BPF_JEQ, call as u32, 2 + steps.len() as u8);
         program.extend([other, load(ARGUMENTS_AT + 8)].into_iter().chain(steps).chain([allow]));
     };
-    if watched == Watched::Lookups {
-        by_request(libc::SYS_ioctl, &CLONES.map(|request| request as c_long));
-    }
+    by_request(libc::SYS_ioctl, &CLONES.map(|request| request as c_long));
     by_request(libc::SYS_fcntl, &LOCK_COMMANDS.map(c_long::from));
     program.push(allow);
     program

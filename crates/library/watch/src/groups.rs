@@ -1,11 +1,15 @@
 //! Gives a rebuilt rank its user's other groups back.
 //!
 //! Its user namespace can map only the primary group. Any other reads as 65534 there, and `chown` to one is
-//! invalid. The keeper is outside, so it answers those calls.
+//! invalid. The keeper is outside, so it answers those calls. One that has had to enter such a namespace itself, to give
+//! its rank a host, has a [`Deputy`] outside.
 
-use std::path::PathBuf;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
-use rustix::fs::{AtFlags, CWD, Gid, Uid};
+use rustix::fs::{AtFlags, CWD, Gid, Mode, OFlags, Uid};
 
 use crate::caller::Caller;
 use crate::conceal::Answer;
@@ -15,6 +19,46 @@ use crate::thread::{HERE, Thread};
 /// What the kernel shows for an id that a namespace lacks.
 pub const UNMAPPED: u32 = 65534;
 
+/// A new owner, if any, and a new group.
+pub type NewOwner = (Option<u32>, u32);
+
+/// Does [`change_and_read_owner`] in the user namespace that this process began in.
+pub type Deputy = Box<dyn Fn(&Path, Option<NewOwner>) -> io::Result<(u32, u32)> + Send + Sync>;
+
+static OUTSIDE: OnceLock<(Groups, Deputy)> = OnceLock::new();
+
+/// Call this just before this process makes a user namespace of its own.
+pub fn appoint_deputy(deputy: Deputy) {
+    OUTSIDE.get_or_init(|| (Groups::of_this_process(), deputy));
+}
+
+pub fn change_and_read_owner(path: &Path, new: Option<NewOwner>) -> io::Result<(u32, u32)> {
+    if let Some((user, group)) = new {
+        rustix::fs::chown(path, user.map(Uid::from_raw), Some(Gid::from_raw(group)))?;
+    }
+    Ok(rustix::fs::stat(path).map(|status| (status.st_uid, status.st_gid))?)
+}
+
+/// The owner and the group of a file, which this process has `seen` so.
+pub fn real_owner(path: &Path, flags: AtFlags, seen: (u32, u32)) -> (u32, u32) {
+    let is_hidden = (seen.0 == UNMAPPED || seen.1 == UNMAPPED) && OUTSIDE.get().is_some();
+    is_hidden.then(|| reach_owner(path, flags, None).ok()).flatten().unwrap_or(seen)
+}
+
+/// A deputy has other mounts, so it gets the file by a descriptor.
+fn reach_owner(path: &Path, flags: AtFlags, new: Option<NewOwner>) -> io::Result<(u32, u32)> {
+    let follows = !flags.contains(AtFlags::SYMLINK_NOFOLLOW);
+    let how =
+        OFlags::PATH | OFlags::CLOEXEC | if follows { OFlags::empty() } else { OFlags::NOFOLLOW };
+    let file = rustix::fs::openat(CWD, path, how, Mode::empty())?;
+    let link = PathBuf::from(format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd()));
+    match OUTSIDE.get() {
+        Some((_, deputy)) => deputy(&link, new),
+        None => change_and_read_owner(&link, new),
+    }
+}
+
+#[derive(Clone)]
 pub struct Groups {
     others: Vec<u32>,
     namespace: Option<PathBuf>,
@@ -22,6 +66,9 @@ pub struct Groups {
 
 impl Groups {
     pub fn of_this_process() -> Self {
+        if let Some((outside, _)) = OUTSIDE.get() {
+            return outside.clone();
+        }
         let all = rustix::process::getgroups().unwrap_or_default();
         let mut others = Vec::from_iter(all.into_iter().map(Gid::as_raw));
         others.retain(|&group| group != UNMAPPED && group != rustix::process::getegid().as_raw());
@@ -39,14 +86,7 @@ impl Groups {
         let ChownCall { path, flags, user, group } = ChownCall::of(caller.thread, data)?;
         let group = group.filter(|&group| self.is_hidden(group, caller.thread))?;
         caller.hold()?;
-        let changed = rustix::fs::chownat(
-            CWD,
-            path,
-            user.map(Uid::from_raw),
-            Some(Gid::from_raw(group)),
-            flags,
-        );
-        Some(Answer::of(changed.map(|()| 0).map_err(Into::into)))
+        Some(Answer::of(reach_owner(&path, flags, Some((user, group))).map(|_| 0)))
     }
 }
 

@@ -21,7 +21,6 @@ pub mod mounted;
 mod naming;
 mod permit;
 mod process;
-mod remote;
 mod shield;
 mod status;
 mod thread;
@@ -29,17 +28,15 @@ mod trace;
 mod unwatched;
 
 pub use call::{Call, Edit, Found, handle_of, is_dead_end, is_local, is_unwritable, reads};
-pub use conceal::Amendment;
 pub use disk::{Disk, SHARED_DISKS, is_shared_disk};
 pub use filter::{Watched, kernel_holds_callers};
-pub use groups::UNMAPPED;
+pub use groups::{NewOwner, UNMAPPED, appoint_deputy, change_and_read_owner, real_owner};
 pub use handover::{Watcher, is_watched, submit};
 pub use kept::{ANNEX_PREFIX, KEPT_PREFIX, STORE_PREFIX, Stores, kept_names};
 pub use listener::Observer;
 pub use naming::{AccessMode, CallKind, Intent, Naming};
 pub use permit::{PERMIT_LIFETIME, Permit};
 pub use process::ProcessStatus;
-pub use remote::{RemoteEntry, RemoteStatus, is_among_remote};
 pub use shield::{is_shielded, shield_from_signals};
 pub use thread::Progress;
 pub use unwatched::{

@@ -1,7 +1,5 @@
 //! The watcher's end of a filter.
 
-use std::ffi::OsStr;
-use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::{Duration, Instant};
@@ -11,7 +9,7 @@ use rustix::io::Errno;
 
 use crate::call::Call;
 use crate::caller::{Caller, Callers, Notice};
-use crate::conceal::{self, Amendment, Answer};
+use crate::conceal::{self, Answer};
 use crate::decode::Decoder;
 use crate::filter::Watched;
 use crate::groups::Groups;
@@ -20,7 +18,6 @@ use crate::lock_waiter::LockWaiter;
 use crate::mounted::link_text::UnmarkedTexts;
 use crate::mounted::{DirectoryLock, Mounts};
 use crate::permit::{self, COVERS_PATHS, HIDES_LINKS, QUESTION, SHOWS_GROUPS};
-use crate::status::StatCall;
 use crate::thread::Thread;
 
 /// `SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP`, of Linux 6.6: the watcher runs on the core that the caller leaves.
@@ -42,19 +39,6 @@ pub trait Observer: Send + 'static {
     fn looks_wanted(&mut self) -> Option<Vec<u64>> {
         Some(Vec::new())
     }
-
-    /// For the call that it has just been shown.
-    fn amendment(&mut self) -> Option<Amendment> {
-        None
-    }
-
-    /// Whether an amended listing has this name, which the kernel has just given.
-    fn shows(&self, _name: &OsStr) -> bool {
-        true
-    }
-
-    /// A listing cannot be amended, and runs as it is when this returns.
-    fn before_partial_listing(&mut self) {}
 
     /// The kernel would get this thread's call wrong, and the watcher cannot hold the thread to make it. The call
     /// fails when this returns.
@@ -129,37 +113,18 @@ pub fn listen(
         }
         // A store that keeps files is only where they are changed directly.
         let may_differ = watched == Watched::Lookups || i64::from(data.nr) == libc::SYS_getdents64;
-        let caller = Caller::new(notice.clone());
-        let own = match observer.amendment() {
-            Some(Amendment::Outcome(outcome)) => Some(Answer::of(outcome.map(|()| 0))),
-            Some(Amendment::Lock(mut attempt)) => {
-                let file = thread.duplicate(data.args[0]).map(File::from);
-                LockWaiter::start(notice, (file, data.args[1]), move |file, waiter| {
-                    waiter.take(|| attempt(&file))
-                });
-                continue;
-            }
-            Some(Amendment::Status { directory, file }) => StatCall::of(thread, data)
-                .map(|call| call.answer_as(&directory, &file))
-                .map(|answer| answer.unwrap_or_else(|error| Answer::of(Err(error)))),
-            Some(Amendment::Listing { added, is_needed }) => caller.hold().and_then(|()| {
-                let shows = |name: &OsStr| observer.shows(name);
-                let listing = conceal::list_with((&added, shows), thread, data.args).ok();
-                if is_needed && listing.is_none() && caller.is_waiting() {
-                    observer.before_partial_listing();
-                }
-                listing
-            }),
-            // A permit's table is used for nothing else, so it may be filled for a caller that has left.
-            None if is_question => {
-                caller.release(Some(grant_permit(&mut observer, watched, mounts, address)));
-                continue;
-            }
-            None if may_differ => conceal::answer((stores, &groups), &caller, data)
+        let caller = Caller::new(notice);
+        // A permit's table is used for nothing else, so it may be filled for a caller that has left.
+        if is_question {
+            caller.release(Some(grant_permit(&mut observer, watched, mounts, address)));
+            continue;
+        }
+        let conceal = || {
+            conceal::answer((stores, &groups), &caller, data)
                 .or_else(|| groups.change_owner(&caller, data))
-                .or_else(|| link_texts.answer(mounts, &caller, data)),
-            None => None,
+                .or_else(|| link_texts.answer(mounts, &caller, data))
         };
+        let own = may_differ.then(conceal).flatten();
         let own =
             own.or(decoder.result.take().map(|it| Answer::of(it.map(|()| 0).map_err(Into::into))));
         let own = own.or_else(|| match mounts.prepare(thread, data) {

@@ -1,13 +1,14 @@
 //! Reads which name a system call uses, and for what, without looking at any file.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use rustix::fs::{AtFlags, OFlags};
 
+use crate::call::contact::socket_path;
 use crate::call::locking::LOCK_COMMANDS;
-use crate::filter::{SYS_REMOVEXATTRAT, SYS_SETXATTRAT};
-use crate::thread::{HERE, Thread};
+use crate::filter::{CLONES, SYS_REMOVEXATTRAT, SYS_SETXATTRAT};
+use crate::thread::{HERE, Thread, Unread};
 
 const SLEEP_POLL: Duration = Duration::from_micros(100);
 
@@ -72,12 +73,24 @@ pub enum Intent {
     RenameToFree(PathBuf),
     ExchangeWith(PathBuf),
     LinkAs(PathBuf),
-    /// Asks for a lock with `flock`.
+    /// Changes an open file, or maps it in a way that can.
+    Write,
+    /// Asks for a lock on an open file.
     Lock {
         is_exclusive: bool,
     },
-    /// Takes or drops a lock with `fcntl`.
-    LockRecords,
+}
+
+impl Intent {
+    pub fn second_path(&self) -> Option<&Path> {
+        match self {
+            Self::RenameTo(path)
+            | Self::RenameToFree(path)
+            | Self::ExchangeWith(path)
+            | Self::LinkAs(path) => Some(path),
+            _ => None,
+        }
+    }
 }
 
 impl Naming {
@@ -118,7 +131,32 @@ impl Naming {
                 _ => return None,
             },
             libc::SYS_fcntl if LOCK_COMMANDS.contains(&(second as i32)) => {
-                ((first, 0), (Intent::LockRecords, true))
+                // A `struct flock` begins with its type.
+                match i32::from(thread.words(third, 1).ok()?[0] as i16) {
+                    libc::F_RDLCK => ((first, 0), (Intent::Lock { is_exclusive: false }, true)),
+                    libc::F_WRLCK => ((first, 0), (Intent::Lock { is_exclusive: true }, true)),
+                    _ => return None,
+                }
+            }
+            libc::SYS_write
+            | libc::SYS_writev
+            | libc::SYS_pwrite64
+            | libc::SYS_pwritev
+            | libc::SYS_pwritev2
+            | libc::SYS_sendfile
+            | libc::SYS_fallocate
+            | libc::SYS_ftruncate
+            | libc::SYS_fchmod
+            | libc::SYS_fchown
+            | libc::SYS_fsetxattr
+            | libc::SYS_fremovexattr => ((first, 0), (Intent::Write, true)),
+            libc::SYS_ioctl if CLONES.contains(&second) => ((first, 0), (Intent::Write, true)),
+            libc::SYS_splice | libc::SYS_copy_file_range => ((third, 0), (Intent::Write, true)),
+            libc::SYS_mmap if may_store(thread, fourth, fifth).ok()? => {
+                ((fifth, 0), (Intent::Write, true))
+            }
+            libc::SYS_bind | libc::SYS_connect => {
+                return Self::of_socket(thread, number, [second, third]);
             }
             libc::SYS_getdents64 => ((first, 0), (Intent::List, true)),
             libc::SYS_stat | libc::SYS_access | libc::SYS_chdir | libc::SYS_execve => {
@@ -186,6 +224,32 @@ impl Naming {
         let path = path(directory, address)?;
         Some(Self { thread: thread.0, path, intent, follows, is_for_directory, kind, access })
     }
+
+    fn of_socket(
+        thread: Thread,
+        number: libc::c_long,
+        [address, length]: [u64; 2],
+    ) -> Option<Self> {
+        let length = (length as u32 as usize).min(size_of::<libc::sockaddr_un>());
+        let path = socket_path(thread, &thread.read(address, length).ok()?)?;
+        let follows = number == libc::SYS_connect;
+        let (intent, kind) = (if follows { Intent::Look } else { Intent::Make }, CallKind::Other);
+        Some(Self {
+            thread: thread.0,
+            path,
+            intent,
+            follows,
+            is_for_directory: false,
+            kind,
+            access: None,
+        })
+    }
+}
+
+/// A mapping that is made only for reading counts if its descriptor could write: a static program's `mprotect` is not shown.
+pub(crate) fn may_store(thread: Thread, flags: u64, descriptor: u64) -> Result<bool, Unread> {
+    let is_shared = flags as i32 & (libc::MAP_ANONYMOUS | libc::MAP_SHARED) == libc::MAP_SHARED;
+    Ok(is_shared && thread.opening(descriptor)?.flags.contains(OFlags::RDWR))
 }
 
 /// The flags of a call that opens a file by its name.

@@ -1,19 +1,15 @@
 //! The `stat` calls, as a watcher makes them in the kernel's place.
 
-use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use rustix::fs::{AtFlags, CWD, Statx, StatxAttributes, StatxFlags};
-use rustix::io::Errno;
-use rustix::process::{getegid, geteuid};
+use rustix::fs::{AtFlags, CWD, Statx, StatxFlags};
 
 use crate::conceal::Answer;
-use crate::remote::RemoteStatus;
 use crate::thread::{HERE, Thread};
 
 pub struct StatCall {
     pub path: PathBuf,
-    flags: AtFlags,
+    pub flags: AtFlags,
     address: u64,
     /// Present for `statx`.
     wanted: Option<StatxFlags>,
@@ -111,38 +107,6 @@ impl StatCall {
             bytes_of(&it)
         };
         Some(Answer { bytes, address: self.address, result: 0 })
-    }
-
-    /// Shows a file of another node as one in `directory`.
-    pub fn answer_as(&self, directory: &Path, file: &RemoteStatus) -> io::Result<Answer> {
-        if self.path.as_os_str().as_encoded_bytes().ends_with(b"/") {
-            return Err(Errno::NOTDIR.into());
-        }
-        let RemoteStatus { inode, mode, links, group, size, blocks, times } = *file;
-        let owner = (geteuid().as_raw(), group.unwrap_or(getegid().as_raw()));
-        let bytes = if self.wanted.is_some() {
-            let known = StatxFlags::BASIC_STATS;
-            let mut it = rustix::fs::statx(CWD, directory, AtFlags::empty(), known)?;
-            it.stx_mask &= !StatxFlags::BTIME.bits();
-            it.stx_attributes = StatxAttributes::empty();
-            (it.stx_ino, it.stx_mode, it.stx_nlink) = (inode, mode as u16, links as u32);
-            ((it.stx_uid, it.stx_gid), it.stx_size, it.stx_blocks) = (owner, size, blocks);
-            let places = [&mut it.stx_atime, &mut it.stx_mtime, &mut it.stx_ctime];
-            for (place, time) in places.into_iter().zip(times) {
-                (place.tv_sec, place.tv_nsec) = (time.0, time.1 as u32);
-            }
-            bytes_of(&it)
-        } else {
-            let mut it = rustix::fs::stat(directory)?;
-            (it.st_ino, it.st_mode, it.st_nlink) = (inode, mode, links);
-            ((it.st_uid, it.st_gid), it.st_size, it.st_blocks) =
-                (owner, size as i64, blocks as i64);
-            [it.st_atime, it.st_mtime, it.st_ctime] = times.map(|time| time.0);
-            [it.st_atime_nsec, it.st_mtime_nsec, it.st_ctime_nsec] =
-                times.map(|time| time.1 as u64);
-            bytes_of(&it)
-        };
-        Ok(Answer { bytes, address: self.address, result: 0 })
     }
 }
 

@@ -2,9 +2,14 @@
 //! bring what the disk has said, and carry the verdicts out.
 
 mod answer;
+mod claims;
 mod classify;
 mod read_set;
 
 pub use answer::{Answer, FileId, Question, Version};
+pub use claims::{
+    Access, Claim, ClaimMode, Claimant, Claims, Clash, DirectoryId, Grant, Request, Table,
+    TemporaryName,
+};
 pub use classify::{Class, Classifier};
 pub use read_set::{Edited, Listing, Original, ReadSet, Records, Replay};

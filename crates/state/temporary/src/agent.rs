@@ -5,14 +5,16 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use causeway_access::{Claimant, Claims, Clash, Grant, Table, TemporaryName};
 use causeway_checkpoint::temporary::ACCESS_LISTS;
-use causeway_wire::{JobId, NodeId, codec};
+use causeway_watch::NewOwner;
+use causeway_wire::{JobId, codec};
 use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::census::path_of;
-use crate::{Comparison, Instances, Intention, Journal, Origin, Reading, Removal, Topic};
+use crate::{Instances, Journal, Origin, Report, Topic};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -24,51 +26,78 @@ const ATTRIBUTE_BYTES_MAX: usize = 64 << 10;
 pub struct AgentPlan {
     pub job: JobId,
     pub socket: PathBuf,
-    /// Holds the [`Origin`] of the ranks that began here, once a rank may have come or gone.
+    /// Holds the [`Origin`] of the rank's host, if that began here and one of its ranks may have left.
     pub origin: PathBuf,
 }
 
 /// It follows the job's number.
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// The answer is a [`Testimony`](crate::Testimony).
-    Inquire(Box<Inquiry>, Intention),
+    /// The answer is an [`Answer`]. With a topic, the rank's first node is asked meanwhile.
+    Claim(Application, Option<Box<(Origin, Topic)>>),
     /// The rank's message, as [`ACCESS_LIST`](causeway_checkpoint::temporary::ACCESS_LIST) describes that and the answer.
     AccessList(Vec<u8>, Instances),
-    /// The answer is `()`, once that node has given up its lease on the name.
-    Revoke(NodeId, OsString),
-    /// Removes a name on the nodes of the rank's kin. The answer says whether any had it.
-    Remove(Box<Removal>),
     /// The answer says whether this member has a process on any node.
     Lives(u32),
-    /// The answer is that of [`Journal::compare`].
-    Compare(Box<Comparison>),
-    /// The answer is that of [`Journal::excerpt`].
-    Read(Box<Reading>),
-    /// The rank has taken a lock that another node may have held. The answer is `()`.
-    DoubtFiles,
-    /// The rank is about to remove a name, which may be a lock. The answer is `()`.
-    Vacate(OsString),
-    /// A rollback has restored this copy, and the journal now says which files it has written. The answer is `()`.
-    TakenOver { member: u32, made_by: u32 },
+    /// The answer is that of [`change_and_read_owner`](causeway_watch::change_and_read_owner), or its error number.
+    Owner(OsString, Option<NewOwner>),
 }
 
-/// Asks what a rank's origin, and the nodes of its kin, have under a name.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Inquiry {
-    pub origin: Origin,
-    pub topic: Topic,
-    /// The member that has written the file which has the name here. While it is here too, no other node matters.
-    pub writer: Option<u32>,
-    /// Whether it matters what a job script has put on the origin. Otherwise only the kin's nodes are asked.
-    pub needs_origin: bool,
-    /// Whether only the name itself matters, and not the way to it or what it holds.
-    pub may_lease: bool,
-    /// Whether to do without the nodes that are cut off, if no notice names the path.
-    pub is_urgent: bool,
+/// What a keeper wants of the console's table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Application {
+    pub claimant: Claimant,
+    /// Names that the rank has made, and that are free again.
+    pub freed: Vec<TemporaryName>,
+    pub requests: Vec<causeway_access::Request>,
+    /// Whether it wants to hear of the claims that it has brought along.
+    pub is_first: bool,
+}
+
+/// What the table says to that.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ruling {
+    /// Those of the freed names whose claims have ended.
+    pub released: Vec<TemporaryName>,
+    pub verdict: Result<Grant, Clash>,
+    /// For a first application, see [`Table::uncontested`].
+    pub brought: Claims,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Answer {
+    pub ruling: Ruling,
+    /// Nothing, if the first node was not asked or is switched off.
+    pub report: Option<Report>,
+}
+
+impl Application {
+    /// Nothing, for a process that a move or a rollback has replaced.
+    pub fn put_to(mut self, table: &mut Table) -> Option<Ruling> {
+        self.freed.retain(|name| table.release(self.claimant, name));
+        let (released, mut whole) = (self.freed, Grant::default());
+        let brought =
+            if self.is_first { table.uncontested(self.claimant) } else { Claims::default() };
+        for request in &self.requests {
+            match table.decide(self.claimant, request)? {
+                Ok(grant) => whole.add(grant),
+                Err(clash) => return Some(Ruling { released, verdict: Err(clash), brought }),
+            }
+        }
+        Some(Ruling { released, verdict: Ok(whole), brought })
+    }
 }
 
 impl AgentPlan {
+    /// For a keeper that is about to make a user namespace, in which it cannot name its user's other groups.
+    pub fn appoint_as_deputy(&self) {
+        let agent = self.clone();
+        causeway_watch::appoint_deputy(Box::new(move |path, new| {
+            let answer: Result<_, i32> = agent.ask(&Request::Owner(path.into(), new));
+            answer.map_err(io::Error::from_raw_os_error)
+        }));
+    }
+
     /// Waits for an agent that is restarting.
     pub(crate) fn ask<T: DeserializeOwned>(&self, request: &Request) -> T {
         let once = || -> io::Result<T> {
@@ -83,6 +112,12 @@ impl AgentPlan {
             }
         }
     }
+}
+
+/// Answers a [`Request::Owner`].
+pub fn serve_owner(path: &Path, new: Option<NewOwner>) -> Result<(u32, u32), i32> {
+    let number = |error: io::Error| error.raw_os_error().unwrap_or(Errno::IO.raw_os_error());
+    causeway_watch::change_and_read_owner(path, new).map_err(number)
 }
 
 impl Journal {

@@ -1,12 +1,13 @@
 //! The agent's part: listing what a node's temporary directories hold, for the ranks that may leave them.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
 use std::io::{self, Read, Seek};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use causeway_checkpoint::temporary::{Deed, Entry, Gate, INPUT_BYTES_MAX, LEDGER_NAME, Site};
 
@@ -51,6 +52,38 @@ impl Ledger {
         Ok([Entry::PipeMade, Entry::PipeRead, Entry::PipeWritten].into_iter().all(lists))
     }
 
+    /// When its rank began, by the clock that gives files their times.
+    pub fn birth(&self) -> Option<SystemTime> {
+        self.0.metadata().ok()?.created().ok()
+    }
+
+    /// Known once the rank has been copied, or is about to be.
+    pub fn origin(mut self) -> io::Result<Option<Origin>> {
+        Ok(records(&self.lock_and_read()?).find_map(Origin::parse))
+    }
+
+    /// What may follow the rank, though it has not written it.
+    pub(crate) fn inputs(mut self) -> io::Result<BTreeSet<PathBuf>> {
+        let bytes = self.lock_and_read()?;
+        let input = |record| Entry::Read.of(record).or(offered_path(record));
+        Ok(records(&bytes).filter_map(input).map(|path| path_of(path).into()).collect())
+    }
+
+    /// Keeps these inputs from following the rank.
+    pub fn withhold(mut self, paths: &BTreeSet<PathBuf>) -> io::Result<()> {
+        let bytes = self.lock_and_read()?;
+        let stays =
+            |record: &&[u8]| offered_path(record).is_none_or(|it| !paths.contains(path_of(it)));
+        let withheld = paths.iter().map(|path| record(Entry::Withheld, b"", path));
+        self.replace(records(&bytes).filter(stays).map(Vec::from).chain(withheld))
+    }
+
+    fn replace(&self, records: impl IntoIterator<Item = Vec<u8>>) -> io::Result<()> {
+        let bytes: Vec<u8> = records.into_iter().flat_map(|it| it.into_iter().chain([0])).collect();
+        self.0.write_all_at(&bytes, 0)?;
+        self.0.set_len(bytes.len() as u64)
+    }
+
     /// The lock lasts until this is dropped.
     pub(crate) fn lock_and_read(&mut self) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::new();
@@ -62,6 +95,14 @@ impl Ledger {
 
 pub fn records(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     bytes.split(|&byte| byte == 0).filter(|record| !record.is_empty())
+}
+
+fn record(entry: Entry, prefix: &[u8], path: &Path) -> Vec<u8> {
+    [&[entry as u8], prefix, path.as_os_str().as_bytes()].concat()
+}
+
+fn offered_path(record: &[u8]) -> Option<&[u8]> {
+    Some(Site::split(Entry::Offered.of(record)?)?.1)
 }
 
 pub fn path_of(bytes: &[u8]) -> &Path {
@@ -98,7 +139,11 @@ struct Writers {
 }
 
 impl Writers {
-    fn gather(journal: &Journal, ledgers: Vec<(u32, Ledger)>) -> io::Result<Self> {
+    fn gather(
+        journal: &Journal,
+        ledgers: Vec<(u32, Ledger)>,
+        began: Option<SystemTime>,
+    ) -> io::Result<Self> {
         let mut this = Self::default();
         let mut texts = journal.kept_ledgers();
         for (member, mut ledger) in ledgers {
@@ -114,6 +159,7 @@ impl Writers {
                 }
             }
         }
+        this.of_names.retain(|path, _| !journal.is_untouched(path, began));
         journal.each(|record| {
             if record.deed != Deed::Placed {
                 this.of_names.entry(path_of(record.path).into()).or_default().push(record.member);
@@ -145,9 +191,10 @@ impl Census {
     pub fn take(
         journal: &Journal,
         ledgers: Vec<(u32, Ledger)>,
+        began: Option<SystemTime>,
         is_secret: impl Fn(&Path, &Path) -> bool,
     ) -> io::Result<Self> {
-        let (mut this, writers) = (Self::default(), Writers::gather(journal, ledgers)?);
+        let (mut this, writers) = (Self::default(), Writers::gather(journal, ledgers, began)?);
         for (root, site) in journal.sites() {
             this.sites.push(site);
             this.walk(journal, (root.as_ref(), site), &writers);
@@ -219,14 +266,13 @@ impl Census {
         };
         let mut new: HashSet<_> =
             records(&old).filter(|record| !is_outdated(record)).map(Vec::from).collect();
-        let record = |entry: Entry, prefix: &[u8], path: &Path| {
-            [&[entry as u8], prefix, path.as_os_str().as_bytes()].concat()
-        };
         for name in &self.names {
             let is_carried = name.writers.iter().any(|&it| it == member || comes_along(it));
             // What another node had by itself is nothing that the rank would have found at its first.
             let is_origin = origin.as_ref().is_some_and(|it| it.has_site(name.counted.site));
-            if is_carried || !is_origin && name.writers.is_empty() {
+            // The table knows of the files that ranks have written.
+            let is_claimed = name.counted.is_written && !name.counted.kind.is_directory();
+            if is_carried || is_claimed || !is_origin {
                 continue;
             }
             new.insert(name.counted.record());
@@ -236,9 +282,7 @@ impl Census {
         }
         new.extend(self.withheld.iter().map(|path| record(Entry::Withheld, b"", path)));
         new.extend(origin.map(|origin| origin.record()));
-        let bytes: Vec<u8> = new.into_iter().flat_map(|it| it.into_iter().chain([0])).collect();
-        ledger.0.write_all_at(&bytes, 0)?;
-        ledger.0.set_len(bytes.len() as u64)
+        ledger.replace(new)
     }
 }
 
@@ -252,8 +296,7 @@ impl Name {
     fn new(site: Site, path: PathBuf, status: &Metadata, writers: Vec<u32>, is_jobs: bool) -> Self {
         let (kind, version) = match status.is_dir() {
             true => (Kind::UncountedDirectory, status.mode().into()),
-            false if writers.is_empty() => (Kind::File, version(status)),
-            false => (Kind::NeighboursFile, 0),
+            false => (Kind::File, version(status)),
         };
         let is_offered = is_jobs
             && !status.file_type().is_socket()

@@ -31,8 +31,6 @@ pub fn version(status: &Metadata) -> u64 {
 pub enum Kind {
     /// A file or link in this version.
     File,
-    /// A file that another rank writes, so that any version may be the right one.
-    NeighboursFile,
     /// A directory, all of whose names were counted.
     Directory,
     /// A directory that is another user's, or was too large to count.
@@ -45,8 +43,7 @@ impl Kind {
     }
 }
 
-const KINDS: [Kind; 4] =
-    [Kind::File, Kind::NeighboursFile, Kind::Directory, Kind::UncountedDirectory];
+const KINDS: [Kind; 3] = [Kind::File, Kind::Directory, Kind::UncountedDirectory];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Counted {

@@ -45,14 +45,28 @@ impl Directories {
         self.roots().filter_map(site_of).collect()
     }
 
-    /// Those that the job names, and that other nodes may have too. Containers on one kernel may share any disk.
-    pub fn shared(mut self, is_container: bool) -> Vec<OsString> {
-        let is_own = |root: &OsString| {
+    /// Whether other nodes may have one of them too. Containers on one kernel may share any disk.
+    pub fn may_be_shared(&self, is_container: bool) -> bool {
+        let is_on_server = |root: &Path| {
             let disk = std::fs::metadata(root).and_then(|found| Disk::of(root, found.dev()));
-            disk.is_ok_and(|disk| disk.is_some())
+            disk.is_ok_and(|disk| disk.is_none())
         };
-        self.named.retain(|root| root != "/" && (is_container || !is_own(root)));
-        self.named
+        is_container || self.checked_roots().any(is_on_server)
+    }
+
+    /// With `--scratch /` the user has said that each node's own files will do, so that is left out.
+    pub(crate) fn checked_roots(&self) -> impl Iterator<Item = &Path> {
+        self.roots().filter(|root| root.parent().is_some())
+    }
+
+    /// As [`Self::root_of`], for those.
+    pub(crate) fn checked_root_of(&self, path: &Path) -> Option<&Path> {
+        self.root_of(path).filter(|root| root.parent().is_some())
+    }
+
+    /// Whether the path lies in a temporary directory, and is not that itself.
+    pub(crate) fn contain(&self, path: &Path) -> bool {
+        self.root_of(path).is_some_and(|root| root != path)
     }
 
     /// The first name of the job's hidden directory in each of them.

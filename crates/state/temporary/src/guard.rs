@@ -1,42 +1,50 @@
 //! The keeper's part: looking at each path that a rank or one of its commands is about to use.
+//!
+//! [`Guard`] only routes a call through parts that own their state:
+//!
+//! | Part | Holds |
+//! |---|---|
+//! | `claiming` | The claims that the console's table has granted |
+//! | `staged` | What a job script has left on the rank's first node |
+//! | `recording` | The rank's records in the node's journal, for a rollback |
+//! | `pids` | The pids of the host's other ranks |
 
-mod asking;
-mod claims;
-mod kin;
-mod leavers;
-mod leftovers;
-mod locking;
-mod meetings;
+mod claiming;
+mod manifest;
+mod pids;
 mod recording;
-mod replicas;
-mod sharing;
-mod turns;
-mod twins;
+mod staged;
+mod uses;
 
-use std::cell::RefCell;
-use std::collections::{HashMap, HashSet};
-use std::io;
+use std::collections::HashSet;
+use std::fs::{self, DirBuilder, Permissions};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use causeway_checkpoint::temporary::{
-    ACCESS_LIST, ARRIVING, Deed, Entry, FOR_IMAGE, RELEASED, Stamp, UNSEEN_PID,
-};
-use causeway_watch::{Amendment, CallKind, Intent, Naming};
+use causeway_access::{Access, ClaimMode, Grant};
+use causeway_checkpoint::temporary::{ACCESS_LIST, ARRIVING, FOR_IMAGE, RELEASED, UNSEEN_PID};
+use causeway_watch::{CallKind, Found, Intent, Naming, is_unwritable};
 use serde::{Deserialize, Serialize};
 
+use self::claiming::Claimer;
+use self::manifest::Manifest;
+use self::pids::Pids;
+use self::recording::JournalWriter;
+use self::staged::StagedFiles;
+use self::uses::Use;
 use crate::agent::Request;
-use crate::census::{path_of, records};
-use crate::counted::{Counted, Kind, PathHash, version};
-use crate::journal::{identity, offered};
-use crate::left_behind::{LeftBehind, Need};
-use crate::marks::Mark;
+use crate::counted::PathHash;
+use crate::left_behind::Need;
+use crate::open_files::{open_files, path_of_descriptor};
+use crate::origin::site_of;
+use crate::report::digest;
 use crate::resolver::Resolver;
-use crate::testimony::Found;
-use crate::{AgentPlan, Covered, Directories, Instances, Journal, Origin};
+use crate::{AgentPlan, Covered, Directories, Instances, Origin, Topic};
 
-/// A command's last call has no next one. Past this many, the calls of ended threads are looked for.
-const UNFINISHED_MAX: usize = 64;
+/// The names of the library's own thread, which looks at a rank's files for its image.
+const LIBRARY_THREAD: [&[u8]; 2] = [b"causeway\n", b"causeway-frozen\n"];
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
@@ -51,12 +59,14 @@ pub struct Plan {
     pub is_restored: bool,
     /// Whether a look at a file that is not temporary may wait for home.
     pub is_remote: bool,
+    /// Whether its host has never had a node's own directories, in which a job script could stage files.
+    pub is_small_host: bool,
 }
 
 /// Why a call must not simply go ahead. Each is a clause about the rank.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Objection {
-    /// It would not find what it would have found, had the rank not moved.
+    /// It would not find what it would have found, had no rank moved.
     Stop(String),
     /// The call may run, but no rollback can pass over it.
     Irreversible(String),
@@ -64,366 +74,298 @@ pub enum Objection {
 
 pub struct Guard {
     plan: Plan,
-    journal: Journal,
-    covered: Covered,
+    /// Absent while the rank arrives, and while none of its host's ranks has left.
+    origin: Option<Arc<Origin>>,
     resolver: Resolver,
-    /// See [`JournalRecord::since`](causeway_checkpoint::temporary::JournalRecord::since).
-    since: u32,
-    /// The rank is still being rebuilt, so its calls put its image's files in place.
-    is_arriving: bool,
-    /// Absent while the rank arrives, and while no rank has come to its first node or left it.
-    origin: Option<Origin>,
-    left_behind: LeftBehind,
-    /// The files that the latest snapshot can put back because a rank has written them. An older one either
-    /// can too, or came before they were made.
-    outputs: HashSet<PathHash>,
-    /// What the rank's own latest image holds.
-    carried: HashSet<PathHash>,
-    /// The inputs that every image of this copy has held. Absent before the first.
-    inputs: Option<HashSet<PathHash>>,
-    /// The identity and version of each file that the rank found here as its image held it.
-    brought: HashMap<PathHash, ((u64, u64), u64)>,
-    /// The files here that its images have been offered, and that it has not used since.
-    unused: HashSet<PathHash>,
-    /// The offered files that could not be put in place.
-    unplaced: HashSet<PathHash>,
-    /// The files here that were found to hold what their namesakes on the origin do.
-    compared: HashSet<PathHash>,
-    /// The directories that its kin have left here, and may have removed since.
-    unswept: Vec<PathBuf>,
-    /// The directory that was last listed.
-    listed: PathBuf,
-    /// For the present call.
-    amendment: Option<Amendment>,
-    /// The names that each thread's last call may have made or removed.
-    unfinished: HashMap<u32, Vec<recording::Unfinished>>,
-    /// What has turned up while the present call was recorded.
-    objection: Option<Objection>,
-    /// Whether that call would open a file which another rank has just made.
-    may_make_file: bool,
-    /// The writer of the file that it would put a replica of in place.
-    replica_of: Option<u32>,
-    /// The pids of kin that a command has had since.
-    reused_pids: HashSet<u32>,
-    claims: Vec<claims::Claim>,
-    posted: RefCell<asking::Posted>,
+    claimer: Claimer,
+    staged: StagedFiles,
+    writer: JournalWriter,
+    pids: Pids,
 }
 
 impl Guard {
     pub fn new(plan: Plan) -> Self {
         Self {
-            journal: Journal::new(plan.directories.clone()),
-            resolver: Resolver::new(plan.is_remote),
-            covered: Covered::default(),
-            since: plan.made_by,
-            is_arriving: plan.is_restored,
-            left_behind: LeftBehind::default(),
-            outputs: HashSet::new(),
-            carried: HashSet::new(),
-            inputs: None,
-            brought: HashMap::new(),
-            compared: HashSet::new(),
-            unused: HashSet::new(),
-            unplaced: HashSet::new(),
-            unswept: Vec::new(),
-            listed: PathBuf::new(),
-            amendment: None,
-            unfinished: HashMap::new(),
-            objection: None,
-            may_make_file: false,
-            replica_of: None,
-            reused_pids: HashSet::new(),
-            claims: Vec::new(),
-            posted: RefCell::default(),
             origin: None,
+            resolver: Resolver::new(plan.is_remote),
+            claimer: Claimer::new(&plan),
+            staged: StagedFiles::default(),
+            writer: JournalWriter::new(&plan),
+            pids: Pids::default(),
             plan,
         }
     }
 
     /// For a keeper that has mounted the plan's instances.
-    pub fn above(self, covered: Covered) -> Self {
-        Self { covered, ..self }
+    pub fn above(mut self, covered: Covered) -> Self {
+        self.staged.covered = covered;
+        self
+    }
+
+    /// Whether the host's ranks may be on several nodes, so that even a look may have to be stopped.
+    pub fn is_parted(&mut self) -> bool {
+        if self.origin.is_none() && !self.plan.is_restored {
+            self.origin = Origin::load(&self.plan.agent.origin).map(Arc::new);
+        }
+        self.origin.is_some()
+    }
+
+    pub fn note_command(&mut self, thread: u32) {
+        if let Some(origin) = self.parted_origin() {
+            self.pids.note_command(&origin, thread);
+        }
+    }
+
+    fn parted_origin(&mut self) -> Option<Arc<Origin>> {
+        self.is_parted().then(|| self.origin.clone()).flatten()
     }
 
     pub fn before(&mut self, call: &Naming) -> Result<(), Objection> {
-        // A call that took long is shown again, and must not be made twice.
-        self.amendment.take_if(|it| matches!(it, Amendment::Listing { .. }));
-        if self.amendment.is_some() {
+        self.writer.finish_call_of(call.thread);
+        if let Some(outcome) = self.hear_message(call) {
+            return outcome;
+        }
+        let is_restoring = self.writer.is_arriving() && call.kind == CallKind::Open;
+        let is_recorded = match call.intent {
+            Intent::Look | Intent::List => self.writer.awaits_uses() || is_restoring,
+            Intent::Write => self.writer.awaits_writes(),
+            Intent::Lock { .. } => false,
+            _ => true,
+        };
+        let origin = self.parted_origin();
+        let Some(name) = (is_recorded || origin.is_some()).then(|| self.name_of(call)).flatten()
+        else {
             return Ok(());
+        };
+        let other = call.intent.second_path().map(|path| self.resolve(path, false));
+        if !call.path.as_os_str().as_bytes().starts_with(FOR_IMAGE) && self.writer.awaits_uses() {
+            let link = self.resolve(&call.path, false);
+            [&link, &name].into_iter().for_each(|name| self.writer.before_use(name));
         }
-        self.finish_calls(|thread| thread == call.thread);
-        self.withdraw_claims(call.thread);
-        if self.unfinished.len() > UNFINISHED_MAX {
-            self.finish_calls(|thread| !Path::new(&format!("/proc/{thread}")).exists());
+        let directories = &self.plan.directories;
+        let root = directories.root_of(&name).map(Path::to_owned);
+        if root.is_some() || other.as_ref().is_some_and(|it| directories.root_of(it).is_some()) {
+            if let Some(root) = root.filter(|_| is_restoring && call.intent == Intent::Look) {
+                self.staged.uncover((&root, &name), &mut self.writer);
+            }
+            if let Some(origin) = origin.filter(|_| !is_librarys_look(call)) {
+                self.check(&origin, call, &name, other.as_deref())?;
+            }
+            self.record(call, &name, other.as_deref());
         }
+        if matches!(call.intent, Intent::Make | Intent::Remove) || other.is_some() {
+            let paths = [&*call.path].into_iter().chain(call.intent.second_path());
+            paths.for_each(|path| self.resolver.forget(path));
+        }
+        self.writer.take_irreversible().map_or(Ok(()), |cause| Err(Objection::Irreversible(cause)))
+    }
+
+    /// Nothing, unless the call is one by which the library speaks to its keeper.
+    fn hear_message(&mut self, call: &Naming) -> Option<Result<(), Objection>> {
         if let Some((message, _)) = announcement(&call.path, ACCESS_LIST) {
             // The rank takes the want of an answer for a failure.
             let Plan { agent, instances, .. } = &self.plan;
             let ask = |it| agent.ask::<Vec<u8>>(&Request::AccessList(it, instances.clone()));
-            let _ = std::fs::read(message).and_then(|it| std::fs::write(message, ask(it)));
-            return Ok(());
+            let _ = fs::read(message).and_then(|it| fs::write(message, ask(it)));
+            Some(Ok(()))
         } else if let Some((answer, _)) = announcement(&call.path, ARRIVING) {
-            let _ = std::fs::write(answer, "watched");
-            return Ok(());
+            let _ = fs::write(answer, "watched");
+            Some(Ok(()))
         } else if let Some((message, pid)) = announcement(&call.path, UNSEEN_PID) {
-            return self.answer_for_pid(message, pid);
-        } else if let Some((records, token)) = announcement(&call.path, RELEASED) {
+            let origin = self.parted_origin();
+            Some(
+                origin.map_or(Ok(()), |it| self.pids.answer((&it, &self.plan.agent), message, pid)),
+            )
+        } else {
+            let (list, attempt) = announcement(&call.path, RELEASED)?;
             let cause = |error| format!("its list of temporary files cannot be read: {error}");
-            return self.release(records, token).map_err(|error| Objection::Stop(cause(error)));
+            let manifest = fs::read(list).map(Manifest).map_err(|it| Objection::Stop(cause(it)));
+            Some(manifest.and_then(|manifest| self.release(call.thread, &manifest, attempt)))
         }
-        if matches!(call.intent, Intent::Lock { .. } | Intent::LockRecords) {
-            return self.before_lock(call);
-        }
-        let is_unchecked =
-            matches!(call.intent, Intent::Look | Intent::List) && !self.is_disturbed();
-        if is_unchecked && self.unused.is_empty() {
-            return Ok(());
-        }
-        let name = self.resolve(&call.path, call.follows);
-        if !call.path.as_os_str().as_bytes().starts_with(FOR_IMAGE) {
-            self.before_use(call, &name);
-        }
-        if is_unchecked {
-            return Ok(());
-        }
-        let need = match call.intent {
-            Intent::List => Need::Listing,
-            Intent::Overwrite => Need::Way,
-            Intent::Make | Intent::MakeOrChange => Need::Vacancy,
-            _ => Need::Content,
-        };
-        self.replica_of = None;
-        self.check(call, &name, need)?;
-        let thread = call.thread;
-        self.may_make_file = matches!(call.intent, Intent::MakeOrChange | Intent::Overwrite);
-        let may_meet = call.is_for_directory && self.is_temporary(&name) && self.is_disturbed();
-        match &call.intent {
-            Intent::Make if may_meet => self.before_mkdir(thread, &name),
-            _ if need == Need::Content && self.is_foreign_directory(&name) => {
-                self.amendment = Some(Amendment::Outcome(Err(rustix::io::Errno::NOENT.into())))
-            }
-            _ if self.is_refused(&call.intent, &name) => {}
-            Intent::Remove if may_meet => {
-                self.with_sharers(&name, |this| this.before_rmdir(thread, &name))
-            }
-            Intent::Look | Intent::List | Intent::Lock { .. } | Intent::LockRecords => {}
-            Intent::Change => self.before_change(&name),
-            Intent::Make => self.before_making(thread, &name),
-            Intent::MakeOrChange | Intent::Overwrite => {
-                self.before_change(&name);
-                self.before_making(thread, &name);
-            }
-            Intent::Remove => self.before_removal(thread, &name),
-            Intent::LinkAs(new) => {
-                let new = self.resolve(new, false);
-                self.check(call, &new, Need::Vacancy)?;
-                self.before_making(thread, &new);
-                // A link has its file's time of birth, by which it would not be known.
-                let old = if call.follows { Path::metadata } else { Path::symlink_metadata };
-                if let Some(Ok(old)) = self.is_free(&new).then(|| old(&call.path)) {
-                    self.note(&new, self.making(), identity(&old));
-                }
-            }
-            Intent::RenameToFree(new) => {
-                let new = self.resolve(new, false);
-                self.check(call, &new, Need::Vacancy)?;
-                if !self.is_temporary(&new) || self.is_free(&new) {
-                    self.before_rename(thread, &name, &new)?;
-                }
-            }
-            Intent::RenameTo(new) | Intent::ExchangeWith(new) => {
-                let new = self.resolve(new, false);
-                let is_exchange = matches!(call.intent, Intent::ExchangeWith(_));
-                self.check(call, &new, if is_exchange { Need::Content } else { Need::Way })?;
-                self.before_rename(thread, &name, &new)?;
-                if is_exchange {
-                    self.before_rename(thread, &new, &name)?;
-                }
-            }
-        }
-        match &call.intent {
-            Intent::Make | Intent::Remove => self.resolver.forget(&call.path),
-            Intent::RenameTo(new) | Intent::RenameToFree(new) | Intent::ExchangeWith(new) => {
-                [&call.path, new].into_iter().for_each(|path| self.resolver.forget(path))
-            }
-            _ => {}
-        }
-        self.objection.take().map_or(Ok(()), Err)
-    }
-
-    fn resolve(&mut self, path: &Path, follows: bool) -> PathBuf {
-        let directories = &self.plan.directories;
-        // A link anywhere may lead to a file that stayed. Looking may wait for home, so it takes such a file.
-        let has_left_any = self.left_behind.has_inputs;
-        let is_suspect = |name: &Path| has_left_any || directories.root_of(name).is_some();
-        self.resolver.resolve(path, follows, is_suspect)
     }
 
     /// The rank has been stopped, for a move or a snapshot, and is about to run on.
-    fn release(&mut self, list: &Path, token: u32) -> io::Result<()> {
-        self.finish_calls(|_| true);
+    fn release(&mut self, thread: u32, manifest: &Manifest, attempt: u32) -> Result<(), Objection> {
+        let placed = self.writer.is_arriving().then(|| self.writer.placed_names(manifest));
         self.resolver.forget(Path::new("/"));
-        (self.since, self.is_arriving) = (self.since.max(token), false);
-        let (bytes, sites) = (std::fs::read(list)?, self.plan.directories.sites());
-        let paths = |entry: Entry| {
-            let texts = records(&bytes).filter_map(move |record| entry.of(record));
-            // A version's stamp comes before its path.
-            let paths =
-                texts.filter_map(|text| text.get(text.iter().position(|&it| it == b'/')?..));
-            paths.map(|path| PathHash::of(path_of(path)))
+        self.writer.release(manifest, attempt);
+        self.staged.release(manifest, &self.plan.directories);
+        self.claimer.note_copied();
+        let Some(placed) = placed else { return Ok(()) };
+        self.origin = manifest.records().find_map(Origin::parse).map(Arc::new);
+        let Some(origin) = self.origin.clone() else { return Ok(()) };
+        // It could use these with no call, and a move may have parted it from a rank that has them too.
+        let open = open_files(thread, |path| self.plan.directories.root_of(path).is_some());
+        let access = |mode| if mode == ClaimMode::Write { Access::Write } else { Access::Read };
+        let open = open.iter().map(|(path, &mode)| (path.as_path(), access(mode)));
+        let uses = placed.into_iter().map(|path| (path, Access::Bring)).chain(open);
+        let wishes =
+            uses.filter_map(|(path, access)| self.claimer.wish(&origin, path, access)).collect();
+        self.claimer.apply(&origin, wishes, None, |_| false).map(drop)
+    }
+
+    /// Nothing, for a file that has lost its name.
+    fn name_of(&mut self, call: &Naming) -> Option<PathBuf> {
+        match call.intent {
+            Intent::Write | Intent::Lock { .. } => path_of_descriptor(&call.path),
+            _ => Some(self.resolve(&call.path, call.follows)),
+        }
+    }
+
+    fn resolve(&mut self, path: &Path, follows: bool) -> PathBuf {
+        // Looking at a link may wait for home, but one anywhere may lead to a file that lies on another node.
+        let is_suspect =
+            |name: &Path| self.origin.is_some() || self.plan.directories.root_of(name).is_some();
+        self.resolver.resolve(path, follows, is_suspect)
+    }
+
+    fn check(
+        &mut self,
+        origin: &Origin,
+        call: &Naming,
+        name: &Path,
+        other: Option<&Path>,
+    ) -> Result<(), Objection> {
+        let mut checked = Vec::new();
+        // A check may put a directory in place, and the call may then do something else.
+        loop {
+            let mut uses = uses::of(call, name, other);
+            if uses == checked {
+                return Ok(());
+            }
+            checked.clone_from(&uses);
+            if is_refused(call, name) {
+                uses.iter_mut().for_each(|it| it.access = Access::Look);
+            }
+            let (needy, others): (Vec<_>, Vec<_>) =
+                uses.into_iter().partition(|it| it.need.is_some());
+            needy.iter().try_for_each(|one| self.check_use(origin, one))?;
+            let wish = |it: &Use| self.claimer.wish(origin, &it.name, it.access);
+            let wishes: Vec<_> = others.iter().filter_map(wish).collect();
+            if !wishes.is_empty() {
+                self.claimer.apply(origin, wishes, None, |_| true)?;
+            }
+        }
+    }
+
+    fn check_use(&mut self, origin: &Origin, one: &Use) -> Result<(), Objection> {
+        let (name, need) = (one.name.as_path(), one.need.unwrap_or(Need::Way));
+        let Some(root) = self.plan.directories.checked_root_of(name).map(Path::to_owned) else {
+            return Ok(());
         };
-        if self.plan.is_restored {
-            self.origin = records(&bytes).find_map(Origin::parse);
-        }
-        let (here, mut elsewhere): (Vec<_>, Vec<_>) =
-            records(&bytes).filter_map(Counted::parse).partition(|it| sites.contains(&it.site));
-        let neighbours = here.iter().filter(|it| it.kind == Kind::NeighboursFile).map(|it| it.name);
-        if self.plan.is_restored && self.inputs.is_none() {
-            self.take_over(&bytes);
-            let Plan { member, made_by, .. } = self.plan;
-            if token < made_by && self.origin.is_some() {
-                self.plan.agent.ask::<()>(&Request::TakenOver { member, made_by });
+        let wish = self.claimer.wish(origin, name, one.access);
+        let is_own =
+            need != Need::Listing && (name == root || self.claimer.has_written(origin, name));
+        let first_site = origin.site(&root);
+        let has_left = !is_own && !self.plan.is_small_host && first_site != site_of(&root);
+        let topic = Topic { path: name.into(), lists: need == Need::Listing, digest: None };
+        // A job script does not take a directory away from under its job.
+        let question = Some(topic.clone()).filter(|it| has_left && (it.lists || !name.is_dir()));
+        let (grant, report) = match wish.is_some() || question.is_some() {
+            true => {
+                let is_pending = |name: &Path| self.writer.is_pending(name);
+                self.claimer.apply(origin, Vec::from_iter(wish), question, is_pending)?
             }
-        }
-        self.unused.extend(offered(&bytes, &sites).map(PathHash::of));
-        self.carried = paths(Entry::HeldOutput).chain(paths(Entry::HeldInput)).collect();
-        self.posted.get_mut().in_images.extend(&self.carried);
-        self.outputs = paths(Entry::HeldOutput).chain(neighbours).collect();
-        let is_always_held =
-            |hash: &PathHash| self.inputs.as_ref().is_none_or(|it| it.contains(hash));
-        self.inputs = Some(paths(Entry::HeldInput).filter(is_always_held).collect());
-        // On the node where it began, the rank finds what it would have found anyway.
-        let origin = self.origin.as_ref();
-        let native = here.iter().filter(|it| origin.is_none_or(|origin| origin.has_site(it.site)));
-        let native = native.map(|it| it.name);
-        // A directory that came as an input has brought none of its names.
-        let directories = elsewhere.iter().filter(|it| it.kind.is_directory()).map(|it| it.name);
-        let directories: HashSet<_> = directories.collect();
-        let held = paths(Entry::HeldInput).filter(|hash| !directories.contains(hash));
-        let own = [Entry::Version, Entry::Removed, Entry::HeldOutput];
-        let own = own.into_iter().flat_map(paths).chain(held);
-        // What has the name of one of these here is another file, even if it agrees in size and time.
-        self.unplaced.extend(paths(Entry::Unplaced));
-        let unlike = elsewhere.iter_mut().filter(|it| it.kind == Kind::File);
-        unlike.filter(|it| self.unplaced.contains(&it.name)).for_each(|it| it.version = 0);
-        let settled = own.chain(native).collect();
-        let named = self.plan.directories.named.iter().map(Path::new);
-        let named: Vec<_> = named.filter_map(|root| origin?.site(root)).collect();
-        self.left_behind = LeftBehind::new(elsewhere, settled, &named);
-        Ok(())
-    }
-
-    /// Records that what came with the image is in use, and which of it the rank has written.
-    fn take_over(&mut self, ledger: &[u8]) {
-        let versions = |record| Entry::Version.of(record).or(Entry::Input.of(record));
-        let versions: HashSet<_> = records(ledger).filter_map(versions).collect();
-        let mut directories = HashSet::new();
-        for record in records(ledger) {
-            let output = Entry::HeldOutput.of(record);
-            let Some(name) = output.or(Entry::HeldInput.of(record)).map(path_of) else { continue };
-            let Ok(status) = name.symlink_metadata() else { continue };
-            directories.extend(name.ancestors().skip(usize::from(!status.is_dir())));
-            // A rank that runs here may have changed it since the restore.
-            let path = name.as_os_str().as_bytes();
-            if Stamp::at(path).is_some_and(|it| versions.contains(&[it.bytes(), path].concat()[..]))
-            {
-                self.brought.insert(PathHash::of(name), (identity(&status), version(&status)));
-            }
-            if output.is_some() && status.is_file() && self.is_on_shared_disk(name) {
-                // Without a store no other node can mark the name here either, and its rank is then stopped.
-                let _ = self.journal.set_mark(Mark::Arrived, name);
-            }
-            let placed = self.journal.author(name, &status).filter(|it| {
-                it.deed == Deed::Placed || it.deed == Deed::Replicated && output.is_some()
-            });
-            if placed.is_some_and(|it| output.is_some() || it.origin == 0) {
-                let is_written = output.is_some() && !status.is_dir();
-                let deed = if is_written { Deed::Made } else { Deed::Placed };
-                self.note(name, deed, identity(&status));
-            }
-        }
-        self.unswept = self.directories_of_kin(&directories);
-        // Without a store, no stranger's record can say that these are not the rank's.
-        directories
-            .into_iter()
-            .filter(|it| self.is_temporary(it))
-            .for_each(|it| _ = self.mark(it, true));
-    }
-
-    /// Whether the latest image holds the file.
-    fn holds(&self, name: &Path) -> bool {
-        let hash = PathHash::of(name);
-        self.outputs.contains(&hash) || self.inputs.iter().any(|it| it.contains(&hash))
-    }
-
-    fn check(&mut self, call: &Naming, name: &Path, need: Need) -> Result<(), Objection> {
-        let is_completed = need == Need::Listing && self.origin.is_some() && !self.is_common(name);
-        let counted_need = match need {
-            _ if is_completed => Need::StagedNames,
-            _ if self.is_left_to_writer(call, name) => Need::Way,
-            need => need,
+            false => Default::default(),
         };
-        self.check_census(name, counted_need)?;
-        self.check_sharing(call, name, need)
-    }
-
-    /// Whether the name is that of a neighbour's file that stayed, and the nodes that may have that now can serve the call.
-    fn is_left_to_writer(&self, call: &Naming, name: &Path) -> bool {
-        let needs_no_copy = call.kind == CallKind::Status
-            || call.intent == Intent::Remove && !call.is_for_directory;
-        let site = self.left_behind.site_of_written(name);
-        site.zip(self.origin.as_ref()).is_some_and(|(site, origin)| {
-            needs_no_copy && origin.has_site(site) || self.is_on_shared_disk(name)
-        }) && self.is_free(name)
-    }
-
-    fn check_census(&mut self, name: &Path, need: Need) -> Result<(), Objection> {
-        let root = self.plan.directories.root_of(name).filter(|_| !self.left_behind.is_empty());
-        let (Some(root), mut made) = (root, Vec::new()) else { return Ok(()) };
-        let mut allows = |need| {
-            self.left_behind.allows(root, name, need, |directory| made.push(directory.to_owned()))
-        };
-        if !allows(need) {
-            if !(allows(Need::Way) && self.copy_covered(root, name) && allows(need)) {
-                return Err(stayed(name, need));
-            }
-            made.push(name.into());
+        self.make_directories(&grant)?;
+        if !has_left {
+            return Ok(());
         }
-        for path in made {
-            let _ = path.metadata().map(|it| self.note(&path, Deed::Placed, identity(&it)));
+        // A directory that has only been locked or described may still lack names that stayed.
+        let written = grant.written.iter().map(Path::new);
+        written.filter(|path| !path.is_dir()).for_each(|path| self.staged.settle(path));
+        self.staged.check_census((&root, name), need, &mut self.writer)?;
+        if let Some(report) = report.filter(|report| report.site == first_site) {
+            let written: HashSet<_> =
+                grant.written.iter().map(|it| PathHash::of(it.as_ref())).collect();
+            self.staged.check_report((&root, name), need, (&report, &written), &mut self.writer)?;
+        }
+        if need == Need::Content && one.access != Access::Look && self.staged.needs_proof(name) {
+            let topic = Topic { digest: digest(name).ok(), ..topic };
+            let (_, report) = self.claimer.apply(origin, Vec::new(), Some(topic), |_| true)?;
+            self.staged.take_proof(name, report.as_ref())?;
+        }
+        if one.access == Access::Write && !name.is_dir() {
+            self.staged.settle(name);
         }
         Ok(())
     }
 
-    /// The node's own file may stand in for one that stayed, also where an instance covers it.
-    fn copy_covered(&self, root: &Path, name: &Path) -> bool {
-        let is_alike = |own: &PathBuf| {
-            let found = Found::at(own).filter(|_| own.is_file());
-            found.is_some_and(|found| self.left_behind.has_counted(PathHash::of(name), found))
-        };
-        let Some(own) = self.covered.reach(root, name).filter(is_alike) else { return false };
-        // Another of the rank's kin may have been quicker.
-        self.journal.copy_in(&own, name).is_ok() || name.exists()
+    /// Gives this node the directories that the host's ranks have made elsewhere.
+    fn make_directories(&mut self, grant: &Grant) -> Result<(), Objection> {
+        for (path, permissions) in &grant.directories {
+            let path = Path::new(path);
+            // What leads to it may have been staged, and not have been wanted yet.
+            if let Some(root) = self.plan.directories.root_of(path).filter(|_| !path.is_dir()) {
+                self.staged.check_census((root, path), Need::Way, &mut self.writer)?;
+                let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
+                made.and_then(|()| fs::set_permissions(path, Permissions::from_mode(*permissions)))
+                    .map_err(|error| {
+                        Objection::Stop(format!(
+                            "it used the directory {path:?}, which cannot be made on its node: {error}"
+                        ))
+                    })?;
+                self.writer.note_placed(path);
+            }
+        }
+        Ok(())
     }
 
-    fn is_temporary(&self, name: &Path) -> bool {
-        self.plan.directories.root_of(name).is_some_and(|root| root != name)
-    }
-
-    fn is_common(&self, name: &Path) -> bool {
-        self.plan.directories.common.iter().any(|it| it == name)
+    fn record(&mut self, call: &Naming, name: &Path, other: Option<&Path>) {
+        let (writer, thread) = (&mut self.writer, call.thread);
+        match (&call.intent, other) {
+            (Intent::Look | Intent::List | Intent::Lock { .. }, _) => {}
+            (Intent::Write, _) => writer.before_write(name),
+            _ if is_refused(call, name) => {}
+            (Intent::Make, _) => writer.before_making(thread, name),
+            (Intent::Change | Intent::MakeOrChange | Intent::Overwrite, _) => {
+                match call.kind {
+                    CallKind::Open => writer.before_opening_to_write(name),
+                    _ => writer.before_change(name),
+                }
+                if call.intent != Intent::Change {
+                    writer.before_making(thread, name);
+                }
+            }
+            (Intent::Remove, _) | (_, None) => writer.before_removal(thread, name),
+            (Intent::LinkAs(_), Some(new)) => writer.before_link(
+                thread,
+                name.symlink_metadata().or_else(|_| call.path.metadata()),
+                new,
+            ),
+            (Intent::RenameToFree(_), Some(new)) if new.symlink_metadata().is_ok() => {}
+            (intent, Some(new)) => {
+                writer.before_rename(thread, name, new);
+                if matches!(intent, Intent::ExchangeWith(_)) {
+                    writer.before_rename(thread, new, name);
+                }
+            }
+        }
     }
 }
 
-fn stayed(name: &Path, need: Need) -> Objection {
-    let (verb, subject) = match need {
-        Need::Listing | Need::StagedNames => ("listed", "part of which"),
-        _ => ("used", "which"),
+/// Whether a call is sure to fail, because the name is that of another user's file.
+fn is_refused(call: &Naming, name: &Path) -> bool {
+    let is_refused: fn(&Found) -> bool = match call.intent {
+        Intent::Change | Intent::MakeOrChange | Intent::Overwrite => {
+            |file| is_unwritable(&file.path)
+        }
+        Intent::Remove
+        | Intent::RenameTo(_)
+        | Intent::RenameToFree(_)
+        | Intent::ExchangeWith(_) => {
+            |file| file.path.parent().is_some_and(|directory| file.is_fixed_in(directory))
+        }
+        _ => return false,
     };
-    Objection::Stop(format!(
-        "it {verb} {name:?}, {subject} stayed on a node that it has left; \
-         put that in the job's directory"
-    ))
+    Found::named(name.into()).is_ok_and(|file| !file.is_own() && is_refused(&file))
+}
+
+fn is_librarys_look(call: &Naming) -> bool {
+    matches!(call.intent, Intent::Look | Intent::List)
+        && fs::read(format!("/proc/{}/comm", call.thread))
+            .is_ok_and(|it| LIBRARY_THREAD.contains(&&it[..]))
 }
 
 /// The message and the token, if this path is a rank's word on a subject.

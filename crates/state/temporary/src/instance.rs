@@ -1,112 +1,70 @@
-//! A second instance of a temporary directory on one node, for ranks whose names would clash with those there.
+//! A host's own instance of a node's temporary directories, so that ranks of two hosts never share one.
 //!
-//! A rollback may have no other node for them. The instance lies in the job's store in that directory, and their
-//! keepers mount it in its place, as `pam_namespace` does for users.
+//! The instance lies in the job's store in that directory, and the keepers of the host's ranks mount it in its place,
+//! as `pam_namespace` does for users.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use causeway_checkpoint::temporary::{Entry, Site};
-use causeway_wire::NodeId;
+use causeway_watch::is_unwritable;
 use rustix::fs::{Mode, OFlags};
 use rustix::mount::mount_bind_recursive;
 use serde::{Deserialize, Serialize};
 
-use crate::census::{path_of, records};
-use crate::counted::PathHash;
-use crate::origin::site_number;
-use crate::{Directories, Journal, Ledger, Origin, store};
+use crate::{Directories, Journal, store};
 
-/// In a store, the timeline and the site follow this in the name of an instance.
+/// In a store, the timeline and the host follow this in the name of an instance.
 const PREFIX: &str = "instance-";
 
-/// A temporary directory, with the site that it is on a rank's origin.
-pub type Root = (OsString, Site);
-
-/// The names that a rank has written in the temporary directories that it began with.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Footprint {
-    origin: Option<NodeId>,
-    pub roots: Vec<Root>,
-    /// For each of those.
-    written: Vec<BTreeSet<u64>>,
-}
-
-impl Footprint {
-    /// Names that have gone count, since the rank may well make them again. Directories are not in each other's way.
-    pub fn take(journal: &Journal, mut ledger: Ledger) -> io::Result<Self> {
-        let bytes = ledger.lock_and_read()?;
-        let Some(origin) = records(&bytes).find_map(Origin::parse) else {
-            return Ok(Self::default());
-        };
-        let paths = records(&bytes).filter_map(|it| Entry::Written.of(it)).map(path_of);
-        let mut paths: HashSet<_> = paths.collect();
-        paths.retain(|path| !journal.reach(path).is_dir());
-        let written_in = |(root, _): &Root| {
-            let inside = paths.iter().filter(|path| journal.root_of(path) == Some(root.as_ref()));
-            inside.map(|path| PathHash::of(path).0).collect()
-        };
-        let written = origin.sites.iter().map(written_in).collect();
-        Ok(Self { origin: Some(origin.node), roots: origin.sites, written })
-    }
-}
-
-/// The directories of which a rank has an instance. Ranks that began with the same site share one.
+/// The directories of which a host has an instance. By default it has the node's own.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Instances {
     timeline: u32,
-    roots: Vec<Root>,
+    host: u32,
+    roots: Vec<OsString>,
+    /// The node's own files that are there all the same.
+    shown: Vec<OsString>,
 }
 
 impl Instances {
-    /// Those of the rank with `footprint`, on a node that has these `own` sites and restores `all`.
-    /// Where names clash, the node's own directory goes to the ranks that began with it, or else to the earlier.
-    pub fn assign(
-        footprint: &Footprint,
-        all: &[Footprint],
-        (node, own): (NodeId, &[Root]),
-        timeline: u32,
-    ) -> Self {
-        let mut sites = Vec::<(&Root, bool, HashSet<u64>)>::new();
-        for rank in all {
-            for (root, written) in rank.roots.iter().zip(&rank.written) {
-                let at = sites.iter().position(|it| it.0 == root).unwrap_or(sites.len());
-                sites.extend((at == sites.len()).then(|| (root, false, HashSet::new())));
-                sites[at].1 |= rank.origin == Some(node) || own.contains(root);
-                sites[at].2.extend(written);
-            }
+    /// No rank can make anything in a directory in which its agent may not write, so all may have that.
+    pub fn new(directories: &Directories, timeline: u32, host: u32) -> Self {
+        let is_named = |root: &Path| directories.named.iter().any(|named| named == root);
+        let is_needed =
+            |root: &&Path| if root.exists() { !is_unwritable(root) } else { is_named(root) };
+        let mut roots: Vec<&Path> = directories.checked_roots().filter(is_needed).collect();
+        roots.sort();
+        Self {
+            timeline,
+            host,
+            roots: roots.into_iter().map(Into::into).collect(),
+            shown: Vec::new(),
         }
-        sites.sort_by_key(|&(_, is_native, _)| !is_native);
-        let (mut taken, mut roots) = (HashSet::new(), Vec::new());
-        for (root, is_native, written) in sites {
-            if is_native || written.is_disjoint(&taken) {
-                taken.extend(written);
-            } else if footprint.roots.contains(root) {
-                roots.push(root.clone());
-            }
-        }
-        roots.sort_by(|one, other| one.0.cmp(&other.0));
-        if roots.is_empty() { Self::default() } else { Self { timeline, roots } }
+    }
+
+    /// For the job's programs and libraries, which may lie in one of the directories.
+    pub fn showing<'a>(self, files: impl Iterator<Item = &'a Path>) -> Self {
+        let is_covered = |file: &&Path| self.roots.iter().any(|root| file.starts_with(root));
+        Self { shown: files.filter(is_covered).map(Into::into).collect(), ..self }
     }
 
     pub fn is_empty(&self) -> bool {
         self.roots.is_empty()
     }
 
-    /// Of those that are `in_use` on a node, the ones for ranks that began with these roots.
-    pub fn for_origin<'a>(roots: &[Root], in_use: impl Iterator<Item = &'a Self>) -> Self {
-        let fitting = in_use.filter(|it| it.roots.iter().all(|root| roots.contains(root)));
-        fitting.max_by_key(|it| it.roots.len()).cloned().unwrap_or_default()
+    pub fn host(&self) -> Option<u32> {
+        (!self.is_empty()).then_some(self.host)
     }
 
     /// Where the instance of a directory lies, for a process that finds the node's own at `own`.
     pub(crate) fn place(&self, (root, own): (&Path, &Path), store_name: &str) -> Option<PathBuf> {
-        let &(_, site) = self.roots.iter().find(|(path, _)| path == root)?;
-        let name = format!("{PREFIX}{}-{:016x}", self.timeline, site_number(Some(site)));
+        self.roots.iter().find(|path| *path == root)?;
+        let name = format!("{PREFIX}{}-{}", self.timeline, self.host);
         Some(store::find(own, store_name).unwrap_or_else(|| own.join(store_name)).join(name))
     }
 
@@ -114,10 +72,12 @@ impl Instances {
     pub fn mount(&self, directories: &Directories) -> io::Result<Covered> {
         let mut covered = Covered::default();
         // Outer ones come first.
-        for root in self.roots.iter().map(|(root, _)| Path::new(root)) {
+        let make = |path: &Path| DirBuilder::new().recursive(true).mode(0o700).create(path);
+        // The agent refuses a rank that needs one which cannot be made.
+        for root in self.roots.iter().map(Path::new).filter(|root| make(root).is_ok()) {
             let is_inside = |path: &&Path| path.starts_with(root) && *path != root;
             for inner in directories.roots().filter(is_inside) {
-                fs::create_dir_all(inner)?;
+                let _ = make(inner);
             }
             let inside = directories.roots().chain(directories.lasting.iter().map(Path::new));
             let inside = inside.filter(is_inside).filter(|path| path.is_dir());
@@ -132,6 +92,14 @@ impl Instances {
             for (path, directory) in inside {
                 fs::create_dir_all(path)?;
                 mount_bind_recursive(name_in_proc(&directory), path)?;
+            }
+        }
+        for file in self.shown.iter().map(Path::new) {
+            let own = directories.root_of(file).and_then(|root| covered.reach(root, file));
+            if let Some((own, parent)) = own.filter(|own| own.is_file()).zip(file.parent()) {
+                make(parent)?;
+                File::options().create(true).append(true).open(file)?;
+                mount_bind_recursive(&own, file)?;
             }
         }
         Ok(covered)
@@ -180,39 +148,4 @@ fn open_directory(path: &Path) -> io::Result<OwnedFd> {
 
 fn name_in_proc(directory: &OwnedFd) -> PathBuf {
     format!("/proc/self/fd/{}", directory.as_raw_fd()).into()
-}
-
-#[cfg(test)]
-mod tests {
-    use causeway_wire::DomainId;
-
-    use super::*;
-
-    fn node(name: &str) -> NodeId {
-        NodeId::new(DomainId(1), name)
-    }
-
-    fn root(site: u8) -> Root {
-        ("/scratch".into(), Site::split(&[site; 16]).unwrap().0)
-    }
-
-    fn rank(origin: &str, site: u8, written: &[u64]) -> Footprint {
-        let written = vec![written.iter().copied().collect()];
-        Footprint { origin: Some(node(origin)), roots: vec![root(site)], written }
-    }
-
-    fn have_instances<const N: usize>(ranks: [Footprint; N]) -> [bool; N] {
-        let assign = |rank| Instances::assign(rank, &ranks, (node("here"), &[root(0)]), 1);
-        ranks.each_ref().map(|rank| !assign(rank).is_empty())
-    }
-
-    #[test]
-    fn only_a_clash_between_sites_makes_an_instance_and_kin_share_it() {
-        let native = || rank("here", 0, &[1]);
-        assert_eq!(have_instances([native(), rank("lost", 1, &[2])]), [false, false]);
-        assert_eq!(have_instances([native(), rank("same disk", 0, &[1])]), [false, false]);
-        let kin = [rank("lost", 1, &[1]), rank("lost", 1, &[]), native()];
-        assert_eq!(have_instances(kin), [true, true, false]);
-        assert_eq!(have_instances([rank("one", 1, &[1]), rank("other", 2, &[1])]), [false, true]);
-    }
 }

@@ -10,7 +10,7 @@ use std::io;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::{FileTypeExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use causeway_checkpoint::temporary::{
     Deed, Entry, JournalRecord, RECORDS, Site, UNKNOWN, USES, Unsealed, each_record,
@@ -18,8 +18,8 @@ use causeway_checkpoint::temporary::{
 
 use crate::census::{Ledger, path_of, records};
 use crate::counted::PathHash;
-use crate::origin::{site_number, site_of};
-use crate::{Directories, Instances, Origin, store};
+use crate::origin::site_of;
+use crate::{Directories, Instances, store};
 
 /// A node may die between a call and its keeper's look at what it made. The name was free when the record was
 /// written, and a keeper lets a call run within this time of that.
@@ -69,9 +69,8 @@ impl Journal {
         place
     }
 
-    /// With `--scratch /` the user has said that each node's own files will do, so that is left out.
     pub fn sites(&self) -> Vec<(OsString, Site)> {
-        let roots = self.directories.roots().filter(|root| root.parent().is_some());
+        let roots = self.directories.checked_roots();
         roots.filter_map(|root| Some((root.into(), site_of(&self.reach(root))?))).collect()
     }
 
@@ -150,7 +149,12 @@ impl Journal {
     }
 
     /// Records the files and directories that a member which began here has written before it was watched.
-    pub fn adopt(&self, member: u32, mut ledger: Ledger) -> io::Result<()> {
+    pub fn adopt(
+        &self,
+        member: u32,
+        mut ledger: Ledger,
+        began: Option<SystemTime>,
+    ) -> io::Result<()> {
         let bytes = ledger.lock_and_read()?;
         drop(ledger);
         let written = |record| Some((Entry::Written.of(record)?, false));
@@ -171,15 +175,15 @@ impl Journal {
                     .flatten();
                 unseen.extend(entries.flatten().map(|entry| (name.join(entry.file_name()), true)));
             }
-            if name != root && self.author(&name, &status).is_none() {
-                let (origin, identity) =
-                    (site_number(site_of(&self.reach(root))), identity(&status));
+            let is_written = is_tree || !self.is_untouched(&name, began);
+            if name != root && is_written && self.author(&name, &status).is_none() {
+                let identity = identity(&status);
                 let (deed, path) = (Deed::Changed, name.as_os_str().as_bytes());
                 let (timeline, since) = (0, 0);
                 let record = JournalRecord {
                     deed,
                     member,
-                    origin,
+                    has_run: true,
                     timeline,
                     since,
                     identity,
@@ -198,19 +202,15 @@ impl Journal {
         Ok(())
     }
 
-    /// Where the mark is that says of this very file that it serves ranks of several origins.
-    fn shared_mark(&self, path: &Path, status: &Metadata) -> Option<PathBuf> {
-        let (inode, birth) = identity(status);
-        Some(self.place(path)?.with_file_name(format!("shared-{inode}-{birth}")))
-    }
-
-    pub(crate) fn mark_shared(&self, path: &Path, status: &Metadata) -> io::Result<()> {
-        File::create(self.shared_mark(path, status).ok_or(io::ErrorKind::PermissionDenied)?)
-            .map(drop)
-    }
-
-    pub(crate) fn is_shared(&self, path: &Path, status: &Metadata) -> bool {
-        self.shared_mark(path, status).is_some_and(|mark| mark.exists())
+    /// Whether a file is as it was when the host [began](crate::Origin::began). Fortran opens its inputs for writing.
+    /// A file server's clock proves nothing.
+    pub(crate) fn is_untouched(&self, path: &Path, began: Option<SystemTime>) -> bool {
+        let path = self.reach(path);
+        let changed =
+            |it: Metadata| UNIX_EPOCH + Duration::new(it.ctime() as u64, it.ctime_nsec() as u32);
+        let changed = path.symlink_metadata().ok().filter(Metadata::is_file).map(changed);
+        changed.zip(began).is_some_and(|(changed, began)| changed < began)
+            && causeway_watch::is_local(&path)
     }
 
     /// Notes that the job has used a file which it has not made. Unlike a record, this lasts through rollbacks.
@@ -242,11 +242,8 @@ impl Journal {
         // A full disk must not keep a rank here. Without a mark, a rollback leaves the file as it finds it.
         offered(&bytes, &sites).for_each(|path| _ = self.mark_used(path));
         let written = |record| Entry::Written.of(record).or(Entry::Tree.of(record));
-        let paths = || records(&bytes).filter_map(written).map(path_of);
-        if let Some(origin) = records(&bytes).find_map(Origin::parse) {
-            self.post_directories(member, &origin, paths());
-        }
-        let Some(path) = paths().find(|path| self.holder(path).is_some()) else { return Ok(()) };
+        let mut paths = records(&bytes).filter_map(written).map(path_of);
+        let Some(path) = paths.find(|path| self.holder(path).is_some()) else { return Ok(()) };
         fs::write(self.make_store(path)?.join(format!("{LEDGER_PREFIX}{member}")), &bytes)
     }
 
@@ -273,12 +270,6 @@ impl Journal {
     /// Whether it is that, or the file which the record's call is about to replace.
     fn covers(&self, record: &JournalRecord, status: &Metadata) -> bool {
         self.describes(record, status) || record.displaced == identity(status)
-    }
-
-    /// Whether the call that a path's record was written for may not have run yet.
-    pub(crate) fn is_fresh(&self, path: &Path) -> bool {
-        let written = self.place(path).and_then(|it| it.symlink_metadata().ok()?.modified().ok());
-        written.is_some_and(|time| time.elapsed().unwrap_or_default() <= CALL_TIME_MAX)
     }
 
     /// Removes what the job has made, if `is_undone` holds for the timeline and attempt of its record.
@@ -402,36 +393,6 @@ mod tests {
         Journal::new(directories).undo(|_, _| true).unwrap();
 
         draft.exists() || result.exists()
-    }
-
-    #[test]
-    fn a_files_maker_may_not_change_it_once_a_stranger_reads_it() {
-        let root = tempfile::tempdir().unwrap();
-        let root = root.path().canonicalize().unwrap();
-        let (named, table) = (vec![root.clone().into()], root.join("table"));
-        let directories = Directories { named, store: "store".into(), ..Default::default() };
-        let mut guard = Guard::new(Plan { directories: directories.clone(), ..Default::default() });
-        let mut announce = |intent| {
-            guard.before(&Naming {
-                thread: 1,
-                path: table.clone(),
-                intent,
-                follows: false,
-                is_for_directory: false,
-                kind: Default::default(),
-                access: None,
-            })
-        };
-        announce(Intent::Overwrite).unwrap();
-        fs::write(&table, "").unwrap();
-        announce(Intent::Change).unwrap();
-
-        Journal::new(directories).mark_shared(&table, &table.metadata().unwrap()).unwrap();
-
-        assert_eq!(announce(Intent::Look), Ok(()));
-        for intent in [Intent::Change, Intent::Overwrite, Intent::Remove] {
-            assert!(matches!(announce(intent), Err(crate::Objection::Stop(_))));
-        }
     }
 
     #[test]

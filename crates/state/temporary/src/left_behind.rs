@@ -1,16 +1,14 @@
-//! Decides whether a call would have found something on a node that the rank has left.
+//! Decides by the census whether a call would have found something on the rank's first node.
 
 use std::collections::{HashMap, HashSet};
 use std::fs::{DirBuilder, Metadata};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
-use causeway_checkpoint::temporary::Site;
-
 use crate::counted::{Counted, Kind, PathHash, version};
-use crate::testimony::Found;
+use crate::report::Found;
 
-/// The names of other nodes' censuses, without those that the rank has brought or replaced.
+/// The names of the first node's census, without those that the rank has brought or replaced.
 #[derive(Default)]
 pub struct LeftBehind {
     names: HashMap<PathHash, Counted>,
@@ -18,8 +16,6 @@ pub struct LeftBehind {
     settled: HashSet<PathHash>,
     /// The version of each name at its census, also of those that are settled.
     versions: HashMap<PathHash, Counted>,
-    /// Whether any may be a file that is meant for the job.
-    pub has_inputs: bool,
 }
 
 /// What a call needs of its name.
@@ -31,20 +27,14 @@ pub enum Need {
     Vacancy,
     Content,
     Listing,
-    /// A listing, to which the keeper adds the files that other ranks have written.
-    StagedNames,
 }
 
 impl LeftBehind {
-    /// In the `named` sites any user's file may be meant for the job.
-    pub fn new(counted: Vec<Counted>, settled: HashSet<PathHash>, named: &[Site]) -> Self {
-        let by_name = counted.iter().map(|&it| (it.name, it));
-        let names: HashMap<_, _> = by_name.filter(|(name, _)| !settled.contains(name)).collect();
-        let is_input =
-            |it: &Counted| it.kind != Kind::Directory && (it.is_users || named.contains(&it.site));
-        let staged = counted.into_iter().filter(|it| it.kind != Kind::NeighboursFile);
-        let versions = staged.map(|it| (it.name, it)).collect();
-        Self { has_inputs: names.values().any(is_input), names, settled, versions }
+    pub fn new(counted: Vec<Counted>, settled: HashSet<PathHash>) -> Self {
+        let versions: HashMap<_, _> = counted.into_iter().map(|it| (it.name, it)).collect();
+        let mut names = versions.clone();
+        names.retain(|name, _| !settled.contains(name));
+        Self { names, settled, versions }
     }
 
     /// Whether a census has found the name as it is now.
@@ -63,12 +53,6 @@ impl LeftBehind {
     /// What has stayed behind under this name.
     pub fn kind_of(&self, path: &Path) -> Option<Kind> {
         self.names.get(&PathHash::of(path)).map(|it| it.kind)
-    }
-
-    /// Where another rank's file has stayed under this name.
-    pub fn site_of_written(&self, path: &Path) -> Option<Site> {
-        let counted = self.names.get(&PathHash::of(path))?;
-        (counted.kind == Kind::NeighboursFile).then_some(counted.site)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -110,7 +94,7 @@ impl LeftBehind {
             };
             is_uncounted = counted.kind == Kind::UncountedDirectory;
             let is_directory = counted.kind.is_directory();
-            // A rank may have removed it since, so the nodes that would have it are asked.
+            // A rank may have removed it since, and otherwise the table has had it made.
             if is_directory && counted.is_written && step.symlink_metadata().is_err() {
                 return true;
             }
@@ -124,24 +108,22 @@ impl LeftBehind {
                 return false;
             }
         }
-        !matches!(need, Need::Listing | Need::StagedNames)
-            || !is_uncounted && self.has_all_in(path, need)
+        need != Need::Listing || !is_uncounted && self.has_all_in(path)
     }
 
     /// Other users' names are no part of a job.
-    fn has_all_in(&self, directory: &Path, need: Need) -> bool {
+    fn has_all_in(&self, directory: &Path) -> bool {
         let entries = directory.read_dir().into_iter().flatten().flatten();
         let here: HashSet<_> = entries.map(|entry| PathHash::of(&entry.path())).collect();
         let parent = PathHash::of(directory);
         let mut there = self.names.values().filter(|it| it.parent == parent && it.is_users);
-        there.all(|it| here.contains(&it.name) || need == Need::StagedNames && it.is_written)
+        there.all(|it| here.contains(&it.name) || it.is_written)
     }
 }
 
 fn is_alike(counted: &Counted, found: &Metadata) -> bool {
     match counted.kind {
         Kind::File => counted.version == version(found),
-        Kind::NeighboursFile => true,
         _ => found.is_dir(),
     }
 }

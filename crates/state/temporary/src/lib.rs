@@ -1,42 +1,35 @@
-//! Keeps a rank's temporary directories true across moves and rollbacks, from outside the rank.
+//! Keeps a host's temporary directories true across moves and rollbacks, from outside its ranks.
 //!
-//! The rank carries its own files in its image. Before it is copied, its agent takes a [`Census`] of all
-//! the other names there. Its keeper's [`Guard`] then sees each path that the rank or a command uses. It stops
-//! the job if that is a name which stayed behind, and keeps a [`Journal`] of what the job makes, by which
-//! a rollback removes just that. What has changed on other nodes since the census, it learns from their [`Testimony`].
-//! See `journal/temporary-files.md`.
+//! A rank carries its own files in its image, and away from its first node it has its host's [`Instances`] in place
+//! of the node's directories. Its keeper's [`Guard`] sees each path that it or a command uses, and asks two questions.
+//! Has a rank written that elsewhere? The console's table says, by the claims that each node keeps in a [`ClaimLog`].
+//! Has a job script put it on the first node? A [`Census`] and that node's [`Report`] say. The guard also keeps a
+//! [`Journal`] of what the job makes, by which a rollback removes just that. See `journal/temporary-files.md`.
 
 mod agent;
 mod census;
+mod claim_log;
 mod counted;
 mod directories;
-mod excerpt;
+mod footprint;
 mod guard;
-mod holders;
 mod instance;
 mod journal;
-mod lease;
 mod left_behind;
-mod likeness;
-mod marks;
-mod notices;
+mod open_files;
 mod origin;
-mod removal;
+mod report;
 mod resolver;
 mod store;
-mod testimony;
-mod users;
 
-pub use agent::{AgentPlan, Inquiry, Request};
-pub use causeway_checkpoint::temporary::Gate;
+pub use agent::{AgentPlan, Answer, Application, Request, Ruling, serve_owner};
+pub use causeway_checkpoint::temporary::{Gate, Site};
 pub use census::{Census, Ledger};
+pub use claim_log::ClaimLog;
 pub use directories::Directories;
-pub use excerpt::{Excerpt, Reading};
+pub use footprint::Footprint;
 pub use guard::{Guard, Objection, Plan};
-pub use instance::{Covered, Footprint, Instances, Root};
+pub use instance::{Covered, Instances};
 pub use journal::Journal;
-pub use likeness::Comparison;
-pub use notices::Intention;
 pub use origin::{Origin, Ticket};
-pub use removal::Removal;
-pub use testimony::{Report, Testimony, Topic};
+pub use report::{Report, Topic};

@@ -1,12 +1,13 @@
-//! Where a rank began. Had it never moved, it would use that node's temporary directories, with the ranks that
-//! began there too: its kin.
+//! Where a rank began. Had it never moved, it would use that host's temporary directories.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::time::SystemTime;
 use std::{fs, io};
 
+use causeway_access::{DirectoryId, TemporaryName};
 use causeway_checkpoint::temporary::{Entry, Site};
 use causeway_wire::{NodeId, codec};
 use serde::{Deserialize, Serialize};
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::Directories;
 use crate::counted::hash;
 
-/// Lets its bearer ask a node about these directories, and remove the job's files there, also once the job has left that node.
+/// Lets its bearer ask a node about these directories, also once the job has left that node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ticket {
     directories: Directories,
@@ -38,13 +39,11 @@ impl Ticket {
 pub struct Origin {
     pub node: NodeId,
     pub ticket: Ticket,
-    /// The members that began there.
-    pub kin: BTreeSet<u32>,
-    /// The member that has each pid.
+    /// The member of the host that has each pid.
     pub pids: BTreeMap<u32, u32>,
     pub sites: Vec<(OsString, Site)>,
-    /// The directories that ranks which began on other nodes may have too.
-    pub shared: Vec<OsString>,
+    /// By that node's clock, when the host's first rank began. No rank has changed a file whose status is older.
+    pub began: Option<SystemTime>,
 }
 
 impl Origin {
@@ -53,9 +52,7 @@ impl Origin {
     }
 
     pub fn store(&self, path: &Path) -> io::Result<()> {
-        let mut draft = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
-        io::Write::write_all(&mut draft, &codec::encode(self))?;
-        Ok(draft.persist(path).map(drop)?)
+        crate::claim_log::replace(path, &codec::encode(self))
     }
 
     /// As a record of a rank's ledger.
@@ -71,10 +68,10 @@ impl Origin {
         self.sites.iter().find(|(path, _)| path == root).map(|&(_, site)| site)
     }
 
-    /// That of the directory which holds this path, if it is shared.
-    pub fn shared_site(&self, path: &Path) -> Option<Site> {
-        let root = self.ticket.directories.root_of(path)?;
-        self.site(root).filter(|_| self.shared.iter().any(|it| it == root))
+    /// For a path in `root`. A directory that the first node lacked is still the host's, and no other host's.
+    pub fn name(&self, root: &Path, path: &Path) -> TemporaryName {
+        let site = self.site(root).or(self.sites.first().map(|it| it.1));
+        TemporaryName { origin: directory_id(site), path: path.into() }
     }
 
     pub(crate) fn has_site(&self, site: Site) -> bool {
@@ -82,9 +79,8 @@ impl Origin {
     }
 }
 
-/// For [`JournalRecord::origin`](causeway_checkpoint::temporary::JournalRecord::origin).
-pub fn site_number(site: Option<Site>) -> u64 {
-    site.map_or(0, |site| hash(site.bytes())) | 1
+pub fn directory_id(site: Option<Site>) -> DirectoryId {
+    DirectoryId(site.map_or(0, |site| hash(site.bytes())))
 }
 
 pub fn site_of(directory: &Path) -> Option<Site> {

@@ -6,7 +6,7 @@ use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
-use causeway_watch::Found;
+use causeway_watch::{Found, real_owner};
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_OMIT, XattrFlags};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -42,18 +42,14 @@ impl Attributes {
         let extended = names.map(with_value).collect();
         let is_special = !file.is_file() && !file.is_dir();
         let modified = is_special.then(|| (file.mtime(), file.mtime_nsec()));
-        Ok(Self {
-            mode: file.mode() & 0o7777,
-            user: file.uid(),
-            group: file.gid(),
-            extended,
-            modified,
-        })
+        let (user, group) = real_owner(path, AtFlags::empty(), (file.uid(), file.gid()));
+        Ok(Self { mode: file.mode() & 0o7777, user, group, extended, modified })
     }
 
     /// A symbolic link has only an owner and a time, and must not be followed.
     pub fn of_link(link: &Found) -> Self {
-        let (user, group) = (link.stat.stx_uid, link.stat.stx_gid);
+        let seen = (link.stat.stx_uid, link.stat.stx_gid);
+        let (user, group) = real_owner(&link.path, AtFlags::SYMLINK_NOFOLLOW, seen);
         let modified = Some((link.stat.stx_mtime.tv_sec, link.stat.stx_mtime.tv_nsec.into()));
         Self { mode: 0, user, group, extended: BTreeMap::new(), modified }
     }

@@ -14,7 +14,7 @@ use causeway_mover::{
     Baggage, Company, ROLLBACK_VARIABLE, Restorer, Source, Survey, rollback_value,
 };
 use causeway_program_store::Shown;
-use causeway_temporary::{Footprint, Instances};
+use causeway_temporary::Footprint;
 use causeway_wire::local::{Question, ToRank};
 use causeway_wire::{AttemptId, DomainId, MemberId, NodeId, codec};
 use serde::{Deserialize, Serialize};
@@ -51,7 +51,7 @@ pub struct Note {
     own_pid: Option<u32>,
     sharing: Sharing,
     surroundings: Surroundings,
-    pub footprint: Footprint,
+    footprint: Footprint,
 }
 
 impl Note {
@@ -111,11 +111,8 @@ impl Source for Original<'_> {
             companions.extend(moves.iter().filter(|it| it.1 == target).map(|it| it.0));
             // What it makes after the census is then known too. A move does not depend on that.
             let _ = self.copier.processes.watch_ranks(&[self.copy]).await;
-            self.copier
-                .temporary
-                .guard_for_departure(self.attempt)
-                .await
-                .map_err(io::Error::other)?;
+            let parted = self.copier.temporary.part(self.copy, &companions).await;
+            parted.map_err(|error| io::Error::other(format!("{error:#}")))?;
         }
         self.copier.temporary.count_files(self.copy, self.attempt, companions).await?;
         // Somebody may just have replaced a file that the rank has mapped, or renamed its directory.
@@ -241,7 +238,7 @@ impl Copier {
         let setting = self.setup.setting().await.map_err(|error| format!("{error:#}"))?;
         self.mount.check().map_err(|error| error.to_string())?;
         self.setup.forget_undone_files(setting).await.map_err(|error| error.to_string())?;
-        self.temporary.make_ready(setting).await.map_err(|error| error.to_string())?;
+        self.temporary.undo(setting).await.map_err(|error| error.to_string())?;
         // From the domain's cache. Whatever is still missing then comes with the image.
         if let Some(seat) = self.scope.replica().await.seat(member) {
             let _ = self.setup.fetch_program(setting, seat.program.index()).await;
@@ -255,9 +252,11 @@ impl Copier {
         copy: CopyId,
         taken_in: AttemptId,
         restorer: Restorer,
-        instances: Instances,
     ) -> io::Result<()> {
         let setting = self.setup.setting().await.map_err(io::Error::other)?;
+        let job = self.scope.replica().await;
+        let host = job.seat(copy.member).ok_or_else(ended)?.host;
+        let instances = self.temporary.instances_of(setting, &job, host);
         let is_rollback = taken_in != copy.made_by;
         let rollback = if is_rollback {
             Some(rollback_value(self.setup.replaced_files().await?))
@@ -283,12 +282,7 @@ impl Copier {
         Ok(())
     }
 
-    pub fn take_note(
-        self: &Rc<Self>,
-        copy: CopyId,
-        taken_in: AttemptId,
-        note: &[u8],
-    ) -> Result<(), String> {
+    pub fn take_note(self: &Rc<Self>, copy: CopyId, note: &[u8]) -> Result<(), String> {
         let Note {
             input_offset,
             signals,
@@ -298,10 +292,8 @@ impl Copier {
             surroundings,
             footprint,
         } = Note::decode(note)?;
-        if taken_in == copy.made_by && !self.temporary.instances_for(&footprint.roots).is_empty() {
-            let cause = "a rollback has given the ranks that it began with temporary directories of their own there";
-            return Err(format!("{cause}; choose another node"));
-        }
+        let noted = self.temporary.expect(copy, &footprint);
+        noted.map_err(|error| format!("its target cannot note its temporary files: {error}"))?;
         let setting = self.setup.known_setting().ok_or("its new copy has ended")?;
         self.setup.provide(setting, &surroundings).map_err(|error| format!("{error:#}"))?;
         let taken = self.processes.with(copy, |process| {

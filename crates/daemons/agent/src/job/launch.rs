@@ -126,6 +126,10 @@ impl Launcher {
         self.setup.forget_undone_files(setting).await?;
         self.temporary.undo(setting).await?;
         let shipment = self.setup.land_program(setting, seat.program.index()).await?;
+        let instances = self.temporary.instances_of(setting, job, seat.host);
+        self.temporary.prepare_for_joiner(setting, job, &instances)?;
+        self.processes.with(copy, |process| process.retag(|tag| tag.instances = instances.clone()));
+        let tag = &Tag { instances, ..tag.clone() };
         let bare = self.bare_launch(setting, copy, tag);
 
         let own = setting

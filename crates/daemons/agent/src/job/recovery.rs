@@ -278,18 +278,15 @@ impl Recovery {
         self.scope.spawn(async move {
             let restored = async {
                 job.scope.node.complete_image(job.scope.id, image).await?;
-                let note = job.scope.node.mover.image_note(passage(job.scope.id, image));
-                let Note { footprint, .. } = Note::decode(&note.map_err(|it| it.to_string())?)?;
-                let instances = job.temporary.assign_instances(copy.member, footprint).await;
-                let instances = instances.map_err(|error| format!("{error:#}"))?;
-                let target = Restoring { recovery: job.clone(), copy, instances };
+                let target = Restoring { recovery: job.clone(), copy };
                 let report = |cause| job.terminal.tell(ToConsole::RollbackWaits(cause));
                 let restored = job.scope.node.mover.restore_image(
                     &target,
                     passage(job.scope.id, image),
                     report,
                 );
-                restored.await.map_err(|cause| cause.0)
+                restored.await.map_err(|cause| cause.0)?;
+                job.temporary.note_restored(copy).await.map_err(|error| format!("{error:#}"))
             };
             let progress = restored.await.map_or_else(Progress::Failed, |()| Progress::Done);
             job.restores.borrow_mut().insert(copy.member, progress);
@@ -302,7 +299,6 @@ impl Recovery {
 struct Restoring {
     recovery: Rc<Recovery>,
     copy: CopyId,
-    instances: causeway_temporary::Instances,
 }
 
 impl Target for Restoring {
@@ -313,18 +309,15 @@ impl Target for Restoring {
     }
 
     async fn start(&self, image: Passage, restorer: Restorer) -> io::Result<()> {
-        self.recovery
-            .copier
-            .start_restorer(self.copy, image.attempt, restorer, self.instances.clone())
-            .await
+        self.recovery.copier.start_restorer(self.copy, image.attempt, restorer).await
     }
 
     async fn replaced_files(&self) -> io::Result<Vec<u64>> {
         self.recovery.setup.replaced_files().await.map(Vec::from)
     }
 
-    async fn take_note(&self, image: Passage, note: Vec<u8>) -> Result<(), String> {
-        self.recovery.copier.take_note(self.copy, image.attempt, &note)
+    async fn take_note(&self, _: Passage, note: Vec<u8>) -> Result<(), String> {
+        self.recovery.copier.take_note(self.copy, &note)
     }
 
     fn serves(&self, _: JobId, path: &Path) -> bool {

@@ -1,12 +1,9 @@
-//! The job's temporary directories on this node: counting what they hold, and taking them back.
+//! The job's temporary directories on this node: counting what they hold, claiming their names, and taking them back.
 
+mod claims;
 mod gates;
 mod inquiry;
-mod instances;
-mod leases;
-mod removals;
-mod sharers;
-mod takeovers;
+mod parting;
 
 use std::cell::RefCell;
 use std::ffi::OsString;
@@ -15,19 +12,16 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::SystemTime;
 
 use causeway_membership::{CopyId, Job};
-use causeway_temporary::{
-    AgentPlan, Census, Directories, Instances, Journal, Ledger, Origin, Ticket,
-};
+use causeway_temporary::{AgentPlan, Census, Directories, Instances, Journal, Ledger};
 use causeway_wire::{AttemptId, MemberId};
 use futures::FutureExt;
-use futures::future::{LocalBoxFuture, Shared, join_all};
+use futures::future::{LocalBoxFuture, Shared};
 use rustix::fs::{Mode, OFlags};
-use tokio::sync::{Mutex, OnceCell};
+use tokio::sync::OnceCell;
 use tokio::task::{JoinHandle, spawn_blocking};
-use tokio::time::timeout;
 
 use crate::job::mount::Mount;
 use crate::job::processes::Processes;
@@ -36,9 +30,6 @@ use crate::job::setup::{Setting, Setup};
 
 /// Besides those that the job names.
 const COMMON: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
-
-/// A rank that has ended its use of MPI may never answer.
-const WATCH_PATIENCE: Duration = Duration::from_secs(3);
 
 type Counting = Shared<LocalBoxFuture<'static, Result<Arc<Census>, String>>>;
 
@@ -59,16 +50,12 @@ pub struct Temporary {
     setup: Rc<Setup>,
     /// One serves all the ranks that an attempt copies, and that have the same instances.
     censuses: RefCell<Vec<(AttemptId, Instances, Counting)>>,
-    footprints: instances::Footprints,
     /// Set once nothing is left here of the job's earlier timelines.
     undone: OnceCell<()>,
     companies: gates::Companies,
     silent: inquiry::Silent,
-    leases: RefCell<leases::Leases>,
-    removals: removals::Removals,
-    takeovers: takeovers::Takeovers,
-    /// The last attempt for which this node has had all the others guard their ranks.
-    sharers_guarded: Mutex<Option<AttemptId>>,
+    arrivals: claims::Arrivals,
+    seeded: parting::Seeded,
 }
 
 impl Temporary {
@@ -84,14 +71,11 @@ impl Temporary {
             mount: mount.clone(),
             setup: setup.clone(),
             censuses: Default::default(),
-            footprints: Default::default(),
             undone: Default::default(),
             companies: Default::default(),
             silent: Default::default(),
-            leases: Default::default(),
-            removals: Default::default(),
-            takeovers: Default::default(),
-            sharers_guarded: Default::default(),
+            arrivals: Default::default(),
+            seeded: Default::default(),
         })
     }
 
@@ -129,9 +113,9 @@ impl Temporary {
         Directories { common, named, lasting, store: setting.context.places.store.clone() }
     }
 
-    /// The running copies that began here, and have never been restored.
-    fn natives(&self) -> Vec<(CopyId, u32)> {
-        let (mut pids, processes) = (self.processes.rank_pids(), self.processes.table());
+    /// The running copies that began here with these instances, and have never been restored.
+    fn natives(&self, instances: &Instances) -> Vec<(CopyId, u32)> {
+        let (mut pids, processes) = (self.ranks_with(instances), self.processes.table());
         pids.retain(|(copy, _)| !processes[copy].tag().restored);
         pids
     }
@@ -147,55 +131,28 @@ impl Temporary {
         Journal::new(self.directories(setting)).beside(setting.mounted_by, instances.clone())
     }
 
-    pub fn agent_plan(&self) -> AgentPlan {
-        let state = &self.scope.node.state;
-        let origin = state.directory().join(format!("origin-{}", self.scope.id.0));
-        AgentPlan { job: self.scope.id, socket: state.temporary_socket(), origin }
+    /// In the agent's state directory, for what it keeps about this timeline's temporary files.
+    fn folder(&self) -> PathBuf {
+        let timeline = self.scope.known_replica().map_or(0, |job| job.timeline().0);
+        self.scope.node.state.directory().join(format!("claims-{}-{timeline}", self.scope.id.0))
     }
 
-    /// This node, for the ranks that began on it.
-    fn origin(&self, setting: &Setting) -> io::Result<Origin> {
-        let earlier = Origin::load(&self.agent_plan().origin);
-        let (mut kin, mut pids) = earlier.map(|it| (it.kin, it.pids)).unwrap_or_default();
-        for (copy, _) in self.natives() {
-            kin.insert(copy.member.0);
-            pids.extend(self.processes.own_pid(copy).map(|pid| (pid, copy.member.0)));
-        }
-        let is_other = |job: &Job| job.map().seats().iter().any(|it| !kin.contains(&it.member.0));
-        let has_others = self.scope.known_replica().as_ref().is_some_and(|job| is_other(job));
-        let key = self.scope.node.state.ticket_key()?;
-        Ok(Origin {
-            node: self.scope.node.follower.node(),
-            ticket: Ticket::issue(self.directories(setting), &key),
-            shared: if has_others { self.shared_directories(setting)? } else { Vec::new() },
-            kin,
-            pids,
-            sites: self.journal(setting, &Instances::default()).sites(),
-        })
-    }
-
-    /// For before a rank comes or goes. From then on, keepers check how the ranks that began here use temporary names.
-    pub async fn guard_natives(&self, setting: &Setting) -> io::Result<()> {
-        let mut copies: Vec<_> = self.natives().into_iter().map(|(copy, _)| copy).collect();
-        if copies.is_empty() {
-            return Ok(());
-        }
-        let (origin, path) = (self.origin(setting)?, self.agent_plan().origin);
-        if Origin::load(&path).as_ref() != Some(&origin) {
-            origin.store(&path)?;
-        }
-        copies.retain(|copy| self.processes.table()[copy].link.is_some());
-        let watch = async |copy| timeout(WATCH_PATIENCE, self.processes.watch_ranks(&[copy])).await;
-        join_all(copies.into_iter().map(watch)).await;
-        Ok(())
+    pub fn agent_plan(&self, instances: &Instances) -> AgentPlan {
+        let socket = self.scope.node.state.temporary_socket();
+        AgentPlan { job: self.scope.id, socket, origin: self.origin_file(instances) }
     }
 
     /// Records what the ranks that began here have written before they were watched.
-    fn adopt_files(&self, setting: &Setting) -> JoinHandle<io::Result<()>> {
-        let (journal, natives) = (self.journal(setting, &Instances::default()), self.natives());
+    fn adopt_files(
+        &self,
+        setting: &Setting,
+        instances: &Instances,
+        began: Option<SystemTime>,
+    ) -> JoinHandle<io::Result<()>> {
+        let (journal, natives) = (self.journal(setting, instances), self.natives(instances));
         spawn_blocking(move || {
             let mut ledgers = ledgers(&natives).into_iter();
-            ledgers.try_for_each(|(member, ledger)| journal.adopt(member, ledger))
+            ledgers.try_for_each(|(member, ledger)| journal.adopt(member, ledger, began))
         })
     }
 
@@ -210,17 +167,22 @@ impl Temporary {
         else {
             return Ok(());
         };
-        let census = self.census(setting, attempt, self.processes.instances(copy));
+        let instances = self.processes.instances(copy);
+        let census = self.census(setting, attempt, instances.clone());
         let census = census.await.map_err(io::Error::other)?;
         let is_native = self.processes.table().get(&copy).is_some_and(|it| !it.tag().restored);
-        let origin = is_native.then(|| self.origin(setting)).transpose()?;
+        let origin = is_native.then(|| self.origin(setting, &instances)).transpose()?;
         let comes_along = move |member| companions.contains(&MemberId(member));
         // A rank that has closed its ledger says so itself.
         let enter = move || match Ledger::of(pid) {
             Some(ledger) => census.enter((copy.member.0, ledger), origin.as_ref(), comes_along),
             None => Ok(()),
         };
-        spawn_blocking(enter).await?
+        spawn_blocking(enter).await??;
+        match self.is_claiming(copy) {
+            true => self.withhold_outdated(setting, (copy, pid)).await,
+            false => Ok(()),
+        }
     }
 
     /// Whether the latest census has found that a rank writes temporary files here.
@@ -244,8 +206,9 @@ impl Temporary {
     fn take_census(&self, setting: &Setting, instances: &Instances) -> Counting {
         let (journal, pids) = (self.journal(setting, instances), self.ranks_with(instances));
         let is_secret = setting.secrecy();
-        let take = move || Census::take(&journal, ledgers(&pids), is_secret).map(Arc::new);
-        let adopted = self.adopt_files(setting);
+        let began = self.origin(setting, instances).ok().and_then(|origin| origin.began);
+        let take = move || Census::take(&journal, ledgers(&pids), began, is_secret).map(Arc::new);
+        let adopted = self.adopt_files(setting, instances, began);
         let counted = async {
             adopted.await??;
             spawn_blocking(take).await?
@@ -265,13 +228,6 @@ impl Temporary {
         spawn_blocking(keep).await?
     }
 
-    /// For before a rank is restored here.
-    pub async fn make_ready(&self, setting: &Setting) -> io::Result<()> {
-        self.undo(setting).await?;
-        self.guard_natives(setting).await?;
-        self.adopt_files(setting).await?
-    }
-
     /// Removes what abandoned timelines have made in this node's temporary directories. No rank may start before.
     pub async fn undo(&self, setting: &Setting) -> io::Result<()> {
         let job = self.scope.replica().await;
@@ -285,7 +241,7 @@ impl Temporary {
 
     /// While the job runs elsewhere, a rollback may yet need the records, and other nodes may share them.
     pub fn discard_journal(&self) {
-        let _ = std::fs::remove_file(self.agent_plan().origin);
+        self.claim_log().discard();
         let is_over = self.scope.known_replica().as_ref().is_some_and(|job| job.ending().is_some());
         // A rollback may take a finished job back.
         if let Some(setting) =

@@ -73,13 +73,13 @@ impl Target for Arriving {
     async fn start(&self, passage: Passage, restorer: Restorer) -> io::Result<()> {
         let job = self.expected(passage).await.map_err(io::Error::other)?;
         let copy = CopyId { member: passage.member, made_by: passage.attempt };
-        job.copier.start_restorer(copy, passage.attempt, restorer, Default::default()).await
+        job.copier.start_restorer(copy, passage.attempt, restorer).await
     }
 
     async fn take_note(&self, passage: Passage, note: Vec<u8>) -> Result<(), String> {
         let copy = CopyId { member: passage.member, made_by: passage.attempt };
         let job = self.expected(passage).await?;
-        job.copier.take_note(copy, passage.attempt, &note)?;
+        job.copier.take_note(copy, &note)?;
         // Jobs can have a pid in common if they started together and pids were scarce.
         let pid = job.processes.own_pid(copy);
         for other in self.agent.all_jobs() {

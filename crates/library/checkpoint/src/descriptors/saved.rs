@@ -515,9 +515,7 @@ impl Position {
         };
         if offset == 0 || descriptor.file_type != FileType::Directory {
             Ok(Position::Offset(offset))
-        } else if !causeway_watch::is_among_remote(offset)
-            && lists_more(descriptor.number) == Ok(false)
-        {
+        } else if lists_more(descriptor.number) == Ok(false) {
             Ok(Position::EndOfListing)
         } else {
             let _ = fs::seek(borrow(descriptor.number), SeekFrom::Start(offset));

@@ -32,16 +32,14 @@ pub enum Deed {
     Placed,
     /// The file was there before the rank was watched, and the rank has changed or removed it.
     Changed,
-    /// The file stands for an equal one that the record's member has written on another node. No image holds it.
-    Replicated,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct JournalRecord<'a> {
     pub deed: Deed,
     pub member: u32,
-    /// Stands for this temporary directory on the node where the member began. Zero while it is only arriving.
-    pub origin: u64,
+    /// False while the member is only arriving.
+    pub has_run: bool,
     pub timeline: u32,
     /// The latest attempt for which the rank had been stopped, or that had started it.
     pub since: u32,
@@ -54,10 +52,14 @@ pub struct JournalRecord<'a> {
 
 impl<'a> JournalRecord<'a> {
     pub fn text(&self) -> Vec<u8> {
-        let Self { deed, member, origin, timeline, since, identity, displaced, path } = *self;
+        let Self { deed, member, has_run, timeline, since, identity, displaced, path } = *self;
         let files = [identity, displaced].map(|(inode, birth)| format!("{inode} {birth}"));
-        let head =
-            format!("{} {member} {origin} {timeline} {since} {} ", deed as u8, files.join(" "));
+        let head = format!(
+            "{} {member} {} {timeline} {since} {} ",
+            deed as u8,
+            u8::from(has_run),
+            files.join(" ")
+        );
         [head.as_bytes(), path].concat()
     }
 
@@ -65,10 +67,9 @@ impl<'a> JournalRecord<'a> {
         let mut words = text.splitn(10, |&byte| byte == b' ');
         let mut next = || number(words.next()?, 10);
         Some(Self {
-            deed: *[Deed::Made, Deed::Placed, Deed::Changed, Deed::Replicated]
-                .get(next()? as usize)?,
+            deed: *[Deed::Made, Deed::Placed, Deed::Changed].get(next()? as usize)?,
             member: next()? as u32,
-            origin: next()?,
+            has_run: next()? != 0,
             timeline: next()? as u32,
             since: next()? as u32,
             identity: (next()?, next()?),

@@ -12,7 +12,7 @@ use rustix::fs::{self, FileType, Mode, OFlags, RawDir, Stat};
 use super::journal::{self, Deed};
 use super::ledger::{self, Entry, Records};
 use super::roots::{self, Site};
-use super::version::{Identity, Stamp};
+use super::version::{Identity, Stamp, is_older_than_process};
 use super::{attributes, placing, sparse};
 use crate::descriptors::{self, Descriptor};
 use crate::list::List;
@@ -26,7 +26,6 @@ pub const INPUT_BYTES_MAX: u64 = 64 << 20;
 
 struct Name {
     is_carried: bool,
-    is_replica: bool,
     is_unplaced: Cell<bool>,
     /// These are parts of the byte store.
     path: Range<usize>,
@@ -41,8 +40,6 @@ struct Name {
     own_from: usize,
     /// Where an input was found. An offered one keeps that through all moves.
     site: Option<Site>,
-    /// See [`JournalRecord::origin`](super::JournalRecord::origin). Zero without a record.
-    origin: u64,
 }
 
 impl Name {
@@ -89,7 +86,6 @@ impl TemporaryFiles {
         this.add_journal()?;
         this.records = Records::read()?;
         this.add_listed(&Records::read()?)?;
-        this.apply_journal()?;
         this.choose_inputs(working.bytes())?;
         this.find_hard_links()?;
         Ok(this)
@@ -105,19 +101,6 @@ impl TemporaryFiles {
         })
         .or_cannot("list its temporary directories")?;
         outcome
-    }
-
-    /// Notes origins, and drops replicas. On another node one would count as the process's own.
-    fn apply_journal(&mut self) -> Result<(), Failure> {
-        journal::each_here(|record, is_own| {
-            let Some(at) = self.place_of(record.path) else { return };
-            let name = &mut self.names[at];
-            name.origin = record.origin;
-            if record.deed == Deed::Replicated && !is_own {
-                (name.entry, name.is_carried, name.is_replica) = (Entry::Read, false, true);
-            }
-        })
-        .or_cannot("list its temporary directories")
     }
 
     /// The journal stays on its node, so the ledger takes note.
@@ -174,7 +157,7 @@ impl TemporaryFiles {
     /// A private file may be a key, such as a Kerberos ticket, and stays where it is.
     fn choose_inputs(&mut self, working_directory: &[u8]) -> Result<(), Failure> {
         let (mut room, records) = (INPUT_BYTES_MAX, self.records.distinct()?);
-        for name in self.names.iter_mut().filter(|name| !name.is_carried && !name.is_replica) {
+        for name in self.names.iter_mut().filter(|name| !name.is_carried) {
             let is_private = !Mode::from_raw_mode(name.status.st_mode)
                 .intersects(Mode::RGRP | Mode::ROTH)
                 || is_listed(&records, Entry::Withheld, b"", &self.bytes[name.path.clone()]);
@@ -203,23 +186,13 @@ impl TemporaryFiles {
         else {
             return Ok(());
         };
-        // The keeper says so of a directory that the rank has removed, and that a stranger still has.
-        let look = || fs::access(PathText::from_bytes(path).as_c_str(), fs::Access::EXISTS);
-        if entry <= Entry::Written
-            && kind(&status).is_dir()
-            && look() == Err(rustix::io::Errno::NOENT)
-        {
-            return Ok(());
-        }
         use FileType::{Directory, Fifo, RegularFile, Symlink};
         if matches!(kind(&status), RegularFile | Directory | Symlink | Fifo) {
             let path = self.bytes.extend(path)?;
             self.names.push(Name {
                 is_carried: entry <= Entry::Written,
-                is_replica: false,
                 is_unplaced: Cell::new(false),
                 site: None,
-                origin: 0,
                 path,
                 content: 0..0,
                 attributes: 0..0,
@@ -276,11 +249,16 @@ impl TemporaryFiles {
         self.carried().map(|name| sparse::stored_bytes(&name.status)).sum()
     }
 
-    /// Each file, link and named pipe that the process has used, and whether the process has written it.
+    /// Each file, link and named pipe that the process has used, and whether the process has written it. Fortran
+    /// opens its inputs for writing, and that alone does not count.
     pub fn files(&self) -> impl Iterator<Item = (&[u8], bool)> {
         let files = self.names.iter().filter(|name| !kind(&name.status).is_dir());
         let used = files.filter(|name| name.entry != Entry::Offered);
-        used.map(|name| (&self.bytes[name.path.clone()], name.is_written()))
+        let is_untouched =
+            |name: &Name| kind(&name.status).is_file() && is_older_than_process(&name.status);
+        used.map(move |name| {
+            (&self.bytes[name.path.clone()], name.is_written() && !is_untouched(name))
+        })
     }
 
     /// Visits each named pipe elsewhere that the process has used, and says whether that has made it. What such a pipe

@@ -18,6 +18,13 @@ pub fn load() {
     BEGAN.get_or_init(|| SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or(Duration::MAX));
 }
 
+/// Whether the file last changed before the process began. A file's time may lag the clock by a tick.
+pub fn is_older_than_process(status: &Stat) -> bool {
+    const TICK_MAX: Duration = Duration::from_millis(10);
+    let changed = Duration::new(status.st_ctime.max(0) as u64, status.st_ctime_nsec as u32);
+    BEGAN.get().is_some_and(|&began| changed + TICK_MAX < began)
+}
+
 /// A copy has its original's. It holds no slash.
 pub struct Stamp(Text<64>);
 

@@ -4,6 +4,7 @@
 //! Each kind of directory is a [`World`], which holds this crate's decisions against a file system of its own.
 
 mod inputs;
+mod temporary;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -91,7 +92,11 @@ fn run<W: World>(seed: u64) -> usize {
 
 #[test]
 fn calls_get_one_kernels_answers_or_the_job_stops() {
-    let lives = [("inputs", run::<inputs::JobDirectory> as fn(u64) -> usize)];
+    let lives = [
+        ("inputs", run::<inputs::JobDirectory> as fn(u64) -> usize),
+        ("temporary", run::<temporary::TemporaryDirectory<false>>),
+        ("ordinary", run::<temporary::TemporaryDirectory<true>>),
+    ];
     for (world, life) in lives {
         let mean = (0..SEEDS).map(life).sum::<usize>() / SEEDS as usize;
         assert!(mean >= EVENTS / 4, "{world}: jobs that stop after {mean} events prove little");

@@ -1,84 +1,196 @@
 //! Writes the journal's record before each call that makes, changes or removes a name, and completes it afterwards.
 
+use std::collections::{HashMap, HashSet};
 use std::fs::Metadata;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use causeway_checkpoint::temporary::{Deed, JournalRecord, UNKNOWN};
-use causeway_watch::{Found, Intent, Naming, is_unwritable};
+use causeway_checkpoint::temporary::{Deed, Entry, JournalRecord, UNKNOWN};
 
-use super::{Guard, Objection, sharing};
-use crate::Origin;
-use crate::agent::Request;
+use super::Plan;
+use super::manifest::Manifest;
+use crate::Journal;
 use crate::counted::PathHash;
-use crate::journal::identity;
-use crate::left_behind::Need;
+use crate::journal::{identity, offered};
 
-pub struct Unfinished {
+/// A command's last call has no next one. Past this many, the calls of ended threads are looked for.
+const UNFINISHED_MAX: usize = 64;
+
+struct Unfinished {
     name: PathBuf,
     /// The text of its record before the call.
     earlier: Option<Vec<u8>>,
 }
 
-impl Guard {
-    pub(super) fn is_free(&self, name: &Path) -> bool {
+/// One rank's part of its node's journal.
+pub struct JournalWriter {
+    pub journal: Journal,
+    member: u32,
+    timeline: u32,
+    /// See [`JournalRecord::since`].
+    since: u32,
+    /// The rank is still being rebuilt, so its calls put its image's files in place.
+    is_arriving: bool,
+    /// The files that the latest snapshot can put back because the rank has written them. An older one either
+    /// can too, or came before they were made.
+    outputs: HashSet<PathHash>,
+    /// The inputs that every image of this copy has held. Absent before the first.
+    inputs: Option<HashSet<PathHash>>,
+    /// The files here that its images have been offered, and that it has not used since.
+    unused: HashSet<PathHash>,
+    /// The files that it has opened for writing, and has not changed yet.
+    unchanged: HashSet<PathHash>,
+    /// The names that each thread's last call may have made or removed.
+    unfinished: HashMap<u32, Vec<Unfinished>>,
+    /// Why no rollback can pass over the present call.
+    irreversible: Option<String>,
+}
+
+impl JournalWriter {
+    pub fn new(plan: &Plan) -> Self {
+        Self {
+            journal: Journal::new(plan.directories.clone()),
+            member: plan.member,
+            timeline: plan.timeline,
+            since: plan.made_by,
+            is_arriving: plan.is_restored,
+            outputs: HashSet::new(),
+            inputs: None,
+            unused: HashSet::new(),
+            unchanged: HashSet::new(),
+            unfinished: HashMap::new(),
+            irreversible: None,
+        }
+    }
+
+    pub fn is_arriving(&self) -> bool {
+        self.is_arriving
+    }
+
+    pub fn awaits_uses(&self) -> bool {
+        !self.unused.is_empty()
+    }
+
+    pub fn awaits_writes(&self) -> bool {
+        !self.unchanged.is_empty()
+    }
+
+    /// Whether a call that makes or removes the name may not have run yet.
+    pub fn is_pending(&self, name: &Path) -> bool {
+        let is_running = |thread: &u32| Path::new(&format!("/proc/{thread}")).exists();
+        let mut calls = self.unfinished.iter();
+        calls.any(|(thread, names)| names.iter().any(|it| it.name == name) && is_running(thread))
+    }
+
+    pub fn take_irreversible(&mut self) -> Option<String> {
+        self.irreversible.take()
+    }
+
+    /// The rank has been stopped for this attempt, and is about to run on.
+    pub fn release(&mut self, manifest: &Manifest, attempt: u32) {
+        self.finish_calls(|_| true);
+        self.since = self.since.max(attempt);
+        if std::mem::take(&mut self.is_arriving) {
+            self.take_over(manifest);
+        }
+        let sites = self.journal.directories.sites();
+        self.unused.extend(offered(&manifest.0, &sites).map(PathHash::of));
+        self.outputs = manifest.hashes(Entry::HeldOutput);
+        let mut inputs = manifest.hashes(Entry::HeldInput);
+        inputs.retain(|hash| self.inputs.as_ref().is_none_or(|earlier| earlier.contains(hash)));
+        self.inputs = Some(inputs);
+    }
+
+    /// The names that this rank's restore has made. Ask before it is released.
+    pub fn placed_names<'a>(&mut self, manifest: &'a Manifest) -> Vec<&'a Path> {
+        self.finish_calls(|_| true);
+        let is_placed = |name: &&Path| {
+            let record = self.status(name).and_then(|status| self.journal.author(name, &status));
+            record.is_some_and(|it| {
+                it.deed == Deed::Placed && it.member == self.member && !it.has_run
+            })
+        };
+        let held = manifest.paths(Entry::HeldInput).chain(manifest.paths(Entry::HeldOutput));
+        held.filter(is_placed).collect()
+    }
+
+    /// Records that what came with the image is in use, and which of it the rank has written.
+    fn take_over(&mut self, manifest: &Manifest) {
+        let outputs = manifest.paths(Entry::HeldOutput).map(|name| (name, true));
+        for (name, is_output) in
+            outputs.chain(manifest.paths(Entry::HeldInput).map(|it| (it, false)))
+        {
+            let Ok(status) = name.symlink_metadata() else { continue };
+            let placed = self.journal.author(name, &status).filter(|it| it.deed == Deed::Placed);
+            if placed.is_some_and(|it| is_output || !it.has_run) {
+                let deed = if is_output && !status.is_dir() { Deed::Made } else { Deed::Placed };
+                self.note(name, deed, identity(&status));
+            }
+        }
+    }
+
+    fn is_free(&self, name: &Path) -> bool {
         let is_absent = |error: io::Error| error.kind() == io::ErrorKind::NotFound;
-        self.is_temporary(name) && name.symlink_metadata().is_err_and(is_absent)
+        self.journal.directories.contain(name) && name.symlink_metadata().is_err_and(is_absent)
     }
 
-    pub(super) fn status(&self, name: &Path) -> Option<Metadata> {
-        let status = self.is_temporary(name).then(|| name.symlink_metadata().ok()).flatten();
-        status.filter(|it| it.is_file() || it.is_dir() || it.is_symlink())
+    fn status(&self, name: &Path) -> Option<Metadata> {
+        let status = self.journal.directories.contain(name).then(|| name.symlink_metadata().ok());
+        status.flatten().filter(|it| it.is_file() || it.is_dir() || it.is_symlink())
     }
 
-    pub(super) fn making(&self) -> Deed {
+    fn making(&self) -> Deed {
         if self.is_arriving { Deed::Placed } else { Deed::Made }
     }
 
-    pub(super) fn before_making(&mut self, thread: u32, name: &Path) {
+    /// For a file or directory that the keeper itself has put in place.
+    pub fn note_placed(&mut self, name: &Path) {
+        let _ = name.symlink_metadata().map(|it| self.note(name, Deed::Placed, identity(&it)));
+    }
+
+    pub fn before_making(&mut self, thread: u32, name: &Path) {
         if self.is_free(name) {
-            self.mark_way(name);
-            self.left_behind.settle(name);
             self.await_outcome(thread, name);
             self.note(name, self.making(), UNKNOWN);
-            if let Some(claim) = self.claim_of(thread).filter(|_| !self.may_make_file) {
-                self.after_winning(claim);
-            }
         }
     }
 
-    /// Whether a call is sure to fail, because the name is that of another user's temporary file.
-    pub(super) fn is_refused(&self, intent: &Intent, name: &Path) -> bool {
-        let is_refused: fn(&Found) -> bool = match intent {
-            Intent::Look | Intent::List | Intent::Make | Intent::LinkAs(_) => return false,
-            Intent::Change | Intent::MakeOrChange | Intent::Overwrite => {
-                |file| is_unwritable(&file.path)
-            }
-            _ => |file| file.path.parent().is_some_and(|directory| file.is_fixed_in(directory)),
-        };
-        let file = self.is_temporary(name).then(|| Found::named(name.into()).ok()).flatten();
-        file.is_some_and(|file| !file.is_own() && is_refused(&file))
+    /// A link has its file's time of birth, by which it would not be known.
+    pub fn before_link(&mut self, thread: u32, file: io::Result<Metadata>, name: &Path) {
+        self.before_making(thread, name);
+        if let Some(file) = file.ok().filter(|_| self.is_free(name)) {
+            self.note(name, self.making(), identity(&file));
+        }
     }
 
-    /// Marks an offered file at its first use, and a link that leads the call to another.
-    pub(super) fn before_use(&mut self, call: &Naming, name: &Path) {
-        if self.unused.is_empty() {
-            return;
+    /// Marks an offered file at its first use.
+    pub fn before_use(&mut self, name: &Path) {
+        // A look must work on a full disk. Without a mark, a rollback leaves the file as it finds it.
+        if self.unused.contains(&PathHash::of(name)) && self.journal.mark_used(name).is_ok() {
+            self.unused.remove(&PathHash::of(name));
         }
-        let link = call.follows.then(|| self.resolve(&call.path, false));
-        for name in link.as_deref().into_iter().chain([name]) {
-            // A look must work on a full disk. Without a mark, a rollback leaves the file as it finds it.
-            if self.unused.contains(&PathHash::of(name)) && self.journal.mark_used(name).is_ok() {
-                self.unused.remove(&PathHash::of(name));
-            }
+    }
+
+    /// Fortran opens its inputs for writing, so a file that is not the job's own changes only at its first write.
+    pub fn before_opening_to_write(&mut self, name: &Path) {
+        match self.status(name).map(|status| self.journal.author(name, &status).map(|it| it.deed)) {
+            Some(None | Some(Deed::Placed)) => _ = self.unchanged.insert(PathHash::of(name)),
+            _ => self.before_change(name),
+        }
+    }
+
+    /// For a change through a descriptor.
+    pub fn before_write(&mut self, name: &Path) {
+        if self.unchanged.remove(&PathHash::of(name)) {
+            self.before_change(name);
         }
     }
 
     /// Another rank's image may hold the file, and the change's own record goes with the name's next file.
     fn mark_change(&mut self, name: &Path) {
-        let status = self.is_temporary(name).then(|| name.symlink_metadata().ok()).flatten();
-        if status.is_some_and(|status| self.journal.author(name, &status).is_none())
+        let status = self.journal.directories.contain(name).then(|| name.symlink_metadata().ok());
+        if status.flatten().is_some_and(|status| self.journal.author(name, &status).is_none())
             && let Err(error) = self.journal.mark_used(name)
         {
             self.fail_to_record(name, &error);
@@ -87,10 +199,10 @@ impl Guard {
 
     fn fail_to_record(&mut self, name: &Path, error: &io::Error) {
         let cause = format!("its change to {name:?} could not be recorded: {error}");
-        self.objection.get_or_insert(Objection::Irreversible(cause));
+        self.irreversible.get_or_insert(cause);
     }
 
-    pub(super) fn before_removal(&mut self, thread: u32, name: &Path) {
+    pub fn before_removal(&mut self, thread: u32, name: &Path) {
         let is_input = self.inputs.as_ref().is_some_and(|it| it.contains(&PathHash::of(name)));
         self.before_change(name);
         if let Some(status) = self.status(name) {
@@ -99,31 +211,22 @@ impl Guard {
                 self.note(name, Deed::Changed, identity(&status));
             }
             self.await_outcome(thread, name);
-            if self.origin.is_some() && !self.is_arriving {
-                self.plan.agent.ask::<()>(&Request::Vacate(name.into()));
-            }
         }
     }
 
-    pub(super) fn before_change(&mut self, name: &Path) {
+    pub fn before_change(&mut self, name: &Path) {
         self.mark_change(name);
         let Some(status) = self.status(name).filter(|_| !self.is_arriving) else { return };
-        self.left_behind.settle(name);
-        let record = self.journal.author(name, &status);
-        if record.is_some_and(|it| !status.is_dir() && self.is_strangers(&it, name))
-            || self.journal.is_shared(name, &status)
-        {
-            return self.objection = Some(sharing::met(name));
-        }
-        let is_replica = record.is_some_and(|it| it.deed == Deed::Replicated);
-        if is_replica && self.replica_of.is_some() {
-            return;
-        }
-        let is_own = |record: &JournalRecord| record.member == self.plan.member;
-        let is_held = is_replica || self.holds(name);
-        if !is_held && !record.is_some_and(|it| is_own(&it) || it.since >= self.since) {
+        let (record, hash) = (self.journal.author(name, &status), PathHash::of(name));
+        let is_own = |record: &JournalRecord| record.member == self.member;
+        let is_held =
+            self.outputs.contains(&hash) || self.inputs.iter().any(|it| it.contains(&hash));
+        // The image of the neighbour that has written it holds it.
+        let is_jobs =
+            |it: JournalRecord| is_own(&it) || it.since >= self.since || it.deed != Deed::Placed;
+        if !is_held && !record.is_some_and(is_jobs) {
             let cause = format!("it changed {name:?}, a temporary file that no snapshot holds");
-            self.objection.get_or_insert(Objection::Irreversible(cause));
+            self.irreversible.get_or_insert(cause);
         }
         let deed = match record {
             None => Deed::Changed,
@@ -141,70 +244,28 @@ impl Guard {
     }
 
     /// Records go by path, so a directory takes all that it holds from one path to another.
-    pub(super) fn before_rename(
-        &mut self,
-        thread: u32,
-        old: &Path,
-        new: &Path,
-    ) -> Result<(), Objection> {
-        let is_ours = self.is_temporary(old) || self.is_temporary(new);
-        let Some(Ok(status)) = (is_ours && !new.starts_with(old)).then(|| old.symlink_metadata())
-        else {
-            return Ok(());
-        };
-        if status.is_dir()
-            && self.origin.is_some()
-            && self.is_temporary(old)
-            && self.strangers_have(old, &status)
-        {
-            return Err(sharing::met(old));
-        }
-        self.before_removal(thread, old);
-        if self.is_temporary(new) {
-            self.before_change(new);
-            self.left_behind.settle(new);
-            self.await_outcome(thread, new);
-            let deed = self.replica_of.map_or(self.making(), |_| Deed::Replicated);
-            self.note(new, deed, identity(&status));
-        }
-        if status.is_dir() {
-            self.check_census(old, Need::Listing)?;
-            for entry in old.read_dir().into_iter().flatten().flatten() {
-                self.before_rename(thread, &entry.path(), &new.join(entry.file_name()))?;
+    pub fn before_rename(&mut self, thread: u32, old: &Path, new: &Path) {
+        for (old, new) in renamed(old, new) {
+            let Ok(status) = old.symlink_metadata() else { continue };
+            self.before_removal(thread, &old);
+            if self.journal.directories.contain(&new) {
+                self.before_change(&new);
+                self.await_outcome(thread, &new);
+                self.note(&new, self.making(), identity(&status));
             }
         }
-        Ok(())
     }
 
-    pub(super) fn note(&mut self, name: &Path, deed: Deed, identity: (u64, u64)) {
-        let member =
-            self.replica_of.filter(|_| deed == Deed::Replicated).unwrap_or(self.plan.member);
-        let (timeline, since, may_race) = (self.plan.timeline, self.since, self.may_make_file);
-        let (origin, path) = (self.origin_number(name), name.as_os_str().as_bytes());
+    fn note(&mut self, name: &Path, deed: Deed, identity: (u64, u64)) {
+        let (member, timeline, since) = (self.member, self.timeline, self.since);
+        let (has_run, path) = (!self.is_arriving, name.as_os_str().as_bytes());
         // The node may die before the call runs, and a rollback must then still know the file that has the name.
         let present = name.symlink_metadata().ok().as_ref().map(crate::journal::identity);
         let displaced = present.filter(|&it| ![it, UNKNOWN].contains(&identity)).unwrap_or(UNKNOWN);
         let record =
-            JournalRecord { deed, member, origin, timeline, since, identity, displaced, path };
-        // Another keeper may have found the name free too.
-        let is_raced = |other: JournalRecord| {
-            may_race
-                && other.identity == UNKNOWN
-                && self.is_strangers(&other, name)
-                && self.journal.is_fresh(name)
-        };
-        match self.journal.write_unless(record, is_raced) {
-            Ok(true) => {}
-            Ok(false) => self.objection = Some(sharing::met(name)),
-            Err(error) => self.fail_to_record(name, &error),
-        }
-        self.end_lease(name);
-    }
-
-    pub(super) fn end_lease(&self, name: &Path) {
-        if let Some(&Origin { node, .. }) = self.origin.as_ref() {
-            let revoke = || self.plan.agent.ask(&Request::Revoke(node, name.into()));
-            self.journal.end_lease(name, node, revoke);
+            JournalRecord { deed, member, has_run, timeline, since, identity, displaced, path };
+        if let Err(error) = self.journal.write(record) {
+            self.fail_to_record(name, &error);
         }
     }
 
@@ -220,8 +281,16 @@ impl Guard {
         self.unfinished.entry(thread).or_default().push(unfinished);
     }
 
+    /// A thread's next call shows that its last has returned.
+    pub fn finish_call_of(&mut self, caller: u32) {
+        self.finish_calls(|thread| thread == caller);
+        if self.unfinished.len() > UNFINISHED_MAX {
+            self.finish_calls(|thread| !Path::new(&format!("/proc/{thread}")).exists());
+        }
+    }
+
     /// Brings the records of calls that have returned up to date. A keeper is not told when that is.
-    pub(super) fn finish_calls(&mut self, has_returned: impl Fn(u32) -> bool) {
+    fn finish_calls(&mut self, has_returned: impl Fn(u32) -> bool) {
         let returned = self.unfinished.extract_if(|&thread, _| has_returned(thread));
         for Unfinished { name, earlier } in returned.flat_map(|(_, names)| names) {
             let text = self.journal.read(&name);
@@ -246,4 +315,17 @@ impl Guard {
             }
         }
     }
+}
+
+/// The old and the new path of each name that a rename takes along, outer ones first.
+pub fn renamed(old: &Path, new: &Path) -> Vec<(PathBuf, PathBuf)> {
+    let mut all = Vec::from_iter((!new.starts_with(old)).then(|| (old.to_owned(), new.to_owned())));
+    let mut next = 0;
+    while let Some((old, new)) = all.get(next).cloned() {
+        let is_directory = old.symlink_metadata().is_ok_and(|it| it.is_dir());
+        let entries = is_directory.then(|| old.read_dir().ok()).flatten().into_iter().flatten();
+        all.extend(entries.flatten().map(|entry| (entry.path(), new.join(entry.file_name()))));
+        next += 1;
+    }
+    all
 }

@@ -32,6 +32,7 @@ impl Launcher {
         // Elsewhere, all that a rank can change is temporary or goes through the console.
         let writes_directly =
             self.scope.node.follower.node().domain() == DomainId::HOME || !places.roots.is_empty();
+        let seats = job.map().seats().iter().chain(job.joiners());
         let view = setting.view.as_ref().map(|_| OsString::from("/"));
         places.exempt.extend(view.clone());
         Some(WatchPlan {
@@ -44,15 +45,21 @@ impl Launcher {
             temporary: causeway_temporary::Plan {
                 directories: self.temporary.directories(setting),
                 instances: tag.instances.clone(),
-                agent: self.temporary.agent_plan(),
+                agent: self.temporary.agent_plan(&tag.instances),
                 member: copy.member.0,
                 timeline: job.timeline().0,
                 made_by: copy.made_by.0,
                 is_restored: tag.restored,
                 is_remote: setting.mounted_by.is_some(),
+                is_small_host: seats
+                    .into_iter()
+                    .any(|seat| seat.member == copy.member && seat.host.is_small),
             },
             timeline: job.timeline(),
             at_once: tag.restored
+                // Its user namespace hides the user's other groups, unless its keeper answers for them.
+                || !tag.instances.is_empty() && !rustix::process::geteuid().is_root()
+                || self.temporary.is_parted(&tag.instances)
                 || setting.mounted_by.is_some()
                 || writes_directly && self.leases.are_in_use()
                 || job.takes_snapshots()

@@ -19,10 +19,6 @@ const LOOK_PERIOD: Duration = Duration::from_millis(1);
 pub struct Changes(Option<(Arc<Fence>, Mark)>);
 
 impl Changes {
-    pub fn are_home(&self) -> bool {
-        self.0.as_ref().is_none_or(|(fence, mark)| fence.has_settled(*mark))
-    }
-
     /// Waits until they are home, and says `false` if they never will be.
     pub async fn settled(&self) -> bool {
         let Some((fence, mark)) = &self.0 else { return true };

@@ -6,12 +6,12 @@ use rustix::fs;
 
 use super::{Name, TemporaryFiles, is_listed, kind};
 use crate::list::List;
-use crate::shared::sys::{Attempt, Errno};
+use crate::shared::sys::Attempt;
 use crate::shared::text::{Failure, Lossy, PathText};
-use crate::temporary::journal::{self, Deed, JournalRecord, UNKNOWN};
+use crate::temporary::journal::{self, Deed, UNKNOWN};
 use crate::temporary::keeper;
 use crate::temporary::ledger::{self, Entry};
-use crate::temporary::placing::{self, Obstacle, Original};
+use crate::temporary::placing::{self, Original};
 use crate::temporary::roots::{self, Site};
 use crate::temporary::version::{self, Identity, Stamp};
 
@@ -81,10 +81,7 @@ impl Claims<'_> {
         };
         // The journal knows a file that is older than the rank also after the node has restarted.
         let is_recorded = |trace: &Trace| trace.is_own && trace.identity == identity.numbers;
-        let is_replica =
-            |trace: &Trace| trace.deed == Deed::Replicated && trace.identity == identity.numbers;
         self.has_left(path)
-            || self.trace(name).is_some_and(is_replica)
             || self.trace(name).is_some_and(is_recorded)
                 && (self.is_undone(name) || self.has_had(&stamp, path))
             || self.is_undone(name) && self.lists(Entry::Identity, identity.bytes(), path)
@@ -104,7 +101,6 @@ impl TemporaryFiles {
         let (records, traces, used) = (self.records.distinct()?, self.traces()?, self.used()?);
         let claims = Claims { records, traces, used, is_rollback };
         self.remove_deleted(&claims)?;
-        self.remove_replicas_of_deleted()?;
         for name in self.carried() {
             self.put_back(name, &claims)?;
         }
@@ -131,22 +127,6 @@ impl TemporaryFiles {
             let what = format_args!("remove its old temporary file {} on the target", Lossy(path));
             placing::remove(path).or_cannot(what)
         })
-    }
-
-    /// Once the process is here, nobody would ask it about them.
-    fn remove_replicas_of_deleted(&self) -> Result<(), Failure> {
-        let mut outcome = Ok(());
-        journal::each_here(|record, is_own| {
-            if is_own
-                && record.deed == Deed::Replicated
-                && !self.carries(record.path)
-                && Identity::at(record.path).is_some_and(|it| it.numbers == record.identity)
-            {
-                outcome = outcome.and(placing::remove(record.path));
-            }
-        })
-        .or_cannot("list its temporary directories")?;
-        outcome.or_cannot("remove a copy of one of its old temporary files on the target")
     }
 
     fn put_back(&self, name: &Name, claims: &Claims) -> Result<(), Failure> {
@@ -176,37 +156,15 @@ impl TemporaryFiles {
                 name.is_unplaced.set(true);
                 Ok(())
             }
-            Err(Obstacle::Other(Errno(libc::EEXIST))) if self.finds_twin(name, claims) => Ok(()),
             placed => placed.map_err(|obstacle| obstacle.explain(path)),
         }
-    }
-
-    /// Whether a rank that began with the same directory has an equal file here. Had nobody moved, the two would be one.
-    fn finds_twin(&self, name: &Name, claims: &Claims) -> bool {
-        let (path, content) = (&self.bytes[name.path.clone()], &self.bytes[name.content.clone()]);
-        let Some(identity) = Identity::at(path) else { return false };
-        let is_twins = |record: JournalRecord| match record.origin {
-            // That rank is arriving too. If it had begun with another directory, it would have an instance.
-            0 => claims.is_rollback,
-            origin => {
-                origin == name.origin && [UNKNOWN, identity.numbers].contains(&record.identity)
-            }
-        };
-        // It may have come since the traces were read.
-        let mut is_twin = false;
-        let _ = journal::each_here(|it, _| is_twin |= it.path == path && is_twins(it));
-        let found = causeway_watch::lstat_unwatched(PathText::from_bytes(path).as_c_str());
-        is_twin
-            && name.status.st_nlink == 1
-            && found.is_ok_and(|it| it.st_mode == name.status.st_mode)
-            && placing::holds_just(path, content)
     }
 
     fn traces(&self) -> Result<List<Trace>, Failure> {
         let (mut traces, mut outcome) = (List::new(), Ok(()));
         journal::each_here(|record, is_own| {
             if let Some(name) = self.find(record.path) {
-                let (path, has_run) = (name.path.clone(), record.origin != 0);
+                let (path, has_run) = (name.path.clone(), record.has_run);
                 let (identity, deed) = (record.identity, record.deed);
                 let trace = Trace { path, identity, deed, is_own, has_run };
                 outcome = outcome.and_then(|()| traces.push(trace));

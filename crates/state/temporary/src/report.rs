@@ -1,0 +1,180 @@
+//! What a rank's first node has under a temporary name now. A job script may have changed that since the census.
+
+use std::ffi::OsString;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Component, Path};
+
+use causeway_checkpoint::temporary::{Deed, JournalRecord, Site};
+use serde::{Deserialize, Serialize};
+
+use crate::Journal;
+use crate::census::list;
+use crate::counted::{PathHash, version};
+use crate::journal::is_users;
+use crate::origin::site_of;
+
+/// A private file that is smaller might be guessed, so it is never said to hold anything.
+const GUESSABLE_BYTES_MAX: u64 = 4096;
+
+/// What a node is asked about.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Topic {
+    pub path: OsString,
+    /// Whether the names in that directory are wanted too.
+    pub lists: bool,
+    /// What the asker's node has under that name, if it is to stand in for a file that stayed.
+    pub digest: Option<[u8; 32]>,
+}
+
+pub fn digest(path: &Path) -> std::io::Result<[u8; 32]> {
+    Ok(blake3::Hasher::new().update_reader(std::fs::File::open(path)?)?.finalize().into())
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Found {
+    Directory { mode: u32 },
+    File { version: u64 },
+}
+
+/// A name that no rank has written.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sighting {
+    pub name: PathHash,
+    pub found: Found,
+    pub is_users: bool,
+}
+
+/// What the node has on the way to a name, under it, and perhaps in it. Like a census, it holds only hashes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub(crate) site: Option<Site>,
+    pub(crate) sightings: Vec<Sighting>,
+    /// The names that a rank has written or removed there, perhaps in a timeline that was rolled back.
+    pub(crate) written: Vec<PathHash>,
+    /// Whether the file there holds what the digest says.
+    pub(crate) is_equal: bool,
+    /// Whether a name that it does not tell of is absent there.
+    pub(crate) is_whole: bool,
+}
+
+impl Report {
+    pub(crate) fn lacks(&self, name: PathHash) -> bool {
+        let is_told =
+            self.written.contains(&name) || self.sightings.iter().any(|it| it.name == name);
+        self.is_whole && !is_told
+    }
+}
+
+impl Found {
+    pub(crate) fn at(path: &Path) -> Option<Self> {
+        path.symlink_metadata().ok().as_ref().map(Self::of)
+    }
+
+    fn of(status: &std::fs::Metadata) -> Self {
+        match status.is_dir() {
+            true => Self::Directory { mode: status.mode() & 0o777 },
+            false => Self::File { version: version(status) },
+        }
+    }
+}
+
+impl Journal {
+    /// Follows no link, so that it tells nothing of any other directory.
+    pub fn report(&self, topic: &Topic) -> Report {
+        let path = Path::new(&topic.path);
+        let is_plain = path.components().all(|part| part != Component::ParentDir);
+        let Some(root) = self.directories.checked_root_of(path).filter(|_| is_plain) else {
+            return Report::default();
+        };
+        let site = site_of(&self.reach(root));
+        let mut report = Report { site, is_whole: site.is_some(), ..Report::default() };
+        for step in way(root, path) {
+            let is_directory = self.sight(step, &mut report);
+            if let Some(theirs) = topic.digest.filter(|_| step == path) {
+                report.is_equal = holds(&self.reach(path), theirs);
+            }
+            if !is_directory {
+                // What lay in it has gone with it, or has been renamed.
+                report.is_whole &= !report.written.contains(&PathHash::of(step));
+                return report;
+            }
+        }
+        let entries = if topic.lists { list(&self.reach(path)) } else { Some(Vec::new()) };
+        report.is_whole &= entries.is_some();
+        let inside = entries.into_iter().flatten().map(|entry| path.join(entry.file_name()));
+        for path in inside.filter(|path| self.root_of(path) == Some(root)) {
+            self.sight(&path, &mut report);
+        }
+        if topic.lists {
+            self.each(|record| {
+                let name = crate::census::path_of(record.path);
+                if name.parent() == Some(path) && record.deed != Deed::Placed {
+                    report.written.push(PathHash::of(name));
+                }
+            });
+        }
+        report
+    }
+
+    /// Says whether it is a directory.
+    fn sight(&self, path: &Path, report: &mut Report) -> bool {
+        let (name, status) = (PathHash::of(path), self.reach(path).symlink_metadata().ok());
+        let deed = match &status {
+            Some(status) => self.author(path, status).map(|record| record.deed),
+            None => self.read(path).as_deref().and_then(JournalRecord::parse).map(|it| it.deed),
+        };
+        // What an image has only brought back is what was staged.
+        if deed.is_some_and(|deed| deed != Deed::Placed) {
+            report.written.push(name);
+        } else if let Some(status) = &status {
+            let (found, is_users) = (Found::of(status), is_users(status));
+            report.sightings.push(Sighting { name, found, is_users });
+        }
+        status.is_some_and(|status| status.is_dir())
+    }
+}
+
+fn holds(path: &Path, theirs: [u8; 32]) -> bool {
+    path.symlink_metadata().ok().filter(|status| status.is_file()).is_some_and(|status| {
+        let is_guessable = status.mode() & 0o044 == 0 && status.len() <= GUESSABLE_BYTES_MAX;
+        !is_guessable && digest(path).is_ok_and(|ours| ours == theirs)
+    })
+}
+
+/// The paths below `root` that lead to `path`, which is the last.
+pub fn way<'a>(root: &Path, path: &'a Path) -> Vec<&'a Path> {
+    let mut way: Vec<_> = path.ancestors().take_while(|&step| step != root).collect();
+    way.reverse();
+    way
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+    use crate::Directories;
+
+    #[test]
+    fn a_report_tells_nothing_of_what_lies_outside() {
+        let top = tempfile::tempdir().unwrap();
+        let (root, outside) = (top.path().join("scratch"), top.path().join("outside"));
+        for directory in [&root, &outside] {
+            fs::create_dir(directory).unwrap();
+            fs::write(directory.join("file"), "").unwrap();
+        }
+        std::os::unix::fs::symlink(&outside, root.join("link")).unwrap();
+        let named = vec![root.clone().into()];
+        let journal = Journal::new(Directories { named, store: "s".into(), ..Default::default() });
+        let list =
+            |path: &Path| journal.report(&Topic { path: path.into(), lists: true, digest: None });
+        let sees =
+            |path: &Path| list(path).sightings.iter().any(|it| it.name == PathHash::of(path));
+
+        assert!(sees(&root.join("file")));
+        for path in [outside.join("file"), root.join("link/file"), root.join("../outside/file")] {
+            assert!(!sees(&path), "{path:?}");
+        }
+        assert_eq!(list(&root.join("link")).sightings.len(), 1);
+    }
+}

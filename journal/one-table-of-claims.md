@@ -1,0 +1,74 @@
+# One table of claims for temporary names
+
+## The problem
+
+After a move, each node had its own copy of a host's temporary directory, and a keeper compared copies at each use: by size and time, by digest, by open
+descriptors, with leases, notices and replicas. Four rounds of testing each added cases. Eleven bugs stayed open, of which nine lost data or answered wrongly, mostly with status 0.
+They had one cause. Two copies were in use at once, and some call changed one of them where no comparison looked: a `write` on an open descriptor, a record lock, a leaver's last append.
+
+## Options
+
+| Way | Verdict |
+|---|---|
+| More cases | Each fix of the last two rounds had opened another bug |
+| Serve every temporary directory | A model reviewer tried it by adding `--files`. All 13 open scripts became right, and 7 fixed ones wrong: their ranks began on two nodes with different directories under one path. 512 nodes would also be 512 servers |
+| **Serve it only where it is proved shared** | Chosen for that case. From a cloud 60 ms away, making, writing, reading and removing 4 KiB took the reviewer 156 to 175 ms for 68 to 70, and 64 MiB 2.3 to 2.8 s for 0.3. So `--scratch` opts out |
+| Keep the table on the host's first node | Its ranks would need no network. But that node is often the first to be switched off, and then a second authority is needed |
+| Invalidate readers at a write, as a cache protocol does | Fewer stops. It needs a message to every reader, which must wait through cuts, and an open descriptor cannot be invalidated |
+| **Readers or one writer, in the console** | Chosen for a host's own directories |
+
+The proof of sharing is a marker file that every first node sees, and one of them must be another machine than the console's. Otherwise a job on one node,
+whose `run` is there too, would open that node's disk to the clouds.
+
+## What the rule had to leave room for
+
+| Ordinary pattern | What a plain "readers or one writer" does | So |
+|---|---|---|
+| `if (!exists(d)) mkdir(d)` on all ranks | The first look claims the absent name, and the `mkdir` clashes | A look is checked, and claims nothing. Only an `open` or a lock can read later with no call |
+| `mkdir -p` after parting | Two writers | The table keeps "is a directory, with this mode". Every other node makes it and holds a read claim, and its `mkdir` gets `EEXIST`, so there is one winner |
+| A scratch file each, in one directory | Both change the directory | Making a name writes that name alone. A listing is checked against each name in it |
+| Fortran opens inputs `O_RDWR` | Two writers | The first `write` claims. So cloud ranks' filters now show writes, as home's always did. For what came before the watch, a file whose status is older than the host counts as unwritten |
+| `mkstemp` at each step | The table grows for good | Each new name releases up to two that have gone, if no other rank has ever claimed them and no image can hold them |
+
+A listing of a directory in which a neighbour has a file now stops the job, and so does `rm $TMPDIR/mine.*`. The old code completed such listings, with about 400 lines that had had five bugs.
+
+## Where claims live
+
+The first plan rebuilt the table from the ranks' ledgers. A ledger lacks static commands' files and locks, and a keeper cannot append to it: the rank may hold its
+lock while it waits for that keeper. So each agent logs what its ranks were granted. That log goes into an image's note, so it moves and rolls back with the rank, and a new console asks the nodes for it.
+Only a leaver's claims need a file in a detached job's spool.
+
+## Instances
+
+Ranks of two hosts used to share a node's directory, with marks for who had which subdirectory. Now every rank that is away from its first node has its host's instance, which also gives
+`--ranks-per-host` its directories. I had missed two costs:
+
+- An agent without root needs a user namespace for the mount, and the keeper is then inside it. It could no longer answer for the user's other groups, and a project's file came back from a move with the wrong one. The agent now reads and sets owners for such a keeper.
+- A restorer opens mapped files that its agent has found equal on the node, and the instance covers those in `/tmp`. The keeper copies them in.
+
+## What the property found
+
+The design was reasoned out first, and passed the lab's cases. The seeded property in `crates/state/access` then found seven wrong answers in it within ten minutes:
+
+| Seed | Fault | Fix |
+|---|---|---|
+| 20 | A rank removes a file, moves to a node with a stale copy, and its next image carries that copy home | Whatever a restore has put in place is checked against the table |
+| 45 | A claim that came along was taken as granted, though its directory had not been made on the new node | Only names that exist there count |
+| 2551 | Asking to read returned the rank's older write claim, which a move had made contested | A grant holds only what was checked |
+| 3853 | A failed rename left a claim, which then hid that its directory had been made elsewhere | No claim is relied on while the directory is missing |
+| 5100 | A stale file arrived beside a rank that relied on its read claim | That is a clash too |
+| 14378 | `mkdir` of a name that the rank had removed skipped the check for readers | It is a write |
+| 49983 | A claim that had not followed its rank still pointed at a node, where a rollback then put a stale copy | Such a name is barred everywhere |
+
+With those, 300,000 seeds pass, both of random calls and of ordinary jobs, which must never be stopped.
+
+The first version also asked the table about each of a mover's own files. Reading 6,000 of them took over a minute on a 10 ms link. The first answer now lists all that the rank holds uncontested.
+
+## The contended lock
+
+A served `mkdir` lock took a second a turn. The waiter's node answered `EEXIST` from its cache of names, which only a message or a second ends, and a lock's holder sends no message.
+A node now asks again in the background whenever it answers for a directory that is under 10 s old and that it has never entered.
+
+## Not built
+
+A clash stops the job. Reuniting the two ranks would be gentler: `Clash` names the other member, and the call has not run, so the keeper can wait there for a move.
