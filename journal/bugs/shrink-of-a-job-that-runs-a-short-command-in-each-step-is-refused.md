@@ -1,6 +1,6 @@
 # A shrink of a job that runs a short command in each step is refused
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/shrink-of-a-job-that-runs-a-short-command-in-each-step-is-refused`
 - Rank: 3 (model-labelled)
 - Kind: refused resize; a documented limit, but one that the operator cannot time
@@ -13,8 +13,17 @@
 - Regression: no; 3256a696 does the same
 - Found by: the operator tester (a model)
 
-## What a fix needs
+## The cause
 
-No fix has been built; this comes from reading the code. A child refuses the move at four moments: the planner's survey, the surveys of staging and of preparing (`clear_survey`, three looks 50 ms apart), and the freeze itself.
+A child refused the move at four moments: the planner's survey, the surveys of staging and of preparing (`clear_survey`, three looks 50 ms apart), and the freeze itself.
 Waiting at the surveys is not enough, since every mover must also have no child when it is frozen. The freeze would have to wait too (`stop_at_a_good_moment`), with the library's lock held, while
 the rank's neighbours stand at their gate, which gives up after `Gate::PATIENCE`. Holding the next fork back instead needs a hook that `system()` passes, and it runs no `pthread_atfork` handler.
+
+## The fix
+
+No hook was needed. A frozen rank stays frozen, so each rank needs one moment with no child, and not all the same one. The survey and the freeze each wait up to 2 s for that, and do not wait twice for one child. This also serves snapshots,
+and `vfork`, which a hook would have missed.
+
+The first version waited, and then looked again with the rest of the survey. It failed 1 run of 3, most likely because a command began in between, and a planner asks only once. The wait's own outcome is now the answer. That passed 10 runs of 10, two at a time on four cores.
+
+Left: a command of over 2 s, or commands with no gap between them, still refuse.

@@ -123,6 +123,7 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     let vdso = mappings::vdso()?;
     let (parking, in_handler) = stop_at_a_good_moment(vdso.code, stream.as_raw_fd())?;
 
+    crate::commands::check()?;
     survey::check_process()?;
     mappings::each(|region| region.classify().map(drop))?;
     let vector_state =
@@ -205,14 +206,20 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
 }
 
 /// Stops every thread, and says whether one would not leave a signal handler. Libraries read /proc and list
-/// directories now and then, which is an obstacle for a moment only. So is an HDF5 file that is being created.
+/// directories now and then, which is an obstacle for a moment only. So are an HDF5 file that is being created,
+/// and a short command.
 fn stop_at_a_good_moment(vdso: Span, stream: RawFd) -> Result<(Parking, bool), Failure> {
     let (mut tries, deadline) = (1, clock::now() + descriptors::CREATION_PATIENCE);
+    let commands = crate::commands::Wait::begin();
     loop {
+        commands.pass()?;
         let parking = Parking::stop_all(vdso)?;
         let in_handler = handlers::any_is_running(parking.threads())?;
         let new_file = descriptors::in_creation();
-        let is_busy = in_handler || new_file.is_some() || crate::temporary::is_locating();
+        let is_busy = in_handler
+            || new_file.is_some()
+            || crate::temporary::is_locating()
+            || commands.is_due();
         if tries == STOPS_MAX || !is_busy && descriptors::check(stream).is_ok() {
             return Ok((parking, in_handler));
         }

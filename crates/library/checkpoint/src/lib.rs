@@ -12,6 +12,7 @@ mod attributes;
 mod birth;
 pub mod carrier;
 mod clock;
+mod commands;
 mod context;
 mod cpu;
 mod descriptors;

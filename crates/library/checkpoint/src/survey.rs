@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
 
-use rustix::process::{WaitId, WaitIdOptions};
 use serde::{Deserialize, Serialize};
 
 use crate::descriptors::Lock;
@@ -15,7 +14,9 @@ use crate::shared::sys::{Errno, PAGE, syscall};
 use crate::shared::text::{Failure, failure};
 use crate::temporary::TemporaryFiles;
 use crate::timers::Timers;
-use crate::{Needs, birth, clock, descriptors, mappings, procfs, replaced, stacks, tracer, usage};
+use crate::{
+    Needs, birth, clock, commands, descriptors, mappings, procfs, replaced, stacks, tracer, usage,
+};
 
 /// More would not help the user.
 const OBSTACLES_MAX: usize = 8;
@@ -43,13 +44,18 @@ pub struct Survey {
 }
 
 /// The slow part of a survey, which comes just before the rest.
-pub struct Review(Result<(), Failure>);
+pub struct Review {
+    files: Result<(), Failure>,
+    /// A command that begins later is waited for in its turn.
+    commands: Result<(), Failure>,
+}
 
-/// Looks up the names of the mapped files, and of the view's open ones. That may cross the wide area, so the caller should hold no
-/// lock that the program needs.
+/// Looks up the names of the mapped files, and of the view's open ones, and waits for a short command. That may take
+/// seconds, so the caller should hold no lock that the program needs.
 pub fn review() -> Review {
     let looked_up = replaced::review().and_then(|()| descriptors::look_up_viewed());
-    Review(looked_up.and_then(|()| descriptors::check_mapped_locks()))
+    let files = looked_up.and_then(|()| descriptors::check_mapped_locks());
+    Review { files, commands: commands::Wait::begin().pass() }
 }
 
 /// Looks at the calling process, which runs on. The descriptors and address ranges given are the
@@ -63,13 +69,14 @@ pub fn survey(review: Review, our_descriptors: &[RawFd], our_ranges: &[Range<usi
         ..Survey::default()
     };
     let outcomes = [
+        review.commands,
         check_process(),
         tracer::check(),
         stacks::check(),
         birth::loader::check(),
         crate::identity::check_loader(),
         Timers::save().map(drop),
-        review.0,
+        review.files,
         survey.add_mappings(our_ranges),
         holdings::list(our_descriptors, our_ranges).map(|all| survey.segments = all.to_vec()),
         survey.add_files(our_descriptors, our_ranges),
@@ -80,18 +87,9 @@ pub fn survey(review: Review, our_descriptors: &[RawFd], our_ranges: &[Range<usi
     survey
 }
 
-/// Looks for the obstacles that are neither descriptors nor mappings. It needs no heap.
+/// Looks for the obstacles that are not descriptors, mappings or children. It needs no heap.
 pub(crate) fn check_process() -> Result<(), Failure> {
     crate::system_v::check()?;
-    let any = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-    if rustix::process::waitid(WaitId::All, any).is_ok() {
-        let first = |id| procfs::field(format_args!("/proc/self/task/{id}/children"), "", 10);
-        let child = procfs::threads()?.iter().copied().find_map(first);
-        let name = child.and_then(|child| procfs::word(format_args!("/proc/{child}/comm"), ""));
-        return Err(name.map_or(failure!("it has a child process"), |name| {
-            failure!("it has a child process ({name})")
-        }));
-    }
     let says = |name, value: &[u8]| {
         procfs::word(format_args!("/proc/self/status"), name)
             .is_some_and(|word| word.bytes() == value)
