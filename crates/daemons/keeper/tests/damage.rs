@@ -39,7 +39,7 @@ fn a_damaged_message_is_refused_or_is_another_message() {
     let environment = vec![("NAME".into(), "value".into())];
     damage(ToKeeper::Launch(Launch { program: "model".into(), environment, ..Launch::default() }));
     damage(FromKeeper::Output(Chunk { number: 300, channel: Channel::Error, bytes: vec![1; 40] }));
-    let ticket = Ticket::from_text("1:2:345678:/state/ranks").unwrap();
+    let ticket = Ticket::from_text("1:2:345678:home-0:/state/ranks").unwrap();
     damage(ToAgent::Hello { ticket, state: RankState::default() });
     damage(ToAgent::Answer { question: Question::Waits, answer: vec![2; 40] });
     damage(ToRank::Neighbours((0..20).map(|slot| (MemberId(slot * 99), slot)).collect()));
