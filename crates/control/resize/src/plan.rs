@@ -231,6 +231,15 @@ async fn grow(
             scene.options.job
         );
     }
+    if let Some((bound, free)) =
+        ranks.gain_if_free(&usable).filter(|&(_, other)| other > gain.max(1.0) * GAIN_MIN)
+    {
+        let shares = "They share memory or temporary files; --ranks-per-host 1 avoids that";
+        eprintln!(
+            "causeway: note: if {bound} ranks were not held where they are, a plan would run {free:.2} times as fast, not {gain:.2}. {}",
+            ranks.obstacle(|_| true).map_or(shares.into(), |cause| format!("For one, {cause}"))
+        );
+    }
     let net_gain = plan.forecast.map_or(1.0, |at| at.net_gain(plan.transfer.stall, ranks.burst));
     if gain >= GAIN_MIN && net_gain < GAIN_MIN {
         return refuse(format!(

@@ -97,6 +97,20 @@ impl<'a> Ranks<'a> {
         })
     }
 
+    /// How many ranks are tied or cannot move, and the gain of the best plan on `usable` if none were.
+    pub fn gain_if_free(&self, usable: &[&Node]) -> Option<(usize, f64)> {
+        let workload = self.workload.as_ref()?;
+        self.consider(|situation| {
+            let is_bound = |cargo: &&Cargo| !cargo.movable || cargo.tie.is_some();
+            let bound = situation.cargo.iter().filter(is_bound).count();
+            let free = |cargo: &Cargo| Cargo { movable: true, tie: None, ..*cargo };
+            let cargo = &Vec::from_iter(situation.cargo.iter().map(free));
+            let situation = Situation { cargo, ..*situation };
+            let moves = (bound > 0).then(|| situation.plan(workload, usable))??;
+            Some((bound, situation.forecast(workload, &moves).gain))
+        })
+    }
+
     /// What keeps the best plan on `usable` from being worth while, if it is the files or the nodes' condition.
     pub fn hindrance(&self, usable: &[&Node]) -> Option<&'static str> {
         let workload = self.workload.as_ref()?;

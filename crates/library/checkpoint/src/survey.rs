@@ -120,6 +120,13 @@ fn has_protection_key() -> bool {
 }
 
 impl Survey {
+    /// The obstacle, if this is not the process that its keeper has `started`.
+    pub fn waiting_wrapper(&self, started: u32) -> Option<String> {
+        let cause =
+            "it was started by a wrapper that still waits for it; end the wrapper with `exec`";
+        self.first_pid.filter(|&pid| pid != started).map(|_| cause.into())
+    }
+
     fn add_obstacle(&mut self, failure: &Failure) {
         let text = failure.to_string();
         if self.obstacles.len() < OBSTACLES_MAX && !self.obstacles.contains(&text) {

@@ -279,10 +279,8 @@ impl Mover {
                 self.add_segments(&mut survey, source.pid(), source.company().pids()).await;
             }
             surveys += 1;
-            if survey.first_pid.is_some_and(|pid| pid != source.pid()) {
-                return Err(Refusal::new(
-                    "it was started by a wrapper that still waits for it; end the wrapper with `exec`",
-                ));
+            if let Some(obstacle) = survey.waiting_wrapper(source.pid()) {
+                return Err(Refusal::new(obstacle));
             } else if survey.obstacles.is_empty() {
                 return Ok(survey);
             } else if surveys == SURVEYS_MAX {

@@ -174,6 +174,7 @@ impl Processes {
             let command = copy_of(*member).and_then(|copy| self.background_command(copy));
             let lasting = command.filter(|command| command.age >= COMMAND_PATIENCE);
             survey.obstacles.extend(lasting.map(|command| command.obstacle()));
+            survey.obstacles.extend(pid_of(*member).and_then(|pid| survey.waiting_wrapper(pid)));
             copy_of(*member).inspect(|&copy| self.add_sharing(&job, copy, &mut survey));
             *answer = codec::encode(&survey);
         }
