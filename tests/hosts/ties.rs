@@ -17,7 +17,7 @@ const TIES: [(&str, &str); 5] = [
 ];
 
 fn ways() -> impl Iterator<Item = &'static str> {
-    TIES.into_iter().map(|(way, _)| way).chain(["window"])
+    TIES.into_iter().map(|(way, _)| way).chain(["window", "file", "segment", "semaphore"])
 }
 
 fn start(lab: &Lab, way: &str, options: &str) -> Stepper {
@@ -103,7 +103,7 @@ fn a_first_use_after_parting_reunites_the_ranks_or_stops_the_job() {
             job.finish();
         } else {
             job.run.write_input("\n");
-            let ended = job.run.wait().failed().said("is stopped");
+            let ended = job.run.wait().failed().said("is stopped").said(ADVICE);
             assert!(!ended.stderr.contains("WRONG"), "{way}: {}", ended.stderr);
         }
     }
