@@ -1,6 +1,6 @@
 # A rollback sends a rank's datagrams again, and says nothing of it
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-rollback-repeats-a-datagram-with-no-word`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
@@ -17,3 +17,7 @@ But a job that sends a metric at each step had no rollback left, so a lost node 
 
 It also saw only half of the kind. A filter cannot tell `send` on a connected socket, or `sendmsg`, from the library's own, and counting the `connect` would count those by which the C library learns a route.
 Signals to other processes, and sockets with abstract names, are unseen in the same way. Dropping the replay's datagrams would need their order to repeat, which a replay does not promise.
+
+## How it ended
+
+Every send is now seen, and rules a rollback out unless `--may-repeat` names its address, which also saves the job with a metric at each step. See [effects outside the job](../effects-outside-the-job.md).
