@@ -9,11 +9,14 @@
 #include <semaphore.h>
 #include <stdatomic.h>
 #include <stdint.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 
-enum { PHASES = 4, OBJECTS = 12, PAGE = 4096, WORDS = PAGE / 8, PAGES_MAX = 300, ADDITIONS = 3000 };
-enum kind { WINDOW, UNLINKED, SEMAPHORE, ANONYMOUS, MEMFD, KINDS };
+enum { PHASES = 4, OBJECTS = 16, PAGE = 4096, WORDS = PAGE / 8, PAGES_MAX = 300, ADDITIONS = 3000 };
+enum kind { WINDOW, UNLINKED, SEMAPHORE, ANONYMOUS, MEMFD, PAIR, EVENT, KINDS };
 
 struct object {
     enum kind kind;
@@ -24,6 +27,8 @@ struct object {
     uint64_t *view;
     long first, pages, bytes;
     int descriptor, may_write;
+    /* Where a pair or an event is written to and read from, and an epoll that watches the second. */
+    int ends[2], poll;
 };
 
 static struct object objects[OBJECTS];
@@ -60,7 +65,7 @@ static void make(struct object *object, int number) {
     object->pages = 1 + draw(&common, PAGES_MAX);
     object->bytes = object->pages * PAGE + draw(&common, 2) * draw(&common, PAGE);
     int place, maker = getpid(), groups = 1 + draw(&common, 3), file, unit;
-    int colour = object->kind == ANONYMOUS || object->kind == MEMFD ? host_rank : draw(&own, groups);
+    int colour = object->kind >= ANONYMOUS ? host_rank : draw(&own, groups);
     MPI_Comm_split(host, colour, draw(&own, 100), &object->group);
     MPI_Comm_rank(object->group, &place);
     MPI_Bcast(&maker, 1, MPI_INT, 0, object->group);
@@ -92,6 +97,14 @@ static void make(struct object *object, int number) {
         object->view = mmap(NULL, object->pages * PAGE, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
         CHECK(object->view != MAP_FAILED);
         break;
+    case PAIR:
+    case EVENT:
+        if (object->kind == PAIR) CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, object->ends) == 0);
+        else object->ends[1] = dup(object->ends[0] = eventfd(0, EFD_NONBLOCK | (draw(&own, 2) ? EFD_SEMAPHORE : 0)));
+        struct epoll_event event = {EPOLLIN, {.u64 = draw(&own, UINT64_MAX)}};
+        CHECK(epoll_ctl(object->poll = epoll_create1(0), EPOLL_CTL_ADD, object->ends[1], &event) == 0);
+        object->pages = 0;
+        break;
     default:
         CHECK((file = memfd_create("table", 0)) >= 0 && ftruncate(file, object->bytes) == 0);
         hold(object, file);
@@ -103,6 +116,7 @@ static void unmake(struct object *object) {
     else if (object->kind == SEMAPHORE) CHECK(sem_close(object->semaphore) == 0);
     else if (object->pages) CHECK(munmap(object->view, object->pages * PAGE) == 0);
     if (object->descriptor >= 0) CHECK(close(object->descriptor) == 0);
+    if (object->poll) CHECK(!close(object->poll) && !close(object->ends[0]) && !close(object->ends[1]));
     MPI_Comm_free(&object->group);
 }
 
@@ -119,6 +133,7 @@ static void change(struct object *object) {
         page[1 + host_rank] = draw(&own, UINT64_MAX);
         for (int count = 0; count < ADDITIONS; count++) atomic_fetch_add((_Atomic uint64_t *)page, 1);
     }
+    if (object->poll && draw(&own, 3) == 0) CHECK(write(object->ends[0], &(uint64_t){1 + draw(&own, 2)}, 8) == 8);
     if (object->descriptor >= 0) {
         uint64_t value = draw(&own, UINT64_MAX);
         CHECK(pwrite(object->descriptor, &value, 8, draw(&own, object->bytes / PAGE) * PAGE + 8 * (100 + host_rank)) == 8);
@@ -129,6 +144,10 @@ static void look(struct object *object, int at_all) {
     int value = 0;
     CHECK(!object->semaphore || sem_getvalue(object->semaphore, &value) == 0);
     see(value);
+    struct epoll_event event = {0};
+    uint64_t unread[4] = {0};
+    if (object->poll) see(epoll_wait(object->poll, &event, 1, 0)), see(event.data.u64);
+    if (object->poll && draw(&own, 2)) see(read(object->ends[1], unread, sizeof unread)), see(unread[0]), see(unread[1]);
     long first = at_all || !object->pages ? 0 : draw(&own, object->pages), count = at_all ? object->pages : object->pages > 0;
     for (long at = first * WORDS; at < (first + count) * WORDS; at++) see(object->view[at]);
     if (object->descriptor >= 0) {

@@ -13,15 +13,15 @@ const MICROSECOND: i64 = 1000;
 
 /// A timer's setting at some moment.
 #[derive(Clone, Copy, Default)]
-struct Setting {
+pub struct Setting {
     /// The interval and the time left, as `itimerval` and `itimerspec` both lay them out.
     words: [i64; 4],
     read_at: Duration,
 }
 
 impl Setting {
-    /// `call` is `getitimer` or `timer_gettime`.
-    fn read(call: i64, timer: i32) -> Result<Setting, Errno> {
+    /// `call` is `getitimer`, `timer_gettime` or `timerfd_gettime`.
+    pub fn read(call: i64, timer: i32) -> Result<Setting, Errno> {
         let mut words = [0; 4];
         // SAFETY: the words have the layout that either call fills.
         unsafe { syscall!(call, timer, words.as_mut_ptr()) }?;
@@ -35,6 +35,20 @@ impl Setting {
         let passed = clock::program_time().saturating_sub(self.read_at).as_nanos() as i64;
         let left = seconds.saturating_mul(SECOND).saturating_add(fraction * unit);
         (left != 0).then(|| left - passed)
+    }
+
+    /// How often a timer that counts nanoseconds has expired since, and its setting now.
+    pub fn caught_up(self) -> (u64, [i64; 4]) {
+        let interval = self.words[0].saturating_mul(SECOND).saturating_add(self.words[1]);
+        match self.left(1) {
+            None => (0, self.words),
+            Some(left @ 1..) => (0, self.with_value(left, 1)),
+            Some(_) if interval == 0 => (1, [0; 4]),
+            Some(left) => {
+                let (periods, phase) = (-left / interval, -left % interval);
+                (1 + periods as u64, self.with_value(interval - phase, 1))
+            }
+        }
     }
 
     /// The same interval with another value. Zero would stop the timer, so the least is one unit.

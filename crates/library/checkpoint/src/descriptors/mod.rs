@@ -1,6 +1,7 @@
 //! Open descriptors: what each one is, and whether it can move.
 
 mod locks;
+mod objects;
 mod probing;
 mod reopening;
 mod room;
@@ -13,6 +14,7 @@ use rustix::event::{PollFd, PollFlags};
 use rustix::fs::{FileType, OFlags, StatFs, Timespec};
 
 pub use self::locks::{CREATION_PATIENCE, Lock, WAITING, check_mapped_locks, in_creation};
+use self::objects::ObjectKind;
 pub use self::reopening::{Metadata, reopen, unnamed_file, write_all};
 pub use self::room::Room;
 pub use self::saved::{Descriptors, check};
@@ -50,7 +52,7 @@ pub enum Kind {
     Segment,
     /// A pipe with both ends in this process, or with no writer left, whose content travels.
     Pipe,
-    Event,
+    Object(ObjectKind),
 }
 
 /// The open descriptors, in ascending order, but for those in `ours`.
@@ -164,7 +166,6 @@ impl Descriptor {
             }
             (FileType::CharacterDevice, _) if PLAIN_DEVICES.contains(&name) => Ok(Kind::Device),
             (_, Some(stream)) => Ok(Kind::Standard(stream)),
-            (FileType::Socket, _) => Err(failure!("descriptor {number} is a socket")),
             (FileType::Fifo, _) if !name.starts_with(b"pipe:") => {
                 Err(failure!("descriptor {number} is the named pipe {path}"))
             }
@@ -175,16 +176,23 @@ impl Descriptor {
             (FileType::Fifo, _) => {
                 Err(failure!("descriptor {number} is a pipe to another process"))
             }
-            _ if name == b"anon_inode:[eventfd]" => Ok(Kind::Event),
+            _ if let Some(kind) = ObjectKind::of(name) => {
+                kind.check(self, all).map(|()| Kind::Object(kind))
+            }
             _ => Err(failure!("descriptor {number} is {path}, which belongs to its node")),
         }
     }
 
     /// Whether it is the reading end of a pipe that nobody can write to any more, as a here-document is.
     fn has_hung_up(&self) -> bool {
-        let mut polled = [PollFd::from_borrowed_fd(borrow(self.number), PollFlags::empty())];
-        rustix::event::poll(&mut polled, Some(&Timespec::default())).is_ok()
-            && polled[0].revents().contains(PollFlags::HUP)
+        self.events().contains(PollFlags::HUP)
+    }
+
+    /// What `poll` says of it now, if asked for input.
+    fn events(&self) -> PollFlags {
+        let mut polled = [PollFd::from_borrowed_fd(borrow(self.number), PollFlags::IN)];
+        let _ = rustix::event::poll(&mut polled, Some(&Timespec::default()));
+        polled[0].revents()
     }
 
     /// By `O_ASYNC`, or by `F_NOTIFY`, of which only the owner shows.

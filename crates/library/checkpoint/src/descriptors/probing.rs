@@ -3,10 +3,9 @@
 use std::os::fd::RawFd;
 
 use rustix::fs::{self, OFlags};
-use rustix::io;
 
 use super::{Descriptor, borrow};
-use crate::procfs::{self, MEMFD};
+use crate::procfs::MEMFD;
 use crate::shared::sys::{Errno, PAGE, syscall};
 use crate::shared::text::PathText;
 
@@ -66,26 +65,6 @@ pub fn is_open_elsewhere(descriptor: &Descriptor, path: &PathText, all: &[Descri
         && !path.bytes().starts_with(MEMFD)
         && others.all(is_same_opening)
         && lease(libc::F_WRLCK).and_then(|_| lease(libc::F_UNLCK)) == Err(Errno(libc::EAGAIN))
-}
-
-/// An eventfd's count, and whether it is a semaphore, which kernels before 6.5 do not show.
-pub fn examine_event(number: RawFd) -> Result<(u64, bool), Errno> {
-    let count = procfs::field(format_args!("/proc/self/fdinfo/{number}"), "eventfd-count:", 16);
-    let count = count.ok_or(Errno(libc::EIO))?;
-    let add = |value: u64| io::write(borrow(number), &value.to_ne_bytes());
-    let take = || {
-        let mut value = [0; 8];
-        io::read(borrow(number), &mut value).map(|_| u64::from_ne_bytes(value))
-    };
-    let added = 2u64.saturating_sub(count);
-    add(added)?;
-    let taken = take()?;
-    // This brings the count back.
-    match taken.checked_sub(added) {
-        Some(owed) => drop(add(owed)?),
-        None => drop(take()?),
-    }
-    Ok((count, taken == 1))
 }
 
 /// Reads on in a directory, and says whether there was more.

@@ -4,12 +4,12 @@ use std::ffi::CStr;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
 
-use rustix::event::EventfdFlags;
 use rustix::fs::{self, Access, FileType, OFlags, SeekFrom};
 use rustix::io::{self, FdFlags};
 
 use super::locks::{Lock, Locks, is_served};
-use super::probing::{are_duplicates, examine_event, is_open_elsewhere, lists_more};
+use super::objects::Object;
+use super::probing::{are_duplicates, is_open_elsewhere, lists_more};
 use super::reopening::{
     Metadata, has_content, new_pipe, open_as_owner, peek, read_at, reopen, write_all,
 };
@@ -71,10 +71,7 @@ enum Recipe {
         capacity: usize,
         content: Stored,
     },
-    Event {
-        count: u64,
-        semaphore: bool,
-    },
+    Object(Object),
 }
 
 #[derive(Clone, Copy)]
@@ -130,7 +127,7 @@ impl Descriptors {
                 this.locks.add(descriptor.number, lock)?;
             }
         }
-        for (at, descriptor) in all.iter().enumerate() {
+        for descriptor in all.iter() {
             let (number, (kind, path)) = (descriptor.number, classify(descriptor)?);
             if kind == Kind::Deleted && is_open_elsewhere(descriptor, &path, &all) {
                 return Err(failure!(
@@ -138,7 +135,7 @@ impl Descriptors {
                 ));
             }
             let lasting_inode = lasting_inode(number, descriptor.inode.1);
-            let mut recipe = this.recipe(descriptor, kind, &path, &all[..at])?;
+            let mut recipe = this.recipe(descriptor, kind, &path, &all)?;
             // Each machine makes its own devices at boot, so there is nothing to compare.
             if let Recipe::Named { is_unique, opens_late, spare, .. } = &mut recipe
                 && kind != Kind::Device
@@ -263,10 +260,11 @@ impl Descriptors {
         descriptor: &Descriptor,
         kind: Kind,
         path: &PathText,
-        earlier: &[Descriptor],
+        all: &[Descriptor],
     ) -> Result<Recipe, Failure> {
         let number = descriptor.number;
-        let mut same = earlier.iter().filter(|other| other.inode == descriptor.inode);
+        let earlier = all.iter().take_while(|other| other.number < number);
+        let mut same = earlier.filter(|other| other.inode == descriptor.inode);
         if let Some(twin) = same.clone().find(|other| are_duplicates(descriptor, other)) {
             return Ok(Recipe::Duplicate(twin.number));
         }
@@ -297,9 +295,8 @@ impl Descriptors {
                     .or_cannot("read a pipe")?;
                 Recipe::Pipe { capacity, content: content.into() }
             }
-            (Kind::Event, _) => {
-                let (count, semaphore) = examine_event(number).or_cannot("read an eventfd")?;
-                Recipe::Event { count, semaphore }
+            (Kind::Object(kind), _) => {
+                Recipe::Object(kind.save(descriptor, all, &mut self.bytes)?)
             }
             _ => {
                 let is_served = is_served(number);
@@ -387,7 +384,10 @@ impl Descriptors {
                 })?;
             }
         }
-        Ok(())
+        self.saved.iter().try_for_each(|saved| match saved.recipe {
+            Recipe::Object(object) => object.connect(saved.number, &self.bytes),
+            _ => Ok(()),
+        })
     }
 
     /// The name may have gone to another file since the stop. Devices differ between nodes, and the
@@ -485,13 +485,9 @@ impl Descriptors {
                     .and(like(reader))
                     .or_cannot("fill a pipe")
             }
-            Recipe::Event { count, semaphore } => {
-                let mut kind = EventfdFlags::empty();
-                kind.set(EventfdFlags::SEMAPHORE, semaphore);
-                kind.set(EventfdFlags::NONBLOCK, flags.contains(OFlags::NONBLOCK));
-                let event = rustix::event::eventfd(0, kind).or_cannot("make an eventfd")?;
-                write_all(event.as_fd(), &count.to_ne_bytes()).or_cannot("set an eventfd")?;
-                Ok(event)
+            Recipe::Object(object) => {
+                let made = object.make(&self.bytes)?;
+                fs::fcntl_setfl(&made, flags).map(|()| made).or_cannot("set a descriptor's flags")
             }
         }
     }

@@ -57,12 +57,7 @@ impl Holding {
 
     /// Reads what a stopped process has sent after its count of bytes.
     pub fn decode_all(bytes: &[u8]) -> Vec<Holding> {
-        let decode = |part: &[u8]| {
-            let mut holding = Holding::zeroed();
-            holding.bytes_mut().copy_from_slice(part);
-            holding
-        };
-        bytes.chunks_exact(size_of::<Holding>()).map(decode).collect()
+        bytes.chunks_exact(size_of::<Holding>()).map(Holding::from_bytes).collect()
     }
 
     /// Whether two processes' descriptors have one offset, as after one was sent to the other. In doubt they have.

@@ -58,6 +58,13 @@ pub unsafe trait Record: Copy {
         unsafe { core::mem::zeroed() }
     }
 
+    /// There must be just so many.
+    fn from_bytes(bytes: &[u8]) -> Self {
+        let mut record = Self::zeroed();
+        record.bytes_mut().copy_from_slice(bytes);
+        record
+    }
+
     fn bytes(&self) -> &[u8] {
         // SAFETY: there is no padding.
         unsafe { core::slice::from_raw_parts((&raw const *self).cast(), size_of::<Self>()) }

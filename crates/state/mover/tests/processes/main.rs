@@ -185,7 +185,12 @@ async fn fortran_units_and_openmp_move() {
 }
 
 #[tokio::test]
-async fn python_with_numpy_moves() {
+async fn epolls_timers_signal_descriptors_and_pairs_of_sockets_move() {
+    survives_moves("events.c").await;
+}
+
+#[tokio::test]
+async fn python_with_numpy_and_an_event_loop_moves() {
     let mut subject = Subject::new(false);
     let mut command = Command::new("/usr/bin/python3");
     command.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/programs/arrays.py"));
@@ -226,7 +231,11 @@ async fn what_cannot_move_is_named_and_runs_on() {
         ("pipe", "is a pipe to another process"),
         ("feed", "is a pipe to another process"),
         ("async", "is set to send signals"),
-        ("epoll", "anon_inode:[eventpoll]"),
+        ("inotify", "anon_inode:inotify"),
+        ("epoll", "watches a closed descriptor"),
+        ("shot", "has fired its one shot"),
+        ("half", "is a socket"),
+        ("datagram", "a message or an error that waits"),
         ("lock", "which is not an HDF5 file"),
         ("record", "it holds a record lock"),
         ("seccomp", "a seccomp filter"),

@@ -1,8 +1,8 @@
-"""Repeats one calculation on two threads, and requires the same bits each time."""
+"""Repeats one calculation on two threads, under an event loop, and requires the same bits each time."""
 
+import asyncio
 import os
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy
 
@@ -20,10 +20,13 @@ def repeat(expected: bytes) -> None:
         assert time.monotonic() - start >= 0.002
 
 
-first = calculate()
-print("ready", flush=True)
-with ThreadPoolExecutor(2) as pool:
-    list(pool.map(repeat, [first, first]))
+async def main() -> None:
+    first = calculate()
+    print("ready", flush=True)
+    await asyncio.gather(asyncio.to_thread(repeat, first), asyncio.to_thread(repeat, first))
+
+
+asyncio.run(main())
 # An extension module that was not loaded before the moves.
 import _decimal  # noqa: E402
 

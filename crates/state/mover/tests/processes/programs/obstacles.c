@@ -7,6 +7,7 @@
 #include <semaphore.h>
 #include <sys/epoll.h>
 #include <sys/file.h>
+#include <sys/inotify.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -34,6 +35,13 @@ static void start_writer(void) {
     CHECK(wait(NULL) > 0 && close(ends[1]) == 0);
 }
 
+/* Makes a pipe, and an epoll that watches its writing end. */
+static int watch(int events, int *ends) {
+    int poll = epoll_create1(0);
+    CHECK(pipe(ends) == 0 && epoll_ctl(poll, EPOLL_CTL_ADD, ends[1], &(struct epoll_event){events}) == 0);
+    return poll;
+}
+
 static void make_semaphore(const char *name) { CHECK(sem_open(name, O_CREAT | O_EXCL, 0600, 1) != SEM_FAILED); }
 
 /* Leaves a process that is no child, and that never touches what it has inherited. It lives as long as this one. */
@@ -56,7 +64,11 @@ int main(int count, char **arguments) {
     if (!strcmp(obstacle, "pipe")) CHECK(pipe(ends) == 0 && close(ends[0]) == 0);
     if (!strcmp(obstacle, "feed")) start_writer();
     if (!strcmp(obstacle, "async")) CHECK(pipe(ends) == 0 && fcntl(ends[0], F_SETFL, O_ASYNC) == 0);
-    if (!strcmp(obstacle, "epoll")) CHECK(epoll_create1(0) >= 0);
+    if (!strcmp(obstacle, "inotify")) CHECK(inotify_init() >= 0);
+    if (!strcmp(obstacle, "epoll")) watch(EPOLLIN, ends), dup(ends[1]), close(ends[1]);
+    if (!strcmp(obstacle, "shot")) CHECK(epoll_wait(watch(EPOLLOUT | EPOLLONESHOT, ends), &(struct epoll_event){0}, 1, -1) == 1);
+    if (!strcmp(obstacle, "half")) socketpair(AF_UNIX, SOCK_STREAM, 0, ends), start_heir(), close(ends[0]);
+    if (!strcmp(obstacle, "datagram")) CHECK(!socketpair(AF_UNIX, SOCK_DGRAM, 0, ends) && write(ends[0], "", 0) == 0);
     if (!strcmp(obstacle, "lock")) CHECK(flock(open("locked", O_RDWR | O_CREAT, 0666), LOCK_EX) == 0);
     if (!strcmp(obstacle, "record")) CHECK(lockf(open("locked", O_RDWR | O_CREAT, 0666), F_LOCK, 0) == 0);
     if (!strcmp(obstacle, "memfd")) memfd_create("view", 0), start_heir();
