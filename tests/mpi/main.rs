@@ -2,6 +2,7 @@
 
 mod corners;
 mod elastic;
+mod fortran;
 mod sites;
 mod surface;
 

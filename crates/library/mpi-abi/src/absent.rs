@@ -1,4 +1,4 @@
-//! Calls that MPICH exports and Causeway does not implement. Each fails with its own name.
+//! Calls that MPICH or Intel MPI exports and Causeway does not implement. Each fails with its own name.
 
 absent! {
     MPIX_Allreduce_enqueue MPIX_Allreduce_enqueue_c MPIX_Async_get_state MPIX_Async_spawn
@@ -14,4 +14,6 @@ absent! {
     MPIX_Threadcomm_free MPIX_Threadcomm_init MPIX_Threadcomm_start MPIX_Type_iov MPIX_Type_iov_len
     MPIX_Wait_enqueue MPIX_Waitall_enqueue MPI_Abi_get_fortran_booleans MPI_Abi_set_fortran_booleans
     MPI_Abi_set_fortran_info
+    MPIX_Get_notify MPIX_Get_notify_c MPIX_Put_notify MPIX_Put_notify_c MPIX_Win_create_notify
+    MPIX_Win_free_notify MPIX_Win_get_notify MPIX_Win_get_notify_request MPIX_Win_set_notify
 }

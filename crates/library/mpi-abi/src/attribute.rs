@@ -254,3 +254,10 @@ fortran_calls! {
     Type: MPII_Type_set_attr MPII_Type_get_attr;
     Win: MPII_Win_set_attr MPII_Win_get_attr;
 }
+
+calls! {
+    // Intel's Fortran library has this name for it.
+    fn MPII_Comm_get_attr_fort(comm: Comm, key: i32, value: Out<isize>, flag: Out<i32>, form: i32) on comm {
+        get(comm, key, value, flag, form_of(form))
+    }
+}

@@ -32,14 +32,6 @@ macro_rules! status_conversions {
 
 status_conversions!(MPI_Status_c2f MPI_Status_f2c MPI_Status_c2f08 MPI_Status_f082c MPI_Status_f082f MPI_Status_f2f08);
 
-macro_rules! data {
-    ($($name:ident: $type:ty = $value:expr;)*) => {$(
-        #[unsafe(no_mangle)]
-        #[allow(non_upper_case_globals)]
-        static mut $name: $type = $value;
-    )*};
-}
-
 data! {
     MPIR_F08_MPI_STATUS_IGNORE_OBJ: Status = Status::EMPTY;
     MPIR_F08_MPI_STATUSES_IGNORE_OBJ: Status = Status::EMPTY;
@@ -47,9 +39,6 @@ data! {
     MPIR_F08_MPI_BOTTOM: i32 = 0;
     MPI_F08_STATUS_IGNORE: *mut Status = &raw mut MPIR_F08_MPI_STATUS_IGNORE_OBJ;
     MPI_F08_STATUSES_IGNORE: *mut Status = &raw mut MPIR_F08_MPI_STATUSES_IGNORE_OBJ;
-    // The Fortran library fills these in.
-    MPI_F_STATUS_IGNORE: usize = 0;
-    MPI_F_STATUSES_IGNORE: usize = 0;
     MPIR_C_MPI_UNWEIGHTED: usize = 0;
     MPIR_C_MPI_WEIGHTS_EMPTY: usize = 0;
     MPIR_fortran_true: i32 = 1;
@@ -60,6 +49,7 @@ data! {
 /// Gives `mpi_f08` the addresses that stand for no weights. An executable may hold these two variables
 /// itself, as zeros, so they are set as MPI starts.
 pub fn publish_markers() {
+    crate::fortran::markers::publish();
     // SAFETY: only the Fortran library reads them, and not before MPI has started.
     unsafe {
         MPIR_C_MPI_UNWEIGHTED = std::ptr::from_ref(MPI_UNWEIGHTED) as usize;

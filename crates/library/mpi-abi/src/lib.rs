@@ -23,6 +23,7 @@ mod datatype;
 mod dynamic;
 mod environment;
 mod file;
+mod fortran;
 mod group;
 mod hand_over;
 mod handler;

@@ -8,7 +8,7 @@ use causeway_mpi::op::{self, Reducer, UserFunction};
 
 use crate::argument::{Address, Closure, Out, Type, length};
 
-/// The function behind each handle, which the C++ library needs back.
+/// The function behind each handle, which the C++ library and Intel's `mpi_f08` need back.
 static FUNCTIONS: Mutex<BTreeMap<i32, usize>> = Mutex::new(BTreeMap::new());
 
 /// Calls `apply` on at most `items_max` items at a time.
@@ -34,6 +34,19 @@ extern "C" fn MPII_Op_set_cxx(handle: i32, proxy: extern "C" fn(usize, usize, i3
     let Some(function) = locked(&FUNCTIONS).get(&handle).copied() else { return };
     let apply =
         move |left, right, count, datatype| proxy(left, right, count as i32, datatype, function);
+    let _ = op::replace(handle, in_batches(i32::MAX as usize, apply));
+}
+
+/// Intel's `mpi_f08` marks its operations, whose functions take the two addresses by reference.
+#[unsafe(no_mangle)]
+extern "C" fn MPII_Op_set_f08(handle: i32) {
+    let Some(function) = locked(&FUNCTIONS).get(&handle).copied() else { return };
+    // SAFETY: the program gave this function to `MPI_Op_create`, in this form.
+    let function: extern "C" fn(&usize, &usize, &mut i32, &mut i32) =
+        unsafe { std::mem::transmute(function) };
+    let apply = move |left, right, count, mut datatype| {
+        function(&left, &right, &mut (count as i32), &mut datatype);
+    };
     let _ = op::replace(handle, in_batches(i32::MAX as usize, apply));
 }
 

@@ -80,6 +80,15 @@ macro_rules! absent {
     )*};
 }
 
+/// Exports variables. A program may define one too, and the loader then gives the library that one.
+macro_rules! data {
+    ($($name:ident: $type:ty = $value:expr;)*) => {$(
+        #[unsafe(no_mangle)]
+        #[allow(non_upper_case_globals)]
+        static mut $name: $type = $value;
+    )*};
+}
+
 /// A handle whose object has an error handler.
 pub trait Handled {
     /// `None` if the handle is not valid.

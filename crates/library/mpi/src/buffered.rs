@@ -13,8 +13,8 @@ use crate::handle::locked;
 use crate::task::{Io, Task};
 use crate::{Buffer, Communicator, Result, Status, runtime};
 
-/// `MPI_BSEND_OVERHEAD`.
-const OVERHEAD_BYTES: usize = 96;
+/// The least `MPI_BSEND_OVERHEAD` that a program may have allowed for: Intel MPI's. MPICH's is 96.
+const OVERHEAD_BYTES: usize = 88;
 
 /// How far all copies together may pass what is attached.
 const SPARE_BYTES: usize = 64 << 20;

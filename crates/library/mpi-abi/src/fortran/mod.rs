@@ -1,0 +1,4 @@
+//! Fortran.
+
+mod intel;
+pub mod markers;
