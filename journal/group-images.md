@@ -39,3 +39,29 @@ of any length from that offset, with no descriptor. The end is found by halving,
 **Bytes arrive once.** The pages come in the carrier's image as private memory, and are written to the new segment a few megabytes at a time, each part being freed as it goes.
 
 **Who else has it.** A process cannot see that, so the agent reads the mappings and descriptors of the node's processes, once for all ranks that ask at the same time. Ranks that hold one segment are companions, and any other holder refuses the move.
+
+**Segments that keep their names** are temporary files too, and were in the image of every rank that had used them. Such a name now counts as one more holding, and the best one: its carrier takes the file along in the
+ordinary way, and the other ranks leave it out and wait for the descriptor. Only a name that a rank has written or mapped is listed. Ranks that have merely read a file are not tied, and a rollback may put them on different nodes,
+where one would wait for the other for ever.
+
+## What was found on the way
+
+- A snapshot lets each rank go as soon as its own image has been read. A small rank could then write to a segment that a large one was still sending. Hence the second wait.
+- A rollback left each rank on its present node. Ranks that had shared in the snapshot, and had been parted since, would have waited for each other's descriptors. They now follow one of their old node's ranks.
+  The log knows only whether any ranks were tied, so all of a node's ranks do so.
+- The planner treated a tied rank as one that cannot move. It now packs a group as one unit.
+
+A table of 16 MiB among 64 GiB of holes, shared by six ranks, crosses as under 30 MiB in all. The seeded test has random groups of a host's ranks share windows, segments and semaphores, by random parts and
+descriptors, through two moves, two lost nodes and a shrink. It compares a digest of all that they saw with an undisturbed run's.
+
+## What is left
+
+| | Why |
+|---|---|
+| System V objects | They outlive their processes and have the node's ids, so a copy needs its ids translated, and somebody must remove the old ones after a move or rollback. A namespace for the group would do both, but ranks in user namespaces of their own cannot join one. Still refused |
+| Signals between ranks, and process trees | They need the group's copies in one pid namespace. Still refused |
+| One descriptor that a rank has sent to another | They share its offset. `kcmp` finds that, and it is refused |
+| A shared mutex with priority inheritance | The kernel looks its owner up in the waiter's pid namespace. Nothing shows that memory holds one, so it is **not refused** |
+| A process of another account that holds a segment | The agent cannot read its mappings. The page's own count shows it only for a segment that one rank maps once |
+
+Each look at a node's processes reads all their mappings and descriptors, once in the stop. Its cost on a node of 128 ranks was not measured.

@@ -18,19 +18,22 @@ fn random_groups_see_what_an_undisturbed_run_sees() {
         "--domain home:2 --domain east:3 --relays 1 --registrars 1 --rtt-ms 4 --private-files .",
     );
     let (groups, seeds) = (program("groups"), std::env::var("GROUP_SEEDS"));
-    for seed in seeds.as_deref().unwrap_or("1,2,3").split(',') {
+    for seed in seeds.as_deref().unwrap_or("1,2").split(',') {
         let job = lab.run(&format!("--name j{seed} --snapshots 3600 {HOSTS} {groups} {seed}"));
         job.wait_for("phase 0");
-        lab.resize(&format!("move j{seed} 0-3:east-0")).done();
-        next_phase(&job, 1);
-        lab.resize(&format!("move j{seed} 0-3:east-1 4-5:east-1")).done();
-        job.wait_for_more("phase 1", 3);
-        lab.causeway(&format!("snapshot j{seed}")).succeeded();
-        job.wait_for_more("phase 1", 3);
-        lab.kill("east-1");
-        job.wait_for("runs again");
-        lab.start("east-1");
-        next_phase(&job, 2);
+        // The first loss takes one host back where it is, and the second takes both to one node.
+        for (phase, ranks, node) in [(0, "0-3", "east-0"), (1, "0-5", "east-1")] {
+            let step = format!("phase {phase}");
+            lab.resize(&format!("move j{seed} {ranks}:{node}")).done();
+            job.wait_for_more(&step, 3);
+            lab.causeway(&format!("snapshot j{seed}")).succeeded();
+            job.wait_for_more(&step, 3);
+            lab.kill(node);
+            job.wait_for_lines("runs again", phase + 1);
+            lab.start(node);
+            lab.wait_until_ready();
+            next_phase(&job, phase + 1);
+        }
         lab.resize(&format!("shrink j{seed} east")).done();
         next_phase(&job, 3);
         job.write_input("\n");
@@ -39,7 +42,6 @@ fn random_groups_see_what_an_undisturbed_run_sees() {
         let (_, steps) = outcome.trim().split_once(" after ").unwrap();
         let undisturbed = lab.run(&format!("{HOSTS} {groups} {seed} {steps}"));
         assert_eq!(undisturbed.wait().succeeded().stdout, outcome, "seed {seed}");
-        lab.wait_until_ready();
     }
     lab.assert_daemons_survived();
 }
@@ -47,17 +49,20 @@ fn random_groups_see_what_an_undisturbed_run_sees() {
 #[test]
 fn a_table_crosses_once_and_its_ranks_are_not_parted() {
     let lab = Lab::up("--domain home:1 --domain east:2 --rtt-ms 10");
-    let (holder, things) = (program("holder"), "window ".repeat(6));
-    let job = lab.run(&format!("--name j --snapshots off -n 6 {holder} {things}"));
-    job.wait_for("ready");
-    lab.resize("move j 0-2:east-0 3-5:east-1").refused();
-    let before = lab.wide_area_bytes();
-    lab.resize("move j 0-5:east-0").done();
-    // It has 16 MiB of noise in 64 GiB.
-    let crossed = lab.wide_area_bytes() - before;
-    assert!((16 << 20..30 << 20).contains(&crossed), "{crossed} bytes crossed");
-    lab.resize("shrink j east").done();
-    finish(&lab, &job);
+    for way in ["window", "segment"] {
+        let (holder, things) = (program("holder"), format!("{way} ").repeat(6));
+        let job = lab.run(&format!("--name {way} --snapshots off -n 6 {holder} {things}"));
+        job.wait_for("ready");
+        lab.resize(&format!("move {way} 0-2:east-0 3-5:east-1")).refused();
+        let before = lab.wide_area_bytes();
+        lab.resize(&format!("move {way} 0-5:east-0")).done();
+        // It has 16 MiB of noise among holes.
+        let crossed = lab.wide_area_bytes() - before;
+        assert!((16 << 20..30 << 20).contains(&crossed), "{way}: {crossed} bytes crossed");
+        lab.resize(&format!("shrink {way} east")).done();
+        finish(&lab, &job);
+        std::fs::remove_file(lab.path("stop")).unwrap();
+    }
 }
 
 #[test]

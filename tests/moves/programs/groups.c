@@ -16,13 +16,15 @@
 #include <sys/stat.h>
 
 enum { PHASES = 4, OBJECTS = 16, PAGE = 4096, WORDS = PAGE / 8, PAGES_MAX = 300, ADDITIONS = 3000 };
-enum kind { WINDOW, UNLINKED, SEMAPHORE, ANONYMOUS, MEMFD, PAIR, EVENT, KINDS };
+enum kind { WINDOW, POSIX, SEMAPHORE, ANONYMOUS, MEMFD, PAIR, EVENT, KINDS };
 
 struct object {
     enum kind kind;
     MPI_Comm group;
     MPI_Win window;
     sem_t *semaphore;
+    /* Empty once it has been unlinked. */
+    char name[64];
     /* This rank maps `pages` from `first`, and may have a descriptor for all `bytes`. */
     uint64_t *view;
     long first, pages, bytes;
@@ -71,18 +73,20 @@ static void make(struct object *object, int number) {
     MPI_Bcast(&maker, 1, MPI_INT, 0, object->group);
     char name[64];
     sprintf(name, "/causeway-test-%d-%d", maker, number);
+    int keeps_name = draw(&common, 2) && (object->kind == POSIX || object->kind == SEMAPHORE);
+    if (keeps_name) strcpy(object->name, name);
     MPI_Aint size;
     switch (object->kind) {
     case WINDOW:
         MPI_Win_allocate_shared(place ? 0 : object->pages * PAGE, 8, MPI_INFO_NULL, object->group, &object->view, &object->window);
         MPI_Win_shared_query(object->window, 0, &size, &unit, &object->view);
         break;
-    case UNLINKED:
+    case POSIX:
         if (place == 0) CHECK((file = shm_open(name, O_RDWR | O_CREAT | O_EXCL, 0600)) >= 0 && !ftruncate(file, object->bytes));
         MPI_Barrier(object->group);
         if (place > 0) CHECK((file = shm_open(name, O_RDWR, 0)) >= 0);
         MPI_Barrier(object->group);
-        if (place == 0) CHECK(shm_unlink(name) == 0);
+        if (place == 0 && !keeps_name) CHECK(shm_unlink(name) == 0);
         hold(object, file);
         break;
     case SEMAPHORE:
@@ -90,7 +94,7 @@ static void make(struct object *object, int number) {
         MPI_Barrier(object->group);
         if (place > 0) CHECK((object->semaphore = sem_open(name, 0)) != SEM_FAILED);
         MPI_Barrier(object->group);
-        if (place == 0) CHECK(sem_unlink(name) == 0);
+        if (place == 0 && !keeps_name) CHECK(sem_unlink(name) == 0);
         object->pages = 0;
         break;
     case ANONYMOUS:
@@ -111,7 +115,25 @@ static void make(struct object *object, int number) {
     }
 }
 
+/* What a name leads to must be what the ranks have. */
+static void use_name_and_unlink(struct object *object) {
+    int place, value = 0, file;
+    uint64_t word = 0;
+    MPI_Comm_rank(object->group, &place);
+    if (object->kind == POSIX) {
+        CHECK((file = shm_open(object->name, O_RDONLY, 0)) >= 0);
+        CHECK(pread(file, &word, 8, draw(&own, object->bytes / PAGE) * PAGE) == 8 && close(file) == 0);
+    } else {
+        sem_t *again = sem_open(object->name, 0);
+        CHECK(again != SEM_FAILED && !sem_getvalue(again, &value) && !sem_close(again));
+    }
+    see(word), see(value);
+    MPI_Barrier(object->group);
+    if (place == 0) CHECK((object->kind == POSIX ? shm_unlink : sem_unlink)(object->name) == 0);
+}
+
 static void unmake(struct object *object) {
+    if (*object->name) use_name_and_unlink(object);
     if (object->kind == WINDOW) MPI_Win_free(&object->window);
     else if (object->kind == SEMAPHORE) CHECK(sem_close(object->semaphore) == 0);
     else if (object->pages) CHECK(munmap(object->view, object->pages * PAGE) == 0);

@@ -30,7 +30,7 @@ int main(int count, char **arguments) {
     /* The same noise in every rank, apart from a word that keeps changing. */
     unsigned long *table = strcmp(thing, "table") ? NULL : malloc(WORDS * sizeof *table), noise = 1;
     for (int at = 0; table && at < WORDS; at++) table[at] = noise = next(noise);
-    /* The same noise once, in the middle of a window that is mostly holes. */
+    /* The same noise once, in the middle of a window or segment that is mostly holes. */
     unsigned long *shared = NULL;
     MPI_Win window;
     MPI_Comm sharers;
@@ -40,8 +40,12 @@ int main(int count, char **arguments) {
         MPI_Win_allocate_shared(bytes, 1, MPI_INFO_NULL, sharers, &shared, &window);
         MPI_Win_shared_query(window, 0, &bytes, &(int){0}, &shared);
         shared += bytes / 16;
-        for (int at = 0; rank == 0 && at < WORDS; at++) shared[at] = noise = next(noise);
     }
+    if (!strcmp(thing, "segment")) {
+        CHECK((held = shm_open("/causeway-test-table", O_RDWR | O_CREAT, 0600)) >= 0 && ftruncate(held, 32 * WORDS) == 0);
+        CHECK((shared = mmap(NULL, 8 * WORDS, PROT_READ | PROT_WRITE, MAP_SHARED, held, 8 * WORDS)) != MAP_FAILED);
+    }
+    for (int at = 0; shared && rank == 0 && at < WORDS; at++) shared[at] = noise = next(noise);
     all_say("ready");
 
     for (int dropped = 0; !all_stop(); usleep(20000)) {

@@ -133,14 +133,14 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     }
     let directory = Directory::save()?;
     crate::temporary::await_neighbours()?;
-    let mut segments = Segments::divide(stream.as_raw_fd())?;
     let mut temporary = TemporaryFiles::list()?;
+    let mut segments = Segments::divide(stream.as_raw_fd(), &mut temporary)?;
     temporary.note_versions()?;
     let mut inventory = Inventory::begin(directory.path.bytes(), &[], &temporary)?;
     let descriptors = Descriptors::save(stream.as_raw_fd(), purpose, &temporary, &mut inventory)?;
     temporary.read_contents()?;
     let views = Views::save(&descriptors, &temporary)?;
-    segments.load()?;
+    segments.load(&temporary)?;
     // Pending signals are noted after this, so a timer that fires in between is not lost.
     let mut timers = Timers::save()?;
     timers.note_pending(parking.seal()?)?;

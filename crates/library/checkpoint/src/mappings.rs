@@ -3,7 +3,7 @@
 use crate::birth::Inode;
 use crate::procfs::{DELETED, MEMFD};
 use crate::replaced::is_replaced;
-use crate::segments::holdings::is_segment;
+use crate::segments::holdings::{is_named_segment, is_segment};
 use crate::shared::address::RESTORER;
 use crate::shared::image::{self, ADDRESS_END, EXECUTE, Mapping, READ, Span, Vdso, WRITE};
 use crate::shared::sys::{PAGE, each_line};
@@ -71,10 +71,10 @@ pub fn each_with_advice(
     })
 }
 
-/// The segment, if a line of /proc/*/maps shows one.
+/// The file, if a line of /proc/*/maps shows a shared mapping, as that of a segment is.
 pub fn parse_segment(line: &[u8]) -> Option<Inode> {
     let region = Region::parse(line).ok()?;
-    (region.is_shared && is_segment(region.name)).then_some(region.inode)
+    region.is_shared.then_some(region.inode)
 }
 
 fn parse_inode(line: &[u8]) -> Option<Inode> {
@@ -124,7 +124,7 @@ impl Region<'_> {
             Err(failure!("it uses addresses above {ADDRESS_END:#x}, which not every node has"))
         } else if self.span.start < RESTORER.end && RESTORER.start < self.span.end {
             Err(failure!("it uses the addresses from {:#x}, which a move needs", RESTORER.start))
-        } else if self.is_shared && is_segment(name) {
+        } else if self.is_shared && (is_segment(name) || is_named_segment(name)) {
             Ok(Kind::Segment)
         } else if self.is_shared && may_change {
             Err(failure!("it has shared memory ({shown})"))

@@ -1,4 +1,4 @@
-//! Segments: memory with no name, which several processes may hold by mappings or descriptors.
+//! Segments: memory that several processes may hold, by mappings, by descriptors or by its name in /dev/shm.
 //!
 //! Each is in the image of one of them, its carrier. On the target the carrier makes it again, and the others take it from
 //! there. journal/group-images.md has the design.
@@ -14,11 +14,12 @@ use rustix::fs::{Mode, OFlags};
 use self::holdings::{Holding, Role};
 use self::window::Window;
 use crate::birth::Inode;
-use crate::descriptors::{Descriptors, Metadata, Room, unnamed_file};
+use crate::descriptors::{Descriptors, Metadata, Room, open_as_owner, unnamed_file};
 use crate::list::List;
 use crate::procfs;
 use crate::shared::sys::{Attempt, PAGE, syscall};
 use crate::shared::text::{Failure, PathText, failure};
+use crate::temporary::TemporaryFiles;
 use crate::views::Views;
 
 /// What /proc calls one whose old name no descriptor could show.
@@ -33,10 +34,14 @@ struct Segment {
     cargo: Option<Cargo>,
 }
 
-struct Cargo {
-    window: Window,
-    name: PathText,
-    metadata: Option<Metadata>,
+enum Cargo {
+    Unnamed {
+        window: Window,
+        name: PathText,
+        metadata: Option<Metadata>,
+    },
+    /// It travels as the temporary file that it is.
+    Named(PathText),
 }
 
 /// Those that a stopped process holds, in the order of their inodes.
@@ -47,8 +52,8 @@ pub struct Opened(List<(Inode, Option<OwnedFd>)>);
 
 impl Segments {
     /// Agrees with the process's company on who carries what.
-    pub fn divide(stream: RawFd) -> Result<Segments, Failure> {
-        let holdings = holdings::list(&[stream], &[])?;
+    pub fn divide(stream: RawFd, temporary: &mut TemporaryFiles) -> Result<Segments, Failure> {
+        let holdings = holdings::list(&[stream], &[], temporary)?;
         let roles = holdings::declare(stream, &holdings)?;
         let mut all = List::new();
         holdings
@@ -60,7 +65,14 @@ impl Segments {
         for held in all.chunk_by(|one, other| one.0.segment() == other.0.segment()) {
             let (holding, role) = held[0];
             let is_open = held.iter().any(|(holding, _)| holding.descriptor().is_some());
-            if role.sharers == 0 && held.len() == 1 && !is_open && is_mapped_elsewhere(&holding) {
+            let is_alone = role.sharers == 0 && held.len() == 1;
+            if role.carries == 0 {
+                temporary.leave_to_carrier(holding.segment());
+            } else if holding.is_mapping_by_name() {
+                return Err(failure!("it maps a file in /dev/shm that cannot follow it"));
+            } else if is_alone && holding.is_name() {
+                continue;
+            } else if is_alone && !is_open && is_mapped_elsewhere(&holding) {
                 return Err(failure!("it shares memory with a process that its agent cannot see"));
             }
             segments.push(Segment {
@@ -75,11 +87,15 @@ impl Segments {
     }
 
     /// Maps what the process carries. Call this once its own mappings have been listed.
-    pub fn load(&mut self) -> Result<(), Failure> {
+    pub fn load(&mut self, temporary: &TemporaryFiles) -> Result<(), Failure> {
         for segment in self.0.iter_mut().filter(|segment| segment.role.carries != 0) {
             segment.cargo = Some(match segment.holding.descriptor() {
                 Some(number) => Cargo::of_file(number, segment.role.sharers > 0)?,
-                None => Cargo {
+                None if segment.holding.is_name() => {
+                    let file = temporary.lone_files().find(|file| file.inode == segment.inode);
+                    Cargo::Named(PathText::from_bytes(file.expect("it is held by this name").path))
+                }
+                None => Cargo::Unnamed {
                     window: Window::around(segment.holding.span(), segment.holding.offset)?,
                     name: PathText::from_bytes(NAME),
                     metadata: None,
@@ -91,7 +107,11 @@ impl Segments {
 
     /// The address of each page that the image is to hold.
     pub fn pages(&self) -> impl Iterator<Item = usize> {
-        self.0.iter().flat_map(|segment| &segment.cargo).flat_map(|cargo| cargo.window.data())
+        let windows = self.0.iter().filter_map(|segment| match &segment.cargo {
+            Some(Cargo::Unnamed { window, .. }) => Some(window),
+            _ => None,
+        });
+        windows.flat_map(Window::data)
     }
 
     /// Gives a new copy its mappings. It offers all before it asks for any, so no two copies wait for each other.
@@ -117,7 +137,7 @@ impl Segments {
     /// Seals and modes come once the descriptors and mappings are there, since they may forbid those.
     pub fn finish(&self, opened: Opened) -> Result<(), Failure> {
         for segment in self.0.iter() {
-            if let Some(metadata) = segment.cargo.as_ref().and_then(|cargo| cargo.metadata) {
+            if let Some(Cargo::Unnamed { metadata: Some(metadata), .. }) = segment.cargo {
                 metadata.apply(opened.file(segment.inode)).or_cannot("seal its shared memory")?;
             }
         }
@@ -134,11 +154,28 @@ impl Drop for Segments {
 impl Segment {
     fn obtain(&self, stream: RawFd) -> Result<OwnedFd, Failure> {
         let Role { key, sharers, .. } = self.role;
-        let Some(Cargo { window, name, .. }) = &self.cargo else {
-            return exchange::take(stream, key).or_cannot("get its shared memory from its carrier");
+        let file = match &self.cargo {
+            None => {
+                return exchange::take(stream, key)
+                    .or_cannot("get its shared memory from its carrier");
+            }
+            Some(Cargo::Named(path)) => {
+                let access = if self.holding.is_output() { OFlags::RDWR } else { OFlags::RDONLY };
+                let file = match rustix::fs::open(path.as_c_str(), access, Mode::empty()) {
+                    Err(rustix::io::Errno::ACCESS) => open_as_owner(path.as_c_str(), access),
+                    file => file.map_err(Into::into),
+                };
+                file.or_cannot(format_args!("open {path} on the target"))?
+            }
+            Some(Cargo::Unnamed { window, name, .. }) => {
+                let file =
+                    unnamed_file(name.bytes()).or_cannot("make shared memory on the target")?;
+                window
+                    .empty_into(file.as_fd())
+                    .or_cannot("fill its shared memory on the target")?;
+                file
+            }
         };
-        let file = unnamed_file(name.bytes()).or_cannot("make shared memory on the target")?;
-        window.empty_into(file.as_fd()).or_cannot("fill its shared memory on the target")?;
         if sharers > 0 {
             exchange::offer(stream, key, sharers, file.as_fd()).or_cannot("reach the agent")?;
         }
@@ -156,7 +193,7 @@ impl Cargo {
         if is_shared && metadata.bars_newcomers() {
             return Err(failure!("it shares {name}, whose mode or seals forbid opening it again"));
         }
-        Ok(Cargo { window: Window::onto_file(number)?, name, metadata: Some(metadata) })
+        Ok(Cargo::Unnamed { window: Window::onto_file(number)?, name, metadata: Some(metadata) })
     }
 }
 

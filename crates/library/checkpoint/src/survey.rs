@@ -78,7 +78,6 @@ pub fn survey(review: Review, our_descriptors: &[RawFd], our_ranges: &[Range<usi
         Timers::save().map(drop),
         review.files,
         survey.add_mappings(our_ranges),
-        holdings::list(our_descriptors, our_ranges).map(|all| survey.segments = all.to_vec()),
         survey.add_files(our_descriptors, our_ranges),
     ];
     for failure in outcomes.into_iter().filter_map(Result::err) {
@@ -157,7 +156,10 @@ impl Survey {
         }
         // These come second, so that they include each that the running process had open above.
         let temporary = TemporaryFiles::list()?;
-        self.bytes += temporary.carried_bytes();
+        self.segments = holdings::list(our_descriptors, our_ranges, &temporary)?.to_vec();
+        let named_segments = self.segments.iter().filter(|holding| holding.is_name());
+        self.bytes +=
+            temporary.carried_bytes() - named_segments.map(|it| it.resident_bytes).sum::<u64>();
         let mut add = |path: &[u8], is_written| {
             let usage = if is_written { Usage::Writes } else { Usage::Reads };
             self.temporary.push(OpenFile { path: OsStr::from_bytes(path).to_owned(), usage });

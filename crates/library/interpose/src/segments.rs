@@ -1,6 +1,6 @@
 //! Notices a rank that opens another process's POSIX segment or semaphore.
 //!
-//! The mapping stops a move while it lasts. This is for a program that makes and removes one in every step, which
+//! The mapping ties them while it lasts. This is for a program that makes and removes one in every step, which
 //! a move would part between two steps, only for the job to be stopped in the next.
 
 use std::ffi::{CStr, CString, c_char, c_int};
@@ -26,6 +26,10 @@ pub unsafe fn before_opening(prefix: &str, name: *const c_char, flags: c_int) {
     let name = &name[name.iter().take_while(|&&byte| byte == b'/').count()..];
     let path = CString::new([b"/dev/shm/", prefix.as_bytes(), name].concat());
     let path = path.expect("no part has a zero");
+    // No descriptor shows a semaphore's file.
+    if !prefix.is_empty() {
+        causeway_checkpoint::note_named(libc::AT_FDCWD, &path);
+    }
     let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(&path);
     if causeway_watch::lstat_unwatched(&path).is_err() {
         if flags & libc::O_CREAT != 0 {

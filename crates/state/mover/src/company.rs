@@ -73,8 +73,7 @@ impl Seat {
         let all = company.wait_for_all(|roll| roll.stopped.len());
         let late = |_| Refusal::new("another rank of its node has not stopped in time");
         tokio::time::timeout(STOP_PATIENCE, all).await.map_err(late)??;
-        let named = mover.named(self.pid, own).await;
-        if let Some(obstacle) = named.or(mover.holders().await.outsider(own, &company.pids)) {
+        if let (Some(obstacle), _) = mover.examine(self.pid, own, &company.pids).await {
             return Err(Refusal::new(obstacle));
         }
         let stopped = &company.roll.borrow().stopped;
@@ -107,7 +106,7 @@ impl Drop for Seat {
     }
 }
 
-/// The roles of one rank. A segment is read through the holding that reaches most of it, which a descriptor does.
+/// The roles of one rank. A segment is read through the holding that reaches most of it.
 fn roles(
     stopped: &BTreeMap<u32, Vec<Holding>>,
     pid: u32,
@@ -117,7 +116,7 @@ fn roles(
     for (&holder, holdings) in stopped {
         for (at, holding) in holdings.iter().enumerate() {
             let (holders, best) = choices.entry(holding.segment()).or_default();
-            let choice = (holding.descriptor().is_none(), holding.offset, (holder, at));
+            let choice = (holding.shortfall(), (holder, at));
             *best = Some(best.map_or(choice, |best| choice.min(best)));
             holders.insert(holder);
         }

@@ -24,7 +24,7 @@ pub type LastLook = tokio::sync::Mutex<Option<(Instant, Arc<Holders>)>>;
 
 impl Mover {
     /// Looks at every process of the node. Ranks that ask together share one look.
-    pub(crate) async fn holders(&self) -> Arc<Holders> {
+    async fn holders(&self) -> Arc<Holders> {
         let asked = Instant::now();
         let mut last = self.0.last_look.lock().await;
         if let Some((_, holders)) = last.as_ref().filter(|(began, _)| *began >= asked) {
@@ -37,21 +37,32 @@ impl Mover {
     /// Completes the survey of the rank that a keeper started as `pid`, with its part of the segments' bytes and with
     /// what keeps it from being copied among the ranks that were started as `company`.
     pub async fn add_segments(&self, survey: &mut Survey, pid: u32, company: &[u32]) {
-        if survey.segments.is_empty() {
-            return;
-        }
-        // Names come first, since whoever opens one meanwhile then shows as a holder.
-        survey.obstacles.extend(self.named(pid, &survey.segments).await);
-        let holders = self.holders().await;
-        survey.obstacles.extend(holders.outsider(&survey.segments, company));
+        let (obstacle, holders) = self.examine(pid, &survey.segments, company).await;
+        survey.obstacles.extend(obstacle);
         for holding in &survey.segments {
             let sharers = holders.of(holding).count().max(1);
             survey.bytes += holding.resident_bytes.div_ceil(sharers as u64);
         }
     }
 
-    /// The obstacle, if one of the segments still has a name. It is taken to if the names cannot be listed.
-    pub(crate) async fn named(&self, pid: u32, holdings: &[Holding]) -> Option<String> {
+    /// The obstacle, if any, and who else has what the rank has open or mapped. Files that it has only used are left to
+    /// the rule for temporary names.
+    pub(crate) async fn examine(
+        &self,
+        pid: u32,
+        holdings: &[Holding],
+        company: &[u32],
+    ) -> (Option<String>, Arc<Holders>) {
+        if holdings.iter().all(Holding::is_name) {
+            return Default::default();
+        }
+        // Names come first, since whoever opens one meanwhile then shows as a holder.
+        let (named, holders) = (self.named(pid, holdings).await, self.holders().await);
+        (named.or_else(|| holders.outsider(holdings, company)), holders)
+    }
+
+    /// The obstacle, if one of the segments has a name that the rank does not carry. It is taken to if the names cannot be listed.
+    async fn named(&self, pid: u32, holdings: &[Holding]) -> Option<String> {
         let doubtful = holdings.iter().filter(|holding| holding.may_have_name());
         let inodes = BTreeSet::from_iter(doubtful.map(|holding| holding.segment().1));
         inodes.first()?;
@@ -61,7 +72,8 @@ impl Mover {
         let list = move |_: &_| {
             fs::read_dir(format!("/proc/{}/root/dev/shm", rank_pid(pid))).is_ok_and(are_absent)
         };
-        (!self.blocking(list).await).then(|| "it has a semaphore with a name".into())
+        (!self.blocking(list).await)
+            .then(|| "it has a semaphore with a name that cannot follow it".into())
     }
 }
 
@@ -84,7 +96,7 @@ impl Holders {
     }
 
     /// The obstacle, if a process holds one of these that is not among the ranks that were started as `company`.
-    pub fn outsider(&self, holdings: &[Holding], company: &[u32]) -> Option<String> {
+    fn outsider(&self, holdings: &[Holding], company: &[u32]) -> Option<String> {
         let ranks = BTreeSet::from_iter(company.iter().flat_map(|&pid| [pid, rank_pid(pid)]));
         let pid = holdings.iter().flat_map(|it| self.of(it)).find(|pid| !ranks.contains(pid))?;
         let name = fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default();

@@ -15,7 +15,7 @@ use rustix::fs::{FileType, OFlags, StatFs, Timespec};
 
 pub use self::locks::{CREATION_PATIENCE, Lock, WAITING, check_mapped_locks, in_creation};
 use self::objects::ObjectKind;
-pub use self::reopening::{Metadata, reopen, unnamed_file, write_all};
+pub use self::reopening::{Metadata, open_as_owner, reopen, unnamed_file, write_all};
 pub use self::room::Room;
 pub use self::saved::{Descriptors, check};
 use crate::birth::{self, Inode};

@@ -14,21 +14,28 @@ use crate::procfs::{DELETED, MEMFD};
 use crate::shared::image::{HOLDINGS, NUMBERS_NAME, Record, Span};
 use crate::shared::sys::{self, Attempt, syscall};
 use crate::shared::text::{Failure, failure};
-use crate::temporary::LEDGER_NAME;
+use crate::temporary::{self, LEDGER_NAME, TemporaryFiles};
 
-const NO_DESCRIPTOR: i64 = -1;
+// The ways to hold a segment, the best for reading it first. The first two are names among the process's temporary files.
+const OUTPUT: u64 = 0;
+const INPUT: u64 = 1;
+const DESCRIPTOR: u64 = 2;
+const MAPPING: u64 = 3;
+/// Its file is not the process's to carry, unless that has it among its temporary files too.
+const MAPPING_BY_NAME: u64 = 4;
 
-/// One mapping or descriptor of a segment.
+/// One name, descriptor or mapping of a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[repr(C)]
 pub struct Holding {
     device: u64,
     inode: u64,
+    way: u64,
     descriptor: i64,
     pub(super) start: usize,
     pub(super) end: usize,
     /// From where on the process can reach the segment.
-    pub offset: usize,
+    pub(super) offset: usize,
     pub resident_bytes: u64,
     /// Nonzero if it was made in /dev/shm. glibc makes a semaphore there under a name that it removes at once, so the
     /// file may have another.
@@ -44,7 +51,25 @@ impl Holding {
     }
 
     pub fn descriptor(&self) -> Option<RawFd> {
-        (self.descriptor != NO_DESCRIPTOR).then_some(self.descriptor as RawFd)
+        (self.way == DESCRIPTOR).then_some(self.descriptor as RawFd)
+    }
+
+    /// Whether this is only a temporary file of the process's, which it may not have open.
+    pub fn is_name(&self) -> bool {
+        self.way <= INPUT
+    }
+
+    pub(super) fn is_output(&self) -> bool {
+        self.way == OUTPUT
+    }
+
+    pub(super) fn is_mapping_by_name(&self) -> bool {
+        self.way == MAPPING_BY_NAME
+    }
+
+    /// A segment is read through the holding for which this is least.
+    pub fn shortfall(&self) -> (u64, usize) {
+        (self.way, self.offset)
     }
 
     pub fn may_have_name(&self) -> bool {
@@ -92,7 +117,12 @@ impl Role {
     }
 }
 
-/// Whether a mapping or descriptor with this name in /proc shows a segment. The library's own lists are each rank's
+/// Whether a mapping with this name shows a POSIX segment or semaphore that still has its name.
+pub fn is_named_segment(name: &[u8]) -> bool {
+    name.starts_with(POSIX_DIRECTORY) && !name.ends_with(DELETED) && temporary::is_temporary(name)
+}
+
+/// Whether a mapping or descriptor with this name in /proc shows a segment with no name. The library's own lists are each rank's
 /// alone, though its keeper and commands have them too.
 pub fn is_segment(name: &[u8]) -> bool {
     let is_ours = |name: &[u8]| [LEDGER_NAME.as_bytes(), NUMBERS_NAME.to_bytes()].contains(&name);
@@ -107,40 +137,60 @@ pub fn is_segment(name: &[u8]) -> bool {
 const POSIX_DIRECTORY: &[u8] = b"/dev/shm/";
 
 /// All that the process holds, but for these descriptors and the mappings that begin in these ranges.
-pub fn list(ours: &[RawFd], our_ranges: &[Range<usize>]) -> Result<List<Holding>, Failure> {
+pub fn list(
+    ours: &[RawFd],
+    our_ranges: &[Range<usize>],
+    temporary: &TemporaryFiles,
+) -> Result<List<Holding>, Failure> {
     let mut holdings = List::new();
-    let of = |(device, inode), name: &[u8]| Holding {
-        device,
-        inode,
-        descriptor: NO_DESCRIPTOR,
-        may_have_name: name.starts_with(POSIX_DIRECTORY).into(),
-        ..Holding::zeroed()
+    let of = |(device, inode), way, name: &[u8]| {
+        let may_have_name = (name.starts_with(POSIX_DIRECTORY) && name.ends_with(DELETED)).into();
+        Holding { device, inode, way, may_have_name, ..Holding::zeroed() }
     };
-    for descriptor in descriptors::list(ours)?.iter() {
-        if let Some(path) = descriptor.path().filter(|path| descriptor.is_segment(path)) {
-            let number = descriptor.number.into();
-            holdings.push(Holding { descriptor: number, ..of(descriptor.inode, path.bytes()) })?;
-        }
-    }
-    let descriptors = holdings.len();
     mappings::each(|region| {
         let (Span { start, end }, offset) = (region.span, region.offset);
         let is_ours = our_ranges.iter().any(|range| range.contains(&start));
         if is_ours || !matches!(region.classify(), Ok(Kind::Segment)) {
             return Ok(());
         }
-        holdings.push(Holding { start, end, offset, ..of(region.inode, region.name) })
+        let way = if is_named_segment(region.name) { MAPPING_BY_NAME } else { MAPPING };
+        let resident_bytes = resident_bytes(region.span);
+        holdings.push(Holding {
+            start,
+            end,
+            offset,
+            resident_bytes,
+            ..of(region.inode, way, region.name)
+        })
     })?;
-    // This maps memory, and so waits until the list of mappings has been read.
-    for holding in &mut holdings[descriptors..] {
-        holding.resident_bytes = resident_bytes(holding.span());
+    let mappings = holdings.len();
+    for descriptor in descriptors::list(ours)?.iter() {
+        let Some(path) = descriptor.path().filter(|path| descriptor.is_segment(path)) else {
+            continue;
+        };
+        let is_mapped = holdings[..mappings].iter().any(|it| it.segment() == descriptor.inode);
+        holdings.push(Holding {
+            descriptor: descriptor.number.into(),
+            resident_bytes: if is_mapped {
+                0
+            } else {
+                descriptors::stored_bytes(descriptor.number)
+            },
+            ..of(descriptor.inode, DESCRIPTOR, path.bytes())
+        })?;
     }
-    for at in 0..descriptors {
-        let (segment, mapped) = (holdings[at].segment(), &holdings[descriptors..]);
-        if let Some(number) = holdings[at].descriptor()
-            && mapped.iter().all(|other| other.segment() != segment)
-        {
-            holdings[at].resident_bytes = descriptors::stored_bytes(number);
+    // Ranks that have only read a file are not tied by it, so each carries its own copy.
+    for file in temporary.lone_files().filter(|file| file.path.starts_with(POSIX_DIRECTORY)) {
+        let mut is_mapped = false;
+        for mapping in holdings[..mappings].iter_mut().filter(|it| it.segment() == file.inode) {
+            (is_mapped, mapping.resident_bytes, mapping.may_have_name) = (true, 0, 0);
+        }
+        if file.is_written || is_mapped {
+            let way = if file.is_written { OUTPUT } else { INPUT };
+            holdings.push(Holding {
+                resident_bytes: file.stored_bytes,
+                ..of(file.inode, way, file.path)
+            })?;
         }
     }
     Ok(holdings)

@@ -30,6 +30,7 @@ pub use self::journal::{Deed, JournalRecord, UNKNOWN, each_record};
 pub use self::keeper::{ACCESS_LIST, ARRIVING, FOR_IMAGE, RELEASED, UNSEEN_PID, lives_elsewhere};
 pub use self::ledger::{Entry, LEDGER_NAME};
 pub use self::placing::Unsealed;
+pub(crate) use self::roots::contain as is_temporary;
 pub use self::roots::{Site, environment};
 pub use self::saved::INPUT_BYTES_MAX;
 pub(crate) use self::saved::TemporaryFiles;

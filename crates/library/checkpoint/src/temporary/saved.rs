@@ -26,6 +26,8 @@ pub const INPUT_BYTES_MAX: u64 = 64 << 20;
 
 struct Name {
     is_carried: bool,
+    /// It follows, but in the image of a rank that it is shared with.
+    is_anothers: bool,
     is_unplaced: Cell<bool>,
     /// These are parts of the byte store.
     path: Range<usize>,
@@ -53,6 +55,14 @@ impl Name {
             self.status.st_gid = watched.st_gid;
         }
     }
+}
+
+/// A regular file with one name, which is sure to follow.
+pub struct LoneFile<'a> {
+    pub path: &'a [u8],
+    pub inode: (u64, u64),
+    pub is_written: bool,
+    pub stored_bytes: u64,
 }
 
 /// The temporary files that exist, in the order of their paths. Nothing here uses the heap.
@@ -191,6 +201,7 @@ impl TemporaryFiles {
             let path = self.bytes.extend(path)?;
             self.names.push(Name {
                 is_carried: entry <= Entry::Written,
+                is_anothers: false,
                 is_unplaced: Cell::new(false),
                 site: None,
                 path,
@@ -243,6 +254,24 @@ impl TemporaryFiles {
 
     fn place_of(&self, path: &[u8]) -> Option<usize> {
         self.names.binary_search_by_key(&path, |name| &self.bytes[name.path.clone()]).ok()
+    }
+
+    pub fn lone_files(&self) -> impl Iterator<Item = LoneFile<'_>> {
+        let is_lone = |name: &&Name| kind(&name.status).is_file() && name.status.st_nlink == 1;
+        self.carried().filter(|name| name.entry != Entry::Offered).filter(is_lone).map(|name| {
+            LoneFile {
+                path: &self.bytes[name.path.clone()],
+                inode: (name.status.st_dev, name.status.st_ino),
+                is_written: name.is_written(),
+                stored_bytes: sparse::stored_bytes(&name.status),
+            }
+        })
+    }
+
+    /// Leaves it to another rank to read this file and to put it in place.
+    pub fn leave_to_carrier(&mut self, inode: (u64, u64)) {
+        let is_it = |name: &&mut Name| (name.status.st_dev, name.status.st_ino) == inode;
+        self.names.iter_mut().filter(is_it).for_each(|name| name.is_anothers = true);
     }
 
     pub fn carried_bytes(&self) -> u64 {
@@ -336,7 +365,7 @@ impl TemporaryFiles {
 
     /// Reads what the files hold. No other thread may run.
     pub fn read_contents(&mut self) -> Result<(), Failure> {
-        for name in self.names.iter_mut().filter(|name| name.is_carried) {
+        for name in self.names.iter_mut().filter(|name| name.is_carried && !name.is_anothers) {
             let path = PathText::from_bytes(&self.bytes[name.path.clone()]);
             name.own_from = placing::own_from(path.bytes());
             match attributes::save(path.as_c_str(), &mut self.bytes) {

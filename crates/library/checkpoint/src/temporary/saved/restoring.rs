@@ -101,7 +101,7 @@ impl TemporaryFiles {
         let (records, traces, used) = (self.records.distinct()?, self.traces()?, self.used()?);
         let claims = Claims { records, traces, used, is_rollback };
         self.remove_deleted(&claims)?;
-        for name in self.carried() {
+        for name in self.carried().filter(|name| !name.is_anothers) {
             self.put_back(name, &claims)?;
         }
         // Until now these had to be writable, and each new name in them changed their times.

@@ -8,7 +8,7 @@ use super::{Findings, Verdict};
 const OBSTACLES: [(&str, &[&str]); 4] = [
     ("a child process", &["fork", "vfork", "popen", "posix_spawn", "posix_spawnp", "system"]),
     ("a socket", &["socket", "accept", "accept4"]),
-    ("memory shared with other processes", &["shm_open", "shmat", "sem_open"]),
+    ("System V memory", &["shmat"]),
     ("a device", &["cuInit", "cudaMalloc", "hipMalloc", "clCreateContext", "ibv_open_device"]),
 ];
 
