@@ -45,3 +45,50 @@ Each reader was a tester (a model) that wrote none of them.
 | `a-replay-misses-the-temporary-file-of-a-neighbour-that-resumes-later` | New | Accepted, but it passes if its hold misses the rank |
 | `an_agent_that_returns_with_an_empty_or_old_disk...`, `a_replay_may_not_leave_out_an_earlier_file...`, and the scripts of the staged input and the untimed farm | A wait for the agent; an expectation that follows an undone fix; events in place of times | Accepted |
 | `the_steps_after_a_replay_keep_their_coarse_readings` | Two forms were dropped | Weaker. They are now a test that is expected to fail |
+
+## The tests that went with the guesses, since c8f2eab9
+
+The reader was a model that wrote none of the changes. It read the diff of `tests`, `bench` and the crates' own tests, and each deleted script beside its replacement.
+It ran only what it restored. Older text on a bug's page may name a test that is gone; the page's `Test:` line is current.
+
+### Weaker or lost, and restored
+
+Each passed when it was restored, so none had hidden a bug.
+
+| Test | What had happened | Now |
+|---|---|---|
+| Two scripts on a contended lock directory | 8 ranks × 100 turns and 2 × 150 had become 8 × 10 | One script has both workloads, and a stop no longer passes |
+| `mkdir-fails-while-a-rank-from-another-node...` | 2,000 rounds in C had become 30 in a shell. The bug showed in 3 of 6,000 calls | Back, unchanged |
+| `a-replay-misses-the-temporary-file-of-a-neighbour...` | Unchanged, but its directory was now served, so its hold never found the rank | It has `--scratch`, fails if the hold misses, and demands the stop |
+| `a-finished-cloud-ranks-append...` | The same: no test had a claim outlast a finished rank | Served, it may not stop. With `--scratch` it must |
+| Piped farms and children | The pipe was compared with another stream of the same job, and counted. Both could be wrong alike | No result may come twice, and the Monte Carlo farm must equal an undisturbed run |
+| A Python import, `du` beside an editor's link, classic netCDF with `nc_sync`, `tar`'s directory time | The rows named as their replacements had other workloads | Rows `imported`, `measured`, `fed-netcdf-3`, `newest` |
+| `the-registrars-record-success...` | No row asked `status` | Each row that stops does |
+| `bench/attrition` | It ignored the whole hidden directory, and so a journal that was left | It ignores only `undone-N` |
+
+### Accepted
+
+| Change | Why it is as strict |
+|---|---|
+| `lab.sh` names `go`, `stop` and three more flags as feeds, and some tests add their own | The old code let any flag appear. No test of a changed input uses those names, and a feed lifts no other obstacle |
+| The harness sets `CAUSEWAY_OUTPUT=live` | Its tests read lines as they come, as before, and a marker breaks any comparison with an undisturbed run |
+| The independent check drops lines that a marker withdraws | A marker with a wrong count leaves a gap or a repeat in a client's numbers, which the judge finds |
+| `tests/undo` leaves `undone-N` out of its trees | The rule keeps those. A unit test demands that nothing stays after an equal replay |
+| The other scripts on changed inputs | Most took the right answer or a stop. Their rows demand the warning, the name and untouched results, at home and in a cloud |
+| The other scripts on temporary names | Most took either outcome. Their rows must succeed when served, and otherwise stop at a stated name |
+| Shutdowns give 143, monitors need `--kill-leftovers`, Slurm's late signal may come twice, `--elastic=2`, a shared window needs one host | Each is the new rule, with the old workload |
+| A cloud's shell at home | It now runs under the packaged agent, and must reach neither its key nor its memory. Under an agent with the ranks' own user, the key is a stated limit |
+| Unit tests of comparing lines, copies and courses | They went with their code |
+
+### What now stops, and used to go on
+
+These follow from the rules, and are their price.
+
+- In a host's own temporary directory, after its ranks have parted: `rm $TMPDIR/mine.*` beside a neighbour's files, a common lock file, equal copies of one input, and removing a common tree at the end.
+- Without `--feed`, until the next snapshot: archiving from a directory that the job has listed, and a new file beside a Python script that has imported a module since the snapshot.
+
+### Gaps
+
+- Held output, the default, is not under the independent check or any test of `tests/recovery`. One script and one property cover it.
+- The rows on inputs have one rank, whose node is lost. Several old scripts had a second rank that survived.
+- No test demands `MPI_ERR_RMA_SHARED` of ranks from several hosts that a move has put on one node.

@@ -1,7 +1,7 @@
 # A cloud fetches a scratch file that may not leave its node
 
 - Status: fixed
-- Test: `a_file_stays_if_it_is_private_or_linked_or_another_users` in crates/state/temporary/src/excerpt.rs
+- Test: none, since no node fetches a temporary file from another any more. `tests/moves/temporary.rs` covers what may leave in an image
 - Rank: 2 (model-labelled)
 - Kind: security
 - Takes: home's nodes share `$TMPDIR`, a home rank has opened a file there for writing, and a moved rank asks for that name

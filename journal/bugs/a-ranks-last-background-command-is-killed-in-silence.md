@@ -20,7 +20,7 @@ The keeper itself killed all descendants, as soon as the output was closed or af
 After an exit with 0 it now waits for them (crates/daemons/keeper/src/process/commands.rs): up to 10 minutes while one holds the output, as MPICH's launcher waits for such a one, and otherwise 20 s.
 The rank has finished only then, so the commands' writes reach home before `run` exits. A long wait and a kill are both named on standard error.
 The agent cuts the wait to 20 s if the rank is leaving in a shrink, has skipped `MPI_Finalize`, or the job has had `SIGINT` or `SIGTERM`.
-`a_ranks_last_commands_finish_and_one_that_never_would_is_named` (tests/launch) covers a cloud and redirected output.
+`a_ranks_last_commands_finish_and_one_that_is_killed_fails_the_job_unless_that_is_allowed` (tests/launch) covers a cloud and redirected output.
 
 Rejected: waiting without limit. A wrapper's `vmstat 5 >log &` would then hold a job, and its clouds, for good.
 

@@ -1,7 +1,7 @@
 # A second rollback doubles a coarsely timed log in a pipe
 
 - Status: fixed
-- Test: `a_timed_log_has_each_step_once_and_in_order`, in `crates/tools/cli/src/run/output/comparison.rs`
+- Test: `crates/daemons/console/src/output/property.rs`, since lines are [no longer matched by their words](../holding-output.md)
 - Rank: 3 (model-labelled)
 - Kind: repeated output
 - Takes: two rollbacks to one snapshot, and times so coarse that they recur
