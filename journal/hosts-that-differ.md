@@ -65,7 +65,8 @@ Of 484 scripts of fixed bugs, on four overloaded cores, 479 passed at once.
 | A power cut on loop devices | Hosts had none. They do now |
 | Two more | One needs five cores. One passed its time limit under a load of 100, and was right when run again |
 
-Among the Rust tests, four had passed files to a node through the machine's `/tmp`, or linked across two folders there.
+Among the Rust tests, four had passed files to a node through the machine's `/tmp`, or linked across two folders there. One asked for a snapshot before its far rank
+had started, which takes longer now that every cloud node mounts a view of home. With the fix for `/dev/null` taken out, an ordinary burst test fails in 4 s.
 
 ## A second kernel
 
