@@ -74,6 +74,7 @@ pub struct RankMap {
     epoch: Epoch,
     previous: Digest,
     digest: Digest,
+    #[serde(with = "crate::seat_list")]
     seats: Vec<Seat>,
 }
 

@@ -12,6 +12,7 @@ mod identity;
 pub mod inquiry;
 mod job;
 pub mod local;
+mod seat_list;
 mod shard;
 pub mod socket;
 pub mod stored;

@@ -29,6 +29,11 @@ pub fn upgrade<T: Serialize + DeserializeOwned>(format: u32, bytes: &[u8]) -> io
     Ok(codec::encode(&value?))
 }
 
+/// Whether what is being read is older than this format.
+pub(crate) fn is_before(format: u32) -> bool {
+    READING.get() < format
+}
+
 pub fn since_2<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     input: D,
 ) -> Result<T, D::Error> {
@@ -63,5 +68,5 @@ fn since<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     format: u32,
     input: D,
 ) -> Result<T, D::Error> {
-    if READING.get() < format { Ok(T::default()) } else { T::deserialize(input) }
+    if is_before(format) { Ok(T::default()) } else { T::deserialize(input) }
 }
