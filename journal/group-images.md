@@ -34,7 +34,7 @@ It replaces the special case for a semaphore that only one process has.
 **Reading all of it.** The carrier is a process with a descriptor, or else the one whose mapping begins lowest. It may map only a part, while its neighbours map the rest. `mremap` with an old length of zero makes a second mapping
 of any length from that offset, with no descriptor. The end is found by halving, since a page beyond it cannot be faulted in. Nobody can reach what lies below the lowest mapping.
 
-**Holes.** Reading a hole in shared memory allocates it, so a sparse window of 100 GB must not be read. `mincore` shows the pages that are in memory, but calls a swapped one absent. So if `smaps` then counts any swap for the mapping, all of it is read.
+**Holes.** Reading a hole in shared memory allocates it, so a sparse window of 100 GB must not be read. `mincore` shows the pages that are in memory, but calls a swapped one absent. So if `smaps` then counts any swap for the mapping, all of it is read. So is a segment of huge pages, or one in a `/dev/shm` that is on a disk: the first version trusted `mincore` there, and would have sent zeros for pages that were not mapped or cached.
 
 **Bytes arrive once.** The pages come in the carrier's image as private memory, and are written to the new segment a few megabytes at a time, each part being freed as it goes.
 
@@ -61,7 +61,7 @@ descriptors, through two moves, two lost nodes and a shrink. It compares a diges
 | System V objects | They outlive their processes and have the node's ids, so a copy needs its ids translated, and somebody must remove the old ones after a move or rollback. A namespace for the group would do both, but ranks in user namespaces of their own cannot join one. Still refused |
 | Signals between ranks, and process trees | They need the group's copies in one pid namespace. Still refused |
 | One descriptor that a rank has sent to another | They share its offset. `kcmp` finds that, and it is refused |
-| A shared mutex with priority inheritance | The kernel looks its owner up in the waiter's pid namespace. Nothing shows that memory holds one, so it is **not refused** |
+| A shared mutex with priority inheritance | The kernel looks its owner up in the waiter's pid namespace. Nothing shows that memory holds one, so the library watches the C library's calls that ask for one. That refuses a move, and after a move it stops the job |
 | A process of another account that holds a segment | The agent cannot read its mappings. The page's own count shows it only for a segment that one rank maps once |
 
 Each look at a node's processes reads all their mappings and descriptors, once in the stop. Its cost on a node of 128 ranks was not measured.

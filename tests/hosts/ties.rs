@@ -8,7 +8,8 @@ const LAB: &str = "--domain home:2 --domain east:2 --rtt-ms 10 --private-files .
 const ADVICE: &str = "--ranks-per-host 1";
 
 /// Each way of `sharers.c` that keeps its ranks where they are, and what the refusal says.
-const TIES: [(&str, &str); 5] = [
+const TIES: [(&str, &str); 6] = [
+    ("mutex", "inherits priorities"),
     ("queue", "System V objects or queues"),
     ("shmget", "System V objects or queues"),
     ("semget", "System V objects or queues"),

@@ -4,6 +4,7 @@
 
 #include <fcntl.h>
 #include <mqueue.h>
+#include <pthread.h>
 #include <semaphore.h>
 #include <signal.h>
 #include <sys/mman.h>
@@ -91,6 +92,14 @@ static int in_system_v_segment(void) {
     return value;
 }
 
+/* To ask for one is enough. */
+static int with_inheriting_mutex(void) {
+    pthread_mutexattr_t how;
+    CHECK(!pthread_mutexattr_init(&how) && !pthread_mutexattr_setpshared(&how, PTHREAD_PROCESS_SHARED));
+    CHECK(!pthread_mutexattr_setprotocol(&how, PTHREAD_PRIO_INHERIT));
+    return leader;
+}
+
 /* As UCX does when it is loaded. */
 static int in_own_segment(void) {
     int id = shmget(IPC_PRIVATE, 4, 0600), *page = shmat(id, NULL, 0);
@@ -130,7 +139,7 @@ static const struct {
 } ways[] = {
     {"window", in_window}, {"file", in_file}, {"segment", in_segment}, {"semaphore", in_semaphore}, {"queue", in_queue},
     {"shmget", in_system_v_segment}, {"semget", in_system_v_semaphore}, {"kill", by_kill}, {"sigqueue", by_sigqueue},
-    {"nothing", in_own_segment},
+    {"mutex", with_inheriting_mutex}, {"nothing", in_own_segment},
 };
 
 int main(int count, char **words) {

@@ -58,6 +58,7 @@ pub use freeze::{Outcome, freeze, has_moved};
 pub use identity::{DIRECTORIES_VARIABLE, DISKS_VARIABLE, Place, Translation};
 pub use inventory::{Files, MappedFile, OpenFile, Usage};
 pub use segments::holdings::{Holding, Role};
+pub use segments::note_inheriting_mutex;
 pub use stacks::signal_bytes;
 pub use stretching::note_stretched;
 pub use survey::{Review, Survey, review, survey};

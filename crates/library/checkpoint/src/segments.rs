@@ -8,6 +8,7 @@ pub mod holdings;
 mod window;
 
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::fs::{Mode, OFlags};
 
@@ -24,6 +25,22 @@ use crate::views::Views;
 
 /// What /proc calls one whose old name no descriptor could show.
 const NAME: &[u8] = b"/memfd:causeway-segment (deleted)";
+
+static HAS_INHERITING_MUTEX: AtomicBool = AtomicBool::new(false);
+
+/// Reports a mutex that other ranks may share, and whose owner the kernel must be able to find.
+pub fn note_inheriting_mutex() {
+    HAS_INHERITING_MUTEX.store(true, Ordering::SeqCst);
+}
+
+pub fn check() -> Result<(), Failure> {
+    match HAS_INHERITING_MUTEX.load(Ordering::SeqCst) {
+        true => Err(failure!(
+            "it has made a shared mutex that inherits priorities; --ranks-per-host 1 avoids that"
+        )),
+        false => Ok(()),
+    }
+}
 
 struct Segment {
     inode: Inode,
@@ -96,7 +113,7 @@ impl Segments {
                     Cargo::Named(PathText::from_bytes(file.expect("it is held by this name").path))
                 }
                 None => Cargo::Unnamed {
-                    window: Window::around(segment.holding.span(), segment.holding.offset)?,
+                    window: Window::around(&segment.holding)?,
                     name: PathText::from_bytes(NAME),
                     metadata: None,
                 },

@@ -89,6 +89,7 @@ pub fn survey(review: Review, our_descriptors: &[RawFd], our_ranges: &[Range<usi
 /// Looks for the obstacles that are not descriptors, mappings or children. It needs no heap.
 pub(crate) fn check_process() -> Result<(), Failure> {
     crate::system_v::check()?;
+    crate::segments::check()?;
     let says = |name, value: &[u8]| {
         procfs::word(format_args!("/proc/self/status"), name)
             .is_some_and(|word| word.bytes() == value)

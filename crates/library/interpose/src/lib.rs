@@ -12,6 +12,7 @@ mod identity;
 mod listing;
 mod looks;
 mod mapping;
+mod mutexes;
 mod names;
 mod next;
 mod processes;

@@ -34,6 +34,8 @@ hidden! {
     sigqueue(libc::pid_t, c_int, libc::sigval);
     sigaction(c_int, *const libc::sigaction, *mut libc::sigaction);
     sigaltstack(*const libc::stack_t, *mut libc::stack_t);
+    pthread_mutexattr_setprotocol(*mut libc::pthread_mutexattr_t, c_int);
+    pthread_mutexattr_setpshared(*mut libc::pthread_mutexattr_t, c_int);
     pthread_create(*mut libc::pthread_t, *const libc::pthread_attr_t, Routine, *mut c_void);
     thrd_create(*mut c_ulong, Routine, *mut c_void);
 }

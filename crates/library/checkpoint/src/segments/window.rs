@@ -2,18 +2,19 @@
 //!
 //! In a new copy the same addresses are private memory that holds those pages.
 
-use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 
-use rustix::fs::OFlags;
+use rustix::fs::{self, MemfdFlags, Mode, OFlags};
 use rustix::mm::{self, Advice, MapFlags, ProtFlags};
 
+use super::holdings::Holding;
 use crate::descriptors::reopen;
 use crate::dump::is_zero;
 use crate::list::List;
-use crate::mappings;
 use crate::shared::image::{READ, Span};
 use crate::shared::sys::{Attempt, Errno, PAGE, syscall};
 use crate::shared::text::Failure;
+use crate::{birth, mappings};
 
 /// A new copy holds this much of a segment twice.
 const COPIED_PAGES_MAX: usize = 1024;
@@ -31,8 +32,8 @@ pub struct Window {
 impl Window {
     pub fn onto_file(number: RawFd) -> Result<Window, Failure> {
         let file = reopen(number, OFlags::RDONLY).or_cannot("open its shared memory")?;
-        let size =
-            rustix::fs::fstat(&file).or_cannot("measure its shared memory")?.st_size as usize;
+        let status = fs::fstat(&file).or_cannot("measure its shared memory")?;
+        let size = status.st_size as usize;
         let length = size.next_multiple_of(PAGE).max(PAGE);
         // SAFETY: the kernel chooses the place.
         let start = unsafe {
@@ -40,11 +41,12 @@ impl Window {
         };
         let start = start.or_cannot("map its shared memory")? as usize;
         let span = Span { start, end: start + length };
-        Window { span, offset: 0, size, pages: List::new() }.with_pages()
+        Window { span, offset: 0, size, pages: List::new() }.with_pages(status.st_dev)
     }
 
     /// From where a mapping begins to the segment's end, which other processes may reach.
-    pub fn around(mapping: Span, offset: usize) -> Result<Window, Failure> {
+    pub fn around(holding: &Holding) -> Result<Window, Failure> {
+        let (mapping, offset) = (holding.span(), holding.offset);
         let what = "map all of its shared memory";
         // With no old length this leaves the old mapping as it is.
         let span =
@@ -64,11 +66,11 @@ impl Window {
             }
         }
         this.size = offset + least * PAGE;
-        this.with_pages()
+        this.with_pages(holding.segment().0)
     }
 
-    /// To read a hole would fill it, so only what the kernel has is read. It calls a page absent that is in swap.
-    fn with_pages(mut self) -> Result<Window, Failure> {
+    /// To read a hole would fill it, so only what the kernel has is read. It calls a page absent that is in swap, or on a disk.
+    fn with_pages(mut self, device: u64) -> Result<Window, Failure> {
         self.pages.grow((self.size - self.offset).div_ceil(PAGE))?;
         look(self.span.start, &mut self.pages).or_cannot("examine its shared memory")?;
         let mut is_swapped = false;
@@ -78,7 +80,7 @@ impl Window {
                 Ok(())
             })?;
         }
-        if is_swapped {
+        if is_swapped || !is_plain_memory(device) {
             self.pages.fill(1);
         }
         Ok(self)
@@ -96,7 +98,7 @@ impl Window {
 
     /// A new copy moves the pages into the segment's new file with this.
     pub fn empty_into(&self, file: BorrowedFd) -> Result<(), Errno> {
-        rustix::fs::ftruncate(file, self.size as u64)?;
+        fs::ftruncate(file, self.size as u64)?;
         for first in (0..self.pages.len()).step_by(COPIED_PAGES_MAX) {
             let part = first..self.pages.len().min(first + COPIED_PAGES_MAX);
             let mut data = self.data_among(part.clone()).peekable();
@@ -132,6 +134,16 @@ impl Drop for Window {
         // SAFETY: the mapping is this window's own.
         let _ = unsafe { mm::munmap(self.span.start as *mut _, self.span.length()) };
     }
+}
+
+/// Whether this is the device of memfds, or a tmpfs at /dev/shm. Huge pages are on neither.
+fn is_plain_memory(device: u64) -> bool {
+    let is_it = |file: OwnedFd| {
+        fs::fstatfs(&file).is_ok_and(|system| system.f_type == libc::TMPFS_MAGIC)
+            && birth::identify(file.as_fd()).is_some_and(|((found, _), _)| found == device)
+    };
+    fs::memfd_create(c"", MemfdFlags::CLOEXEC).is_ok_and(is_it)
+        || fs::open(c"/dev/shm", OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).is_ok_and(is_it)
 }
 
 /// `old` must be empty, or a window's.
