@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use causeway_embedded_library::install;
 use causeway_harness::{Lab, Process, compile_with, repository};
 
 const TOUR: &str = "tests/mpi/programs/tour.f90";
@@ -15,9 +16,9 @@ fn succeed(command: Command) {
 /// Builds the tour with the wrapper of PyPI's Intel MPI.
 fn built_with_intel(folder: &Path, flags: &[&str]) -> PathBuf {
     let suites = repository().join("target/outside");
-    let mut install = Command::new(repository().join("tests/outside/install"));
-    install.arg(&suites).arg("intel");
-    succeed(install);
+    let mut fetch = Command::new(repository().join("tests/outside/install"));
+    fetch.arg(&suites).arg("intel");
+    succeed(fetch);
 
     let (root, program) = (suites.join("intel/environment"), folder.join("intel"));
     let mut compile = Command::new(root.join("bin/mpif90"));
@@ -27,10 +28,34 @@ fn built_with_intel(folder: &Path, flags: &[&str]) -> PathBuf {
     program
 }
 
+/// Cray's MPI cannot be had. This builds with MPICH's headers, which Cray's follow, and makes the
+/// program ask for Cray's libraries and no other.
+fn built_as_on_a_cray(folder: &Path, source: &str) -> PathBuf {
+    let (stand_ins, program) = (tempfile::tempdir().unwrap(), folder.join("cray"));
+    let mut compile = Command::new("gfortran");
+    compile.current_dir(stand_ins.path()).args(LENIENT).arg(repository().join(source));
+    compile.args(["-I/usr/include/x86_64-linux-gnu/mpich", "-rdynamic", "-o"]).arg(&program);
+    compile.args(["-Wl,--no-as-needed,-z,now"]);
+    let installed = install(stand_ins.path()).unwrap();
+    // Ours has no soname, so the program records the name that it was found by.
+    compile.arg("-L").arg(installed.directory()).arg("-l:libmpifort_gnu_123.so.12");
+    let mut empty = Command::new("gcc");
+    empty.current_dir(stand_ins.path()).args(["-shared", "-x", "c", "/dev/null", "-o", "c.so"]);
+    empty.arg("-Wl,-soname,libmpi_gnu_123.so.12");
+    succeed(empty);
+    compile.arg("c.so").arg(installed.library());
+    succeed(compile);
+    program
+}
+
 #[test]
 fn programs_of_each_maker_share_a_job_through_a_move_and_a_rollback() {
     let lab = Lab::up("--domain home:2 --domain east:2 --rtt-ms 4");
-    let programs = [compile_with(TOUR, &LENIENT).0, built_with_intel(&lab.path(""), &[])];
+    let programs = [
+        compile_with(TOUR, &LENIENT).0,
+        built_with_intel(&lab.path(""), &[]),
+        built_as_on_a_cray(&lab.path(""), TOUR),
+    ];
     let parts = programs.iter().map(|program| format!("-n 2 {}", program.display()));
     let job = lab.run(&format!("--name j --snapshots 3600 {}", Vec::from_iter(parts).join(" : ")));
     let step = |number: u32| {
@@ -38,7 +63,7 @@ fn programs_of_each_maker_share_a_job_through_a_move_and_a_rollback() {
         job.wait_for(&format!("step {number} "));
     };
     step(1);
-    lab.resize("move j 1:east-0 3:east-1").done();
+    lab.resize("move j 1:east-0 3:east-1 5:east-1").done();
     step(2);
     lab.causeway("snapshot j").succeeded();
     step(3);

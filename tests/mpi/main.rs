@@ -5,6 +5,7 @@ mod elastic;
 mod fortran;
 mod sites;
 mod surface;
+mod table;
 
 use causeway_harness::{Lab, Program, Seat, compile, eventually};
 

@@ -14,13 +14,27 @@ use causeway_wire::environment::{SONAME, substitute};
 pub use program::{ProgramError, Report, check};
 
 const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/library.so"));
+const FORTRAN_LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/fortran.so"));
+
+/// No program asks for this name. `libmpifort.so.12` is not among its others, because MPICH and Intel
+/// MPI both use that, and each has an `mpi_f08` of its own in it.
+const FORTRAN_NAME: &str = "libcauseway_fortran.so";
+
+/// Cray MPICH has a `libmpi_X.so.12` and a `libmpifort_X.so.12` for each of these compilers.
+const CRAY_COMPILERS: [&str; 11] = [
+    "amd", "aocc", "cray", "gnu", "gnu_82", "gnu_91", "gnu_103", "gnu_112", "gnu_123", "intel",
+    "nvidia",
+];
 
 /// Debian's name, and the one that mpi4py tries first. They are links, so the loader sees one file.
 const OTHER_NAMES: [&str; 2] = ["libmpich.so.12", "libmpi.so"];
 
 /// A hash of the library, in hexadecimal. A rank can move only between equal libraries.
 pub fn fingerprint() -> &'static str {
-    static HASH: LazyLock<String> = LazyLock::new(|| blake3::hash(LIBRARY).to_hex()[..16].into());
+    static HASH: LazyLock<String> = LazyLock::new(|| {
+        let hash = blake3::Hasher::new().update(LIBRARY).update(FORTRAN_LIBRARY).finalize();
+        hash.to_hex()[..16].into()
+    });
     &HASH
 }
 
@@ -48,24 +62,35 @@ pub fn install(parent: &Path) -> io::Result<Installed> {
 
 fn write_files(directory: &Path) -> io::Result<()> {
     fs::create_dir_all(directory)?;
-    let library = directory.join(SONAME);
-    if !fs::read(&library).is_ok_and(|found| found == LIBRARY) {
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        file.write_all(LIBRARY)?;
-        file.as_file().set_permissions(Permissions::from_mode(0o755))?;
-        if library.exists() && !fs::read(&library)?.eq(LIBRARY) {
-            file.persist(&library)?;
-        } else if let Err(lost) = file.persist_noclobber(&library)
-            && lost.error.kind() != io::ErrorKind::AlreadyExists
-        {
-            return Err(lost.error);
-        }
-    }
-    for name in OTHER_NAMES {
-        match symlink(SONAME, directory.join(name)) {
+    write_file(directory, SONAME, LIBRARY)?;
+    write_file(directory, FORTRAN_NAME, FORTRAN_LIBRARY)?;
+    let crays = CRAY_COMPILERS.iter().flat_map(|compiler| {
+        [("libmpi", SONAME), ("libmpifort", FORTRAN_NAME)]
+            .map(|(stem, target)| (format!("{stem}_{compiler}.so.12"), target))
+    });
+    for (name, target) in OTHER_NAMES.map(|name| (name.into(), SONAME)).into_iter().chain(crays) {
+        match symlink(target, directory.join(name)) {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
             _ => {}
         }
+    }
+    Ok(())
+}
+
+fn write_file(directory: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
+    let path = directory.join(name);
+    if fs::read(&path).is_ok_and(|found| found == bytes) {
+        return Ok(());
+    }
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    file.write_all(bytes)?;
+    file.as_file().set_permissions(Permissions::from_mode(0o755))?;
+    if path.exists() && fs::read(&path)? != bytes {
+        file.persist(&path)?;
+    } else if let Err(lost) = file.persist_noclobber(&path)
+        && lost.error.kind() != io::ErrorKind::AlreadyExists
+    {
+        return Err(lost.error);
     }
     Ok(())
 }

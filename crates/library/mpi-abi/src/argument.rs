@@ -1,7 +1,7 @@
 //! The types of C's arguments.
 //!
-//! None of the pointer types can be built in Rust: a value comes only from a C caller, who by MPI's
-//! rules vouches that it is null or valid for the call. Null is checked here, so their methods are safe.
+//! A value of a pointer type comes only from a C caller, who by MPI's rules vouches that it is null or
+//! valid for the call, or from another binding, which does. Null is checked here, so their methods are safe.
 
 use std::ffi::{CStr, c_char};
 use std::fmt::Display;
@@ -21,6 +21,27 @@ pub fn items(count: impl TryInto<usize> + Display + Copy) -> Result<usize> {
 #[cold]
 fn null<T>() -> Result<T> {
     Err(error!(Arg, "a pointer argument is null"))
+}
+
+macro_rules! constructors {
+    ($($type:ident$(<$item:ident>)?: |$address:ident| $field:expr;)*) => {$(
+        impl$(<$item>)? $type$(<$item>)? {
+            /// # Safety
+            /// C could pass the address for this parameter.
+            #[inline(always)]
+            pub unsafe fn new($address: usize) -> Self {
+                Self($field)
+            }
+        }
+    )*};
+}
+
+constructors! {
+    In<T>: |address| address as *const T;
+    Out<T>: |address| address as *mut T;
+    Text: |address| address as *const c_char;
+    StatusOut: |address| Out(address as *mut Status);
+    Address: |address| address;
 }
 
 /// `const T *`.
@@ -152,6 +173,8 @@ impl In<Text> {
 pub struct StatusOut(Out<Status>);
 
 impl StatusOut {
+    pub const IGNORE: usize = 1;
+
     /// Leaves the error field alone, as a call with one status must.
     pub fn set(self, status: Status) -> Result<()> {
         self.set_at(0, status, None)
@@ -159,7 +182,7 @@ impl StatusOut {
 
     #[inline]
     pub fn set_at(self, position: usize, status: Status, error: Option<i32>) -> Result<()> {
-        if self.0.address() == 1 {
+        if self.0.address() == Self::IGNORE {
             return Ok(());
         }
         let place = Out(self.0.checked()?.0.wrapping_add(position));
@@ -175,12 +198,14 @@ impl StatusOut {
 pub struct Address(usize);
 
 impl Address {
+    pub const IN_PLACE: usize = usize::MAX;
+
     pub fn value(self) -> usize {
         self.0
     }
 
     pub fn is_in_place(self) -> bool {
-        self.0 == usize::MAX
+        self.0 == Self::IN_PLACE
     }
 
     /// The program's memory, which it must leave alone until the operation is complete.

@@ -1,7 +1,6 @@
-//! Attributes and their keys, for C and for MPICH's Fortran and C++ libraries.
+//! Attributes and their keys, for C, for Fortran, and for other makers' Fortran and C++ libraries.
 
 use std::any::Any;
-use std::ffi::CStr;
 use std::sync::{Arc, OnceLock};
 
 use causeway_mpi::attribute::{self, Attributes, Form, INVALID_KEY, Value};
@@ -9,6 +8,7 @@ use causeway_mpi::handler::{Kind, Scope};
 use causeway_mpi::{Result, datatype, lifecycle};
 
 use crate::argument::{Comm, Out, Type};
+use crate::fortran::is_predefined;
 use crate::table::Handled;
 use crate::window::Win;
 
@@ -38,24 +38,73 @@ struct Callbacks {
     proxies: OnceLock<(CopyProxy, DeleteProxy)>,
 }
 
-/// Whether `function` is Fortran's `MPI_COMM_NULL_COPY_FN` or one of its like. They are real
-/// subroutines, where C's are null pointers.
-fn is_fortran_null(function: usize) -> bool {
-    // SAFETY: `Dl_info` is plain data, which `dladdr` fills with strings that the loader keeps.
-    let name = unsafe {
-        let mut found = std::mem::zeroed::<libc::Dl_info>();
-        if libc::dladdr(function as *const libc::c_void, &mut found) == 0
-            || found.dli_sname.is_null()
-        {
-            return false;
-        }
-        CStr::from_ptr(found.dli_sname).to_string_lossy().to_ascii_lowercase()
-    };
-    // Each has several names, in which compilers put their own marks around the standard one.
-    ["mpi_comm_null_copy_fn", "mpi_null_copy_fn", "mpi_comm_null_delete_fn", "mpi_null_delete_fn"]
-        .iter()
-        .any(|null| name.trim_end_matches('_').ends_with(null))
+/// The subroutines that Fortran has where C has null pointers.
+const FORTRAN_NULLS: [&str; 4] =
+    ["mpi_comm_null_copy_fn", "mpi_null_copy_fn", "mpi_comm_null_delete_fn", "mpi_null_delete_fn"];
+
+/// Calls a Fortran subroutine, whose values are of type `T`.
+unsafe extern "C" fn copy_in_fortran<T: Width>(
+    function: CopyFunction,
+    mut object: i32,
+    mut key: i32,
+    state: usize,
+    _form: i32,
+    value: isize,
+    copy: *mut isize,
+    flag: *mut i32,
+) -> i32 {
+    type Subroutine<T> =
+        extern "C" fn(&mut i32, &mut i32, usize, &mut T, &mut T, *mut i32, &mut i32);
+    let (mut new, mut code) = (T::cut(0), 0);
+    // SAFETY: the program gave a subroutine of this form, and `Callbacks::copy` the two places.
+    unsafe {
+        let subroutine = std::mem::transmute::<CopyFunction, Subroutine<T>>(function);
+        subroutine(&mut object, &mut key, state, &mut T::cut(value), &mut new, flag, &mut code);
+        copy.write(new.widened());
+    }
+    code
 }
+
+unsafe extern "C" fn delete_in_fortran<T: Width>(
+    function: DeleteFunction,
+    mut object: i32,
+    mut key: i32,
+    _form: i32,
+    value: isize,
+    state: usize,
+) -> i32 {
+    type Subroutine<T> = extern "C" fn(&mut i32, &mut i32, &mut T, usize, &mut i32);
+    // SAFETY: the program gave a subroutine of this form.
+    let subroutine = unsafe { std::mem::transmute::<DeleteFunction, Subroutine<T>>(function) };
+    let mut code = 0;
+    subroutine(&mut object, &mut key, &mut T::cut(value), state, &mut code);
+    code
+}
+
+/// The integer in which Fortran keeps a value: an address's, or the default one in MPI 1.
+trait Width: Copy {
+    const FORM: Form;
+    fn cut(value: isize) -> Self;
+    fn widened(self) -> isize;
+}
+
+macro_rules! widths {
+    ($($type:ty: $form:ident),*) => {$(
+        impl Width for $type {
+            const FORM: Form = Form::$form;
+
+            fn cut(value: isize) -> Self {
+                value as Self
+            }
+
+            fn widened(self) -> isize {
+                self as isize
+            }
+        }
+    )*};
+}
+
+widths!(isize: Address, i32: Integer);
 
 impl attribute::Callbacks for Callbacks {
     fn copy(&self, object: i32, key: i32, value: &Value) -> (i32, Option<Value>) {
@@ -102,7 +151,8 @@ impl attribute::Callbacks for Callbacks {
     }
 
     fn is_cache(&self) -> bool {
-        let is_given = |function: Option<usize>| function.is_some_and(|it| !is_fortran_null(it));
+        let is_given =
+            |function: Option<usize>| function.is_some_and(|it| !is_predefined(it, &FORTRAN_NULLS));
         is_given(self.delete.map(|it| it as usize)) && !is_given(self.copy.map(|it| it as usize))
     }
 
@@ -180,8 +230,9 @@ fn create_key(
     delete: Option<DeleteFunction>,
     key: Out<i32>,
     state: usize,
+    proxies: OnceLock<(CopyProxy, DeleteProxy)>,
 ) -> Result<()> {
-    let callbacks = Arc::new(Callbacks { copy, delete, state, proxies: OnceLock::new() });
+    let callbacks = Arc::new(Callbacks { copy, delete, state, proxies });
     key.checked()?.set(attribute::create_key(kind, callbacks))
 }
 
@@ -189,40 +240,55 @@ fn set(object: impl Attributed, key: i32, value: isize, form: Form) -> Result<()
     object.with(|attributes, handle| attributes.set(handle, key, Value::new(form, value)))
 }
 
-fn get(
+fn get<T: Width>(
     object: impl Attributed,
     key: i32,
-    value: Out<isize>,
+    value: Out<T>,
     flag: Out<i32>,
     form: Form,
 ) -> Result<()> {
     let found = object
         .with(|attributes, _| object.predefined(key).unwrap_or_else(|| attributes.get(key)))?;
     flag.set(found.is_some().into())?;
-    found.map_or(Ok(()), |found| value.set(found.read(form)))
+    found.map_or(Ok(()), |found| value.set(T::cut(found.read(form))))
 }
 
 /// The five calls that each kind of object has.
 macro_rules! attribute_calls {
-    ($($type:ty: $create:ident $free:ident $set:ident $get:ident $delete:ident;)*) => {$(calls! {
-        fn $create(copy: Option<CopyFunction>, delete: Option<DeleteFunction>, key: Out<i32>, state: usize) {
-            create_key(<$type>::KIND, copy, delete, key, state)
+    ($($type:ty, $width:ty: $create:ident $free:ident $set:ident $get:ident $delete:ident;)*) => {$(calls! {
+        fn $create[no_fortran](copy: Option<CopyFunction>, delete: Option<DeleteFunction>, key: Out<AttributeKey>, state: usize) {
+            create_key(<$type>::KIND, copy, delete, key, state, OnceLock::new())
         }
 
-        fn $free(key: Out<i32>) {
+        fn $create[fortran](
+            copy: Option<CopyFunction>, delete: Option<DeleteFunction>, key: Out<AttributeKey>, state: Location,
+        ) {
+            let proxies: (CopyProxy, DeleteProxy) = (copy_in_fortran::<$width>, delete_in_fortran::<$width>);
+            create_key(<$type>::KIND, copy, delete, key, state, proxies.into())
+        }
+
+        fn $set[fortran](object: $type, key: AttributeKey, value: $width) on object {
+            set(object, key, value.widened(), <$width>::FORM)
+        }
+
+        fn $get[fortran](object: $type, key: AttributeKey, value: Out<$width>, flag: Out<Logical>) on object {
+            get(object, key, value, flag, <$width>::FORM)
+        }
+
+        fn $free(key: InOut<AttributeKey>) {
             attribute::free_key(<$type>::KIND, key.get()?)?;
             key.set(INVALID_KEY)
         }
 
-        fn $set(object: $type, key: i32, value: isize) on object {
+        fn $set[no_fortran](object: $type, key: AttributeKey, value: isize) on object {
             set(object, key, value, Form::Pointer)
         }
 
-        fn $get(object: $type, key: i32, value: Out<isize>, flag: Out<i32>) on object {
+        fn $get[no_fortran](object: $type, key: AttributeKey, value: Out<isize>, flag: Out<Logical>) on object {
             get(object, key, value, flag, Form::Pointer)
         }
 
-        fn $delete(object: $type, key: i32) on object {
+        fn $delete(object: $type, key: AttributeKey) on object {
             object.with(|attributes, handle| attributes.delete(handle, key))
         }
     })*};
@@ -232,21 +298,21 @@ macro_rules! attribute_calls {
 macro_rules! fortran_calls {
     ($($type:ty: $set:ident $get:ident;)*) => {$(calls! {
 
-        fn $set(object: $type, key: i32, value: isize, form: i32) on object {
+        fn $set[no_fortran](object: $type, key: AttributeKey, value: isize, form: i32) on object {
             set(object, key, value, form_of(form))
         }
 
-        fn $get(object: $type, key: i32, value: Out<isize>, flag: Out<i32>, form: i32) on object {
+        fn $get[no_fortran](object: $type, key: AttributeKey, value: Out<isize>, flag: Out<Logical>, form: i32) on object {
             get(object, key, value, flag, form_of(form))
         }
     })*};
 }
 
 attribute_calls! {
-    Comm: MPI_Comm_create_keyval MPI_Comm_free_keyval MPI_Comm_set_attr MPI_Comm_get_attr MPI_Comm_delete_attr;
-    Comm: MPI_Keyval_create MPI_Keyval_free MPI_Attr_put MPI_Attr_get MPI_Attr_delete;
-    Type: MPI_Type_create_keyval MPI_Type_free_keyval MPI_Type_set_attr MPI_Type_get_attr MPI_Type_delete_attr;
-    Win: MPI_Win_create_keyval MPI_Win_free_keyval MPI_Win_set_attr MPI_Win_get_attr MPI_Win_delete_attr;
+    Comm, isize: MPI_Comm_create_keyval MPI_Comm_free_keyval MPI_Comm_set_attr MPI_Comm_get_attr MPI_Comm_delete_attr;
+    Comm, i32: MPI_Keyval_create MPI_Keyval_free MPI_Attr_put MPI_Attr_get MPI_Attr_delete;
+    Type, isize: MPI_Type_create_keyval MPI_Type_free_keyval MPI_Type_set_attr MPI_Type_get_attr MPI_Type_delete_attr;
+    Win, isize: MPI_Win_create_keyval MPI_Win_free_keyval MPI_Win_set_attr MPI_Win_get_attr MPI_Win_delete_attr;
 }
 
 fortran_calls! {
@@ -257,7 +323,7 @@ fortran_calls! {
 
 calls! {
     // Intel's Fortran library has this name for it.
-    fn MPII_Comm_get_attr_fort(comm: Comm, key: i32, value: Out<isize>, flag: Out<i32>, form: i32) on comm {
+    fn MPII_Comm_get_attr_fort[no_fortran](comm: Comm, key: AttributeKey, value: Out<isize>, flag: Out<Logical>, form: i32) on comm {
         get(comm, key, value, flag, form_of(form))
     }
 }

@@ -21,12 +21,12 @@ macro_rules! collectives {
             collective::run($communicator, $call)
         }
 
-        fn $immediate[c]($($argument: $type,)* comm: Comm, request: Out<i32>) on comm {
+        fn $immediate[c]($($argument: $type,)* comm: Comm, request: Out<RequestHandle>) on comm {
             let $communicator = &comm.get()?;
             start($communicator, $call, request)
         }
 
-        fn $persistent[c]($($argument: $type,)* comm: Comm, hints: i32, request: Out<i32>) on comm {
+        fn $persistent[c]($($argument: $type,)* comm: Comm, hints: InfoHandle, request: Out<RequestHandle>) on comm {
             let $communicator = &comm.get()?;
             persist($communicator, $call, hints, request)
         }
@@ -315,17 +315,17 @@ fn scan(
 }
 
 calls! {
-    fn MPI_Ibarrier(comm: Comm, request: Out<i32>) on comm {
+    fn MPI_Ibarrier(comm: Comm, request: Out<RequestHandle>) on comm {
         start(&comm.get()?, Call::Barrier, request)
     }
 
-    fn MPI_Barrier_init(comm: Comm, hints: i32, request: Out<i32>) on comm {
+    fn MPI_Barrier_init(comm: Comm, hints: InfoHandle, request: Out<RequestHandle>) on comm {
         persist(&comm.get()?, Call::Barrier, hints, request)
     }
 }
 
 collectives! {
-    MPI_Bcast MPI_Ibcast MPI_Bcast_init(data: Address, count: Count, datatype: Type, root: i32) |communicator| {
+    MPI_Bcast MPI_Ibcast MPI_Bcast_init(data: Address, count: Count, datatype: Type, root: Rank) |communicator| {
         elastic::note_call(call_site::current);
         let root = Root::new(communicator, root)?;
         let data = if root == Root::Beside { Buffer::default() } else { data.buffer(count, datatype)? };
@@ -333,27 +333,27 @@ collectives! {
     }
 
     MPI_Gather MPI_Igather MPI_Gather_init(
-        from: Address, count: Count, from_type: Type, into: Address, each: Count, into_type: Type, root: i32,
+        from: Address, count: Count, from_type: Type, into: Address, each: Count, into_type: Type, root: Rank,
     ) |communicator| {
         gather(communicator, root, Whole::new(from, count, from_type), Whole::new(into, each, into_type))?
     }
 
     MPI_Gatherv MPI_Igatherv MPI_Gatherv_init(
         from: Address, count: Count, from_type: Type,
-        into: Address, counts: In<Count>, places: In<Displacement>, into_type: Type, root: i32,
+        into: Address, counts: In<Count>, places: In<Displacement>, into_type: Type, root: Rank,
     ) |communicator| {
         gather(communicator, root, Whole::new(from, count, from_type), Varied(into, counts, places, into_type))?
     }
 
     MPI_Scatter MPI_Iscatter MPI_Scatter_init(
-        from: Address, each: Count, from_type: Type, into: Address, count: Count, into_type: Type, root: i32,
+        from: Address, each: Count, from_type: Type, into: Address, count: Count, into_type: Type, root: Rank,
     ) |communicator| {
         scatter(communicator, root, Whole::new(from, each, from_type), Whole::new(into, count, into_type))?
     }
 
     MPI_Scatterv MPI_Iscatterv MPI_Scatterv_init(
         from: Address, counts: In<Count>, places: In<Displacement>, from_type: Type,
-        into: Address, count: Count, into_type: Type, root: i32,
+        into: Address, count: Count, into_type: Type, root: Rank,
     ) |communicator| {
         scatter(communicator, root, Varied(from, counts, places, from_type), Whole::new(into, count, into_type))?
     }
@@ -386,43 +386,43 @@ collectives! {
     }
 
     MPI_Alltoallw MPI_Ialltoallw MPI_Alltoallw_init(
-        from: Address, from_counts: In<Count>, from_places: In<Displacement>, from_types: In<Type>,
-        into: Address, into_counts: In<Count>, into_places: In<Displacement>, into_types: In<Type>,
+        from: Address, from_counts: In<Count>, from_places: In<Displacement>, from_types: In<PerPeer<Type>>,
+        into: Address, into_counts: In<Count>, into_places: In<Displacement>, into_types: In<PerPeer<Type>>,
     ) |communicator| {
         let from = Typed(from, from_counts, from_places, from_types);
         alltoall(communicator, from, Typed(into, into_counts, into_places, into_types))?
     }
 
     MPI_Reduce MPI_Ireduce MPI_Reduce_init(
-        from: Address, into: Address, count: Count, datatype: Type, op: i32, root: i32,
+        from: Address, into: Address, count: Count, datatype: Type, op: OpHandle, root: Rank,
     ) |communicator| {
         reduce(communicator, root, Whole::new(from, count, datatype), into, op)?
     }
 
     MPI_Allreduce MPI_Iallreduce MPI_Allreduce_init(
-        from: Address, into: Address, count: Count, datatype: Type, op: i32,
+        from: Address, into: Address, count: Count, datatype: Type, op: OpHandle,
     ) |communicator| {
         reduction(Reach::All, Whole::new(from, count, datatype), Whole::new(into, count, datatype), op)?
     }
 
     MPI_Reduce_scatter MPI_Ireduce_scatter MPI_Reduce_scatter_init(
-        from: Address, into: Address, counts: In<Count>, datatype: Type, op: i32,
+        from: Address, into: Address, counts: In<Count>, datatype: Type, op: OpHandle,
     ) |communicator| {
         let counts = counts.widened(communicator.size())?;
         reduce_scatter(communicator, from, into, counts, datatype, op)?
     }
 
     MPI_Reduce_scatter_block MPI_Ireduce_scatter_block MPI_Reduce_scatter_block_init(
-        from: Address, into: Address, each: Count, datatype: Type, op: i32,
+        from: Address, into: Address, each: Count, datatype: Type, op: OpHandle,
     ) |communicator| {
         reduce_scatter(communicator, from, into, vec![wide(each); communicator.size()], datatype, op)?
     }
 
-    MPI_Scan MPI_Iscan MPI_Scan_init(from: Address, into: Address, count: Count, datatype: Type, op: i32) |communicator| {
+    MPI_Scan MPI_Iscan MPI_Scan_init(from: Address, into: Address, count: Count, datatype: Type, op: OpHandle) |communicator| {
         scan(communicator, true, Whole::new(from, count, datatype), into, op)?
     }
 
-    MPI_Exscan MPI_Iexscan MPI_Exscan_init(from: Address, into: Address, count: Count, datatype: Type, op: i32) |communicator| {
+    MPI_Exscan MPI_Iexscan MPI_Exscan_init(from: Address, into: Address, count: Count, datatype: Type, op: OpHandle) |communicator| {
         scan(communicator, false, Whole::new(from, count, datatype), into, op)?
     }
 
@@ -457,8 +457,8 @@ collectives! {
     }
 
     MPI_Neighbor_alltoallw MPI_Ineighbor_alltoallw MPI_Neighbor_alltoallw_init(
-        from: Address, from_counts: In<Count>, from_places: In<i64>, from_types: In<Type>,
-        into: Address, into_counts: In<Count>, into_places: In<i64>, into_types: In<Type>,
+        from: Address, from_counts: In<Count>, from_places: In<i64>, from_types: In<PerDestination<Type>>,
+        into: Address, into_counts: In<Count>, into_places: In<i64>, into_types: In<PerSource<Type>>,
     ) |communicator| {
         let from = |peers| Typed(from, from_counts, from_places, from_types).buffers(peers);
         neighbours(communicator, from, Typed(into, into_counts, into_places, into_types))?

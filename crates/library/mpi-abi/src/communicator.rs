@@ -69,13 +69,13 @@ calls! {
         size.set(comm.size() as i32)
     }
 
-    fn MPI_Comm_group(comm: Comm, handle: Out<i32>) on comm {
+    fn MPI_Comm_group(comm: Comm, handle: Out<GroupHandle>) on comm {
         let comm = comm.get()?;
         comm.check_admitted()?;
         handle.checked()?.set(group::register(comm.local.clone()))
     }
 
-    fn MPI_Comm_test_inter(comm: Comm, flag: Out<i32>) on comm {
+    fn MPI_Comm_test_inter(comm: Comm, flag: Out<Logical>) on comm {
         flag.set(comm.get()?.remote.is_some().into())
     }
 
@@ -83,11 +83,11 @@ calls! {
         size.set(comm.get()?.remote()?.size() as i32)
     }
 
-    fn MPI_Comm_remote_group(comm: Comm, handle: Out<i32>) on comm {
+    fn MPI_Comm_remote_group(comm: Comm, handle: Out<GroupHandle>) on comm {
         handle.checked()?.set(group::register(comm.get()?.remote()?.clone()))
     }
 
-    fn MPI_Comm_compare(first: Comm, second: Comm, result: Out<i32>) on first {
+    fn MPI_Comm_compare(first: Comm, second: Comm, result: Out<Comparison>) on first {
         let (first, second) = (first.get()?, second.get()?);
         let groups = first.local.compare(&second.local).max(first.peers().compare(second.peers()));
         let floor = if first.context == second.context { Likeness::Identical } else { Likeness::Congruent };
@@ -104,11 +104,11 @@ calls! {
         length.set(name.set_text(&text, Name::BYTES)?)
     }
 
-    fn MPI_Comm_set_info(comm: Comm, hints: i32) on comm {
+    fn MPI_Comm_set_info(comm: Comm, hints: InfoHandle) on comm {
         comm.get()?.properties.add_hints(&info::hints(hints)?)
     }
 
-    fn MPI_Comm_get_info(comm: Comm, hints: Out<i32>) on comm {
+    fn MPI_Comm_get_info(comm: Comm, hints: Out<InfoHandle>) on comm {
         hints.checked()?.set(info::register(comm.get()?.properties.hints()?))
     }
 
@@ -116,28 +116,28 @@ calls! {
         duplicate(comm, info::NULL, new)
     }
 
-    fn MPI_Comm_dup_with_info(comm: Comm, hints: i32, new: Out<Comm>) on comm {
+    fn MPI_Comm_dup_with_info(comm: Comm, hints: InfoHandle, new: Out<Comm>) on comm {
         duplicate(comm, hints, new)
     }
 
-    fn MPI_Comm_idup(comm: Comm, new: Out<Comm>, request: Out<i32>) on comm {
+    fn MPI_Comm_idup(comm: Comm, new: Out<Comm>, request: Out<RequestHandle>) on comm {
         start_duplicate(comm, info::NULL, new, request)
     }
 
-    fn MPI_Comm_idup_with_info(comm: Comm, hints: i32, new: Out<Comm>, request: Out<i32>) on comm {
+    fn MPI_Comm_idup_with_info(comm: Comm, hints: InfoHandle, new: Out<Comm>, request: Out<RequestHandle>) on comm {
         start_duplicate(comm, hints, new, request)
     }
 
-    fn MPI_Comm_create(comm: Comm, members: i32, new: Out<Comm>) on comm {
+    fn MPI_Comm_create(comm: Comm, members: GroupHandle, new: Out<Comm>) on comm {
         store(new, || construct::create(&comm.get()?, group::get(members)?))
     }
 
-    fn MPI_Comm_create_group(comm: Comm, members: i32, tag: i32, new: Out<Comm>) on comm {
+    fn MPI_Comm_create_group(comm: Comm, members: GroupHandle, tag: Tag, new: Out<Comm>) on comm {
         ensure!((0..=TAG_MAX).contains(&tag), Tag, "{tag} is not between 0 and {TAG_MAX}");
         store(new, || construct::create_for_group(&*comm.get()?, group::get(members)?, &tag))
     }
 
-    fn MPI_Comm_create_from_group(members: i32, tag: Text, hints: i32, handler: i32, new: Out<Comm>) {
+    fn MPI_Comm_create_from_group(members: GroupHandle, tag: Text, hints: InfoHandle, handler: HandlerHandle, new: Out<Comm>) {
         store_furnished(new, hints, handler, || construct::create_from_group(group::get(members)?, tag.bytes()?))
     }
 
@@ -145,7 +145,7 @@ calls! {
         store(new, || construct::split(&comm.get()?, colour, key))
     }
 
-    fn MPI_Comm_split_type(comm: Comm, kind: i32, key: i32, hints: i32, new: Out<Comm>) on comm {
+    fn MPI_Comm_split_type(comm: Comm, kind: SplitType, key: i32, hints: InfoHandle, new: Out<Comm>) on comm {
         let hints = info::hints(hints)?;
         let resource = match kind {
             TYPE_SHARED => Some(MEMORY),
@@ -160,13 +160,13 @@ calls! {
         store(new, || construct::split_by_host(&comm.get()?, resource, key))
     }
 
-    fn MPI_Intercomm_create(local: Comm, leader: i32, bridge: Comm, remote_leader: i32, tag: i32, new: Out<Comm>) on local {
+    fn MPI_Intercomm_create(local: Comm, leader: i32, bridge: Comm, remote_leader: i32, tag: Tag, new: Out<Comm>) on local {
         ensure!((0..=TAG_MAX).contains(&tag), Tag, "{tag} is not between 0 and {TAG_MAX}");
         store(new, || construct::intercommunicator(&local.get()?, leader, bridge.0, remote_leader, tag))
     }
 
     fn MPI_Intercomm_create_from_groups(
-        local: i32, leader: i32, remote: i32, remote_leader: i32, tag: Text, hints: i32, handler: i32, new: Out<Comm>,
+        local: GroupHandle, leader: i32, remote: GroupHandle, remote_leader: i32, tag: Text, hints: InfoHandle, handler: HandlerHandle, new: Out<Comm>,
     ) {
         store_furnished(new, hints, handler, || {
             let (local, remote) = (group::get(local)?, group::get(remote)?);
@@ -174,11 +174,11 @@ calls! {
         })
     }
 
-    fn MPI_Intercomm_merge(comm: Comm, high: i32, new: Out<Comm>) on comm {
+    fn MPI_Intercomm_merge(comm: Comm, high: Logical, new: Out<Comm>) on comm {
         store(new, || construct::merge(&comm.get()?, high != 0))
     }
 
-    fn MPI_Comm_free(comm: Out<Comm>) on comm {
+    fn MPI_Comm_free(comm: InOut<Comm>) on comm {
         dynamic::free(comm.get()?.0)?;
         comm.set(Comm(communicator::NULL))
     }

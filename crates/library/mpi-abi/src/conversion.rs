@@ -23,7 +23,7 @@ conversions!(Comm Errhandler Group Info Message Op Request Session Type Win);
 /// So are statuses.
 macro_rules! status_conversions {
     ($($name:ident)*) => {$(calls! {
-        fn $name(from: In<Status>, to: Out<Status>) {
+        fn $name[no_fortran](from: In<Status>, to: Out<Status>) {
             ensure!(from.address() != 1 && to.address() != 1, Other, "MPI_STATUS_IGNORE cannot be converted");
             to.set(from.get()?)
         }

@@ -39,56 +39,56 @@ fn dimensions(count: i32) -> Result<usize> {
 
 /// The constructors that have a second name from MPI 1.
 macro_rules! byte_constructors {
-    ($vector:ident $indexed:ident $structure:ident $($large:tt)?) => {calls! {
-        fn $vector$($large)?(count: Count, block: Count, stride: i64, old: i32, new: Out<i32>) {
+    ($vector:ident $indexed:ident $structure:ident: $bytes:ty $(, $large:tt)?) => {calls! {
+        fn $vector$($large)?(count: Count, block: Count, stride: $bytes, old: TypeHandle, new: Out<TypeHandle>) {
             construct(Combiner::ByteVector, LARGE, &[old], new, |it| it.vector(wide(count), wide(block), stride))
         }
 
-        fn $indexed$($large)?(count: Count, blocks: In<Count>, places: In<i64>, old: i32, new: Out<i32>) {
+        fn $indexed$($large)?(count: Length<Count>, blocks: In<Count>, places: In<List<$bytes>>, old: TypeHandle, new: Out<TypeHandle>) {
             let (blocks, places) = (blocks.widened(length(count)?)?, places.slice(length(count)?)?);
             construct(Combiner::ByteIndexed, LARGE, &[old], new, |it| it.blocks(&blocks, places))
         }
 
-        fn $structure$($large)?(count: Count, blocks: In<Count>, places: In<i64>, old: In<i32>, new: Out<i32>) {
+        fn $structure$($large)?(count: Length<Count>, blocks: In<Count>, places: In<List<$bytes>>, old: In<List<TypeHandle>>, new: Out<TypeHandle>) {
             let count = length(count)?;
             let (blocks, places) = (blocks.widened(count)?, places.slice(count)?);
             construct(Combiner::Struct, LARGE, old.slice(count)?, new, |it| it.blocks(&blocks, places))
         }
     }};
 }
-byte_constructors!(MPI_Type_create_hvector MPI_Type_create_hindexed MPI_Type_create_struct [c]);
-byte_constructors!(MPI_Type_hvector MPI_Type_hindexed MPI_Type_struct);
+byte_constructors!(MPI_Type_create_hvector MPI_Type_create_hindexed MPI_Type_create_struct: i64, [c]);
+byte_constructors!(MPI_Type_hvector MPI_Type_hindexed MPI_Type_struct: Narrow);
 
 calls! {
-    fn MPI_Type_contiguous[c](count: Count, old: i32, new: Out<i32>) {
+    fn MPI_Type_contiguous[c](count: Count, old: TypeHandle, new: Out<TypeHandle>) {
         construct(Combiner::Contiguous, LARGE, &[old], new, |it| it.contiguous(wide(count)))
     }
 
-    fn MPI_Type_vector[c](count: Count, block: Count, stride: Count, old: i32, new: Out<i32>) {
+    fn MPI_Type_vector[c](count: Count, block: Count, stride: Count, old: TypeHandle, new: Out<TypeHandle>) {
         construct(Combiner::Vector, LARGE, &[old], new, |it| it.vector(wide(count), wide(block), wide(stride)))
     }
 
-    fn MPI_Type_indexed[c](count: Count, blocks: In<Count>, places: In<Count>, old: i32, new: Out<i32>) {
+    fn MPI_Type_indexed[c](count: Count, blocks: In<Count>, places: In<Count>, old: TypeHandle, new: Out<TypeHandle>) {
         let (blocks, places) = (blocks.widened(length(count)?)?, places.widened(length(count)?)?);
         construct(Combiner::Indexed, LARGE, &[old], new, |it| it.blocks(&blocks, &places))
     }
 
-    fn MPI_Type_create_indexed_block[c](count: Count, block: Count, places: In<Count>, old: i32, new: Out<i32>) {
+    fn MPI_Type_create_indexed_block[c](count: Count, block: Count, places: In<Count>, old: TypeHandle, new: Out<TypeHandle>) {
         let places = places.widened(length(count)?)?;
         construct(Combiner::IndexedBlock, LARGE, &[old], new, |it| it.blocks(&[wide(block)], &places))
     }
 
-    fn MPI_Type_create_hindexed_block[c](count: Count, block: Count, places: In<i64>, old: i32, new: Out<i32>) {
+    fn MPI_Type_create_hindexed_block[c](count: Count, block: Count, places: In<i64>, old: TypeHandle, new: Out<TypeHandle>) {
         let places = places.slice(length(count)?)?;
         construct(Combiner::ByteIndexedBlock, LARGE, &[old], new, |it| it.blocks(&[wide(block)], places))
     }
 
-    fn MPI_Type_create_resized[c](old: i32, lower_bound: i64, extent: i64, new: Out<i32>) {
+    fn MPI_Type_create_resized[c](old: TypeHandle, lower_bound: i64, extent: i64, new: Out<TypeHandle>) {
         construct(Combiner::Resized, LARGE, &[old], new, |it| it.resized(lower_bound, extent))
     }
 
     fn MPI_Type_create_subarray[c](
-        axes: i32, sizes: In<Count>, lengths: In<Count>, starts: In<Count>, order: i32, old: i32, new: Out<i32>,
+        axes: Length<i32>, sizes: In<Count>, lengths: In<Count>, starts: In<Count>, order: ArrayOrder, old: TypeHandle, new: Out<TypeHandle>,
     ) {
         let axes = dimensions(axes)?;
         let (sizes, lengths, starts) = (sizes.widened(axes)?, lengths.widened(axes)?, starts.widened(axes)?);
@@ -96,8 +96,8 @@ calls! {
     }
 
     fn MPI_Type_create_darray[c](
-        size: i32, rank: i32, axes: i32, sizes: In<Count>, distributions: In<i32>, blocks: In<i32>,
-        processes: In<i32>, order: i32, old: i32, new: Out<i32>,
+        size: i32, rank: i32, axes: Length<i32>, sizes: In<Count>, distributions: In<List<Distribution>>, blocks: In<List<DistributionBlock>>,
+        processes: In<i32>, order: ArrayOrder, old: TypeHandle, new: Out<TypeHandle>,
     ) {
         let axes = dimensions(axes)?;
         let grid = [distributions.slice(axes)?, blocks.slice(axes)?, processes.slice(axes)?];
@@ -106,36 +106,36 @@ calls! {
         })
     }
 
-    fn MPI_Type_create_f90_integer(range: i32, new: Out<i32>) {
+    fn MPI_Type_create_f90_integer(range: i32, new: Out<TypeHandle>) {
         new.set(datatype::parameterised(FortranKind::Integer { range })?)
     }
 
-    fn MPI_Type_create_f90_real(precision: i32, range: i32, new: Out<i32>) {
+    fn MPI_Type_create_f90_real(precision: i32, range: i32, new: Out<TypeHandle>) {
         new.set(datatype::parameterised(FortranKind::Real { precision, range })?)
     }
 
-    fn MPI_Type_create_f90_complex(precision: i32, range: i32, new: Out<i32>) {
+    fn MPI_Type_create_f90_complex(precision: i32, range: i32, new: Out<TypeHandle>) {
         new.set(datatype::parameterised(FortranKind::Complex { precision, range })?)
     }
 
-    fn MPI_Type_match_size(class: i32, size: i32, found: Out<i32>) {
+    fn MPI_Type_match_size(class: TypeClass, size: i32, found: Out<TypeHandle>) {
         found.set(datatype::match_size(class, size)?)
     }
 
-    fn MPI_Type_get_value_index(value: i32, index: i32, pair: Out<i32>) {
+    fn MPI_Type_get_value_index(value: TypeHandle, index: TypeHandle, pair: Out<TypeHandle>) {
         pair.set(datatype::value_index(value, index)?)
     }
 
-    fn MPI_Type_dup(old: i32, new: Out<i32>) {
+    fn MPI_Type_dup(old: TypeHandle, new: Out<TypeHandle>) {
         new.set(datatype::NULL)?;
         new.set(datatype::duplicate(old)?)
     }
 
-    fn MPI_Type_commit(handle: Out<i32>) {
+    fn MPI_Type_commit(handle: InOut<TypeHandle>) {
         datatype::commit(handle.get()?)
     }
 
-    fn MPI_Type_free(handle: Out<i32>) {
+    fn MPI_Type_free(handle: InOut<TypeHandle>) {
         datatype::free(handle.get()?)?;
         handle.set(datatype::NULL)
     }
@@ -144,28 +144,28 @@ calls! {
 /// The queries that have a third form, whose name ends in `_x` and whose counts are large.
 macro_rules! measures {
     ($size:ident $extent:ident $true_extent:ident $get:ident $set:ident: $count:ty $(, $large:tt)?) => {calls! {
-        fn $size$($large)?(handle: i32, size: Out<$count>) {
+        fn $size$($large)?(handle: TypeHandle, size: Out<$count>) {
             size.set_number(datatype::get(handle)?.size())
         }
 
-        fn $extent$($large)?(handle: i32, lower_bound: Out<i64>, extent: Out<i64>) {
+        fn $extent$($large)?(handle: TypeHandle, lower_bound: Out<i64>, extent: Out<i64>) {
             let datatype = datatype::get(handle)?;
             lower_bound.set(datatype.lower_bound())?;
             extent.set(datatype.extent())
         }
 
-        fn $true_extent$($large)?(handle: i32, lower_bound: Out<i64>, extent: Out<i64>) {
+        fn $true_extent$($large)?(handle: TypeHandle, lower_bound: Out<i64>, extent: Out<i64>) {
             let bounds = datatype::get(handle)?.true_bounds();
             lower_bound.set(bounds.start)?;
             extent.set(bounds.end - bounds.start)
         }
 
-        fn $get$($large)?(status: Out<Status>, datatype: Type, count: Out<$count>) {
+        fn $get$($large)?(status: InOut<Status>, datatype: Type, count: Out<$count>) {
             let elements = datatype.committed()?.element_count(status.status()?.bytes());
             count.set_number(elements.map_or(UNDEFINED.into(), |elements| elements as i64))
         }
 
-        fn $set$($large)?(status: Out<Status>, datatype: Type, count: $count) {
+        fn $set$($large)?(status: InOut<Status>, datatype: Type, count: $count) {
             let bytes = datatype.committed()?.element_bytes(length(count)?);
             let bytes = bytes.ok_or_else(|| error!(Count, "the datatype cannot hold {count} elements"))?;
             let mut changed = status.status()?;
@@ -221,7 +221,7 @@ fn packed_size(form: Representation, count: i64, datatype: Type) -> Result<i64> 
 }
 
 calls! {
-    fn MPI_Get_count[c](status: Out<Status>, handle: i32, count: Out<Count>) {
+    fn MPI_Get_count[c](status: InOut<Status>, handle: TypeHandle, count: Out<Count>) {
         match (status.status()?.bytes(), datatype::get(handle)?.size()) {
             (0, _) => count.set(0),
             (bytes, size) if bytes.checked_rem(size) == Some(0) => count.set_number(bytes / size),
@@ -229,19 +229,19 @@ calls! {
         }
     }
 
-    fn MPI_Type_extent(handle: i32, extent: Out<i64>) {
+    fn MPI_Type_extent(handle: TypeHandle, extent: Out<Narrow>) {
         extent.set(datatype::get(handle)?.extent())
     }
 
-    fn MPI_Type_lb(handle: i32, bound: Out<i64>) {
+    fn MPI_Type_lb(handle: TypeHandle, bound: Out<Narrow>) {
         bound.set(datatype::get(handle)?.lower_bound())
     }
 
-    fn MPI_Type_ub(handle: i32, bound: Out<i64>) {
+    fn MPI_Type_ub(handle: TypeHandle, bound: Out<Narrow>) {
         bound.set(datatype::get(handle).map(|datatype| datatype.lower_bound() + datatype.extent())?)
     }
 
-    fn MPI_Type_get_envelope(handle: i32, integers: Out<i32>, addresses: Out<i32>, types: Out<i32>, combiner: Out<i32>) {
+    fn MPI_Type_get_envelope(handle: TypeHandle, integers: Out<i32>, addresses: Out<i32>, types: Out<i32>, combiner: Out<CombinerCode>) {
         let (counts, kind) = envelope(handle, false)?;
         integers.set_number(counts[0])?;
         addresses.set_number(counts[1])?;
@@ -249,8 +249,8 @@ calls! {
         combiner.set(kind)
     }
 
-    fn MPI_Type_get_envelope_c(
-        handle: i32, integers: Out<i64>, addresses: Out<i64>, large_counts: Out<i64>, types: Out<i64>, combiner: Out<i32>,
+    fn MPI_Type_get_envelope_c[no_fortran](
+        handle: TypeHandle, integers: Out<i64>, addresses: Out<i64>, large_counts: Out<i64>, types: Out<i64>, combiner: Out<CombinerCode>,
     ) {
         let (counts, kind) = envelope(handle, true)?;
         [integers, addresses, large_counts, types].iter().zip(counts).try_for_each(|(out, count)| out.set_number(count))?;
@@ -258,40 +258,40 @@ calls! {
     }
 
     fn MPI_Type_get_contents(
-        handle: i32, integers_max: i32, addresses_max: i32, types_max: i32,
-        integers: Out<i32>, addresses: Out<i64>, types: Out<i32>,
+        handle: TypeHandle, integers_max: i32, addresses_max: i32, types_max: Length<i32>,
+        integers: Out<i32>, addresses: Out<i64>, types: Out<List<TypeHandle>>,
     ) {
         contents(handle, [integers_max, addresses_max, 0, types_max].map(wide), (integers, addresses, None, types))
     }
 
-    fn MPI_Type_get_contents_c(
-        handle: i32, integers_max: i64, addresses_max: i64, large_counts_max: i64, types_max: i64,
-        integers: Out<i32>, addresses: Out<i64>, large_counts: Out<i64>, types: Out<i32>,
+    fn MPI_Type_get_contents_c[no_fortran](
+        handle: TypeHandle, integers_max: i64, addresses_max: i64, large_counts_max: i64, types_max: Length<i64>,
+        integers: Out<i32>, addresses: Out<i64>, large_counts: Out<i64>, types: Out<List<TypeHandle>>,
     ) {
         let room = [integers_max, addresses_max, large_counts_max, types_max];
         contents(handle, room, (integers, addresses, Some(large_counts), types))
     }
 
-    fn MPI_Type_get_name(handle: i32, name: Out<c_char>, length: Out<i32>) {
+    fn MPI_Type_get_name(handle: TypeHandle, name: Out<c_char>, length: Out<i32>) {
         let text = if handle == datatype::NULL { "MPI_DATATYPE_NULL".into() } else { datatype::object(handle)?.name.get() };
         length.set(name.set_text(&text, Name::BYTES)?)
     }
 
-    fn MPI_Type_set_name(handle: i32, name: Text) {
+    fn MPI_Type_set_name(handle: TypeHandle, name: Text) {
         datatype::object(handle)?.name.set(name.bytes()?);
         Ok(())
     }
 
-    fn MPI_Get_address(location: usize, address: Out<usize>) {
+    fn MPI_Get_address(location: Location, address: Out<usize>) {
         address.set(location)
     }
 
-    fn MPI_Address(location: usize, address: Out<usize>) {
-        address.set(location)
+    fn MPI_Address(location: Location, address: Out<Narrow>) {
+        address.set(location as i64)
     }
 
     fn MPI_Pack[c](
-        data: Address, count: Count, datatype: Type, packed: Address, size: Count, position: Out<Count>, comm: Comm,
+        data: Address, count: Count, datatype: Type, packed: Address, size: Count, position: InOut<Count>, comm: Comm,
     ) on comm {
         comm.get()?;
         let (data, datatype) = (data.buffer(count, datatype)?, datatype.committed()?);
@@ -299,7 +299,7 @@ calls! {
     }
 
     fn MPI_Unpack[c](
-        packed: Address, size: Count, position: Out<Count>, data: Address, count: Count, datatype: Type, comm: Comm,
+        packed: Address, size: Count, position: InOut<Count>, data: Address, count: Count, datatype: Type, comm: Comm,
     ) on comm {
         comm.get()?;
         let (data, datatype) = (data.buffer(count, datatype)?, datatype.committed()?);
@@ -312,14 +312,14 @@ calls! {
     }
 
     fn MPI_Pack_external[c](
-        form: Text, data: Address, count: Count, datatype: Type, packed: Address, size: i64, position: Out<i64>,
+        form: Text, data: Address, count: Count, datatype: Type, packed: Address, size: i64, position: InOut<i64>,
     ) {
         let (form, data) = (Representation::external(form.bytes()?)?, data.buffer(count, datatype)?);
         position.set(form.pack(&data, &datatype.committed()?, &bytes(packed, size)?, position.get()?)?)
     }
 
     fn MPI_Unpack_external[c](
-        form: Text, packed: Address, size: i64, position: Out<i64>, data: Address, count: Count, datatype: Type,
+        form: Text, packed: Address, size: i64, position: InOut<i64>, data: Address, count: Count, datatype: Type,
     ) {
         let (form, data) = (Representation::external(form.bytes()?)?, data.buffer(count, datatype)?);
         position.set(form.unpack(&data, &datatype.committed()?, &bytes(packed, size)?, position.get()?)?)

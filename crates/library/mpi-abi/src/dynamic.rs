@@ -60,14 +60,14 @@ calls! {
     }
 
     fn MPI_Comm_spawn(
-        path: Text, arguments: In<Text>, count: i32, hints: i32, root: i32, comm: Comm, new: Out<Comm>, codes: Out<i32>,
+        path: Word, arguments: Arguments, count: i32, hints: InfoHandle, root: Rank, comm: Comm, new: Out<Comm>, codes: SpawnCodes,
     ) on comm {
         spawn(comm, root, new, codes, || Ok(vec![command(path, arguments.until_null()?, count, hints)?]))
     }
 
     fn MPI_Comm_spawn_multiple(
-        programs: i32, paths: In<Text>, arguments: In<In<Text>>, counts: In<i32>, hints: In<i32>,
-        root: i32, comm: Comm, new: Out<Comm>, codes: Out<i32>,
+        programs: Length<i32>, paths: In<List<Word>>, arguments: ArgumentLists, counts: In<i32>, hints: In<List<InfoHandle>>,
+        root: Rank, comm: Comm, new: Out<Comm>, codes: SpawnCodes,
     ) on comm {
         spawn(comm, root, new, codes, || {
             let programs = items(programs)?;
@@ -86,12 +86,12 @@ calls! {
         parent.set(Comm(dynamic::parent()))
     }
 
-    fn MPI_Comm_disconnect(comm: Out<Comm>) on comm {
+    fn MPI_Comm_disconnect(comm: InOut<Comm>) on comm {
         dynamic::disconnect(comm.get()?.0)?;
         comm.set(Comm(communicator::NULL))
     }
 
-    fn MPI_Open_port(_hints: i32, name: Out<c_char>) {
+    fn MPI_Open_port(_hints: InfoHandle, name: Out<c_char>) {
         name.checked()?.set_text(dynamic::open_port()?.as_bytes(), PORT_NAME_BYTES).map(drop)
     }
 
@@ -99,23 +99,23 @@ calls! {
         dynamic::close_port(name.bytes()?)
     }
 
-    fn MPI_Comm_accept(name: Text, _hints: i32, root: i32, comm: Comm, new: Out<Comm>) on comm {
+    fn MPI_Comm_accept(name: Text, _hints: InfoHandle, root: Rank, comm: Comm, new: Out<Comm>) on comm {
         store(new, || dynamic::accept(&comm.get()?, root, || Ok(name.bytes()?.to_vec())).map(Some))
     }
 
-    fn MPI_Comm_connect(name: Text, hints: i32, root: i32, comm: Comm, new: Out<Comm>) on comm {
+    fn MPI_Comm_connect(name: Text, hints: InfoHandle, root: Rank, comm: Comm, new: Out<Comm>) on comm {
         store(new, || dynamic::connect(&comm.get()?, root, || Ok((name.bytes()?.to_vec(), info::hints(hints)?))).map(Some))
     }
 
-    fn MPI_Publish_name(service: Text, _hints: i32, port: Text) {
+    fn MPI_Publish_name(service: Text, _hints: InfoHandle, port: Text) {
         names::publish(service.bytes()?, port.bytes()?)
     }
 
-    fn MPI_Unpublish_name(service: Text, _hints: i32, _port: Text) {
+    fn MPI_Unpublish_name(service: Text, _hints: InfoHandle, _port: Text) {
         names::withdraw(service.bytes()?)
     }
 
-    fn MPI_Lookup_name(service: Text, _hints: i32, port: Out<c_char>) {
+    fn MPI_Lookup_name(service: Text, _hints: InfoHandle, port: Out<c_char>) {
         port.set_text(&names::find(service.bytes()?)?, PORT_NAME_BYTES).map(drop)
     }
 }

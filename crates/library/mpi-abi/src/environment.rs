@@ -5,11 +5,11 @@ use std::sync::Once;
 
 use causeway_mpi::{Result, ending, info, lifecycle, returned, runtime};
 
-use crate::argument::{Out, items};
+use crate::argument::{Comm, Out, items};
 
 /// `MPI_MAX_PROCESSOR_NAME` and `MPI_MAX_LIBRARY_VERSION_STRING`.
 const NODE_NAME_BYTES: usize = 128;
-const VERSION_BYTES: usize = 8192;
+pub const VERSION_BYTES: usize = 8192;
 
 /// Enough for any vector instruction.
 const ALIGNMENT_BYTES: usize = 64;
@@ -38,32 +38,32 @@ pub fn start<T>(call: impl FnOnce() -> Result<T>) -> Result<T> {
 }
 
 calls! {
-    fn MPI_Init(_count: usize, _arguments: usize) {
+    fn MPI_Init(_count: OnlyC<usize>, _arguments: OnlyC<usize>) {
         start(|| lifecycle::initialise(lifecycle::THREAD_SINGLE)).map(drop)
     }
 
-    fn MPI_Init_thread(_count: usize, _arguments: usize, required: i32, provided: Out<i32>) {
+    fn MPI_Init_thread(_count: OnlyC<usize>, _arguments: OnlyC<usize>, required: ThreadLevel, provided: Out<ThreadLevel>) {
         let level = start(|| lifecycle::initialise(required))?;
         provided.checked().map_or(Ok(()), |provided| provided.set(level))
     }
 
-    fn MPI_Abort(_comm: i32, status: i32) {
+    fn MPI_Abort(_comm: Comm, status: i32) {
         ending::abort(status, format_args!("the program called MPI_Abort with code {status}"))
     }
 
-    fn MPI_Initialized(flag: Out<i32>) {
+    fn MPI_Initialized(flag: Out<Logical>) {
         flag.set(lifecycle::is_initialised().into())
     }
 
-    fn MPI_Finalized(flag: Out<i32>) {
+    fn MPI_Finalized(flag: Out<Logical>) {
         flag.set(lifecycle::appears_finalised().into())
     }
 
-    fn MPI_Query_thread(level: Out<i32>) {
+    fn MPI_Query_thread(level: Out<ThreadLevel>) {
         level.set(lifecycle::thread_level())
     }
 
-    fn MPI_Is_thread_main(flag: Out<i32>) {
+    fn MPI_Is_thread_main(flag: Out<Logical>) {
         flag.set(lifecycle::is_main_thread().into())
     }
 
@@ -76,13 +76,13 @@ calls! {
         set_version([-1, -1], version, subversion)
     }
 
-    fn MPI_Abi_get_info(hints: Out<i32>) {
+    fn MPI_Abi_get_info(hints: Out<InfoHandle>) {
         let mut sizes = info::Info::default();
         ["mpi_aint_size", "mpi_count_size", "mpi_offset_size"].iter().try_for_each(|key| sizes.set(key, "8"))?;
         crate::info::store(hints, sizes)
     }
 
-    fn MPI_Abi_get_fortran_info(hints: Out<i32>) {
+    fn MPI_Abi_get_fortran_info(hints: Out<InfoHandle>) {
         hints.set(info::NULL)
     }
 
@@ -97,7 +97,7 @@ calls! {
         length.set(name.set_text(host.as_bytes(), NODE_NAME_BYTES)?)
     }
 
-    fn MPI_Alloc_mem(size: isize, hints: i32, address: Out<usize>) {
+    fn MPI_Alloc_mem(size: isize, hints: InfoHandle, address: Out<usize>) {
         let wanted = info::hints(hints)?.text("mpi_minimum_memory_alignment").and_then(|text| text.parse().ok());
         let alignment = wanted.filter(|bytes: &usize| bytes.is_power_of_two()).unwrap_or(0).max(ALIGNMENT_BYTES);
         let (size, address) = (items(size)?, address.checked()?);
@@ -108,27 +108,35 @@ calls! {
         address.set(memory as usize)
     }
 
-    fn MPI_Free_mem(address: *mut libc::c_void) {
+    fn MPI_Free_mem(address: Location) {
         // SAFETY: MPI requires the address to have come from `MPI_Alloc_mem`.
-        unsafe { libc::free(address) };
+        unsafe { libc::free(address as *mut libc::c_void) };
         Ok(())
     }
 
     // Only a profiler acts on this.
-    fn MPI_Pcontrol(_level: i32) {
+    fn MPI_Pcontrol[no_fortran](_level: i32) {
         Ok(())
     }
 }
 
 // Handlers first get what they can of the messages that have come back.
-twins!("MPI_Finalize", fn() -> i32 {
+fn finalise() -> i32 {
     let code = crate::table::enter("MPI_Finalize", None, lifecycle::finalise);
     returned::report_unclaimed();
     code
-});
+}
 
-twins!("MPI_Wtime", fn() -> f64 { causeway_endpoint::program_time().as_secs_f64() });
-twins!("MPI_Wtick", fn() -> f64 { 1e-9 });
+bindings!([c fortran] "MPI_Finalize", finalise());
+
+pub const TICK_SECONDS: f64 = 1e-9;
+
+pub fn seconds() -> f64 {
+    causeway_endpoint::program_time().as_secs_f64()
+}
+
+twins!("MPI_Wtime", fn() -> f64 { seconds() });
+twins!("MPI_Wtick", fn() -> f64 { TICK_SECONDS });
 
 // A logger may call this under its own lock, so it never runs a handler for an earlier call's error.
 twins!("MPIX_Causeway_node", fn(name: Out<c_char>, length: Out<i32>) -> i32 {
@@ -143,7 +151,7 @@ twins!("MPIX_Query_ze_support", fn() -> i32 { 0 });
 
 calls! {
 
-    fn MPIX_GPU_query_support(_kind: i32, supported: Out<i32>) {
+    fn MPIX_GPU_query_support(_kind: i32, supported: Out<Logical>) {
         supported.set(0)
     }
 }

@@ -20,10 +20,14 @@ const REPRESENTATION_BYTES: usize = 128;
 pub struct FileHandle(usize);
 
 impl FileHandle {
-    const NULL: FileHandle = FileHandle::new(file::NULL);
+    pub const NULL: FileHandle = FileHandle::new(file::NULL);
 
-    const fn new(handle: i32) -> Self {
+    pub const fn new(handle: i32) -> Self {
         Self(handle as u32 as usize)
+    }
+
+    pub fn number(self) -> i32 {
+        self.0 as i32
     }
 
     fn get(self) -> Result<Arc<File>> {
@@ -83,7 +87,7 @@ macro_rules! transfers {
         }
     }};
     (@immediate ($($offset:ident)?) $name:ident) => {calls! {
-        fn $name[c](file: FileHandle, $($offset: i64,)? data: Address, count: Count, datatype: Type, handle: Out<i32>) on file {
+        fn $name[c](file: FileHandle, $($offset: i64,)? data: Address, count: Count, datatype: Type, handle: Out<RequestHandle>) on file {
             let (handle, status) = (handle.checked()?, transfer(file, $($offset,)? data, count, datatype, false)?);
             handle.set(request::post(|engine| Ok(engine.requests.finished(Ok(status))))?)
         }
@@ -93,7 +97,7 @@ macro_rules! transfers {
             file.get()?.begin_split(|| transfer(file, $($offset,)? data, count, datatype, true))
         }
 
-        fn $end(file: FileHandle, _data: usize, status: StatusOut) on file {
+        fn $end(file: FileHandle, _data: Location, status: StatusOut) on file {
             report(status, file.get()?.end_split()?)
         }
     }};
@@ -117,7 +121,7 @@ transfers! {
 }
 
 calls! {
-    fn MPI_File_open(comm: Comm, name: Text, mode: i32, hints: i32, file: Out<FileHandle>) {
+    fn MPI_File_open(comm: Comm, name: Text, mode: AccessMode, hints: InfoHandle, file: Out<FileHandle>) {
         raised_on(FileHandle::NULL.scope(), || {
             file.set(FileHandle::NULL)?;
             info::hints(hints)?;
@@ -125,7 +129,7 @@ calls! {
         })
     }
 
-    fn MPI_File_close(file: Out<FileHandle>) {
+    fn MPI_File_close(file: InOut<FileHandle>) {
         raised_on(file.get().unwrap_or(FileHandle::NULL).scope(), || {
             let handle = file.get()?;
             handle.get()?;
@@ -134,11 +138,11 @@ calls! {
         })
     }
 
-    fn MPI_File_delete(name: Text, _hints: i32) {
+    fn MPI_File_delete(name: Text, _hints: InfoHandle) {
         raised_on(FileHandle::NULL.scope(), || file::delete(name.bytes()?))
     }
 
-    fn MPI_Register_datarep[c](name: Text, read: usize, write: usize, extent: usize, _state: usize) {
+    fn MPI_Register_datarep[c](name: Text, read: Conversion, write: Conversion, extent: Location, _state: Location) {
         raised_on(FileHandle::NULL.scope(), || {
             ensure!((1..REPRESENTATION_BYTES).contains(&name.bytes()?.len()), Arg, "the name is empty or too long");
             ensure!(extent != 0, Arg, "the extent function is null");
@@ -162,33 +166,33 @@ calls! {
         file.get()?.sync()
     }
 
-    fn MPI_File_get_amode(file: FileHandle, mode: Out<i32>) on file {
+    fn MPI_File_get_amode(file: FileHandle, mode: Out<AccessMode>) on file {
         mode.set(file.get()?.mode)
     }
 
-    fn MPI_File_get_group(file: FileHandle, members: Out<i32>) on file {
+    fn MPI_File_get_group(file: FileHandle, members: Out<GroupHandle>) on file {
         members.checked()?.set(group::register(file.get()?.communicator().local.clone()))
     }
 
-    fn MPI_File_get_info(file: FileHandle, hints: Out<i32>) on file {
+    fn MPI_File_get_info(file: FileHandle, hints: Out<InfoHandle>) on file {
         file.get()?;
         hints.checked()?.set(info::register(info::Info::default()))
     }
 
-    fn MPI_File_set_info(file: FileHandle, hints: i32) on file {
+    fn MPI_File_set_info(file: FileHandle, hints: InfoHandle) on file {
         file.get().and(info::hints(hints)).map(drop)
     }
 
-    fn MPI_File_get_atomicity(file: FileHandle, atomic: Out<i32>) on file {
+    fn MPI_File_get_atomicity(file: FileHandle, atomic: Out<Logical>) on file {
         atomic.set(file.get()?.is_atomic().into())
     }
 
-    fn MPI_File_set_atomicity(file: FileHandle, atomic: i32) on file {
+    fn MPI_File_set_atomicity(file: FileHandle, atomic: Logical) on file {
         file.get()?.set_atomic(atomic != 0)
     }
 
     fn MPI_File_set_view(
-        file: FileHandle, displacement: i64, elementary: i32, tile: i32, representation: Text, hints: i32,
+        file: FileHandle, displacement: ViewStart, elementary: TypeHandle, tile: TypeHandle, representation: Text, hints: InfoHandle,
     ) on file {
         let view = |displacement| View::new(displacement, elementary, tile, representation.bytes()?);
         info::hints(hints)?;
@@ -196,7 +200,7 @@ calls! {
     }
 
     fn MPI_File_get_view(
-        file: FileHandle, displacement: Out<u64>, elementary: Out<i32>, tile: Out<i32>, representation: Out<c_char>,
+        file: FileHandle, displacement: Out<u64>, elementary: Out<TypeHandle>, tile: Out<TypeHandle>, representation: Out<c_char>,
     ) on file {
         let view = file.get()?.view();
         displacement.set(view.displacement)?;
@@ -205,7 +209,7 @@ calls! {
         tile.checked()?.set(view.tile.share()?)
     }
 
-    fn MPI_File_get_type_extent[c](file: FileHandle, handle: i32, extent: Out<i64>) on file {
+    fn MPI_File_get_type_extent[c](file: FileHandle, handle: TypeHandle, extent: Out<i64>) on file {
         extent.set(file.get()?.view().extent(&datatype::get(handle)?))
     }
 
@@ -222,16 +226,16 @@ calls! {
         position.set(file.get()?.shared_position()?)
     }
 
-    fn MPI_File_seek(file: FileHandle, offset: i64, whence: i32) on file {
+    fn MPI_File_seek(file: FileHandle, offset: i64, whence: Whence) on file {
         file.get()?.seek(offset, whence)
     }
 
-    fn MPI_File_seek_shared(file: FileHandle, offset: i64, whence: i32) on file {
+    fn MPI_File_seek_shared(file: FileHandle, offset: i64, whence: Whence) on file {
         file.get()?.seek_shared(offset, whence)
     }
 }
 
-twins!("MPI_File_c2f", fn(file: FileHandle) -> i32 { file.0 as i32 });
-twins!("MPI_File_toint", fn(file: FileHandle) -> i32 { file.0 as i32 });
+twins!("MPI_File_c2f", fn(file: FileHandle) -> i32 { file.number() });
+twins!("MPI_File_toint", fn(file: FileHandle) -> i32 { file.number() });
 twins!("MPI_File_f2c", fn(handle: i32) -> FileHandle { FileHandle::new(handle) });
 twins!("MPI_File_fromint", fn(handle: i32) -> FileHandle { FileHandle::new(handle) });

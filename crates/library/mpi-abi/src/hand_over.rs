@@ -6,7 +6,7 @@ use crate::argument::{Comm, Out, items};
 
 calls! {
 
-    fn MPIX_Causeway_pending(flag: Out<i32>, new_size: Out<i32>, new_ranks: Out<i32>) {
+    fn MPIX_Causeway_pending[no_fortran](flag: Out<Logical>, new_size: Out<i32>, new_ranks: Out<i32>) {
         let (flag, new_size) = (flag.checked()?, new_size.checked()?);
         let pending = elastic::pending()?;
         flag.set(pending.is_some().into())?;
@@ -16,21 +16,21 @@ calls! {
         new_ranks.checked().map_or(Ok(()), |array| array.fill(ranks))
     }
 
-    fn MPIX_Causeway_adopt(adopted: Out<i32>) {
+    fn MPIX_Causeway_adopt[no_fortran](adopted: Out<Logical>) {
         adopted.checked()?.set(elastic::adopt_pending()?.into())?;
         crate::leaving::exit_if_left();
         Ok(())
     }
 
-    fn MPIX_Causeway_is_joiner(flag: Out<i32>) {
+    fn MPIX_Causeway_is_joiner[no_fortran](flag: Out<Logical>) {
         flag.set(communicator::get(communicator::WORLD)?.check_admitted().is_err().into())
     }
 
-    fn MPIX_Causeway_epoch(comm: Comm, epoch: Out<i32>) on comm {
+    fn MPIX_Causeway_epoch[no_fortran](comm: Comm, epoch: Out<i32>) on comm {
         epoch.set(comm.get()?.collective.epoch().0 as i32)
     }
 
-    fn MPIX_Causeway_returned(flag: Out<i32>, comm: Out<Comm>, tag: Out<i32>, bytes: Out<i32>, payload: Out<u8>, room: i32) {
+    fn MPIX_Causeway_returned[no_fortran](flag: Out<Logical>, comm: Out<Comm>, tag: Out<Tag>, bytes: Out<i32>, payload: Out<u8>, room: i32) {
         let room = items(room)?;
         returned::collect(|message| {
             flag.set(message.is_some().into())?;

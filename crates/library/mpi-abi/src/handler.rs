@@ -10,7 +10,7 @@ use causeway_mpi::handle::locked;
 use causeway_mpi::handler::{self, Kind, Slot};
 
 use crate::argument::{Closure, Comm, Out, Text};
-use crate::file::FileHandle as File;
+use crate::file::FileHandle;
 use crate::session::Session;
 use crate::window::Win;
 
@@ -77,54 +77,57 @@ fn call_handler(call: &str, object: impl HasHandler, code: i32) -> i32 {
 /// The calls that each kind of object has.
 macro_rules! handler_calls {
     ($($type:ty: $create:ident $set:ident $get:ident $($call:ident)?;)*) => {$(calls! {
-        fn $create(function: Option<Function>, handle: Out<i32>) {
+        fn $create(function: Option<Function>, handle: Out<HandlerHandle>) {
             create(<$type>::KIND, function, handle)
         }
 
-        fn $set(object: $type, handle: i32) on object {
+        fn $set(object: $type, handle: HandlerHandle) on object {
             object.with_handler(|slot, _| slot.set(handle))?
         }
 
-        fn $get(object: $type, handle: Out<i32>) on object {
+        fn $get(object: $type, handle: Out<HandlerHandle>) on object {
             handle.checked()?.set(object.with_handler(|slot, _| slot.get())?)
         }
     }
-    $(twins!(stringify!($call), fn(object: $type, code: i32) -> i32 {
-        call_handler(stringify!($call), object, code)
-    });)?)*};
+    $(const _: () = {
+        fn call(object: $type, code: i32) -> i32 {
+            call_handler(stringify!($call), object, code)
+        }
+        bindings!([c fortran] stringify!($call), call(object: $type, code: ErrorCode));
+    };)?)*};
 }
 
 handler_calls! {
     Comm: MPI_Comm_create_errhandler MPI_Comm_set_errhandler MPI_Comm_get_errhandler MPI_Comm_call_errhandler;
     Comm: MPI_Errhandler_create MPI_Errhandler_set MPI_Errhandler_get;
-    File: MPI_File_create_errhandler MPI_File_set_errhandler MPI_File_get_errhandler MPI_File_call_errhandler;
+    FileHandle: MPI_File_create_errhandler MPI_File_set_errhandler MPI_File_get_errhandler MPI_File_call_errhandler;
     Win: MPI_Win_create_errhandler MPI_Win_set_errhandler MPI_Win_get_errhandler MPI_Win_call_errhandler;
     Session: MPI_Session_create_errhandler MPI_Session_set_errhandler MPI_Session_get_errhandler MPI_Session_call_errhandler;
 }
 
 calls! {
-    fn MPI_Errhandler_free(handle: Out<i32>) {
+    fn MPI_Errhandler_free(handle: InOut<HandlerHandle>) {
         handler::free(handle.get()?)?;
         handle.set(handler::NULL)
     }
 
-    fn MPI_Error_class(code: i32, class: Out<i32>) {
+    fn MPI_Error_class(code: ErrorCode, class: Out<ErrorCode>) {
         class.set(codes::class_of(code)?)
     }
 
-    fn MPI_Error_string(code: i32, text: Out<c_char>, length: Out<i32>) {
+    fn MPI_Error_string(code: ErrorCode, text: Out<c_char>, length: Out<i32>) {
         length.set(text.set_text(codes::text_of(code)?.as_bytes(), TEXT_BYTES)?)
     }
 
-    fn MPI_Add_error_class(class: Out<i32>) {
+    fn MPI_Add_error_class(class: Out<ErrorCode>) {
         class.checked()?.set(codes::add_code(None)?)
     }
 
-    fn MPI_Add_error_code(class: i32, code: Out<i32>) {
+    fn MPI_Add_error_code(class: ErrorCode, code: Out<ErrorCode>) {
         code.checked()?.set(codes::add_code(Some(class))?)
     }
 
-    fn MPI_Add_error_string(code: i32, text: Text) {
+    fn MPI_Add_error_string(code: ErrorCode, text: Text) {
         codes::set_text(code, String::from_utf8_lossy(text.bytes()?).into())
     }
 }
@@ -133,9 +136,9 @@ calls! {
 macro_rules! closure_calls {
     ($($create:ident: $kind:ident;)*) => {$(calls! {
 
-        fn $create(
+        fn $create[no_fortran](
             function: Option<extern "C-unwind" fn(isize, i32, usize)>, destructor: Option<extern "C" fn(usize)>,
-            state: usize, handle: Out<i32>,
+            state: usize, handle: Out<HandlerHandle>,
         ) {
             let function = function.ok_or_else(|| error!(Arg, "the function is null"))?;
             let closure = Closure::new(state, destructor);
@@ -158,15 +161,15 @@ closure_calls! {
 macro_rules! removal_calls {
     ($($class:ident $code:ident $text:ident;)*) => {$(calls! {
 
-        fn $class(class: i32) {
+        fn $class(class: ErrorCode) {
             codes::remove_code(class)
         }
 
-        fn $code(code: i32) {
+        fn $code(code: ErrorCode) {
             codes::remove_code(code)
         }
 
-        fn $text(code: i32) {
+        fn $text(code: ErrorCode) {
             codes::remove_text(code)
         }
     })*};

@@ -25,11 +25,11 @@ pub fn store(new: Out<i32>, made: Info) -> Result<()> {
 }
 
 calls! {
-    fn MPI_Info_create(new: Out<i32>) {
+    fn MPI_Info_create(new: Out<InfoHandle>) {
         store(new, Info::default())
     }
 
-    fn MPI_Info_create_env(count: i32, arguments: In<Text>, new: Out<i32>) {
+    fn MPI_Info_create_env(count: OnlyC<i32>, arguments: OnlyC<In<Text>>, new: Out<InfoHandle>) {
         if count <= 0 || arguments.address() == 0 {
             return store(new, info::hints(info::ENVIRONMENT)?);
         }
@@ -37,48 +37,48 @@ calls! {
         store(new, Info::environment(&words.collect::<Result<Vec<_>>>()?))
     }
 
-    fn MPI_Info_dup(handle: i32, new: Out<i32>) {
+    fn MPI_Info_dup(handle: InfoHandle, new: Out<InfoHandle>) {
         store(new, info::with(handle, |info| info.clone())?)
     }
 
-    fn MPI_Info_free(handle: Out<i32>) {
+    fn MPI_Info_free(handle: InOut<InfoHandle>) {
         info::free(handle.get()?)?;
         handle.set(info::NULL)
     }
 
-    fn MPI_Info_set(handle: i32, key: Text, value: Text) {
+    fn MPI_Info_set(handle: InfoHandle, key: Word, value: Word) {
         info::with(handle, |info| info.set(key.bytes()?, value.bytes()?))?
     }
 
-    fn MPI_Info_delete(handle: i32, key: Text) {
+    fn MPI_Info_delete(handle: InfoHandle, key: Word) {
         info::with(handle, |info| info.delete(info::check_key(key.bytes()?)?))?
     }
 
-    fn MPI_Info_get(handle: i32, key: Text, room: i32, value: Out<c_char>, flag: Out<i32>) {
+    fn MPI_Info_get(handle: InfoHandle, key: Word, room: i32, value: Out<c_char>, flag: Out<Logical>) {
         let room = items(room)? + 1;
         with_value(handle, key, flag, |found| value.set_text(found, room).map(drop))
     }
 
-    fn MPI_Info_get_string(handle: i32, key: Text, length: Out<i32>, value: Out<c_char>, flag: Out<i32>) {
+    fn MPI_Info_get_string(handle: InfoHandle, key: Word, length: InOut<TextRoom>, value: Out<c_char>, flag: Out<Logical>) {
         with_value(handle, key, flag, |found| value.set_sized_text(found, length))
     }
 
-    fn MPI_Info_get_valuelen(handle: i32, key: Text, length: Out<i32>, flag: Out<i32>) {
+    fn MPI_Info_get_valuelen(handle: InfoHandle, key: Word, length: Out<i32>, flag: Out<Logical>) {
         with_value(handle, key, flag, |found| length.set(found.len() as i32))
     }
 
-    fn MPI_Info_get_nkeys(handle: i32, count: Out<i32>) {
+    fn MPI_Info_get_nkeys(handle: InfoHandle, count: Out<i32>) {
         count.set(info::with(handle, |info| info.entries().len() as i32)?)
     }
 
-    fn MPI_Info_get_nthkey(handle: i32, position: i32, key: Out<c_char>) {
+    fn MPI_Info_get_nthkey(handle: InfoHandle, position: i32, key: Out<c_char>) {
         let found = info::with(handle, |info| info.entries().nth(position as usize).map(|entry| entry.0.to_vec()))?;
         let found = found.ok_or_else(|| error!(Arg, "there is no key number {position}"))?;
         key.set_text(&found, info::KEY_BYTES_MAX + 1).map(drop)
     }
 
     // A rank can move to other hardware, so it is told of none.
-    fn MPI_Get_hw_resource_info(new: Out<i32>) {
+    fn MPI_Get_hw_resource_info(new: Out<InfoHandle>) {
         store(new, Info::default())
     }
 }

@@ -1,7 +1,8 @@
-//! The C surface of the library, with MPICH's ABI.
+//! The surface of the library: MPICH's ABI, for C and for Fortran.
 //!
-//! Each call is one entry in a [`calls!`] table, and each area of MPI has a file of them. The types
-//! in [`argument`] carry C's pointers into safe code, so entries seldom need `unsafe` themselves.
+//! Each call is one entry in the table of [`calls!`], and each area of MPI has a file of them. An entry
+//! gives the [`kind`] of each parameter, from which every binding is made, and the call's logic. The
+//! types in [`argument`] carry pointers into safe code, so entries seldom need `unsafe` themselves.
 
 #![allow(unsafe_code)]
 // MPI fixes the number of each call's arguments.
@@ -11,6 +12,8 @@
 extern crate causeway_mpi;
 #[macro_use]
 mod table;
+#[macro_use]
+mod fortran;
 
 mod absent;
 mod argument;
@@ -23,11 +26,11 @@ mod datatype;
 mod dynamic;
 mod environment;
 mod file;
-mod fortran;
 mod group;
 mod hand_over;
 mod handler;
 mod info;
+mod kind;
 mod launcher;
 mod leaving;
 mod op;

@@ -52,7 +52,7 @@ extern "C" fn MPII_Op_set_f08(handle: i32) {
 
 calls! {
     fn MPI_Op_create[c](
-        function: Option<extern "C" fn(usize, usize, &mut Count, &mut i32)>, commutes: i32, handle: Out<i32>,
+        function: Option<extern "C" fn(usize, usize, &mut Count, &mut i32)>, commutes: Logical, handle: Out<OpHandle>,
     ) {
         let function = function.ok_or_else(|| error!(Arg, "the function is null"))?;
         let apply = move |left, right, count, mut datatype| function(left, right, &mut (count as Count), &mut datatype);
@@ -61,16 +61,16 @@ calls! {
         Ok(())
     }
 
-    fn MPI_Op_free(handle: Out<i32>) {
+    fn MPI_Op_free(handle: InOut<OpHandle>) {
         op::free(handle.get()?)?;
         handle.set(op::NULL)
     }
 
-    fn MPI_Op_commutative(handle: i32, commutes: Out<i32>) {
+    fn MPI_Op_commutative(handle: OpHandle, commutes: Out<Logical>) {
         commutes.set(op::commutes(handle)?.into())
     }
 
-    fn MPI_Reduce_local[c](left: Address, right: Address, count: Count, datatype: Type, op: i32) {
+    fn MPI_Reduce_local[c](left: Address, right: Address, count: Count, datatype: Type, op: OpHandle) {
         let (reducer, addresses) = (Reducer::new(op, datatype.0)?, [left.value(), right.value()]);
         let (left, right) = (left.buffer(count, datatype)?, right.buffer(count, datatype)?);
         ensure!(left.is_empty() || addresses[0] != addresses[1], Buffer, "the two buffers are the same");
@@ -82,9 +82,9 @@ calls! {
 calls! {
 
     // MPICH 5's Fortran library makes its operations with this.
-    fn MPIX_Op_create_x(
+    fn MPIX_Op_create_x[no_fortran](
         function: Option<extern "C" fn(usize, usize, i64, i32, usize)>, destructor: Option<extern "C" fn(usize)>,
-        commutes: i32, state: usize, handle: Out<i32>,
+        commutes: Logical, state: usize, handle: Out<OpHandle>,
     ) {
         let function = function.ok_or_else(|| error!(Arg, "the function is null"))?;
         let closure = Closure::new(state, destructor);

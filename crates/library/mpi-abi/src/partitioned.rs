@@ -19,34 +19,34 @@ fn create(
 
 calls! {
     fn MPI_Psend_init(
-        buffer: Address, partitions: i32, count: i64, datatype: Type, rank: i32, tag: i32,
-        comm: Comm, _info: i32, request: Out<i32>,
+        buffer: Address, partitions: i32, count: i64, datatype: Type, rank: Rank, tag: Tag,
+        comm: Comm, _info: InfoHandle, request: Out<RequestHandle>,
     ) on comm {
         let to = Peer::destination(comm.get()?, rank, tag)?;
         request.checked()?.set(create(buffer, partitions, count, datatype, to, true)?)
     }
 
     fn MPI_Precv_init(
-        buffer: Address, partitions: i32, count: i64, datatype: Type, rank: i32, tag: i32,
-        comm: Comm, _info: i32, request: Out<i32>,
+        buffer: Address, partitions: i32, count: i64, datatype: Type, rank: Rank, tag: Tag,
+        comm: Comm, _info: InfoHandle, request: Out<RequestHandle>,
     ) on comm {
         let from = Peer::source(comm.get()?, rank, tag)?;
         request.checked()?.set(create(buffer, partitions, count, datatype, from, false)?)
     }
 
-    fn MPI_Pready(partition: i32, request: i32) {
+    fn MPI_Pready(partition: i32, request: RequestHandle) {
         partitioned::mark_ready(request, [partition])
     }
 
-    fn MPI_Pready_range(first: i32, last: i32, request: i32) {
+    fn MPI_Pready_range(first: i32, last: i32, request: RequestHandle) {
         partitioned::mark_ready(request, first..=last)
     }
 
-    fn MPI_Pready_list(count: i32, partitions: In<i32>, request: i32) {
+    fn MPI_Pready_list(count: i32, partitions: In<i32>, request: RequestHandle) {
         partitioned::mark_ready(request, partitions.slice(items(count)?)?.iter().copied())
     }
 
-    fn MPI_Parrived(request: i32, partition: i32, flag: Out<i32>) {
+    fn MPI_Parrived(request: RequestHandle, partition: i32, flag: Out<Logical>) {
         flag.set(partitioned::has_arrived(request, partition)?.into())
     }
 }

@@ -9,20 +9,20 @@ use crate::argument::{Address, Comm, Out, StatusOut, Type, items};
 /// The blocking, non-blocking and persistent calls of one send mode.
 macro_rules! sends {
     ($($blocking:ident $immediate:ident $persistent:ident: $mode:expr;)*) => {$(calls! {
-        fn $blocking[c](buffer: Address, count: Count, datatype: Type, rank: i32, tag: i32, comm: Comm) on comm {
+        fn $blocking[c](buffer: Address, count: Count, datatype: Type, rank: Rank, tag: Tag, comm: Comm) on comm {
             let (to, buffer) = (Peer::destination(comm.get()?, rank, tag)?, buffer.buffer(count, datatype)?);
             point::send(to, buffer, $mode)
         }
 
         fn $immediate[c](
-            buffer: Address, count: Count, datatype: Type, rank: i32, tag: i32, comm: Comm, request: Out<i32>,
+            buffer: Address, count: Count, datatype: Type, rank: Rank, tag: Tag, comm: Comm, request: Out<RequestHandle>,
         ) on comm {
             let (to, buffer) = (Peer::destination(comm.get()?, rank, tag)?, buffer.buffer(count, datatype)?);
             request.checked()?.set(request::post_transfer(|engine| point::post_send(engine, to, buffer, $mode))?)
         }
 
         fn $persistent[c](
-            buffer: Address, count: Count, datatype: Type, rank: i32, tag: i32, comm: Comm, request: Out<i32>,
+            buffer: Address, count: Count, datatype: Type, rank: Rank, tag: Tag, comm: Comm, request: Out<RequestHandle>,
         ) on comm {
             let (to, buffer) = (Peer::destination(comm.get()?, rank, tag)?, buffer.buffer(count, datatype)?);
             request.checked()?.set(point::persistent_send(to, buffer, $mode)?)
@@ -94,29 +94,29 @@ pub fn start_flush(request: Out<i32>) -> Result<()> {
 
 calls! {
     fn MPI_Recv[c](
-        buffer: Address, count: Count, datatype: Type, rank: i32, tag: i32, comm: Comm, status: StatusOut,
+        buffer: Address, count: Count, datatype: Type, rank: Rank, tag: Tag, comm: Comm, status: StatusOut,
     ) on comm {
         let (from, buffer) = (Peer::source(comm.get()?, rank, tag)?, buffer.buffer(count, datatype)?);
         deliver(point::receive(from, buffer)?, status)
     }
 
     fn MPI_Irecv[c](
-        buffer: Address, count: Count, datatype: Type, rank: i32, tag: i32, comm: Comm, request: Out<i32>,
+        buffer: Address, count: Count, datatype: Type, rank: Rank, tag: Tag, comm: Comm, request: Out<RequestHandle>,
     ) on comm {
         let (from, buffer) = (Peer::source(comm.get()?, rank, tag)?, buffer.buffer(count, datatype)?);
         request.checked()?.set(request::post_transfer(|engine| point::post_receive(engine, from, buffer))?)
     }
 
     fn MPI_Recv_init[c](
-        buffer: Address, count: Count, datatype: Type, rank: i32, tag: i32, comm: Comm, request: Out<i32>,
+        buffer: Address, count: Count, datatype: Type, rank: Rank, tag: Tag, comm: Comm, request: Out<RequestHandle>,
     ) on comm {
         let (from, buffer) = (Peer::source(comm.get()?, rank, tag)?, buffer.buffer(count, datatype)?);
         request.checked()?.set(point::persistent_receive(from, buffer)?)
     }
 
     fn MPI_Sendrecv[c](
-        outgoing: Address, send_count: Count, send_type: Type, destination: i32, send_tag: i32,
-        incoming: Address, count: Count, datatype: Type, source: i32, tag: i32,
+        outgoing: Address, send_count: Count, send_type: Type, destination: Rank, send_tag: Tag,
+        incoming: Address, count: Count, datatype: Type, source: Rank, tag: Tag,
         comm: Comm, status: StatusOut,
     ) on comm {
         let (outgoing, incoming) = (outgoing.buffer(send_count, send_type)?, incoming.buffer(count, datatype)?);
@@ -125,9 +125,9 @@ calls! {
     }
 
     fn MPI_Isendrecv[c](
-        outgoing: Address, send_count: Count, send_type: Type, destination: i32, send_tag: i32,
-        incoming: Address, count: Count, datatype: Type, source: i32, tag: i32,
-        comm: Comm, request: Out<i32>,
+        outgoing: Address, send_count: Count, send_type: Type, destination: Rank, send_tag: Tag,
+        incoming: Address, count: Count, datatype: Type, source: Rank, tag: Tag,
+        comm: Comm, request: Out<RequestHandle>,
     ) on comm {
         let (outgoing, incoming) = (outgoing.buffer(send_count, send_type)?, incoming.buffer(count, datatype)?);
         let (send, receive) = halves(comm, [destination, send_tag, source, tag], Some(outgoing), incoming)?;
@@ -135,7 +135,7 @@ calls! {
     }
 
     fn MPI_Sendrecv_replace[c](
-        buffer: Address, count: Count, datatype: Type, destination: i32, send_tag: i32, source: i32, tag: i32,
+        buffer: Address, count: Count, datatype: Type, destination: Rank, send_tag: Tag, source: Rank, tag: Tag,
         comm: Comm, status: StatusOut,
     ) on comm {
         let buffer = buffer.buffer(count, datatype)?;
@@ -144,48 +144,48 @@ calls! {
     }
 
     fn MPI_Isendrecv_replace[c](
-        buffer: Address, count: Count, datatype: Type, destination: i32, send_tag: i32, source: i32, tag: i32,
-        comm: Comm, request: Out<i32>,
+        buffer: Address, count: Count, datatype: Type, destination: Rank, send_tag: Tag, source: Rank, tag: Tag,
+        comm: Comm, request: Out<RequestHandle>,
     ) on comm {
         let buffer = buffer.buffer(count, datatype)?;
         let (send, receive) = halves(comm, [destination, send_tag, source, tag], None, buffer)?;
         request.checked()?.set(request::post(|engine| point::post_exchange(engine, send, receive))?)
     }
 
-    fn MPI_Probe(rank: i32, tag: i32, comm: Comm, status: StatusOut) on comm {
+    fn MPI_Probe(rank: Rank, tag: Tag, comm: Comm, status: StatusOut) on comm {
         found(None, status, point::probe(comm.0, rank, tag, true)?)
     }
 
-    fn MPI_Iprobe(rank: i32, tag: i32, comm: Comm, flag: Out<i32>, status: StatusOut) on comm {
+    fn MPI_Iprobe(rank: Rank, tag: Tag, comm: Comm, flag: Out<Logical>, status: StatusOut) on comm {
         found(Some(flag), status, point::probe(comm.0, rank, tag, false)?)
     }
 
-    fn MPI_Mprobe(rank: i32, tag: i32, comm: Comm, message: Out<i32>, status: StatusOut) on comm {
+    fn MPI_Mprobe(rank: Rank, tag: Tag, comm: Comm, message: Out<MessageHandle>, status: StatusOut) on comm {
         matched_probe(Peer::source(comm.get()?, rank, tag)?, None, message, status)
     }
 
-    fn MPI_Improbe(rank: i32, tag: i32, comm: Comm, flag: Out<i32>, message: Out<i32>, status: StatusOut) on comm {
+    fn MPI_Improbe(rank: Rank, tag: Tag, comm: Comm, flag: Out<Logical>, message: Out<MessageHandle>, status: StatusOut) on comm {
         matched_probe(Peer::source(comm.get()?, rank, tag)?, Some(flag), message, status)
     }
 
-    fn MPI_Mrecv[c](buffer: Address, count: Count, datatype: Type, message: Out<i32>, status: StatusOut) {
+    fn MPI_Mrecv[c](buffer: Address, count: Count, datatype: Type, message: InOut<MessageHandle>, status: StatusOut) {
         let (buffer, handle) = (buffer.buffer(count, datatype)?, message.get()?);
         let outcome = point::blocking(|engine| point::post_matched_receive(engine, handle, buffer))?;
         message.set(point::MESSAGE_NULL)?;
         deliver(outcome, status)
     }
 
-    fn MPI_Imrecv[c](buffer: Address, count: Count, datatype: Type, message: Out<i32>, request: Out<i32>) {
+    fn MPI_Imrecv[c](buffer: Address, count: Count, datatype: Type, message: InOut<MessageHandle>, request: Out<RequestHandle>) {
         let (buffer, handle) = (buffer.buffer(count, datatype)?, message.get()?);
         request.checked()?.set(request::post(|engine| point::post_matched_receive(engine, handle, buffer))?)?;
         message.set(point::MESSAGE_NULL)
     }
 
-    fn MPI_Buffer_attach[c](address: isize, size: Count) {
+    fn MPI_Buffer_attach[c](address: Attached, size: Count) {
         buffered::attach(buffered::PROCESS, address, items(size)?)
     }
 
-    fn MPI_Buffer_detach[c](address: Out<isize>, size: Out<Count>) {
+    fn MPI_Buffer_detach[c](address: Detached, size: Out<Count>) {
         detach(buffered::PROCESS, address, size)
     }
 
@@ -193,19 +193,19 @@ calls! {
         buffered::flush(buffered::PROCESS)
     }
 
-    fn MPI_Comm_attach_buffer[c](comm: Comm, address: isize, size: Count) on comm {
+    fn MPI_Comm_attach_buffer[c](comm: Comm, address: Attached, size: Count) on comm {
         buffered::attach(comm.get()?.handle(), address, items(size)?)
     }
 
-    fn MPI_Comm_detach_buffer[c](comm: Comm, address: Out<isize>, size: Out<Count>) on comm {
+    fn MPI_Comm_detach_buffer[c](comm: Comm, address: Detached, size: Out<Count>) on comm {
         detach(comm.get()?.handle(), address, size)
     }
 
-    fn MPI_Buffer_iflush(request: Out<i32>) {
+    fn MPI_Buffer_iflush(request: Out<RequestHandle>) {
         start_flush(request)
     }
 
-    fn MPI_Comm_iflush_buffer(comm: Comm, request: Out<i32>) on comm {
+    fn MPI_Comm_iflush_buffer(comm: Comm, request: Out<RequestHandle>) on comm {
         comm.get().and_then(|_| start_flush(request))
     }
 

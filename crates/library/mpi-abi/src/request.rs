@@ -102,11 +102,15 @@ fn some(
     statuses.finish()
 }
 
+type Query = unsafe extern "C" fn(usize, *mut Status, *mut i32) -> i32;
+type Free = unsafe extern "C" fn(usize, *mut i32) -> i32;
+type Cancel = unsafe extern "C" fn(usize, usize, *mut i32) -> i32;
+
 /// A generalized request's functions. Fortran's take their arguments by reference, and the code last.
 struct Callbacks {
-    query: unsafe extern "C" fn(usize, *mut Status, *mut i32) -> i32,
-    free: unsafe extern "C" fn(usize, *mut i32) -> i32,
-    cancel: unsafe extern "C" fn(usize, usize, *mut i32) -> i32,
+    query: Query,
+    free: Free,
+    cancel: Cancel,
     state: usize,
     fortran: AtomicBool,
 }
@@ -147,6 +151,19 @@ impl request::Callbacks for Callbacks {
     }
 }
 
+fn start_generalized(
+    functions: (Option<Query>, Option<Free>, Option<Cancel>),
+    state: usize,
+    fortran: bool,
+    request: Out<i32>,
+) -> Result<()> {
+    let (Some(query), Some(free), Some(cancel)) = functions else {
+        return Err(error!(Arg, "a function is null"));
+    };
+    let callbacks = Callbacks { query, free, cancel, state, fortran: AtomicBool::new(fortran) };
+    request.checked()?.set(request::start_generalized(Arc::new(callbacks))?)
+}
+
 #[unsafe(no_mangle)]
 extern "C" fn MPII_Grequest_set_lang_f77(handle: i32) {
     let callbacks = request::generalized_callbacks(handle);
@@ -172,119 +189,117 @@ impl Out<Status> {
 }
 
 calls! {
-    fn MPI_Wait(request: Out<i32>, status: StatusOut) {
+    fn MPI_Wait(request: InOut<RequestHandle>, status: StatusOut) {
         request.with(1, |handles| one(handles, Manner::Wait, None, None, status))
     }
 
-    fn MPI_Test(request: Out<i32>, flag: Out<i32>, status: StatusOut) {
+    fn MPI_Test(request: InOut<RequestHandle>, flag: Out<Logical>, status: StatusOut) {
         request.with(1, |handles| one(handles, Manner::Test, None, Some(flag), status))
     }
 
-    fn MPI_Request_get_status(request: i32, flag: Out<i32>, status: StatusOut) {
+    fn MPI_Request_get_status(request: RequestHandle, flag: Out<Logical>, status: StatusOut) {
         one(&mut [request], Manner::Look, None, Some(flag), status)
     }
 
-    fn MPI_Waitany(count: i32, requests: Out<i32>, index: Out<i32>, status: StatusOut) {
+    fn MPI_Waitany(count: Length<i32>, requests: InOut<List<RequestHandle>>, index: Out<Index>, status: StatusOut) {
         requests.with(length(count)?, |handles| one(handles, Manner::Wait, Some(index), None, status))
     }
 
-    fn MPI_Testany(count: i32, requests: Out<i32>, index: Out<i32>, flag: Out<i32>, status: StatusOut) {
+    fn MPI_Testany(count: Length<i32>, requests: InOut<List<RequestHandle>>, index: Out<Index>, flag: Out<Logical>, status: StatusOut) {
         requests.with(length(count)?, |handles| one(handles, Manner::Test, Some(index), Some(flag), status))
     }
 
-    fn MPI_Request_get_status_any(count: i32, requests: Out<i32>, index: Out<i32>, flag: Out<i32>, status: StatusOut) {
+    fn MPI_Request_get_status_any(count: Length<i32>, requests: InOut<List<RequestHandle>>, index: Out<Index>, flag: Out<Logical>, status: StatusOut) {
         requests.with(length(count)?, |handles| one(handles, Manner::Look, Some(index), Some(flag), status))
     }
 
-    fn MPI_Waitall(count: i32, requests: Out<i32>, statuses: StatusOut) {
+    fn MPI_Waitall(count: Length<i32>, requests: InOut<List<RequestHandle>>, statuses: List<StatusOut>) {
         requests.with(length(count)?, |handles| all(handles, Manner::Wait, None, statuses))
     }
 
-    fn MPI_Testall(count: i32, requests: Out<i32>, flag: Out<i32>, statuses: StatusOut) {
+    fn MPI_Testall(count: Length<i32>, requests: InOut<List<RequestHandle>>, flag: Out<Logical>, statuses: List<StatusOut>) {
         requests.with(length(count)?, |handles| all(handles, Manner::Test, Some(flag), statuses))
     }
 
-    fn MPI_Request_get_status_all(count: i32, requests: Out<i32>, flag: Out<i32>, statuses: StatusOut) {
+    fn MPI_Request_get_status_all(count: Length<i32>, requests: InOut<List<RequestHandle>>, flag: Out<Logical>, statuses: List<StatusOut>) {
         requests.with(length(count)?, |handles| all(handles, Manner::Look, Some(flag), statuses))
     }
 
-    fn MPI_Waitsome(count: i32, requests: Out<i32>, done: Out<i32>, indices: Out<i32>, statuses: StatusOut) {
+    fn MPI_Waitsome(count: Length<i32>, requests: InOut<List<RequestHandle>>, done: Out<Stored>, indices: Out<List<Index>>, statuses: List<StatusOut>) {
         requests.with(length(count)?, |handles| some(handles, Manner::Wait, done, indices, statuses))
     }
 
-    fn MPI_Testsome(count: i32, requests: Out<i32>, done: Out<i32>, indices: Out<i32>, statuses: StatusOut) {
+    fn MPI_Testsome(count: Length<i32>, requests: InOut<List<RequestHandle>>, done: Out<Stored>, indices: Out<List<Index>>, statuses: List<StatusOut>) {
         requests.with(length(count)?, |handles| some(handles, Manner::Test, done, indices, statuses))
     }
 
-    fn MPI_Request_get_status_some(count: i32, requests: Out<i32>, done: Out<i32>, indices: Out<i32>, statuses: StatusOut) {
+    fn MPI_Request_get_status_some(count: Length<i32>, requests: InOut<List<RequestHandle>>, done: Out<Stored>, indices: Out<List<Index>>, statuses: List<StatusOut>) {
         requests.with(length(count)?, |handles| some(handles, Manner::Look, done, indices, statuses))
     }
 
-    fn MPI_Start(request: In<i32>) {
+    fn MPI_Start(request: In<RequestHandle>) {
         request::start(request.slice(1)?)
     }
 
-    fn MPI_Startall(count: i32, requests: In<i32>) {
+    fn MPI_Startall(count: Length<i32>, requests: In<List<RequestHandle>>) {
         request::start(requests.slice(length(count)?)?)
     }
 
-    fn MPI_Cancel(request: In<i32>) {
+    fn MPI_Cancel(request: In<RequestHandle>) {
         request::cancel(request.get()?)
     }
 
-    fn MPI_Request_free(request: Out<i32>) {
+    fn MPI_Request_free(request: InOut<RequestHandle>) {
         let timed_out = request::free(request.get()?)?;
         request.set(request::NULL)?;
         timed_out.map_or(Ok(()), Err)
     }
 
-    fn MPI_Grequest_start(
-        query: Option<unsafe extern "C" fn(usize, *mut Status, *mut i32) -> i32>,
-        free: Option<unsafe extern "C" fn(usize, *mut i32) -> i32>,
-        cancel: Option<unsafe extern "C" fn(usize, usize, *mut i32) -> i32>,
-        state: usize,
-        request: Out<i32>,
+    fn MPI_Grequest_start[no_fortran](
+        query: Option<Query>, free: Option<Free>, cancel: Option<Cancel>, state: Location, request: Out<RequestHandle>,
     ) {
-        let (Some(query), Some(free), Some(cancel)) = (query, free, cancel) else {
-            return Err(error!(Arg, "a function is null"));
-        };
-        let callbacks = Callbacks { query, free, cancel, state, fortran: AtomicBool::new(false) };
-        request.checked()?.set(request::start_generalized(Arc::new(callbacks))?)
+        start_generalized((query, free, cancel), state, false, request)
     }
 
-    fn MPI_Grequest_complete(request: i32) {
+    fn MPI_Grequest_start[fortran](
+        query: Option<Query>, free: Option<Free>, cancel: Option<Cancel>, state: Location, request: Out<RequestHandle>,
+    ) {
+        start_generalized((query, free, cancel), state, true, request)
+    }
+
+    fn MPI_Grequest_complete(request: RequestHandle) {
         request::complete_generalized(request)
     }
 
-    fn MPI_Test_cancelled(status: Out<Status>, flag: Out<i32>) {
+    fn MPI_Test_cancelled(status: InOut<Status>, flag: Out<Logical>) {
         flag.set(status.status()?.cancelled().into())
     }
 
-    fn MPI_Status_set_cancelled(status: Out<Status>, flag: i32) {
+    fn MPI_Status_set_cancelled(status: InOut<Status>, flag: Logical) {
         change(status, |status| status.set_cancelled(flag != 0))
     }
 
-    fn MPI_Status_get_source(status: Out<Status>, source: Out<i32>) {
+    fn MPI_Status_get_source(status: InOut<Status>, source: Out<Rank>) {
         source.set(status.status()?.source)
     }
 
-    fn MPI_Status_get_tag(status: Out<Status>, tag: Out<i32>) {
+    fn MPI_Status_get_tag(status: InOut<Status>, tag: Out<Tag>) {
         tag.set(status.status()?.tag)
     }
 
-    fn MPI_Status_get_error(status: Out<Status>, error: Out<i32>) {
+    fn MPI_Status_get_error(status: InOut<Status>, error: Out<ErrorCode>) {
         error.set(status.status()?.error)
     }
 
-    fn MPI_Status_set_source(status: Out<Status>, source: i32) {
+    fn MPI_Status_set_source(status: InOut<Status>, source: Rank) {
         change(status, |status| status.source = source)
     }
 
-    fn MPI_Status_set_tag(status: Out<Status>, tag: i32) {
+    fn MPI_Status_set_tag(status: InOut<Status>, tag: Tag) {
         change(status, |status| status.tag = tag)
     }
 
-    fn MPI_Status_set_error(status: Out<Status>, error: i32) {
+    fn MPI_Status_set_error(status: InOut<Status>, error: ErrorCode) {
         change(status, |status| status.error = error)
     }
 }

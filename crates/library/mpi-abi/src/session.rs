@@ -39,51 +39,51 @@ impl Handled for Session {
 }
 
 calls! {
-    fn MPI_Session_init(hints: i32, handler: i32, session: Out<Session>) {
+    fn MPI_Session_init(hints: InfoHandle, handler: HandlerHandle, session: Out<Session>) {
         session.checked()?.set(Session(environment::start(|| lifecycle::open_session(hints, handler))?))
     }
 
-    fn MPI_Session_finalize(session: Out<Session>) on session {
+    fn MPI_Session_finalize(session: InOut<Session>) on session {
         lifecycle::close_session(session.get()?.0)?;
         session.set(Session(lifecycle::SESSION_NULL))
     }
 
-    fn MPI_Session_get_info(session: Session, hints: Out<i32>) on session {
+    fn MPI_Session_get_info(session: Session, hints: Out<InfoHandle>) on session {
         store(hints, lifecycle::session(session.0)?.hints.clone())
     }
 
-    fn MPI_Session_get_num_psets(session: Session, _hints: i32, count: Out<i32>) on session {
+    fn MPI_Session_get_num_psets(session: Session, _hints: InfoHandle, count: Out<i32>) on session {
         session.checked()?;
         count.set(PROCESS_SETS.len() as i32)
     }
 
-    fn MPI_Session_get_nth_pset(session: Session, _hints: i32, position: i32, length: Out<i32>, name: Out<c_char>) on session {
+    fn MPI_Session_get_nth_pset(session: Session, _hints: InfoHandle, position: i32, length: InOut<TextRoom>, name: Out<c_char>) on session {
         session.checked()?;
         let set = PROCESS_SETS.get(position as usize).ok_or_else(|| error!(Arg, "there is no process set {position}"))?;
         name.set_sized_text(set.0.as_bytes(), length)
     }
 
-    fn MPI_Session_get_pset_info(session: Session, name: Text, hints: Out<i32>) on session {
+    fn MPI_Session_get_pset_info(session: Session, name: Text, hints: Out<InfoHandle>) on session {
         session.checked()?;
         let mut facts = Info::default();
         facts.set("mpi_size", lifecycle::process_set(name.bytes()?)?.size().to_string())?;
         store(hints, facts)
     }
 
-    fn MPI_Group_from_session_pset(session: Session, name: Text, new: Out<i32>) on session {
+    fn MPI_Group_from_session_pset(session: Session, name: Text, new: Out<GroupHandle>) on session {
         session.checked()?;
         new.checked()?.set(group::register(lifecycle::process_set(name.bytes()?)?))
     }
 
-    fn MPI_Session_attach_buffer[c](session: Session, address: isize, size: Count) on session {
+    fn MPI_Session_attach_buffer[c](session: Session, address: Attached, size: Count) on session {
         buffered::attach(session.checked()?, address, items(size)?)
     }
 
-    fn MPI_Session_detach_buffer[c](session: Session, address: Out<isize>, size: Out<Count>) on session {
+    fn MPI_Session_detach_buffer[c](session: Session, address: Detached, size: Out<Count>) on session {
         crate::point::detach(session.checked()?, address, size)
     }
 
-    fn MPI_Session_iflush_buffer(session: Session, request: Out<i32>) on session {
+    fn MPI_Session_iflush_buffer(session: Session, request: Out<RequestHandle>) on session {
         session.checked().and_then(|_| crate::point::start_flush(request))
     }
 

@@ -7,40 +7,50 @@ use causeway_mpi::{Result, returned};
 
 use crate::call_site;
 
-/// A table of calls. This entry exports `MPI_Send`, `PMPI_Send`, `MPI_Send_c` and `PMPI_Send_c`:
+/// The table of calls. This entry exports `MPI_Send` and `MPI_Send_c`, their twins, and Fortran's `MPI_SEND`:
 ///
 /// ```text
-/// fn MPI_Send[c](buffer: Address, count: Count, ..., comm: Comm) on comm { ... }
+/// fn MPI_Send[c](buffer: Address, count: Count, ..., rank: Rank, tag: Tag, comm: Comm) on comm { ... }
 /// ```
 ///
+/// - Each parameter has a [`crate::kind`], and the body sees that kind's inner form.
 /// - The body gives a `Result<()>`. An error or a panic goes to the handler of the argument after
 ///   `on`, which is a [`Handled`]; without one it goes to the world's.
 /// - With `[c]` the body is compiled twice. `Count` and `Displacement` are `int` in the classic call,
 ///   and `MPI_Count` and `MPI_Aint` in the large one. `LARGE` tells which it is.
+/// - `[no_fortran]` leaves Fortran out. Where it has the call with another meaning, a second entry
+///   is marked `[fortran]`.
 macro_rules! calls {
     ($(
-        $(#[$meta:meta])* fn $name:ident $([$large:ident])? ($($arguments:tt)*) $(on $object:ident)? $body:block
+        $(#[$meta:meta])* fn $name:ident $([$mark:ident])? ($($arguments:tt)*) $(on $object:ident)? $body:block
     )*) => {$(
-        calls!(@sizes [$($large)?] $name ($($arguments)*) [$($object)?] $body);
+        calls!(@marked [$($mark)?] $name ($($arguments)*) [$($object)?] $body);
     )*};
-    (@sizes [] $name:ident $($rest:tt)*) => {
-        calls!(@one i32, i32, stringify!($name), $($rest)*);
+    (@marked [] $name:ident $($rest:tt)*) => {
+        calls!(@one [c fortran] i32, i32, stringify!($name), $($rest)*);
     };
-    (@sizes [c] $name:ident $($rest:tt)*) => {
-        calls!(@sizes [] $name $($rest)*);
-        calls!(@one i64, isize, concat!(stringify!($name), "_c"), $($rest)*);
+    (@marked [no_fortran] $name:ident $($rest:tt)*) => {
+        calls!(@one [c] i32, i32, stringify!($name), $($rest)*);
     };
-    (@one $count:ty, $displacement:ty, $symbol:expr,
-        ($($argument:ident: $type:ty),* $(,)?) [$($object:ident)?] $body:block
+    (@marked [fortran] $name:ident $($rest:tt)*) => {
+        calls!(@one [fortran] i32, i32, stringify!($name), $($rest)*);
+    };
+    (@marked [c] $name:ident $($rest:tt)*) => {
+        calls!(@marked [] $name $($rest)*);
+        calls!(@one [c] i64, isize, concat!(stringify!($name), "_c"), $($rest)*);
+    };
+    (@one $languages:tt $count:ty, $displacement:ty, $symbol:expr,
+        ($($argument:ident: $kind:ty),* $(,)?) [$($object:ident)?] $body:block
     ) => {
-        #[allow(dead_code)]
+        #[allow(dead_code, unused_imports)]
         const _: () = {
+            use $crate::kind::*;
             type Count = $count;
             type Displacement = $displacement;
             const LARGE: bool = size_of::<Count>() == 8;
 
             #[inline(never)]
-            extern "C-unwind" fn call($($argument: $type),*) -> i32 {
+            extern "C-unwind" fn call($($argument: <$kind as Parameter>::Inner),*) -> i32 {
                 let _object: Option<&dyn $crate::table::Handled> = None;
                 $(
                     let object = $crate::table::Subject::subject(&$object);
@@ -48,7 +58,39 @@ macro_rules! calls {
                 )?
                 $crate::table::enter($symbol, _object, move || $body)
             }
-            twins!($symbol, fn($($argument: $type),*) -> i32 { call($($argument),*) });
+            bindings!($languages $symbol, call($($argument: $kind),*));
+        };
+    };
+}
+
+/// Exports each language's way to a function, which takes inner forms and gives a code. Another ABI
+/// is one more arm here, and a conversion for each kind.
+macro_rules! bindings {
+    ([$($language:ident)*] $symbol:expr, $call:ident $parameters:tt) => {
+        #[allow(unused_imports)]
+        const _: () = {
+            use $crate::kind::*;
+            $(bindings!(@$language $symbol, $call $parameters);)*
+        };
+    };
+    (@c $symbol:expr, $call:ident($($argument:ident: $kind:ty),*)) => {
+        twins!($symbol, fn($($argument: <$kind as Parameter>::Inner),*) -> i32 { $call($($argument),*) });
+        // A test compares these lines with MPICH's header.
+        listed!("causeway_calls", concat!($symbol, $(";", stringify!($kind),)* "\0"));
+    };
+    (@fortran $($rest:tt)*) => {
+        subroutine!($($rest)*);
+    };
+}
+
+/// Adds a text to a section of the library's file.
+macro_rules! listed {
+    ($section:literal, $text:expr) => {
+        const _: () = {
+            const TEXT: &str = $text;
+            #[used]
+            #[unsafe(link_section = $section)]
+            static BYTES: [u8; TEXT.len()] = *TEXT.as_bytes().first_chunk().unwrap();
         };
     };
 }
@@ -71,12 +113,7 @@ macro_rules! twins {
 macro_rules! absent {
     ($($name:ident)*) => {$(
         twins!(stringify!($name), fn() -> i32 { $crate::table::refuse(stringify!($name)) });
-        const _: () = {
-            const TEXT: &str = concat!(stringify!($name), " ");
-            #[used]
-            #[unsafe(link_section = "causeway_absent")]
-            static NAME: [u8; TEXT.len()] = *TEXT.as_bytes().first_chunk().unwrap();
-        };
+        listed!("causeway_absent", concat!(stringify!($name), " "));
     )*};
 }
 

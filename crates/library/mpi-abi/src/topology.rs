@@ -90,7 +90,7 @@ fn store_first(list: &[i32], room: i32, array: Out<i32>) -> Result<()> {
 }
 
 calls! {
-    fn MPI_Topo_test(comm: Comm, kind: Out<i32>) on comm {
+    fn MPI_Topo_test(comm: Comm, kind: Out<TopologyCode>) on comm {
         kind.set(match comm.get()?.topology.as_deref() {
             Some(Topology::Graph(_)) => 1,
             Some(Topology::Cartesian(_)) => 2,
@@ -99,21 +99,21 @@ calls! {
         })
     }
 
-    fn MPI_Dims_create(nodes: i32, count: i32, lengths: Out<i32>) {
+    fn MPI_Dims_create(nodes: i32, count: i32, lengths: InOut<i32>) {
         lengths.with(dimensions(count)?, |lengths| topology::balance(nodes, lengths))
     }
 
-    fn MPI_Cart_create(comm: Comm, count: i32, lengths: In<i32>, periodic: In<i32>, _reorder: i32, new: Out<Comm>) on comm {
+    fn MPI_Cart_create(comm: Comm, count: Length<i32>, lengths: In<i32>, periodic: In<List<Logical>>, _reorder: Logical, new: Out<Comm>) on comm {
         let comm = comm.get()?;
         store(new, || construct::cartesian(&comm, grid(&comm, count, lengths, periodic)?))
     }
 
-    fn MPI_Cart_map(comm: Comm, count: i32, lengths: In<i32>, periodic: In<i32>, rank: Out<i32>) on comm {
+    fn MPI_Cart_map(comm: Comm, count: Length<i32>, lengths: In<i32>, periodic: In<List<Logical>>, rank: Out<i32>) on comm {
         let comm = comm.get()?;
         rank.set(rank_among(&comm, grid(&comm, count, lengths, periodic)?.size()))
     }
 
-    fn MPI_Cart_sub(comm: Comm, kept: In<i32>, new: Out<Comm>) on comm {
+    fn MPI_Cart_sub(comm: Comm, kept: In<PerAxis<Logical>>, new: Out<Comm>) on comm {
         with_grid(comm, |comm, grid| {
             let kept: Vec<_> = kept.slice(grid.axes.len())?.iter().map(|&flag| flag != 0).collect();
             store(new, || construct::cartesian_slice(comm, grid, &kept))
@@ -124,7 +124,7 @@ calls! {
         with_grid(comm, |_, grid| count.set(grid.axes.len() as i32))
     }
 
-    fn MPI_Cart_get(comm: Comm, room: i32, lengths: Out<i32>, periodic: Out<i32>, coordinates: Out<i32>) on comm {
+    fn MPI_Cart_get(comm: Comm, room: i32, lengths: Out<i32>, periodic: Out<PerAxis<Logical>>, coordinates: Out<i32>) on comm {
         with_grid(comm, |comm, grid| {
             ensure!(items(room)? >= grid.axes.len(), Arg, "the grid has more than {room} dimensions");
             lengths.fill(grid.axes.iter().map(|axis| axis.length))?;
@@ -133,7 +133,7 @@ calls! {
         })
     }
 
-    fn MPI_Cart_coords(comm: Comm, rank: i32, room: i32, coordinates: Out<i32>) on comm {
+    fn MPI_Cart_coords(comm: Comm, rank: Rank, room: i32, coordinates: Out<i32>) on comm {
         with_grid(comm, |_, grid| {
             ensure!(items(room)? >= grid.axes.len(), Arg, "the grid has more than {room} dimensions");
             coordinates.fill(grid.coordinates(rank as usize)?)
@@ -148,7 +148,7 @@ calls! {
         })
     }
 
-    fn MPI_Cart_shift(comm: Comm, axis: i32, distance: i32, source: Out<i32>, destination: Out<i32>) on comm {
+    fn MPI_Cart_shift(comm: Comm, axis: i32, distance: i32, source: Out<Rank>, destination: Out<Rank>) on comm {
         with_grid(comm, |comm, grid| {
             let ends = grid.shift(comm.rank, axis as usize, distance)?;
             source.set(ends[0])?;
@@ -156,7 +156,7 @@ calls! {
         })
     }
 
-    fn MPI_Graph_create(comm: Comm, count: i32, index: In<i32>, edges: In<i32>, _reorder: i32, new: Out<Comm>) on comm {
+    fn MPI_Graph_create(comm: Comm, count: i32, index: In<i32>, edges: In<i32>, _reorder: Logical, new: Out<Comm>) on comm {
         let comm = comm.get()?;
         store(new, || construct::graph(&comm, graph(&comm, count, index, edges)?))
     }
@@ -177,19 +177,19 @@ calls! {
         })
     }
 
-    fn MPI_Graph_neighbors_count(comm: Comm, rank: i32, count: Out<i32>) on comm {
+    fn MPI_Graph_neighbors_count(comm: Comm, rank: Rank, count: Out<i32>) on comm {
         with_graph(comm, |graph| count.set(graph.neighbours(rank)?.len() as i32))
     }
 
-    fn MPI_Graph_neighbors(comm: Comm, rank: i32, room: i32, neighbours: Out<i32>) on comm {
+    fn MPI_Graph_neighbors(comm: Comm, rank: Rank, room: i32, neighbours: Out<i32>) on comm {
         with_graph(comm, |graph| store_first(graph.neighbours(rank)?, room, neighbours))
     }
 
     fn MPI_Dist_graph_create_adjacent(
         comm: Comm,
-        inward: i32, sources: In<i32>, source_weights: In<i32>,
-        outward: i32, destinations: In<i32>, destination_weights: In<i32>,
-        _info: i32, _reorder: i32, new: Out<Comm>,
+        inward: Length<i32>, sources: In<List<Rank>>, source_weights: In<Weights>,
+        outward: Length<i32>, destinations: In<List<Rank>>, destination_weights: In<Weights>,
+        _info: InfoHandle, _reorder: Logical, new: Out<Comm>,
     ) on comm {
         let edges = |count, ranks: In<i32>, list| -> Result<Edges> {
             let count = items(count)?;
@@ -202,8 +202,8 @@ calls! {
     }
 
     fn MPI_Dist_graph_create(
-        comm: Comm, count: i32, sources: In<i32>, degrees: In<i32>, destinations: In<i32>, list: In<i32>,
-        _info: i32, _reorder: i32, new: Out<Comm>,
+        comm: Comm, count: i32, sources: In<i32>, degrees: In<i32>, destinations: In<i32>, list: In<Weights>,
+        _info: InfoHandle, _reorder: Logical, new: Out<Comm>,
     ) on comm {
         let mut starts = Vec::new();
         for (&source, &degree) in sources.slice(items(count)?)?.iter().zip(degrees.slice(items(count)?)?) {
@@ -214,7 +214,7 @@ calls! {
         store(new, || construct::scattered_graph(&comm.get()?, &edges, !is_unweighted(list.address())))
     }
 
-    fn MPI_Dist_graph_neighbors_count(comm: Comm, inward: Out<i32>, outward: Out<i32>, flag: Out<i32>) on comm {
+    fn MPI_Dist_graph_neighbors_count(comm: Comm, inward: Out<i32>, outward: Out<i32>, flag: Out<Logical>) on comm {
         with_edges(comm, |[sources, destinations], weighted| {
             inward.set(sources.ranks.len() as i32)?;
             outward.set(destinations.ranks.len() as i32)?;
@@ -224,8 +224,8 @@ calls! {
 
     fn MPI_Dist_graph_neighbors(
         comm: Comm,
-        inward: i32, sources: Out<i32>, source_weights: Out<i32>,
-        outward: i32, destinations: Out<i32>, destination_weights: Out<i32>,
+        inward: Length<i32>, sources: Out<List<Rank>>, source_weights: Out<Weights>,
+        outward: Length<i32>, destinations: Out<List<Rank>>, destination_weights: Out<Weights>,
     ) on comm {
         let arrays = [(inward, sources, source_weights), (outward, destinations, destination_weights)];
         with_edges(comm, |sides, weighted| {

@@ -95,26 +95,26 @@ macro_rules! accesses {
             win.get()?.access($place?, $action)
         }
 
-        fn $requested[c]($($argument: $type,)* win: Win, request: Out<i32>) on win {
+        fn $requested[c]($($argument: $type,)* win: Win, request: Out<RequestHandle>) on win {
             request.checked()?.set(win.get()?.request(win.0, $place?, $action)?)
         }
     })*};
 }
 
 accesses! {
-    MPI_Put MPI_Rput(data: Address, count: Count, datatype: Type, rank: i32, at: i64, far_count: Count, far_type: Type)
+    MPI_Put MPI_Rput(data: Address, count: Count, datatype: Type, rank: Rank, at: i64, far_count: Count, far_type: Type)
         place(rank, at, far_count, far_type), Action::Put(data.buffer(count, datatype)?);
 
-    MPI_Get MPI_Rget(data: Address, count: Count, datatype: Type, rank: i32, at: i64, far_count: Count, far_type: Type)
+    MPI_Get MPI_Rget(data: Address, count: Count, datatype: Type, rank: Rank, at: i64, far_count: Count, far_type: Type)
         place(rank, at, far_count, far_type), Action::Get(data.buffer(count, datatype)?);
 
     MPI_Accumulate MPI_Raccumulate(
-        data: Address, count: Count, datatype: Type, rank: i32, at: i64, far_count: Count, far_type: Type, op: i32,
+        data: Address, count: Count, datatype: Type, rank: Rank, at: i64, far_count: Count, far_type: Type, op: OpHandle,
     ) place(rank, at, far_count, far_type), Action::Accumulate { op, data: data.buffer(count, datatype)?, result: None };
 
     MPI_Get_accumulate MPI_Rget_accumulate(
         data: Address, count: Count, datatype: Type, result: Address, result_count: Count, result_type: Type,
-        rank: i32, at: i64, far_count: Count, far_type: Type, op: i32,
+        rank: Rank, at: i64, far_count: Count, far_type: Type, op: OpHandle,
     ) place(rank, at, far_count, far_type), Action::Accumulate {
         op,
         data: operand(data, count, datatype, op)?,
@@ -123,40 +123,40 @@ accesses! {
 }
 
 calls! {
-    fn MPI_Fetch_and_op(data: Address, result: Address, datatype: Type, rank: i32, at: i64, op: i32, win: Win) on win {
+    fn MPI_Fetch_and_op(data: Address, result: Address, datatype: Type, rank: Rank, at: i64, op: OpHandle, win: Win) on win {
         let count = i32::from(rank != PROC_NULL);
         let (data, result) = (operand(data, count, datatype, op)?, Some(result.buffer(count, datatype)?));
         win.get()?.access(place(rank, at, 1, datatype)?, Action::Accumulate { op, data, result })
     }
 
     fn MPI_Compare_and_swap(
-        data: Address, compare: Address, result: Address, datatype: Type, rank: i32, at: i64, win: Win,
+        data: Address, compare: Address, result: Address, datatype: Type, rank: Rank, at: i64, win: Win,
     ) on win {
         let [data, compare, result] = [data, compare, result].map(|one| one.buffer(rank != PROC_NULL, datatype));
         let action = Action::CompareAndSwap { data: data?, compare: compare?, result: result? };
         win.get()?.access(place(rank, at, 1, datatype)?, action)
     }
 
-    fn MPI_Win_create[c](base: usize, size: i64, unit: Count, hints: i32, comm: Comm, new: Out<Win>) on comm {
+    fn MPI_Win_create[c](base: Location, size: i64, unit: Count, hints: InfoHandle, comm: Comm, new: Out<Win>) on comm {
         ensure!(base != 0 || size <= 0, Base, "the memory is null");
         create(comm, hints, new, |_| Ok(Memory::given(Flavour::Created, segment(base, size, wide(unit))?))).map(drop)
     }
 
-    fn MPI_Win_create_dynamic(hints: i32, comm: Comm, new: Out<Win>) on comm {
+    fn MPI_Win_create_dynamic(hints: InfoHandle, comm: Comm, new: Out<Win>) on comm {
         create(comm, hints, new, |_| Ok(Memory::given(Flavour::Dynamic, segment(0, 0, 1)?))).map(drop)
     }
 
-    fn MPI_Win_allocate[c](size: i64, unit: Count, hints: i32, comm: Comm, base: Out<usize>, new: Out<Win>) on comm {
+    fn MPI_Win_allocate[c](size: i64, unit: Count, hints: InfoHandle, comm: Comm, base: Out<usize>, new: Out<Win>) on comm {
         let wanted = segment(0, size, wide(unit))?;
         base.checked()?.set(create(comm, hints, new, |_| Memory::allocate(Flavour::Allocated, wanted))?)
     }
 
-    fn MPI_Win_allocate_shared[c](size: i64, unit: Count, hints: i32, comm: Comm, base: Out<usize>, new: Out<Win>) on comm {
+    fn MPI_Win_allocate_shared[c](size: i64, unit: Count, hints: InfoHandle, comm: Comm, base: Out<usize>, new: Out<Win>) on comm {
         let wanted = segment(0, size, wide(unit))?;
         base.checked()?.set(create(comm, hints, new, |communicator| Memory::share(communicator, wanted))?)
     }
 
-    fn MPI_Win_shared_query[c](win: Win, rank: i32, size: Out<i64>, unit: Out<Count>, base: Out<usize>) on win {
+    fn MPI_Win_shared_query[c](win: Win, rank: Rank, size: Out<i64>, unit: Out<Count>, base: Out<usize>) on win {
         let segment = win.get()?.segment((rank != PROC_NULL).then_some(rank))?;
         size.set_number(segment.size)?;
         unit.set_number(segment.unit)?;
@@ -167,24 +167,24 @@ calls! {
         win.get()?.attach(base.value(), base.buffer_at(0, size_of_memory(size)?, &Datatype::byte())?)
     }
 
-    fn MPI_Win_detach(win: Win, base: usize) on win {
+    fn MPI_Win_detach(win: Win, base: Location) on win {
         win.get()?.detach(base)
     }
 
-    fn MPI_Win_free(win: Out<Win>) on win {
+    fn MPI_Win_free(win: InOut<Win>) on win {
         let ended = window::free(win.get()?.0)?;
         win.set(Win(window::NULL)).and(ended)
     }
 
-    fn MPI_Win_get_group(win: Win, members: Out<i32>) on win {
+    fn MPI_Win_get_group(win: Win, members: Out<GroupHandle>) on win {
         members.checked()?.set(group::register(win.get()?.communicator.local.clone()))
     }
 
-    fn MPI_Win_get_info(win: Win, hints: Out<i32>) on win {
+    fn MPI_Win_get_info(win: Win, hints: Out<InfoHandle>) on win {
         hints.checked()?.set(info::register(win.get()?.hints()))
     }
 
-    fn MPI_Win_set_info(win: Win, hints: i32) on win {
+    fn MPI_Win_set_info(win: Win, hints: InfoHandle) on win {
         win.get()?.set_hints(&info::hints(hints)?)
     }
 
@@ -198,15 +198,15 @@ calls! {
         Ok(())
     }
 
-    fn MPI_Win_fence(assertions: i32, win: Win) on win {
+    fn MPI_Win_fence(assertions: Assertions, win: Win) on win {
         win.get()?.fence(assertions)
     }
 
-    fn MPI_Win_post(origins: i32, assertions: i32, win: Win) on win {
+    fn MPI_Win_post(origins: GroupHandle, assertions: Assertions, win: Win) on win {
         win.get()?.post(group::get(origins)?, assertions)
     }
 
-    fn MPI_Win_start(targets: i32, assertions: i32, win: Win) on win {
+    fn MPI_Win_start(targets: GroupHandle, assertions: Assertions, win: Win) on win {
         win.get()?.start_group(group::get(targets)?, assertions)
     }
 
@@ -218,19 +218,19 @@ calls! {
         win.get()?.end_exposure(true).map(drop)
     }
 
-    fn MPI_Win_test(win: Win, ended: Out<i32>) on win {
+    fn MPI_Win_test(win: Win, ended: Out<Logical>) on win {
         ended.checked()?.set(win.get()?.end_exposure(false)?.into())
     }
 
-    fn MPI_Win_lock(kind: i32, rank: i32, assertions: i32, win: Win) on win {
+    fn MPI_Win_lock(kind: LockType, rank: Rank, assertions: Assertions, win: Win) on win {
         win.get()?.lock(kind, rank, assertions)
     }
 
-    fn MPI_Win_unlock(rank: i32, win: Win) on win {
+    fn MPI_Win_unlock(rank: Rank, win: Win) on win {
         win.get()?.unlock(rank)
     }
 
-    fn MPI_Win_lock_all(assertions: i32, win: Win) on win {
+    fn MPI_Win_lock_all(assertions: Assertions, win: Win) on win {
         win.get()?.lock_all(assertions)
     }
 
@@ -238,7 +238,7 @@ calls! {
         win.get()?.unlock_all()
     }
 
-    fn MPI_Win_flush(rank: i32, win: Win) on win {
+    fn MPI_Win_flush(rank: Rank, win: Win) on win {
         win.get()?.flush(Some(rank), true)
     }
 
@@ -246,7 +246,7 @@ calls! {
         win.get()?.flush(None, true)
     }
 
-    fn MPI_Win_flush_local(rank: i32, win: Win) on win {
+    fn MPI_Win_flush_local(rank: Rank, win: Win) on win {
         win.get()?.flush(Some(rank), false)
     }
 
