@@ -53,7 +53,7 @@ It ran only what it restored. Older text on a bug's page may name a test that is
 
 ### Weaker or lost, and restored
 
-Each passed when it was restored, so none had hidden a bug.
+None had hidden a bug. The whole table of inputs failed once in two runs, on four cores at a load over 100: its one registrar did not answer for 6 s, before any loss. The cause was not found.
 
 | Test | What had happened | Now |
 |---|---|---|

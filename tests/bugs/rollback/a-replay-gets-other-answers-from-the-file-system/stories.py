@@ -90,7 +90,8 @@ STORIES = {
     "newest": Story(
         "mkdir forcing; echo jan >forcing/jan; touch -d '1 jan 2020' forcing/jan",
         NEWEST,
-        "echo feb >forcing/feb; touch -d '1 feb 2020' forcing/feb",
+        # As tar does, it sets the directory's time back too.
+        "touch -r forcing $OWN; echo feb >forcing/feb; touch -d '1 feb 2020' forcing/feb; touch -r $OWN forcing",
         "jan feb",
         culprit="feb",
     ),
@@ -125,6 +126,16 @@ STORIES = {
         'forcing = open("forcing")',
         "forcing",
     ),
+    "imported": Story(
+        "echo monday >forcing.1",
+        'import json; put(open(f"forcing.{day}").read())',
+        "echo friday >forcing.2",
+        BOTH,
+        culprit="forcing.2",
+    ),
+    "measured": Story(
+        "ln -s me@login .#notes", 'os.system("du -s . >/dev/null"); put(day)', "rm .#notes", "1 2", culprit=".#notes"
+    ),
     # A new snapshot follows by itself.
     "old-flag": replace(FLAG, takes_snapshot=True),
     "old-table-outside": replace(TABLE, takes_snapshot=True),
@@ -141,6 +152,15 @@ STORIES = {
     ),
     "fed-netcdf-4": Story(
         f"{NETCDF} 0 0x1000 >library", NETCDF_USE, f"{NETCDF} 1 0x1000", "10 11", NETCDF_OPEN, feed="forcing.nc"
+    ),
+    "fed-netcdf-3": Story(
+        f"{NETCDF} 0 0 >library",
+        "while nc.nc_sync(file) or nc.nc_get_var1_int(file, 0, ref(ctypes.c_size_t(day - 1)), ref(wind)):\n"
+        " time.sleep(0.1)\nput(wind.value)",
+        f"{NETCDF} 1 0",
+        "10 11",
+        NETCDF_OPEN.replace(", 0, ", ", 0x800, "),  # NC_SHARE
+        feed="forcing.nc",
     ),
     # The ordinary day needs no option.
     "new-file-by-name": Story(
@@ -239,6 +259,7 @@ class Job:
         results = " ".join((self.directory / "results").read_text().split())
         if story.culprit and not story.takes_snapshot and not IS_CONTROL:
             has_ended_well = self.run.returncode != 0 and self.has_said("cannot roll back", f"/{story.culprit} ")
+            has_ended_well = has_ended_well and "cannot roll back" in self.causeway("status")
         else:
             has_ended_well = self.run.returncode == 0
         is_needless = not story.culprit and not story.is_feed_set_later and self.has_said("--feed")
