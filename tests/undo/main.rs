@@ -294,3 +294,27 @@ fn a_job_whose_finished_file_was_compressed_takes_a_snapshot_and_outlives_a_node
     run.wait().succeeded();
     assert_eq!(lab.exec("home-login", "zcat job/count.0.gz").succeeded().stdout, "1");
 }
+
+/// Each of an arrival's directories in /tmp is a mount, so its removed files are kept in an annex.
+#[test]
+fn a_cloud_that_shares_a_store_but_not_its_annex_does_not_fail_the_job() {
+    let lab = Lab::up("--domain home:2 --domain east:1 --relays 1 --rtt-ms 4 --private-files .");
+    std::fs::create_dir(lab.path("../logs")).unwrap();
+    lab.write("old", "text");
+    let shell = compile("tests/bugs/programs/shell.c");
+    let job = lab.run(&format!(
+        "--name j --snapshots 3600 --files ../logs --hosts home-0,east-0 -n 2 {shell}"
+    ));
+    let step = |number: usize, line: &str| {
+        job.write_input(&format!("{line}\n"));
+        job.wait_for(&format!("step {number} done"));
+    };
+    step(1, "echo text > ../logs/$RANK");
+    lab.resize("move j 0:home-1").done();
+    lab.causeway("snapshot j").succeeded();
+    step(2, "rm -f old; ln ../logs/$RANK ../logs/again.$RANK; stat -c 'links %h' ../logs/$RANK");
+    let names = lab.path("").read_dir().unwrap().map(|entry| entry.unwrap().file_name());
+    assert!(Vec::from_iter(names).iter().any(|name| name.to_string_lossy().ends_with("-annex")));
+    job.close_input();
+    assert_eq!(job.wait().succeeded().stdout.matches("links 2").count(), 2);
+}

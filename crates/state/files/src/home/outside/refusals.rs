@@ -55,6 +55,11 @@ pub fn is_exhaustion(error: &io::Error) -> bool {
 impl Home {
     /// Tells the user, fails the job, and gives the rank's error.
     pub fn refuse(&self, path: &Path, refusal: Refusal) -> io::Error {
+        // A keeper that shares one store follows its links to annexes, which may lie in a served directory.
+        // No listing shows them, so no program misses them.
+        if matches!(refusal, Refusal::Unserved) && path.iter().any(causeway_undo::is_store) {
+            return Errno::ACCESS.into();
+        }
         let shown = path.display();
         if matches!(refusal, Refusal::Unserved | Refusal::Different) && self.is_for_servers(path) {
             self.warn(path, format!("{shown} may hold passwords, so remote ranks cannot read it"));
