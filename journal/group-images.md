@@ -49,6 +49,7 @@ where one would wait for the other for ever.
 - A snapshot lets each rank go as soon as its own image has been read. A small rank could then write to a segment that a large one was still sending. Hence the second wait.
 - A rollback left each rank on its present node. Ranks that had shared in the snapshot, and had been parted since, would have waited for each other's descriptors. They now follow one of their old node's ranks.
   The log knows only whether any ranks were tied, so all of a node's ranks do so.
+- The seeded test was refused twice in some twenty seeds, for a holder with no name. That was the tracer which a rank has during a survey, and which shares its memory. A rank's own children no longer count.
 - The planner treated a tied rank as one that cannot move. It now packs a group as one unit.
 
 A table of 16 MiB among 64 GiB of holes, shared by six ranks, crosses as under 30 MiB in all. The seeded test has random groups of a host's ranks share windows, segments and semaphores, by random parts and

@@ -96,12 +96,22 @@ impl Holders {
     }
 
     /// The obstacle, if a process holds one of these that is not among the ranks that were started as `company`.
+    /// A rank's child is an obstacle of another kind, or else is the tracer that it has for a moment.
     fn outsider(&self, holdings: &[Holding], company: &[u32]) -> Option<String> {
         let ranks = BTreeSet::from_iter(company.iter().flat_map(|&pid| [pid, rank_pid(pid)]));
-        let pid = holdings.iter().flat_map(|it| self.of(it)).find(|pid| !ranks.contains(pid))?;
-        let name = fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default();
-        let name = name.trim_end().escape_debug();
-        Some(format!("it shares memory with process {pid} ({name}), which would stay behind"))
+        let mut others =
+            holdings.iter().flat_map(|it| self.of(it)).filter(|pid| !ranks.contains(pid));
+        others.find_map(|pid| {
+            // One that has ended since holds nothing.
+            let status = fs::read(format!("/proc/{pid}/status")).ok()?;
+            let status = String::from_utf8_lossy(&status);
+            let field =
+                |name| Some(status.lines().find_map(|line| line.strip_prefix(name))?.trim());
+            let (name, parent) = (field("Name:")?.escape_debug(), field("PPid:")?.parse().ok()?);
+            (!ranks.contains(&parent)).then(|| {
+                format!("it shares memory with process {pid} ({name}), which would stay behind")
+            })
+        })
     }
 }
 
