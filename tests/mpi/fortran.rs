@@ -3,8 +3,10 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use causeway_embedded_library::install;
+use causeway_embedded_library::{ProgramError, check, install};
 use causeway_harness::{Lab, Process, compile_with, repository};
+
+use crate::surface::{STOCK, symbols};
 
 const TOUR: &str = "tests/mpi/programs/tour.f90";
 const LENIENT: [&str; 2] = ["-w", "-fallow-argument-mismatch"];
@@ -29,21 +31,21 @@ fn built_with_intel(folder: &Path, flags: &[&str]) -> PathBuf {
 }
 
 /// Cray's MPI cannot be had. This builds with MPICH's headers, which Cray's follow, and makes the
-/// program ask for Cray's libraries and no other.
-fn built_as_on_a_cray(folder: &Path, source: &str) -> PathBuf {
-    let (stand_ins, program) = (tempfile::tempdir().unwrap(), folder.join("cray"));
+/// program ask for Cray's libraries.
+fn built_as_on_a_cray(folder: &Path, source: &str, compiler: &str) -> PathBuf {
+    let (scratch, source) = (tempfile::tempdir().unwrap(), repository().join(source));
+    let program = folder.join(format!("{}-{compiler}", source.file_stem().unwrap().display()));
     let mut compile = Command::new("gfortran");
-    compile.current_dir(stand_ins.path()).args(LENIENT).arg(repository().join(source));
-    compile.args(["-I/usr/include/x86_64-linux-gnu/mpich", "-rdynamic", "-o"]).arg(&program);
-    compile.args(["-Wl,--no-as-needed,-z,now"]);
-    let installed = install(stand_ins.path()).unwrap();
-    // Ours has no soname, so the program records the name that it was found by.
-    compile.arg("-L").arg(installed.directory()).arg("-l:libmpifort_gnu_123.so.12");
+    compile.current_dir(&scratch).args(LENIENT).arg(source).arg("-o").arg(&program);
+    compile.args(["-I/usr/include/x86_64-linux-gnu/mpich", "-Wl,--no-as-needed,-z,now"]);
+    // Our Fortran library has no soname, so the program records the name that it was found by.
+    let installed = install(scratch.path()).unwrap();
+    compile.arg("-L").arg(installed.directory()).arg(format!("-l:libmpifort_{compiler}.so.12"));
     let mut empty = Command::new("gcc");
-    empty.current_dir(stand_ins.path()).args(["-shared", "-x", "c", "/dev/null", "-o", "c.so"]);
-    empty.arg("-Wl,-soname,libmpi_gnu_123.so.12");
+    empty.current_dir(&scratch).args(["-shared", "-x", "c", "/dev/null", "-o", "empty.so"]);
+    empty.arg(format!("-Wl,-soname,libmpi_{compiler}.so.12"));
     succeed(empty);
-    compile.arg("c.so").arg(installed.library());
+    compile.arg("empty.so").arg(installed.library());
     succeed(compile);
     program
 }
@@ -54,7 +56,7 @@ fn programs_of_each_maker_share_a_job_through_a_move_and_a_rollback() {
     let programs = [
         compile_with(TOUR, &LENIENT).0,
         built_with_intel(&lab.path(""), &[]),
-        built_as_on_a_cray(&lab.path(""), TOUR),
+        built_as_on_a_cray(&lab.path(""), TOUR, "intel"),
     ];
     let parts = programs.iter().map(|program| format!("-n 2 {}", program.display()));
     let job = lab.run(&format!("--name j --snapshots 3600 {}", Vec::from_iter(parts).join(" : ")));
@@ -73,4 +75,51 @@ fn programs_of_each_maker_share_a_job_through_a_move_and_a_rollback() {
     job.close_input();
     let printed = job.wait().succeeded().stdout;
     assert_eq!(printed, "step 1 total 1\nstep 2 total 3\nstep 3 total 6\nstep 4 total 10\n");
+}
+
+#[test]
+fn mpi_f08_works_under_crays_name_for_gfortran() {
+    let lab = Lab::up("--domain home:1");
+    let build = |name| {
+        built_as_on_a_cray(&lab.path(""), &format!("tests/mpi/programs/{name}.f90"), "gnu_123")
+    };
+    let [sections, bindings] =
+        ["sections", "bindings"].map(|name| build(name).display().to_string());
+    lab.run(&format!("-n 2 {sections}")).wait().succeeded().said("sections: ok");
+    lab.run(&format!("-n 1 {bindings} : -n 2 {bindings}")).wait().succeeded().said("bindings: ok");
+}
+
+#[test]
+fn our_library_has_every_procedure_of_mpichs() {
+    let folder = tempfile::tempdir().unwrap();
+    let ours = install(folder.path()).unwrap().directory().join("libmpifort_gnu.so.12");
+    let ours = symbols(&ours, "--defined-only");
+    // Left out are MPICH's extensions, and what only its own modules use.
+    let left_out = [
+        "mpix",
+        "_mod___",
+        "mpi_c_interface",
+        "link_constants",
+        "c2f",
+        "2c",
+        "_assign_",
+        "delete_error",
+    ];
+    let stock = symbols(&Path::new(STOCK).join("libmpichfort.so.12"), "--defined-only");
+    let wanted = Vec::from_iter(stock.iter().filter(|name| {
+        let name = name.to_lowercase();
+        ["mpi_", "pmpi_", "pmpir_", "__mpi_"].iter().any(|prefix| name.starts_with(prefix))
+            && !name.starts_with("mpi_f_")
+            && !left_out.iter().any(|part| name.contains(part))
+    }));
+    assert!(wanted.len() > 4500, "{}", wanted.len());
+    let missing = Vec::from_iter(wanted.into_iter().filter(|name| !ours.contains(*name)));
+    assert!(missing.is_empty(), "{missing:?}");
+}
+
+#[test]
+fn intels_wide_integers_are_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let program = built_with_intel(folder.path(), &["-Wl,--no-as-needed", "-lmpi_ilp64"]);
+    assert!(matches!(check(&program), Err(ProgramError::WideIntegers(_))));
 }

@@ -9,9 +9,9 @@ use causeway_harness::{Process, compile_with, example};
 
 use crate::program;
 
-const STOCK: &str = "/usr/lib/x86_64-linux-gnu";
+pub const STOCK: &str = "/usr/lib/x86_64-linux-gnu";
 
-fn symbols(file: &Path, which: &str) -> BTreeSet<String> {
+pub fn symbols(file: &Path, which: &str) -> BTreeSet<String> {
     let mut nm = Command::new("nm");
     nm.args(["--dynamic", "--format=just-symbols", which]).arg(file);
     Process::start(nm).wait().succeeded().stdout.lines().map(Into::into).collect()

@@ -51,8 +51,9 @@ def run_mpich(program: Path, job: Job, using: Launcher, folder: Path) -> None:
         raise Failed("it did not print only 'No Errors'")
 
 
-def mpich_test(tree: Path, name: str, ranks: str, arguments: list[str]) -> Test:
-    job = Job([(int(ranks), [str(tree / name), *arguments])], spread=name not in IN_ONE_DOMAIN)
+def mpich_test(tree: Path, name: str, ranks: str, arguments: list[str], preload: str = "") -> Test:
+    wrapper = ["env", f"LD_PRELOAD={preload}"] if preload else []
+    job = Job([(int(ranks), [*wrapper, str(tree / name), *arguments])], spread=name not in IN_ONE_DOMAIN)
     if name in LOOPS_OF_BLOCKING_SENDS:
         job.sends = "buffered"
     return Test(name, partial(run_mpich, tree / name, job))
@@ -64,17 +65,24 @@ def mpich_core(root: Path) -> Iterator[Test]:
         yield mpich_test(root / "mpich/source/test/mpi", name, ranks, arguments)
 
 
-def mpich_group(group: str, root: Path) -> Iterator[Test]:
+def mpich_group(group: str, root: Path, preload: str = "") -> Iterator[Test]:
     """The first run of each program in MPICH's own lists. Later ones mostly set MPICH's tuning."""
     tree, seen = root / "mpich/source/test/mpi", set()
     for line in (tree / group / "testlist").read_text().splitlines():
         words = line.partition("#")[0].split()
         if len(words) == 1 and (tree / group / words[0] / "testlist").exists():
-            yield from mpich_group(f"{group}/{words[0]}", root)
+            yield from mpich_group(f"{group}/{words[0]}", root, preload)
         elif len(words) > 1 and words[0] not in seen and not re.search("resultTest=|xfail=", line):
             seen.add(words[0])
             arguments = [word.removeprefix("arg=") for word in words if word.startswith("arg=")]
-            yield mpich_test(tree, f"{group}/{words[0]}", words[1], arguments)
+            yield mpich_test(tree, f"{group}/{words[0]}", words[1], arguments, preload)
+
+
+def on_fortran_library(label: str, library: str, groups: list[str], root: Path) -> Iterator[Test]:
+    """MPICH's Fortran tests, with another Fortran library in front of the one that they were built with."""
+    for group in groups:
+        for test in mpich_group(group, root, library.format(root=root)):
+            yield Test(f"{label}/{test.name}", test.run)
 
 
 def run_mpi4py(job: Job, using: Launcher, folder: Path) -> str:
@@ -179,6 +187,14 @@ SUITES = {
         for group in ["io", "rma", "spawn", "threads", "f08", "errors", "part"]
     },
     "mpich5-fortran": Suite(["mpich", "conda"], mpich5_fortran),
+    "own-fortran": Suite(
+        ["mpich", "mpich_fortran", "mpich_groups"],
+        partial(on_fortran_library, "own", "libcauseway_gfortran.so", ["f77", "f90", "f08"]),
+    ),
+    "intel-fortran": Suite(
+        ["mpich", "mpich_fortran", "intel"],
+        partial(on_fortran_library, "intel", "{root}/intel/environment/lib/libmpifort.so.12", ["f77", "f90"]),
+    ),
     "mpi4py": Suite(["mpi4py"], mpi4py),
     "scalapack": Suite(["scalapack"], scalapack),
     "netpipe": Suite(["netpipe"], netpipe),

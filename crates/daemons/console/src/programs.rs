@@ -111,21 +111,33 @@ pub fn offer(
     })
 }
 
-/// What the loader would load for a program, with our MPI library in place of MPICH's.
+/// What the loader would load for a program, other than our MPI library.
 fn libraries(
     program: &Program,
     variable: impl Fn(&OsStr) -> Option<OsString>,
 ) -> anyhow::Result<Vec<PathBuf>> {
+    let (scratch, mut paths) =
+        loaded_files(program.path.as_ref(), program.directory.as_ref(), variable)?;
+    paths.retain(|path| !path.starts_with(scratch.path()));
+    Ok(paths)
+}
+
+/// What the loader would load for a program, with our MPI library in place of MPICH's. Ours lies in
+/// the directory that is returned.
+pub fn loaded_files(
+    program: &Path,
+    directory: &Path,
+    variable: impl Fn(&OsStr) -> Option<OsString>,
+) -> anyhow::Result<(tempfile::TempDir, Vec<PathBuf>)> {
     let scratch = tempfile::tempdir_in("/tmp").context("cannot make a directory in /tmp")?;
     let substitution = causeway_embedded_library::install(scratch.path())?.environment(&variable);
     let variable = |name: &str| {
         let substitute = substitution.iter().find(|(known, _)| known == name);
         substitute.map(|(_, value)| value.clone()).or_else(|| variable(name.as_ref()))
     };
-    let mut paths = libraries::find(program.path.as_ref(), program.directory.as_ref(), variable)
+    let paths = libraries::find(program, directory, variable)
         .context("cannot ask the loader for the system's libraries")?;
-    paths.retain(|path| !path.starts_with(scratch.path()));
-    Ok(paths)
+    Ok((scratch, paths))
 }
 
 fn is_c_library(path: &Path) -> bool {

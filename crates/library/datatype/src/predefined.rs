@@ -70,6 +70,10 @@ pub struct Predefined {
 }
 
 impl Predefined {
+    pub fn all() -> &'static [Predefined] {
+        TABLE
+    }
+
     /// The packed size in bytes.
     pub fn size(&self) -> usize {
         match self.family {

@@ -1,5 +1,6 @@
 //! Builds the MPI library, which is a shared object and so cannot be an ordinary dependency.
 
+mod constants;
 mod fortran;
 
 use std::env;
@@ -38,7 +39,7 @@ fn main() {
 
     let built = directory.join(target).join("release/libcauseway_mpi_abi");
     fs::copy(built.with_extension("so"), output.join("library.so")).expect("the library exists");
-    fortran::build(&output.join("library.so"), &output.join("fortran.so"));
+    fortran::build(&output.join("library.so"));
 
     let rule = fs::read_to_string(built.with_extension("d")).expect("cargo lists the sources");
     let (_, sources) = rule.split_once(": ").expect("the list is a make rule");

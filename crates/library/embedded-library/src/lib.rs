@@ -11,19 +11,25 @@ use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
 use causeway_wire::environment::{SONAME, substitute};
-pub use program::{ProgramError, Report, check};
+pub use program::{ProgramError, Report, check, unresolved};
 
 const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/library.so"));
-const FORTRAN_LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/fortran.so"));
 
-/// No program asks for this name. `libmpifort.so.12` is not among its others, because MPICH and Intel
-/// MPI both use that, and each has an `mpi_f08` of its own in it.
-const FORTRAN_NAME: &str = "libcauseway_fortran.so";
+/// A file's name and contents. No program asks for these names. `libmpifort.so.12` is not among their
+/// others, because MPICH and Intel MPI both use that, and each has an `mpi_f08` of its own in it.
+type Fortran = (&'static str, &'static [u8]);
+
+const ANY_FORTRAN: Fortran =
+    ("libcauseway_fortran.so", include_bytes!(concat!(env!("OUT_DIR"), "/fortran.so")));
+
+/// It has `mpi_f08` too, whose buffers each compiler passes in its own way.
+const GNU_FORTRAN: Fortran =
+    ("libcauseway_gfortran.so", include_bytes!(concat!(env!("OUT_DIR"), "/gfortran.so")));
 
 /// Cray MPICH has a `libmpi_X.so.12` and a `libmpifort_X.so.12` for each of these compilers.
-const CRAY_COMPILERS: [&str; 11] = [
-    "amd", "aocc", "cray", "gnu", "gnu_82", "gnu_91", "gnu_103", "gnu_112", "gnu_123", "intel",
-    "nvidia",
+const CRAY_COMPILERS: [(&[&str], Fortran); 2] = [
+    (&["amd", "aocc", "cray", "intel", "nvidia"], ANY_FORTRAN),
+    (&["gnu", "gnu_82", "gnu_91", "gnu_103", "gnu_112", "gnu_123"], GNU_FORTRAN),
 ];
 
 /// Debian's name, and the one that mpi4py tries first. They are links, so the loader sees one file.
@@ -32,8 +38,9 @@ const OTHER_NAMES: [&str; 2] = ["libmpich.so.12", "libmpi.so"];
 /// A hash of the library, in hexadecimal. A rank can move only between equal libraries.
 pub fn fingerprint() -> &'static str {
     static HASH: LazyLock<String> = LazyLock::new(|| {
-        let hash = blake3::Hasher::new().update(LIBRARY).update(FORTRAN_LIBRARY).finalize();
-        hash.to_hex()[..16].into()
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(LIBRARY).update(ANY_FORTRAN.1).update(GNU_FORTRAN.1).finalize().to_hex()[..16]
+            .into()
     });
     &HASH
 }
@@ -63,12 +70,15 @@ pub fn install(parent: &Path) -> io::Result<Installed> {
 fn write_files(directory: &Path) -> io::Result<()> {
     fs::create_dir_all(directory)?;
     write_file(directory, SONAME, LIBRARY)?;
-    write_file(directory, FORTRAN_NAME, FORTRAN_LIBRARY)?;
-    let crays = CRAY_COMPILERS.iter().flat_map(|compiler| {
-        [("libmpi", SONAME), ("libmpifort", FORTRAN_NAME)]
-            .map(|(stem, target)| (format!("{stem}_{compiler}.so.12"), target))
-    });
-    for (name, target) in OTHER_NAMES.map(|name| (name.into(), SONAME)).into_iter().chain(crays) {
+    let mut links = Vec::from(OTHER_NAMES.map(|name| (name.to_owned(), SONAME)));
+    for (compilers, (file, bytes)) in CRAY_COMPILERS {
+        write_file(directory, file, bytes)?;
+        for compiler in compilers {
+            links.push((format!("libmpi_{compiler}.so.12"), SONAME));
+            links.push((format!("libmpifort_{compiler}.so.12"), file));
+        }
+    }
+    for (name, target) in links {
         match symlink(target, directory.join(name)) {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => return Err(error),
             _ => {}

@@ -1,6 +1,6 @@
 //! Tells from a program's file whether the library can be substituted in it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -29,6 +29,11 @@ pub enum ProgramError {
          link it against the shared MPICH library", .0.display()
     )]
     Static(PathBuf),
+    #[error(
+        "{} was built for Intel MPI's 8-byte integers (-ilp64), and Causeway's have 4; \
+         rebuild it without -i8", .0.display()
+    )]
+    WideIntegers(PathBuf),
 }
 
 /// What is known of a program that can start.
@@ -62,6 +67,8 @@ pub fn check(path: &Path) -> Result<Report, ProgramError> {
         return Err(ProgramError::OpenMpi(path.into()));
     } else if uses_mpi && mentions("\0libmpi_abi.so.") {
         return Err(ProgramError::StandardAbi(path.into()));
+    } else if uses_mpi && mentions("\0libmpi_ilp64.so") {
+        return Err(ProgramError::WideIntegers(path.into()));
     }
 
     let interpreted =
@@ -78,6 +85,33 @@ pub fn check(path: &Path) -> Result<Report, ProgramError> {
     let working = working_calls();
     let missing_calls = calls.iter().filter(|call| !working.contains(*call)).cloned().collect();
     Ok(Report { imports: imports.into_iter().map(Into::into).collect(), calls, missing_calls })
+}
+
+/// The symbols of MPI that each of a process's files needs and that none of them defines.
+pub fn unresolved(files: &[PathBuf]) -> BTreeMap<PathBuf, BTreeSet<String>> {
+    let (mut needs, mut defined) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
+    for path in files {
+        let bytes = fs::read(path).unwrap_or_default();
+        let Ok(file) = ElfFile64::<Endianness>::parse(bytes.as_slice()) else { continue };
+        for symbol in file.dynamic_symbols() {
+            let Some(name) = symbol.name().ok().filter(|name| is_of_mpi(name)) else { continue };
+            if !symbol.is_undefined() {
+                defined.insert(name.to_owned());
+            } else if !symbol.is_weak() {
+                needs.entry(path.clone()).or_default().insert(name.to_owned());
+            }
+        }
+    }
+    needs.retain(|_, names| {
+        names.retain(|name| !defined.contains(name));
+        !names.is_empty()
+    });
+    needs
+}
+
+fn is_of_mpi(symbol: &str) -> bool {
+    let lower = symbol.trim_start_matches('_').to_ascii_lowercase();
+    ["mpi", "pmpi", "impi", "i_mpi"].iter().any(|prefix| lower.starts_with(prefix))
 }
 
 /// The C name of the call behind a C or Fortran symbol.

@@ -11,6 +11,7 @@ pub use causeway_mpi::datatype::count as length;
 use causeway_mpi::handler::Scope;
 use causeway_mpi::{Buffer, Communicator, Datatype, Result, Status, communicator, datatype};
 
+use crate::section::Section;
 use crate::table::{Handled, Subject};
 
 /// As [`length`], for the number of items in a list.
@@ -200,6 +201,23 @@ pub struct Address(usize);
 impl Address {
     pub const IN_PLACE: usize = usize::MAX;
 
+    /// No pointer has this top byte.
+    const SECTION: usize = 0x80 << 56;
+
+    /// # Safety
+    /// The section outlives the call that gets the address.
+    pub unsafe fn of_section(section: &Section) -> Self {
+        Self(std::ptr::from_ref(section) as usize | Self::SECTION)
+    }
+
+    #[inline(always)]
+    pub fn section(&self) -> Option<&Section> {
+        // SAFETY: only `of_section` makes such a value.
+        (self.0 >> 56 == Self::SECTION >> 56)
+            .then(|| unsafe { &*((self.0 ^ Self::SECTION) as *const Section) })
+    }
+
+    /// It can be compared with another. It is the buffer's address only if that is no section.
     pub fn value(self) -> usize {
         self.0
     }
@@ -225,6 +243,9 @@ impl Address {
         let bytes =
             count.checked_mul(datatype.size()).filter(|&bytes| bytes <= isize::MAX as usize);
         let bytes = bytes.ok_or_else(|| error!(Count, "{count} items overflow an address"))?;
+        if let Some(section) = self.section() {
+            return section.buffer(offset, count, datatype);
+        }
         let start = self.0.wrapping_add_signed(offset);
         if bytes > 0 {
             ensure!(!self.is_in_place(), Buffer, "MPI_IN_PLACE is not allowed here");

@@ -8,17 +8,18 @@ use causeway_mpi::handler::{Kind, Scope};
 use causeway_mpi::{Result, datatype, lifecycle};
 
 use crate::argument::{Comm, Out, Type};
+use crate::fortran::attribute::{Width, proxies};
 use crate::fortran::is_predefined;
 use crate::table::Handled;
 use crate::window::Win;
 
-type CopyFunction = unsafe extern "C" fn(i32, i32, usize, isize, *mut isize, *mut i32) -> i32;
-type DeleteFunction = unsafe extern "C" fn(i32, i32, isize, usize) -> i32;
+pub type CopyFunction = unsafe extern "C" fn(i32, i32, usize, isize, *mut isize, *mut i32) -> i32;
+pub type DeleteFunction = unsafe extern "C" fn(i32, i32, isize, usize) -> i32;
 
 /// Another language's library calls the program's functions through these.
-type CopyProxy =
+pub type CopyProxy =
     unsafe extern "C" fn(CopyFunction, i32, i32, usize, i32, isize, *mut isize, *mut i32) -> i32;
-type DeleteProxy = unsafe extern "C" fn(DeleteFunction, i32, i32, i32, isize, usize) -> i32;
+pub type DeleteProxy = unsafe extern "C" fn(DeleteFunction, i32, i32, i32, isize, usize) -> i32;
 
 /// MPICH's numbers for the forms of a value.
 const FORMS: [(i32, Form); 3] = [(0, Form::Pointer), (1, Form::Address), (3, Form::Integer)];
@@ -41,70 +42,6 @@ struct Callbacks {
 /// The subroutines that Fortran has where C has null pointers.
 const FORTRAN_NULLS: [&str; 4] =
     ["mpi_comm_null_copy_fn", "mpi_null_copy_fn", "mpi_comm_null_delete_fn", "mpi_null_delete_fn"];
-
-/// Calls a Fortran subroutine, whose values are of type `T`.
-unsafe extern "C" fn copy_in_fortran<T: Width>(
-    function: CopyFunction,
-    mut object: i32,
-    mut key: i32,
-    state: usize,
-    _form: i32,
-    value: isize,
-    copy: *mut isize,
-    flag: *mut i32,
-) -> i32 {
-    type Subroutine<T> =
-        extern "C" fn(&mut i32, &mut i32, usize, &mut T, &mut T, *mut i32, &mut i32);
-    let (mut new, mut code) = (T::cut(0), 0);
-    // SAFETY: the program gave a subroutine of this form, and `Callbacks::copy` the two places.
-    unsafe {
-        let subroutine = std::mem::transmute::<CopyFunction, Subroutine<T>>(function);
-        subroutine(&mut object, &mut key, state, &mut T::cut(value), &mut new, flag, &mut code);
-        copy.write(new.widened());
-    }
-    code
-}
-
-unsafe extern "C" fn delete_in_fortran<T: Width>(
-    function: DeleteFunction,
-    mut object: i32,
-    mut key: i32,
-    _form: i32,
-    value: isize,
-    state: usize,
-) -> i32 {
-    type Subroutine<T> = extern "C" fn(&mut i32, &mut i32, &mut T, usize, &mut i32);
-    // SAFETY: the program gave a subroutine of this form.
-    let subroutine = unsafe { std::mem::transmute::<DeleteFunction, Subroutine<T>>(function) };
-    let mut code = 0;
-    subroutine(&mut object, &mut key, &mut T::cut(value), state, &mut code);
-    code
-}
-
-/// The integer in which Fortran keeps a value: an address's, or the default one in MPI 1.
-trait Width: Copy {
-    const FORM: Form;
-    fn cut(value: isize) -> Self;
-    fn widened(self) -> isize;
-}
-
-macro_rules! widths {
-    ($($type:ty: $form:ident),*) => {$(
-        impl Width for $type {
-            const FORM: Form = Form::$form;
-
-            fn cut(value: isize) -> Self {
-                value as Self
-            }
-
-            fn widened(self) -> isize {
-                self as isize
-            }
-        }
-    )*};
-}
-
-widths!(isize: Address, i32: Integer);
 
 impl attribute::Callbacks for Callbacks {
     fn copy(&self, object: i32, key: i32, value: &Value) -> (i32, Option<Value>) {
@@ -260,11 +197,14 @@ macro_rules! attribute_calls {
             create_key(<$type>::KIND, copy, delete, key, state, OnceLock::new())
         }
 
-        fn $create[fortran](
-            copy: Option<CopyFunction>, delete: Option<DeleteFunction>, key: Out<AttributeKey>, state: Location,
+        fn $create[mpif](
+            copy: Option<CopyFunction>, delete: Option<DeleteFunction>, key: Out<AttributeKey>, state: State,
         ) {
-            let proxies: (CopyProxy, DeleteProxy) = (copy_in_fortran::<$width>, delete_in_fortran::<$width>);
-            create_key(<$type>::KIND, copy, delete, key, state, proxies.into())
+            create_key(<$type>::KIND, copy, delete, key, state, proxies::<$width, false>())
+        }
+
+        fn $create[f08](copy: Option<CopyFunction>, delete: Option<DeleteFunction>, key: Out<AttributeKey>, state: usize) {
+            create_key(<$type>::KIND, copy, delete, key, state, proxies::<$width, true>())
         }
 
         fn $set[fortran](object: $type, key: AttributeKey, value: $width) on object {

@@ -23,7 +23,7 @@ conversions!(Comm Errhandler Group Info Message Op Request Session Type Win);
 /// So are statuses.
 macro_rules! status_conversions {
     ($($name:ident)*) => {$(calls! {
-        fn $name[no_fortran](from: In<Status>, to: Out<Status>) {
+        fn $name[no_mpif](from: In<Status>, to: Out<Status>) {
             ensure!(from.address() != 1 && to.address() != 1, Other, "MPI_STATUS_IGNORE cannot be converted");
             to.set(from.get()?)
         }
@@ -33,12 +33,6 @@ macro_rules! status_conversions {
 status_conversions!(MPI_Status_c2f MPI_Status_f2c MPI_Status_c2f08 MPI_Status_f082c MPI_Status_f082f MPI_Status_f2f08);
 
 data! {
-    MPIR_F08_MPI_STATUS_IGNORE_OBJ: Status = Status::EMPTY;
-    MPIR_F08_MPI_STATUSES_IGNORE_OBJ: Status = Status::EMPTY;
-    MPIR_F08_MPI_IN_PLACE: i32 = 0;
-    MPIR_F08_MPI_BOTTOM: i32 = 0;
-    MPI_F08_STATUS_IGNORE: *mut Status = &raw mut MPIR_F08_MPI_STATUS_IGNORE_OBJ;
-    MPI_F08_STATUSES_IGNORE: *mut Status = &raw mut MPIR_F08_MPI_STATUSES_IGNORE_OBJ;
     MPIR_C_MPI_UNWEIGHTED: usize = 0;
     MPIR_C_MPI_WEIGHTS_EMPTY: usize = 0;
     MPIR_fortran_true: i32 = 1;

@@ -249,7 +249,7 @@ calls! {
         combiner.set(kind)
     }
 
-    fn MPI_Type_get_envelope_c[no_fortran](
+    fn MPI_Type_get_envelope_c[no_mpif](
         handle: TypeHandle, integers: Out<i64>, addresses: Out<i64>, large_counts: Out<i64>, types: Out<i64>, combiner: Out<CombinerCode>,
     ) {
         let (counts, kind) = envelope(handle, true)?;
@@ -264,7 +264,7 @@ calls! {
         contents(handle, [integers_max, addresses_max, 0, types_max].map(wide), (integers, addresses, None, types))
     }
 
-    fn MPI_Type_get_contents_c[no_fortran](
+    fn MPI_Type_get_contents_c[no_mpif](
         handle: TypeHandle, integers_max: i64, addresses_max: i64, large_counts_max: i64, types_max: Length<i64>,
         integers: Out<i32>, addresses: Out<i64>, large_counts: Out<i64>, types: Out<List<TypeHandle>>,
     ) {

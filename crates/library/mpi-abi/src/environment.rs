@@ -127,7 +127,7 @@ fn finalise() -> i32 {
     code
 }
 
-bindings!([c fortran] "MPI_Finalize", finalise());
+bindings!([c mpif f08] "MPI_Finalize", finalise());
 
 pub const TICK_SECONDS: f64 = 1e-9;
 

@@ -142,7 +142,7 @@ calls! {
         raised_on(FileHandle::NULL.scope(), || file::delete(name.bytes()?))
     }
 
-    fn MPI_Register_datarep[c](name: Text, read: Conversion, write: Conversion, extent: Location, _state: Location) {
+    fn MPI_Register_datarep[c](name: Text, read: Conversion, write: Conversion, extent: State, _state: State) {
         raised_on(FileHandle::NULL.scope(), || {
             ensure!((1..REPRESENTATION_BYTES).contains(&name.bytes()?.len()), Arg, "the name is empty or too long");
             ensure!(extent != 0, Arg, "the extent function is null");

@@ -93,7 +93,7 @@ macro_rules! handler_calls {
         fn call(object: $type, code: i32) -> i32 {
             call_handler(stringify!($call), object, code)
         }
-        bindings!([c fortran] stringify!($call), call(object: $type, code: ErrorCode));
+        bindings!([c mpif f08] stringify!($call), call(object: $type, code: ErrorCode));
     };)?)*};
 }
 

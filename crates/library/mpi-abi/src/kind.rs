@@ -86,6 +86,8 @@ kinds! {
 kinds! {
     /// An address that the call does not use as a buffer, or `MPI_BOTTOM`.
     Location: usize;
+    /// What the program's functions are given back. In Fortran it is a variable's address.
+    State: usize;
     /// Memory for buffered sends, or `MPI_BUFFER_AUTOMATIC`.
     Attached: isize;
     /// Where C is told what was attached.

@@ -37,6 +37,7 @@ mod op;
 mod partitioned;
 mod point;
 mod request;
+mod section;
 mod session;
 mod tool;
 mod topology;

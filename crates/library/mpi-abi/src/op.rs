@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
+use causeway_mpi::Buffer;
 use causeway_mpi::handle::locked;
 use causeway_mpi::op::{self, Reducer, UserFunction};
 
@@ -72,9 +73,22 @@ calls! {
 
     fn MPI_Reduce_local[c](left: Address, right: Address, count: Count, datatype: Type, op: OpHandle) {
         let (reducer, addresses) = (Reducer::new(op, datatype.0)?, [left.value(), right.value()]);
+        let has_section = left.section().or(right.section()).is_some();
         let (left, right) = (left.buffer(count, datatype)?, right.buffer(count, datatype)?);
         ensure!(left.is_empty() || addresses[0] != addresses[1], Buffer, "the two buffers are the same");
-        reducer.combine_in_program(&left, &right, addresses, length(count)?);
+        if has_section {
+            // The program's function takes arrays that are contiguous.
+            let (count, datatype) = (length(count)?, datatype.committed()?);
+            let [first, second] = [&left, &right].map(|section| {
+                let (copy, address) = Buffer::laid_out(count, &datatype);
+                copy.copy_from(section);
+                (copy, address)
+            });
+            reducer.combine_in_program(&first.0, &second.0, [first.1, second.1], count);
+            right.copy_from(&second.0);
+        } else {
+            reducer.combine_in_program(&left, &right, addresses, length(count)?);
+        }
         Ok(())
     }
 }

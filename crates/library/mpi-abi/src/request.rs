@@ -256,13 +256,13 @@ calls! {
     }
 
     fn MPI_Grequest_start[no_fortran](
-        query: Option<Query>, free: Option<Free>, cancel: Option<Cancel>, state: Location, request: Out<RequestHandle>,
+        query: Option<Query>, free: Option<Free>, cancel: Option<Cancel>, state: State, request: Out<RequestHandle>,
     ) {
         start_generalized((query, free, cancel), state, false, request)
     }
 
     fn MPI_Grequest_start[fortran](
-        query: Option<Query>, free: Option<Free>, cancel: Option<Cancel>, state: Location, request: Out<RequestHandle>,
+        query: Option<Query>, free: Option<Free>, cancel: Option<Cancel>, state: State, request: Out<RequestHandle>,
     ) {
         start_generalized((query, free, cancel), state, true, request)
     }

@@ -18,8 +18,8 @@ use crate::call_site;
 ///   `on`, which is a [`Handled`]; without one it goes to the world's.
 /// - With `[c]` the body is compiled twice. `Count` and `Displacement` are `int` in the classic call,
 ///   and `MPI_Count` and `MPI_Aint` in the large one. `LARGE` tells which it is.
-/// - `[no_fortran]` leaves Fortran out. Where it has the call with another meaning, a second entry
-///   is marked `[fortran]`.
+/// - `[no_fortran]` leaves Fortran out, and `[no_mpif]` all of it but `mpi_f08`. Where Fortran has the
+///   call with another meaning, a second entry is marked `[fortran]`, or one each `[mpif]` and `[f08]`.
 macro_rules! calls {
     ($(
         $(#[$meta:meta])* fn $name:ident $([$mark:ident])? ($($arguments:tt)*) $(on $object:ident)? $body:block
@@ -27,17 +27,23 @@ macro_rules! calls {
         calls!(@marked [$($mark)?] $name ($($arguments)*) [$($object)?] $body);
     )*};
     (@marked [] $name:ident $($rest:tt)*) => {
-        calls!(@one [c fortran] i32, i32, stringify!($name), $($rest)*);
+        calls!(@one [c mpif f08] i32, i32, stringify!($name), $($rest)*);
     };
     (@marked [no_fortran] $name:ident $($rest:tt)*) => {
         calls!(@one [c] i32, i32, stringify!($name), $($rest)*);
     };
     (@marked [fortran] $name:ident $($rest:tt)*) => {
-        calls!(@one [fortran] i32, i32, stringify!($name), $($rest)*);
+        calls!(@one [mpif f08] i32, i32, stringify!($name), $($rest)*);
+    };
+    (@marked [no_mpif] $name:ident $($rest:tt)*) => {
+        calls!(@one [c f08] i32, i32, stringify!($name), $($rest)*);
     };
     (@marked [c] $name:ident $($rest:tt)*) => {
         calls!(@marked [] $name $($rest)*);
-        calls!(@one [c] i64, isize, concat!(stringify!($name), "_c"), $($rest)*);
+        calls!(@one [c f08] i64, isize, concat!(stringify!($name), "_c"), $($rest)*);
+    };
+    (@marked [$language:ident] $name:ident $($rest:tt)*) => {
+        calls!(@one [$language] i32, i32, stringify!($name), $($rest)*);
     };
     (@one $languages:tt $count:ty, $displacement:ty, $symbol:expr,
         ($($argument:ident: $kind:ty),* $(,)?) [$($object:ident)?] $body:block
@@ -78,8 +84,11 @@ macro_rules! bindings {
         // A test compares these lines with MPICH's header.
         listed!("causeway_calls", concat!($symbol, $(";", stringify!($kind),)* "\0"));
     };
-    (@fortran $($rest:tt)*) => {
-        subroutine!($($rest)*);
+    (@mpif $($rest:tt)*) => {
+        subroutine!("causeway_fortran_", Mpif, $($rest)*);
+    };
+    (@f08 $($rest:tt)*) => {
+        subroutine!("causeway_f08_", F08, $($rest)*);
     };
 }
 

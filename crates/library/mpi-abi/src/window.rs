@@ -164,6 +164,7 @@ calls! {
     }
 
     fn MPI_Win_attach(win: Win, base: Address, size: i64) on win {
+        ensure!(base.section().is_none(), Buffer, "a window's memory must be contiguous");
         win.get()?.attach(base.value(), base.buffer_at(0, size_of_memory(size)?, &Datatype::byte())?)
     }
 

@@ -1,13 +1,15 @@
 //! Makes a Fortran subroutine of an entry in the table, by the kinds of its parameters.
 //!
-//! Fortran passes every argument by address, then the error code's, and then the length of each text.
+//! Fortran passes every argument by address, then the error code's, which `mpi_f08` may leave null, and then the length of each text.
 
 use causeway_mpi::{Result, Status, UNDEFINED, handler};
 
-use super::{is_predefined, markers};
+use super::markers::is;
+use super::{descriptor, is_predefined};
 use crate::argument::{Address, Comm, In, Out, StatusOut, Type};
 use crate::file::FileHandle;
 use crate::kind::*;
+use crate::section::Section;
 use crate::session::Session;
 use crate::topology::{MPI_UNWEIGHTED, MPI_WEIGHTS_EMPTY};
 use crate::window::Win;
@@ -15,20 +17,20 @@ use crate::window::Win;
 /// Exports the subroutine `$symbol`, which converts its arguments for the function `$call`.
 /// A parameter that Fortran does not pass has the type `()`, which takes no register.
 macro_rules! subroutine {
-    ($symbol:expr, $call:ident($($argument:ident: $kind:ty),*)) => {
+    ($prefix:literal, $interface:ident, $symbol:expr, $call:ident($($argument:ident: $kind:ty),*)) => {
         #[allow(unused_imports, unused_mut, unused_variables, improper_ctypes_definitions)]
         const _: () = {
-            use $crate::fortran::binding::{Context, FromFortran, Hidden, Texts, conclude};
+            use $crate::fortran::binding::{Context, FromFortran, Hidden, Interface, Texts, conclude};
             const TEXTS: usize = 0 $(+ <$kind as FromFortran>::TEXTS)*;
 
-            #[unsafe(export_name = concat!("causeway_fortran_", $symbol))]
+            #[unsafe(export_name = concat!($prefix, $symbol))]
             unsafe extern "C-unwind" fn subroutine(
                 $($argument: <$kind as FromFortran>::Given,)*
                 error: $crate::argument::Out<i32>,
                 first: <Texts<TEXTS> as Hidden>::First,
                 second: <Texts<TEXTS> as Hidden>::Second,
             ) {
-                let mut context = Context::new(<Texts<TEXTS>>::lengths(first, second));
+                let mut context = Context::new(Interface::$interface, <Texts<TEXTS>>::lengths(first, second));
                 // SAFETY: by MPI's rules each argument is the address of what its kind says.
                 $(let mut $argument = unsafe { <$kind as FromFortran>::take($argument, &mut context) };)*
                 let code = $call($(<$kind as FromFortran>::lend(&mut $argument)),*);
@@ -60,8 +62,17 @@ pub trait FromFortran: Parameter {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Interface {
+    /// `mpif.h` and `use mpi`, from any compiler.
+    Mpif,
+    /// `mpi_f08` from gfortran, which passes a buffer's descriptor.
+    F08,
+}
+
 /// What a call's arguments tell about its later ones.
 pub struct Context {
+    interface: Interface,
     text_lengths: std::array::IntoIter<u32, 2>,
     pub length: usize,
     stored: Option<Out<i32>>,
@@ -69,8 +80,16 @@ pub struct Context {
 
 impl Context {
     #[inline(always)]
-    pub fn new(text_lengths: [u32; 2]) -> Self {
-        Self { text_lengths: text_lengths.into_iter(), length: 0, stored: None }
+    pub fn new(interface: Interface, text_lengths: [u32; 2]) -> Self {
+        Self { interface, text_lengths: text_lengths.into_iter(), length: 0, stored: None }
+    }
+
+    /// # Safety
+    /// `given` comes from Fortran, for a buffer.
+    #[inline(always)]
+    unsafe fn start_of(&self, given: usize) -> usize {
+        // SAFETY: see above.
+        if self.interface == Interface::F08 { unsafe { descriptor::start(given) } } else { given }
     }
 
     pub fn next_text_length(&mut self) -> usize {
@@ -168,19 +187,19 @@ pub unsafe fn load<T>(address: usize) -> T {
 
 #[inline(always)]
 fn or_bottom(address: usize) -> usize {
-    if address == markers::bottom() { 0 } else { address }
+    if is::bottom(address) { 0 } else { address }
 }
 
 #[inline(always)]
 fn or_ignored(address: usize) -> usize {
-    let is_ignored = address == markers::status_ignore() || address == markers::statuses_ignore();
+    let is_ignored = is::status_ignore(address) || is::statuses_ignore(address);
     if is_ignored { StatusOut::IGNORE } else { address }
 }
 
 fn or_no_weights(address: usize) -> usize {
     match address {
-        _ if address == markers::unweighted() => std::ptr::from_ref(MPI_UNWEIGHTED) as usize,
-        _ if address == markers::weights_empty() => std::ptr::from_ref(MPI_WEIGHTS_EMPTY) as usize,
+        _ if is::unweighted(address) => std::ptr::from_ref(MPI_UNWEIGHTED) as usize,
+        _ if is::weights_empty(address) => std::ptr::from_ref(MPI_WEIGHTS_EMPTY) as usize,
         _ => address,
     }
 }
@@ -191,15 +210,22 @@ inward! {
     for[K: Alike] |given: Out<K>| Out::new(given);
     for[K: Alike] |given: InOut<K>| Out::new(given);
     for[F: Copy] |given: Option<F>| std::mem::transmute_copy(&given);
-    |given: Address| Address::new(if given == markers::in_place() { Address::IN_PLACE } else { or_bottom(given) });
-    |given: Location| or_bottom(given);
-    |given: Attached| if given == markers::automatic_buffer() { -2 } else { given as isize };
+    |given: State| given;
+    |given: Location, context| or_bottom(context.start_of(given));
+    |given: Attached, context| match context.start_of(given) {
+        start if is::automatic_buffer(start) => -2,
+        start => start as isize,
+    };
+    |given: Length<i64>, context| {
+        context.length = load::<i64>(given).max(0) as usize;
+        load(given)
+    };
     |given: StatusOut| StatusOut::new(or_ignored(given));
     |given: List<StatusOut>| StatusOut::new(or_ignored(given));
     |given: In<Weights>| In::new(or_no_weights(given));
     |given: Out<Weights>| Out::new(or_no_weights(given));
-    |given: SpawnCodes| Out::new(if given == markers::codes_ignore() { 0 } else { given });
-    |given: Conversion| if is_predefined(given, &["mpi_conversion_fn_null"]) { 0 } else { given };
+    |given: SpawnCodes| Out::new(if is::codes_ignore(given) { 0 } else { given });
+    |given: Conversion| if is_predefined(given, &["mpi_conversion_fn_null", "mpi_conversion_fn_null_c"]) { 0 } else { given };
     |given: FileHandle| FileHandle::new(load(given));
     |given: Narrow| load::<i32>(given).into();
     |given: Length<i32>, context| {
@@ -211,6 +237,32 @@ inward! {
         (given as *mut i32).write_unaligned(0);
         *context.stored.insert(Out::new(given))
     };
+}
+
+impl FromFortran for Address {
+    type Given = usize;
+    type Held = (usize, Option<Box<Section>>);
+
+    #[inline(always)]
+    unsafe fn take(given: usize, context: &mut Context) -> Self::Held {
+        let is_described = context.interface == Interface::F08;
+        // SAFETY: the caller vouches for the address.
+        unsafe {
+            (context.start_of(given), is_described.then(|| descriptor::section(given)).flatten())
+        }
+    }
+
+    #[inline(always)]
+    fn lend((start, section): &mut Self::Held) -> Address {
+        // SAFETY: the address is the program's, and a section is held until the call returns.
+        unsafe {
+            match section {
+                Some(section) => Address::of_section(section),
+                None if is::in_place(*start) => Address::new(Address::IN_PLACE),
+                None => Address::new(or_bottom(*start)),
+            }
+        }
+    }
 }
 
 impl<K: Parameter> FromFortran for OnlyC<K> {
@@ -265,18 +317,18 @@ copied! {
     })?;
 }
 
-/// Fortran's argument is the buffer itself, which must be left alone.
+/// `mpi_f08` is told the address. The older interfaces pass the buffer itself, which is left alone.
 impl FromFortran for Detached {
     type Given = usize;
-    type Held = isize;
+    type Held = (Option<usize>, isize);
 
-    unsafe fn take(_: usize, _: &mut Context) -> isize {
-        0
+    unsafe fn take(given: usize, context: &mut Context) -> Self::Held {
+        ((context.interface == Interface::F08).then_some(given), 0)
     }
 
-    fn lend(held: &mut isize) -> Out<isize> {
-        // SAFETY: what is held outlives the call.
-        unsafe { Out::new(std::ptr::from_mut(held) as usize) }
+    fn lend((given, unread): &mut Self::Held) -> Out<isize> {
+        // SAFETY: the address is the program's, or that of what is held.
+        unsafe { Out::new(given.unwrap_or(std::ptr::from_mut(unread) as usize)) }
     }
 }
 

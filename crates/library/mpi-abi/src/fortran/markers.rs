@@ -21,7 +21,7 @@ macro_rules! markers {
         data! { $($published: usize = 0;)* }
 
         $(#[inline(always)]
-        pub fn $marker() -> usize {
+        fn $marker() -> usize {
             (&raw const $block) as usize + $offset
         })*
 
@@ -47,4 +47,41 @@ markers! {
     automatic_buffer = mpifcmba_ + 0, MPIR_F_MPI_BUFFER_AUTOMATIC;
     // Last, because Intel's library takes this one for the sign that all are set.
     in_place = mpipriv1_ + 4, MPIR_F_MPI_IN_PLACE;
+}
+
+data! {
+    MPI_F08_STATUS_IGNORE: *mut Status = &raw mut f08::STATUS_IGNORE;
+    MPI_F08_STATUSES_IGNORE: *mut Status = &raw mut f08::STATUSES_IGNORE;
+}
+
+/// `mpi_f08` has variables of its own.
+macro_rules! f08_markers {
+    ($($marker:ident, $variable:ident: $type:ty = $value:expr, $symbol:literal;)*) => {
+        mod f08 {
+            use super::Status;
+            $(#[unsafe(export_name = $symbol)]
+            pub static mut $variable: $type = $value;)*
+        }
+
+        /// Tests for the marker of either interface.
+        pub mod is {$(
+            #[inline(always)]
+            pub fn $marker(address: usize) -> bool {
+                address == super::$marker() || address == (&raw const super::f08::$variable) as usize
+            }
+        )*}
+    };
+}
+
+f08_markers! {
+    bottom, BOTTOM: i32 = 0, "MPIR_F08_MPI_BOTTOM";
+    in_place, IN_PLACE: i32 = 0, "MPIR_F08_MPI_IN_PLACE";
+    automatic_buffer, AUTOMATIC_BUFFER: i32 = 0, "MPIR_F08_MPI_BUFFER_AUTOMATIC";
+    status_ignore, STATUS_IGNORE: Status = Status::EMPTY, "MPIR_F08_MPI_STATUS_IGNORE_OBJ";
+    statuses_ignore, STATUSES_IGNORE: Status = Status::EMPTY, "MPIR_F08_MPI_STATUSES_IGNORE_OBJ";
+    codes_ignore, CODES_IGNORE: i32 = 0, "__mpi_f08_link_constants_MOD_mpi_errcodes_ignore";
+    no_argument_lists, NO_ARGUMENT_LISTS: u8 = 0, "__mpi_f08_link_constants_MOD_mpi_argvs_null";
+    no_arguments, NO_ARGUMENTS: u8 = 0, "__mpi_f08_link_constants_MOD_mpi_argv_null";
+    unweighted, UNWEIGHTED: i32 = 0, "__mpi_f08_link_constants_MOD_mpi_unweighted";
+    weights_empty, WEIGHTS_EMPTY: i32 = 0, "__mpi_f08_link_constants_MOD_mpi_weights_empty";
 }

@@ -1,10 +1,12 @@
-//! The procedures of `mpif.h` and `use mpi` that are not calls of the table.
+//! The procedures of Fortran that are not calls of the table.
 
 use std::ffi::CStr;
 
+use causeway_mpi::Status;
+
 use crate::environment::{TICK_SECONDS, seconds};
 
-/// Exports a procedure under each of several names. One in a module is `module.name`.
+/// Exports a procedure under each of several names. One that only a module has is `module.name`.
 macro_rules! procedures {
     ($($($name:literal)+ => $signature:tt $(-> $result:ty)? $body:block)*) => {$(
         procedures!(@each [$signature $(-> $result)? $body] $($name)+);
@@ -12,15 +14,15 @@ macro_rules! procedures {
     (@each $function:tt $($name:literal)+) => {$(
         procedures!(@one $function $name);
     )+};
-    (@one [$($function:tt)*] $name:literal) => {
+    (@one [$($function:tt)*] $($part:literal)+) => {
         const _: () = {
-            #[unsafe(export_name = concat!("causeway_fortran_", $name))]
+            #[unsafe(export_name = concat!("causeway_procedure_", $($part),+))]
             extern "C" fn procedure $($function)*
         };
     };
 }
 
-// A program may pass one variable for two arguments, so none is a reference that could be written.
+/// Not a reference, since a program may pass one variable twice, or leave the error code out.
 type Place<T> = crate::argument::Out<T>;
 
 fn store<T: Copy>(place: Place<T>, value: T) {
@@ -37,7 +39,11 @@ procedures! {
     "MPI_Wtick" => () -> f64 { TICK_SECONDS }
     "MPI_Aint_add" => (base: &isize, distance: &isize) -> isize { base.wrapping_add(*distance) }
     "MPI_Aint_diff" => (first: &isize, second: &isize) -> isize { first.wrapping_sub(*second) }
-    "MPI_Pcontrol" "MPI_F_sync_reg" "MPI_Conversion_fn_null" => () {}
+    "MPI_Pcontrol" "MPI_F_sync_reg" "MPI_Conversion_fn_null" "MPI_Conversion_fn_null_c" => () {}
+    "mpi_f08_types.mpi_status_f2f08" "mpi_f08_types.mpi_status_f082f"
+    => (from: Place<Status>, to: Place<Status>, error: Place<i32>) {
+        store(error, from.get().and_then(|status| to.set(status)).map_or_else(|cause| cause.class() as i32, |()| 0))
+    }
 
     "MPI_Null_copy_fn" "MPI_Comm_null_copy_fn" "MPI_Type_null_copy_fn" "MPI_Win_null_copy_fn"
     => (_: usize, _: usize, _: usize, _: usize, _: usize, flag: Place<i32>, error: Place<i32>) {
@@ -56,43 +62,42 @@ procedures! {
     }
 }
 
-/// `MPI_SIZEOF` has a procedure for each type, and another for its arrays.
+/// `MPI_SIZEOF` has a procedure for each type. In `use mpi` another is for its arrays.
 macro_rules! sizes {
-    ($($($type:literal)+ => $bytes:literal;)*) => {$($(
-        sizes!(@one $type, "", $bytes);
-        sizes!(@one $type, "v", $bytes);
-    )+)*};
-    (@one $type:literal, $array:literal, $bytes:literal) => {
-        const _: () = {
-            #[unsafe(export_name = concat!("causeway_fortran_mpi_sizeofs.mpi_sizeof_", $type, $array))]
-            extern "C" fn procedure(_: usize, size: Place<i32>, error: Place<i32>) {
-                store(size, $bytes);
-                store(error, 0);
-            }
-        };
+    ($($($type:literal)*, $($f08_type:literal)* => $bytes:literal;)*) => {$(
+        $(sizes!(@one $bytes, "mpi_sizeofs.mpi_sizeof_", $type);
+        sizes!(@one $bytes, "mpi_sizeofs.mpi_sizeof_", $type, "v");)*
+        $(sizes!(@one $bytes, "mpi_f08_types.mpi_sizeof_", $f08_type);)*
+    )*};
+    (@one $bytes:literal, $($name:literal),*) => {
+        procedures!(@one [(_: usize, size: Place<i32>, error: Place<i32>) {
+            store(size, $bytes);
+            store(error, 0);
+        }] $($name)*);
     };
 }
 
 sizes! {
-    "ch" "i1" => 1;
-    "i2" => 2;
-    "i" "l" "r" => 4;
-    "cx" "d" "i8" => 8;
+    "ch" "i1", "character" "xint8" => 1;
+    "i2", "xint16" => 2;
+    "i" "l" "r", "logical" "xint32" "xreal32" => 4;
+    "cx" "d" "i8", "xcomplex32" "xint64" "xreal64" => 8;
+    , "xcomplex64" "xreal128" => 16;
+    , "xcomplex128" => 32;
 }
 
-/// `==` and `/=` on the types that wrap a handle.
+/// `==` and `/=` on the types that wrap a handle. `mpi_f08` also compares one with an integer.
 macro_rules! comparisons {
     ($($type:literal)*) => {$(
-        const _: () = {
-            #[unsafe(export_name = concat!("causeway_fortran_mpi_constants.", $type, "eq"))]
-            extern "C" fn equal(first: &i32, second: &i32) -> i32 {
-                (first == second).into()
-            }
-            #[unsafe(export_name = concat!("causeway_fortran_mpi_constants.", $type, "neq"))]
-            extern "C" fn unequal(first: &i32, second: &i32) -> i32 {
-                (first != second).into()
-            }
-        };
+        comparisons!(@both $type, ==, "eq");
+        comparisons!(@both $type, !=, "neq");
+    )*};
+    (@both $type:literal, $operator:tt, $word:literal) => {
+        comparisons!(@each $operator ["mpi_constants." $type $word] ["mpi_f08_types.mpi_" $type "_" $word]
+            ["mpi_f08_types.mpi_" $type "_f08_" $word "_f"] ["mpi_f08_types.mpi_" $type "_f_" $word "_f08"]);
+    };
+    (@each $operator:tt $([$($name:literal)*])*) => {$(
+        procedures!(@one [(first: &i32, second: &i32) -> i32 { (first $operator second).into() }] $($name)*);
     )*};
 }
 

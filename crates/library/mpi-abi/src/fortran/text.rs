@@ -5,7 +5,7 @@ use std::ffi::c_char;
 use causeway_mpi::Result;
 
 use super::binding::{Context, FromFortran};
-use super::markers;
+use super::markers::is;
 use crate::argument::{In, Out, Text};
 use crate::environment::VERSION_BYTES;
 use crate::kind::{ArgumentLists, Arguments, List, Word};
@@ -122,12 +122,12 @@ inward! {
     Word as Vec<u8>, Text: |array, _| terminated(array.word(0));
     In<List<Word>> as Words, In: |array, length| Pointers::to((0..length).map(|at| terminated(array.word(at))));
     Arguments as Option<Words>, In: |array, _| {
-        (array.address != markers::no_arguments()).then(|| array.until_blank(0, 1))
+        (!is::no_arguments(array.address)).then(|| array.until_blank(0, 1))
     };
     // The first subscript is the program's, and varies fastest.
     ArgumentLists as Option<Pointers<Words>>, In: |array, programs| {
         let lists = (0..programs).map(|program| array.until_blank(program, programs));
-        (array.address != markers::no_argument_lists()).then(|| Pointers::to(lists))
+        (!is::no_argument_lists(array.address)).then(|| Pointers::to(lists))
     };
 }
 
