@@ -41,7 +41,7 @@ Those about inputs and old kernels have pages of their own.
 | Nor is a directory's, if it is large, another user's, or another process has changed its names | **Left.** A rank can see a later time. An older one would hide the other process's names from caches, and to rule that out in a large directory every writer would list it | |
 | A removed directory comes back with a new inode number | **Left**, as [an open bug](bugs/rollback-leaves-directory-times-inode-numbers-and-link-owners.md). Outside the job's directories it is a stop | |
 | Another process's write is undone unnoticed, if it falls on the job's new bytes during the job's own write | Still undone, but kept, and `run` prints where. The result is that of a job that was paused, and wrote those bytes after the other. **No stop** | A test of the crate |
-| On NFS the same between two ranks' writes; and with doubtful evidence `run` only warns | The same. **No stop**: a lost node's ledger is always doubtful there, so a stop would end the job at most losses of a home node | `rollback-on-a-network-disk-silently-undoes-the-users-later-edit` |
+| On NFS the same at any later time, and after the loss of any home node for any write; `run` only warned | Now a stop: a writer asks for its stamp after a second's rest, which sends its bytes, so a later stamp is another's. A lost node's ledger names each older file that it has changed, and so casts no doubt on the rest. **Left**, with a warning: files that a lost home node had changed or that are new since the snapshot, where a stop would end the job at most such losses. **Left**, unseen: a write over the job's new bytes in a file that the job writes every second, or between two ranks' writes | A test of the crate. Not tried on NFS, where a server that stamps late would bring needless stops |
 | An NFS client keeps undone pages while another user's process has the file open for writing | Fixed: every changed file that another user may write is opened, and its pages dropped. **Left** for root's processes on a private file | Not tried on NFS |
 | A user's quota does not show as a lack of room | **Left.** The journal does not give way, so the job's write fails with `EDQUOT` sooner than it would have. NFS and Lustre each need a call of their own to ask | |
 | A paused home node's unsent writes | Fixed | A test of the crate, with an unsealed ledger. Not tried on NFS |

@@ -21,7 +21,7 @@ proof of a return, and is not: the kernel scales it, so it grows during a long c
 A ledger's line is written before the call and allows for any outcome, and is narrowed afterwards. So a writer that dies only makes the check weaker.
 
 - **Files.** The size and stamp after the last call replace the length that was asked for, which for `cp` is 2 GiB, and the clock with its 2 s of slack. A file server stamps a file when
-  it gets the bytes, and asking sends them, so there the writer asks only after a second's rest, and a later stamp is a doubt and not a clash.
+  it gets the bytes, and asking sends them, so there the writer asks only after a second's rest, and a later stamp was at first only a doubt. It is [now a clash](undone-bytes.md#the-manuals-limits).
 - **Bytes.** The ledger has the ranges of old bytes that the job overwrote. A saved block that differs from the file anywhere else is a clash, on any file system. Undoing only the
   ranges and going on was considered; the other writer may have written inside them too, so it stops.
 - **Names.** Each file that arrives at a name or leaves it is noted by inode and handle. A name counts only if some call changed it. Every file that the job took from it, and the one that is

@@ -21,7 +21,7 @@ pub struct Clash {
     pub name: PathBuf,
     /// What happened to it, as in "has grown".
     evidence: &'static str,
-    /// False if a lost node's unwritten ledger, or a file server's late stamp, could explain it.
+    /// False if a lost node's unwritten ledger could explain it.
     pub is_certain: bool,
     /// The inode, size and stamp of the file, if the evidence lies in those.
     pub state: [u64; 3],
@@ -47,6 +47,14 @@ fn clash(past: &Past, name: &Path, evidence: &'static str, needs: Trust) -> Opti
         is_certain: past.account.trust >= needs,
         state: [0; 3],
     })
+}
+
+/// For evidence in a file's bytes. A lost writer's ledger names each older file that it has changed, so it
+/// leaves no doubt about the others.
+fn clash_in(past: &Past, name: &Path, id: FileId, evidence: &'static str) -> Option<Clash> {
+    let is_older = past.files.get(&id).is_some_and(|old| !past.names.contains_key(&old.name));
+    let is_known = is_older && !past.account.unflushed.contains(&id);
+    clash(past, name, evidence, if is_known { Trust::Partial } else { Trust::Sealed })
 }
 
 /// By names, sizes and stamps.
@@ -113,12 +121,8 @@ pub fn find_in_blocks(past: &Past) -> io::Result<Vec<Clash>> {
                 .gaps(&block)
                 .map(|gap| (gap.start - start) as usize..(gap.end - start) as usize);
             if gaps.any(|gap| before.get(gap.clone()) != now.get(gap)) {
-                return Ok(clash(
-                    past,
-                    &old.name,
-                    "was changed where the job did not write",
-                    Trust::Sealed,
-                ));
+                let evidence = "was changed where the job did not write";
+                return Ok(clash_in(past, &old.name, id, evidence));
             }
         }
         Ok(None)
@@ -219,9 +223,9 @@ fn in_bytes(past: &Past, name: &Path, id: FileId, found: &Found) -> Option<Clash
     if found.kind() != FileType::RegularFile {
         None
     } else if now.size > size_max {
-        clash(past, name, "holds more than the job wrote", Trust::Sealed).map(|it| it.about(found))
+        clash_in(past, name, id, "holds more than the job wrote").map(|it| it.about(found))
     } else if has_later_stamp || was_seen {
-        let clash = clash(past, name, "was changed when the job was not writing it", Trust::Local);
+        let clash = clash_in(past, name, id, "was changed when the job was not writing it");
         clash.map(|it| if was_seen { it } else { it.about(found) })
     } else {
         None

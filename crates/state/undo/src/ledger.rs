@@ -110,7 +110,7 @@ impl Tally {
 pub enum Trust {
     /// Its writer may have died with some of it.
     Partial,
-    /// Complete. Time stamps come from a server, whenever it gets the bytes, and prove nothing.
+    /// Complete. Time stamps come from a server, so a writer learns its own only once it rests.
     Sealed,
     /// Complete, and files are stamped by the calls that change them.
     Local,

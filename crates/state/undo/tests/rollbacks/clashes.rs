@@ -52,6 +52,28 @@ fn a_clash_stops_the_rollback_before_it_changes_anything() {
 }
 
 #[test]
+fn on_a_network_disk_only_a_lost_hosts_own_files_are_in_doubt() {
+    const LOST: u8 = 0;
+    const SEALED: u8 = 1;
+    let over_our_bytes = "printf y | dd of=b bs=1 seek=1 conv=notrunc; touch -d '1 minute' b";
+    for (writer_of_a, theirs, stops) in [
+        (SEALED, over_our_bytes, true),
+        (LOST, over_our_bytes, true),
+        (LOST, "echo theirs >> b", true),
+        (LOST, "echo unrecorded >> a", false),
+    ] {
+        let mut job = Job::new(SETUP);
+        let interval = job.at(&job.places.store).join("0-1");
+        job.run("echo more >> a");
+        let ledger = format!("$(echo {}/ledger-*)", interval.display());
+        job.outside(&format!("printf '\\{writer_of_a}' 1<> {ledger}"));
+        job.run("echo ours 1<> b");
+        job.outside(theirs);
+        assert_eq!(job.roll_back(1).is_err(), stops, "{writer_of_a} {theirs}");
+    }
+}
+
+#[test]
 fn an_empty_file_is_not_blamed_for_the_one_whose_number_it_got() {
     let mut job = Job::new("true");
     let before = job.tree();
