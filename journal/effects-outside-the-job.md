@@ -29,7 +29,33 @@ The call that hands the filter's listener to the keeper is a `sendmsg`, so it ne
 
 A stream counts at its `connect`, since no rank has a socket open at a snapshot. For the same reason a client that keeps its socket gets no new snapshot, and needs `--may-repeat` to roll back at all.
 
-Not seen: a signal to a process outside the job, and `io_uring` in a cloud.
+Not seen: `io_uring` in a cloud.
+
+## What the job takes
+
+A reviewer (a model) had a rank read an outsider's named pipe, and accept a connection. The replay got the next records, and the job succeeded. `read` is not shown, so the call that opens the way counts: `accept`, the `bind` of a
+datagram socket to a name or a chosen port, and the `open` of a named pipe for reading.
+
+A job's own pipes must not count, and their reader often comes first.
+
+| Option | Verdict |
+|---|---|
+| Count every reader that knows no writer of the rank's | `mkfifo p; gzip <p &` in each step would leave no rollback |
+| Hold the reader for a moment | Its writer may come minutes later |
+| Trust every pipe that the rank has made | Misses a control pipe |
+| Judge a pipe that the rank has made at the reader's next call, and any other at once | Chosen. `open` returns only once there is a writer, and C, Fortran and Python call `fstat` before they read |
+
+Left: a bare `read` of a pipe that the rank has made, until that thread's next watched call; a pipe that both the rank and an outsider write; datagrams to a port that the kernel chose.
+
+## Signals
+
+The filter shows each signal but 0 and the one that stops threads. The keeper follows the receiver's parents. One of its own is nobody's business, one of another rank's ties the two, and any other rules a rollback out.
+`--may-repeat` does not lift that, since a restored rank has a pid namespace of its own and could not send the signal again.
+
+For the same reason a moved rank got `ESRCH` for a process that lives. Its first node is now asked, and the job is stopped if the pid is in use there. To answer `kill(pid, 0)` with "it lives" would be right nearly always, but the rank may mean a
+child that it has forked and reaped, and would then wait for good. To deliver the signal would let a cloud's agent signal home's processes.
+
+`process_vm_readv` has no free argument for a mark, and the library copies large messages with it, so only the C library's function ties.
 
 ## Slurm's signals
 

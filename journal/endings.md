@@ -28,7 +28,8 @@ The cost is two scripts reversed. A job that saves and finalises in a shutdown g
 
 The leader waited 20 s for the node of a rank that `SIGTERM` had killed, and a shutdown may take 90 s. [Two fixes](bugs/a-slow-shutdown-of-a-home-node-ends-the-job.md) let the agent leave early, and lost other ranks' checkpoints.
 Waiting longer has no such race. It is done only for a rank that died of the signal, since one that saves and exits must still end the job before its node goes.
-A handler that saves and then raises the signal again looks the same. If its node goes, its checkpoint is rolled back, and is kept with the other undone bytes.
+A handler that saves and then raises the signal again has the same status, and its checkpoint was rolled back in a shutdown of all nodes. The keeper now sees that signal being sent, and such a rank gets the 20 s of one that exits.
+To count it as finished, and drop the snapshots, would end the job at each spot notice under a shell with an exit trap, which raises the signal again too. A node that goes within the 20 s is an ordinary loss.
 
 ## Finished nodes in the log
 

@@ -13,7 +13,8 @@ Those on host names, signals between ranks, temporary files and files' numbers h
 | An absolute deadline on a CPU clock | Yes: late | **Fixed.** `clock_nanosleep` and `timer_settime` give the kernel the time that is left |
 | The hard `RLIMIT_CPU` | Yes: late | **Fixed**, by a timer, as the soft one was |
 | Processor time in `/proc`, or by a `syscall` instruction of the program's own | Yes | **Left.** See below |
-| Another process may get a moved rank's pid on its old node | Yes, if both make a name from host and pid in one directory | **Left.** See below |
+| Another process may get a moved rank's pid on its old node | Yes, if both make a name from host and pid in one directory | **Left.** See below. A signal that is meant for the rank no longer reaches that process: it stops the job |
+| A moved rank's signal to another process on its first node gave `ESRCH`, and `kill(pid, 0)` took that process for dead | Yes | [Now a stop](effects-outside-the-job.md#signals) |
 | Jobs that start together in great numbers may have a pid in common | The same | **Left.** A move that would put the two on one node is refused |
 | Binding and NUMA policy | Only to a program that reads them back | Kept. They name parts of one machine and change only speed, and a batch system may change them too |
 | A thread of the C library's has no alternate stack | No | A waiting one with no room refuses the move, and a fault is loud |
@@ -28,3 +29,4 @@ A filter could show the keeper each `clock_gettime`, but not those of the raw cl
 
 **Pids.** The old process could be left unreaped, which keeps its number from others and keeps `kill(pid, 0)` true. But its keeper would then stay on a node that the job has released.
 A clash needs the node's pids to wrap round to that very number, and a second process that makes the same name from it in the same directory.
+Stopping a job whose own command gets such a pid was rejected: with 32,768 pids and a command in each step, every long burst would end that way.

@@ -9,6 +9,7 @@ A documented difference is still a wrong answer. So a model went through the "Li
 |---|---|
 | Kernels before 5.19 correct no call | Ran. [Fixed](holding-a-caller.md) |
 | A node without seccomp corrects none either, and only ranks that *moved* there were refused | Ran. A rank that has mounts no longer starts there |
+| Before Linux 6.6, `MAP_SHARED` on a served file gives `ENODEV`, and a program may go on without the file | Ran, on 6.1. The rank is now stopped, and told why. That also ends programs that would have read the file instead. A second descriptor that uses the page cache would map, but that kernel does not keep it in step with the first one's reads and writes |
 | `getcwd` gives a renamed or removed directory's old path | Ran. Fixed: the keeper has the mount look first. That costs a round trip or two after a message, but nothing at the top of a job's directory, where most models work |
 | A `read` straight after an append starts where the kernel thinks that it ended | Ran: it gave the rank its own record back. Fixed: the mount reads from the true end, if `/proc` shows a `read` and not a `pread` |
 | A new file loses its set-group-id bit | Ran. Fixed; `chmod` could always set it |
@@ -32,7 +33,7 @@ These can still differ with no word from Causeway. Likeliest first.
 
 | The limit | What a program would have to do | Why it is left |
 |---|---|---|
-| Before Linux 6.6, `MAP_SHARED` on a served file gives `ENODEV` | Go on without the file, and say nothing. Most fail, or read it instead | A stop would also end those that read it instead, and are right today |
+| Before Linux 6.6, a private mapping may show a `write` from its own node up to half a second late | Write a file and load from a private mapping of it, with no message or lock between. POSIX promises nothing there | Not tried. That kernel drops no pages for a write that goes past them |
 | The writer's own `stat` shows times that shift once | Compare the times of a file that it has just written | Only a round trip can tell them, and Fortran and HDF5 call `stat` in every `open` |
 | A static command, a `syscall` instruction and the C library's own calls see the node's numbers | Keep a file's numbers across a move | The keeper would have to hold the rank's rules, and tell the library's calls from the others |
 | A closed file changes its numbers on a Btrfs subvolume, behind a link to another file system, on a disk that was mounted later, and on a disk with 64-bit numbers that shares a mount with another. So do the view's directories, code and local files | The same, for a closed file. Fortran and HDF5 keep only open ones' | A rank learns a device's rule from one file that it finds on both nodes, and knows none there |

@@ -8,13 +8,16 @@ const LAB: &str = "--domain home:2 --domain east:2 --rtt-ms 10 --private-files .
 const ADVICE: &str = "--ranks-per-host 1";
 
 /// Each way of `sharers.c` that keeps its ranks where they are, and what the refusal says.
-const TIES: [(&str, &str); 6] = [
+const TIES: [(&str, &str); 9] = [
     ("mutex", "inherits priorities"),
     ("queue", "System V objects or queues"),
     ("shmget", "System V objects or queues"),
     ("semget", "System V objects or queues"),
     ("kill", "signals with rank"),
     ("sigqueue", "signals with rank"),
+    ("raw", "signals with rank"),
+    ("command", "signals with rank"),
+    ("peek", "signals with rank"),
 ];
 
 fn ways() -> impl Iterator<Item = &'static str> {
@@ -30,6 +33,10 @@ fn tied_ranks_are_refused_and_run_on() {
     let lab = Lab::up(LAB);
     for (way, cause) in TIES {
         let mut job = start(&lab, way, "-n 2");
+        // Only a keeper sees these, and it watches a rank at home from its first snapshot.
+        if ["raw", "command"].contains(&way) {
+            lab.causeway(&format!("snapshot {way}")).succeeded();
+        }
         job.step();
         for ranks in ["0", "1", "0-1"] {
             lab.resize(&format!("move {way} {ranks}:east-0")).refused().said(cause).said(ADVICE);

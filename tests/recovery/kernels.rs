@@ -1,6 +1,6 @@
 //! A node that shares no kernel, processor or device with home.
 
-use causeway_harness::Lab;
+use causeway_harness::{Lab, compile};
 
 use crate::chain::Chain;
 
@@ -10,6 +10,7 @@ fn a_rank_moves_to_another_kernel_comes_back_and_outlives_its_loss() {
         "--domain home:2 --domain east:2 --relays 1 --registrars 1 --rtt-ms 10 --private-files .",
     );
     let _guest = lab.boot_guest("east-0", &[]);
+    a_shared_mapping_works_or_stops_its_rank(&lab);
     // Rank 2 begins there, so that each kernel restores a process that the other has made.
     let options =
         "--snapshots 1000 --cpu-baseline x86-64-v2,intel,amd --hosts home-0,home-1,east-0";
@@ -30,4 +31,17 @@ fn a_rank_moves_to_another_kernel_comes_back_and_outlives_its_loss() {
     }
     assert_eq!(chain.rollbacks(), 2);
     chain.finish();
+}
+
+/// Before Linux 6.6 the kernel refuses one of a served file, and a program might go on without its data.
+fn a_shared_mapping_works_or_stops_its_rank(lab: &Lab) {
+    std::fs::write(lab.path("table"), "x").unwrap();
+    let program = compile("tests/recovery/programs/mapper.c");
+    let ended = lab.run(&format!("--snapshots off --hosts east-0 -n 1 {program} table")).wait();
+    assert!(ended.stdout.starts_with("private x\n"), "{}", ended.stderr);
+    if ended.code == 0 {
+        assert_eq!(ended.stdout, "private x\nshared x\n");
+    } else {
+        ended.said("table with MAP_SHARED").said("Linux 6.6");
+    }
 }

@@ -1,4 +1,5 @@
-/* After a SIGTERM a worker finishes its task, saves its result and exits. The arguments give each rank's seconds for that. */
+/* After a SIGTERM a worker finishes its task, saves its result and exits. The arguments give each rank's seconds for that.
+   With $RERAISE it ends by raising the signal again. */
 #include "case.h"
 
 static volatile sig_atomic_t is_warned;
@@ -16,5 +17,6 @@ int main(int argc, char **argv) {
     FILE *file = fopen(name, "w");
     if (!file || fputs("saved\n", file) < 0 || fclose(file)) perror(name);
     else printf("rank %d has saved\n", rank);
+    if (getenv("RERAISE")) signal(SIGTERM, SIG_DFL), raise(SIGTERM);
     return 143;
 }

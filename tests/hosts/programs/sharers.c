@@ -11,6 +11,8 @@
 #include <sys/msg.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
 
 static MPI_Comm host;
 static int place, size, leader;
@@ -117,21 +119,40 @@ static int in_system_v_semaphore(void) {
     return value;
 }
 
+enum sending { KILL, QUEUED, RAW, COMMAND };
+
+static int send_signal(enum sending how, int pid) {
+    char line[64];
+    sprintf(line, "env -i /bin/sh -c 'kill -%d %d'", SIGRTMIN, pid);
+    return how == QUEUED ? sigqueue(pid, SIGRTMIN, (union sigval){leader})
+         : how == RAW ? syscall(SYS_kill, pid, SIGRTMIN)
+         : how == COMMAND ? system(line) : kill(pid, SIGRTMIN);
+}
+
 /* As ESMF wakes the ranks that have lent their cores. */
-static int by_signal(int is_queued) {
+static int by_signal(enum sending how) {
     int own = getpid(), pids[size];
     sigset_t wanted;
     siginfo_t info;
     MPI_Allgather(&own, 1, MPI_INT, pids, 1, MPI_INT, host);
-    for (int at = 1; place == 0 && at < size; at++)
-        CHECK(!(is_queued ? sigqueue(pids[at], SIGRTMIN, (union sigval){leader}) : kill(pids[at], SIGRTMIN)));
+    for (int at = 1; place == 0 && at < size; at++) CHECK(!send_signal(how, pids[at]));
     sigemptyset(&wanted), sigaddset(&wanted, SIGRTMIN);
     if (place > 0) CHECK(sigwaitinfo(&wanted, &info) == SIGRTMIN);
-    return place > 0 && is_queued ? info.si_value.sival_int : leader;
+    return place > 0 && how == QUEUED ? info.si_value.sival_int : leader;
 }
 
-static int by_kill(void) { return by_signal(0); }
-static int by_sigqueue(void) { return by_signal(1); }
+static int by_kill(void) { return by_signal(KILL); }
+static int by_sigqueue(void) { return by_signal(QUEUED); }
+static int by_raw_kill(void) { return by_signal(RAW); }
+static int by_command(void) { return by_signal(COMMAND); }
+
+static int from_memory(void) {
+    int value;
+    long first[2] = {getpid(), (long)&leader};
+    MPI_Bcast(first, 2, MPI_LONG, 0, host);
+    CHECK(process_vm_readv(first[0], &(struct iovec){&value, 4}, 1, &(struct iovec){(void *)first[1], 4}, 1, 0) == 4);
+    return value;
+}
 
 static const struct {
     const char *name;
@@ -139,6 +160,7 @@ static const struct {
 } ways[] = {
     {"window", in_window}, {"file", in_file}, {"segment", in_segment}, {"semaphore", in_semaphore}, {"queue", in_queue},
     {"shmget", in_system_v_segment}, {"semget", in_system_v_semaphore}, {"kill", by_kill}, {"sigqueue", by_sigqueue},
+    {"raw", by_raw_kill}, {"command", by_command}, {"peek", from_memory},
     {"mutex", with_inheriting_mutex}, {"nothing", in_own_segment},
 };
 

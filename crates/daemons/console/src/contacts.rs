@@ -1,5 +1,5 @@
-//! What a job has sent to processes outside it. A replay would send that again, so no rollback passes over it
-//! unless `--may-repeat` names the address.
+//! What a job has sent to processes outside it, or taken from them. A replay would send the one again and miss the
+//! other, so no rollback passes over either unless `--may-repeat` names the address.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
@@ -50,7 +50,7 @@ impl Contacts {
                 address => (address, address),
             };
             format!(
-                "rank {} or its command sent to {place}; if a replay may do so again, use --may-repeat {value}",
+                "rank {} or its command read from or sent to {place}; if a replay may do so again, use --may-repeat {value}",
                 contact.sender.0
             )
         })

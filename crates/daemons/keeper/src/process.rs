@@ -344,6 +344,7 @@ impl Keeper {
         }
         if let Some(ending) = self.ending.as_ref().filter(|_| !self.told.ending) {
             self.told.ending = true;
+            news.extend(self.witness.has_raised_sigterm().then_some(FromKeeper::Reraised));
             news.push(FromKeeper::Ended(ending.clone()));
         }
         if self.outputs.is_confirmed() {

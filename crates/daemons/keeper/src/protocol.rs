@@ -172,4 +172,6 @@ pub enum FromKeeper {
     Ended(Ending),
     /// No descendant is left, and the console has all output.
     Finished,
+    /// The `SIGTERM` that has ended the process was raised by a handler. This comes before [`Self::Ended`].
+    Reraised,
 }

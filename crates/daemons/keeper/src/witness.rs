@@ -3,7 +3,7 @@
 use std::ffi::OsString;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 
@@ -12,7 +12,7 @@ use causeway_files::{GuardPlan, LeaseGuard, UNCOVERED};
 use causeway_temporary::{Covered, Guard, Objection};
 use causeway_undo::{Caller, Claims, Places, Recorder, Refusal, Snag};
 use causeway_watch::mounted::Mounts;
-use causeway_watch::{Call, Intent, Naming, Watched, Watcher};
+use causeway_watch::{Call, Intent, Naming, Peer, Receiver, Signal, Watched, Watcher};
 use causeway_wire::Timeline;
 use rustix::event::EventfdFlags;
 use serde::{Deserialize, Serialize};
@@ -63,6 +63,7 @@ struct Shared {
     /// Its pid may then be another's.
     has_ended: AtomicBool,
     has_stopped: AtomicBool,
+    has_raised_sigterm: AtomicBool,
     /// Readable while some are untold.
     bell: OwnedFd,
 }
@@ -76,9 +77,18 @@ struct Effects {
 impl Witness {
     pub fn new() -> io::Result<Self> {
         let bell = rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        let (recorder, claims, effects, has_ended, has_stopped) = Default::default();
-        let shared =
-            Shared { recorder, claims, effects, pid: 0.into(), has_ended, has_stopped, bell };
+        let (recorder, claims, effects, has_ended, has_stopped, has_raised_sigterm) =
+            Default::default();
+        let shared = Shared {
+            recorder,
+            claims,
+            effects,
+            pid: 0.into(),
+            has_ended,
+            has_stopped,
+            has_raised_sigterm,
+            bell,
+        };
         Ok(Self { shared: Arc::new(shared), waiting: Vec::new() })
     }
 
@@ -123,6 +133,11 @@ impl Witness {
     /// Whether a call is held for good, so that no command can finish.
     pub fn has_stopped_command(&self) -> bool {
         self.shared.has_stopped.load(Ordering::Relaxed)
+    }
+
+    /// Whether one of its processes has sent itself a `SIGTERM`, as a handler does when it has done its work.
+    pub fn has_raised_sigterm(&self) -> bool {
+        self.shared.has_raised_sigterm.load(Ordering::Relaxed)
     }
 
     /// For when it has ended, with all that it started. This does not wait for a call that is being recorded.
@@ -193,6 +208,17 @@ impl causeway_watch::Observer for Observer {
         ))
     }
 
+    fn cannot_share(&mut self, file: &Path) {
+        // A copy that is still being rebuilt fails by itself, and the rank stays where it was.
+        if !self.temporary.is_arriving() {
+            self.stop(&format!(
+                "a rank is stopped: it mapped {} with MAP_SHARED, which its node's kernel cannot do for a served \
+                 file; use Linux 6.6 or later there, or keep the rank at home",
+                file.display()
+            ))
+        }
+    }
+
     fn enter(&mut self, thread: u32) {
         self.shared.recorder.lock().unwrap().iter().for_each(|it| it.after(Caller::Thread(thread)));
         self.shared.claims.lock().unwrap().iter().for_each(|it| it.after(Caller::Thread(thread)));
@@ -223,6 +249,9 @@ impl causeway_watch::Observer for Observer {
                 self.temporary.note_command(thread);
                 self.tell(Channel::Command, line)
             }
+            // The restorer only opens again what the rank had.
+            Call::Contact(_) if self.temporary.is_arriving() => {}
+            Call::Contact(Peer::Process(signal)) => self.before_signal(*signal),
             Call::Contact(peer) if peer.is_below(&self.plan.state_directory) && !peer.is_below(&self.plan.state_directory.join(UNCOVERED)) => {}
             Call::Contact(peer) => self.tell(Channel::Contact, &peer.to_string()),
             _ => self.obey(self.with_recorder(|it| it.before(Caller::Thread(thread), call))),
@@ -267,7 +296,20 @@ impl Observer {
         if !matches!(naming.intent, Intent::Look | Intent::List | Intent::Write) {
             self.obey(self.with_recorder(Recorder::check));
         }
-        match self.temporary.before(naming) {
+        let verdict = self.temporary.before(naming);
+        self.heed(verdict);
+    }
+
+    fn before_signal(&mut self, signal: Signal) {
+        if signal == (Signal { number: libc::SIGTERM, receiver: Receiver::Sender }) {
+            self.shared.has_raised_sigterm.store(true, Ordering::Relaxed);
+        }
+        let verdict = self.temporary.before_signal(signal.receiver);
+        self.heed(verdict);
+    }
+
+    fn heed(&self, verdict: Result<(), Objection>) {
+        match verdict {
             Ok(()) => {}
             Err(Objection::Irreversible(cause)) => self.tell(Channel::Irreversible, &cause),
             Err(Objection::Stop(cause)) => self.stop(&format!("a moved rank is stopped: {cause}")),

@@ -16,7 +16,7 @@ use core::fmt;
 
 use crate::linux;
 use crate::shared::image::{Header, NUMBERS_DESCRIPTOR, NUMBERS_NAME, Record, STREAM_DESCRIPTOR};
-use crate::shared::sys::{self, Attempt, BOOTTIME, Errno, File, MONOTONIC, SignalInfo, syscall};
+use crate::shared::sys::{self, Attempt, BOOTTIME, Errno, File, MONOTONIC, PASS, SignalInfo, syscall};
 use crate::shared::text::{Failure, Text, number, words};
 
 const SECOND: i64 = 1_000_000_000;
@@ -224,9 +224,9 @@ fn be_warden(process: usize, lifeline: File) -> ! {
             let _ = match (info.signal, info.code) {
                 (linux::SIGCHLD, _) => continue,
                 (signal, SignalInfo::QUEUED) => {
-                    syscall!(linux::RT_SIGQUEUEINFO, process, signal, &raw const info)
+                    syscall!(linux::RT_SIGQUEUEINFO, process, signal, &raw const info, 0, 0, PASS)
                 }
-                (signal, _) => syscall!(linux::KILL, process.wrapping_neg(), signal),
+                (signal, _) => syscall!(linux::KILL, process.wrapping_neg(), signal, 0, 0, 0, PASS),
             };
         }
         drop(lifeline);
@@ -236,7 +236,7 @@ fn be_warden(process: usize, lifeline: File) -> ! {
             // A core of the warden would replace the process's.
             let _ = syscall!(linux::PRCTL, linux::PR_SET_DUMPABLE, 0);
             set_action(signal, linux::SIG_DFL);
-            let _ = syscall!(linux::KILL, syscall!(linux::GETPID).unwrap_or(0), signal);
+            let _ = syscall!(linux::KILL, syscall!(linux::GETPID).unwrap_or(0), signal, 0, 0, 0, PASS);
             sys::set_signal_mask(!sys::signal_bit(signal));
         }
     }

@@ -12,6 +12,8 @@ use crate::shared::sys::{self, SignalInfo, syscall};
 
 /// It is ignored by default, should it ever reach another process that has taken the thread's id.
 const SIGNAL: i32 = libc::SIGURG;
+
+const _: () = assert!(sys::PASS == causeway_watch::PASS);
 const THREAD_NAME: &CStr = c"causeway-frozen";
 
 /// While this lasts, the calling thread can be sent a verdict.

@@ -3,11 +3,7 @@
 //! The kernel may refuse, for example between a rank that has moved here and one that has not. The
 //! payload then goes through the ring, so nothing depends on this but speed.
 
-use std::io::IoSliceMut;
-
 use causeway_delivery::Loan;
-use nix::sys::uio::{RemoteIoVec, process_vm_readv};
-use nix::unistd::Pid;
 
 use crate::random;
 
@@ -31,17 +27,32 @@ impl Mark {
 }
 
 /// Returns whether `into` now holds the start of the lent payload.
+#[allow(unsafe_code)]
 pub fn collect(process: i32, Loan([payload, mark_at, mark]): Loan, into: &mut [u8]) -> bool {
     // One call reads less than 2 GiB.
     const CALL_BYTES_MAX: usize = 1 << 30;
     into.chunks_mut(CALL_BYTES_MAX).enumerate().all(|(index, part)| {
         let (mut found, bytes) = ([0; 8], part.len());
         let base = (payload as usize).wrapping_add(index * CALL_BYTES_MAX);
-        let remote =
-            [RemoteIoVec { base, len: bytes }, RemoteIoVec { base: mark_at as usize, len: 8 }];
-        let local = &mut [IoSliceMut::new(part), IoSliceMut::new(&mut found)];
-        process_vm_readv(Pid::from_raw(process), local, &remote) == Ok(bytes + 8)
-            && u64::from_ne_bytes(found) == mark
+        let vector =
+            |iov_base: *mut u8, iov_len| libc::iovec { iov_base: iov_base.cast(), iov_len };
+        let remote = [vector(base as *mut u8, bytes), vector(mark_at as *mut u8, 8)];
+        let local = [vector(part.as_mut_ptr(), bytes), vector(found.as_mut_ptr(), 8)];
+        // The C library's function is the program's, which ties the two ranks.
+        // SAFETY: the kernel writes only to `part` and `found`, within their lengths.
+        let read = unsafe {
+            let (local, remote) = (local.as_ptr(), remote.as_ptr());
+            libc::syscall(
+                libc::SYS_process_vm_readv,
+                process,
+                local,
+                2usize,
+                remote,
+                2usize,
+                0usize,
+            )
+        };
+        read as usize == bytes + 8 && u64::from_ne_bytes(found) == mark
     })
 }
 

@@ -1,7 +1,9 @@
-//! Calls that name another process. A signal ties a rank to its receiver, and `kill` finds a rank of this
-//! host that a move has put out of its sight.
+//! Calls that name another process. A signal or a use of its memory ties a rank to that process's, and `kill`
+//! finds a rank of this host that a move has put out of its sight.
+//!
+//! A watched rank's keeper sees all signals too, also those of commands. This serves before the watch begins.
 
-use std::ffi::{c_int, c_long, c_uint};
+use std::ffi::{c_int, c_long, c_uint, c_ulong};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use causeway_wire::local::{Shared, TieAnswer};
@@ -85,3 +87,36 @@ extern "C" fn pidfd_open(pid: pid_t, flags: c_uint) -> c_int {
     // SAFETY: the call takes no pointer.
     send(pid, libc::SIGKILL, || unsafe { libc::syscall(libc::SYS_pidfd_open, pid, flags) })
 }
+
+/// Makes a call on another process's memory, which counts as a signal does.
+///
+/// # Safety
+/// The vectors must suit the call.
+unsafe fn reach_into(call: c_long, pid: pid_t, vectors: [usize; 4], flags: c_ulong) -> isize {
+    let ([ours, our_count, theirs, their_count], mut bytes) = (vectors, 0);
+    send(pid, libc::SIGKILL, || {
+        // SAFETY: the caller vouches for the vectors.
+        bytes = unsafe { libc::syscall(call, pid, ours, our_count, theirs, their_count, flags) };
+        bytes.min(0)
+    });
+    bytes as isize
+}
+
+macro_rules! reaching {
+    ($($name:ident $call:ident)*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(
+            pid: pid_t,
+            ours: usize,
+            our_count: usize,
+            theirs: usize,
+            their_count: usize,
+            flags: c_ulong,
+        ) -> isize {
+            // SAFETY: these are the caller's arguments.
+            unsafe { reach_into(libc::$call, pid, [ours, our_count, theirs, their_count], flags) }
+        }
+    )*};
+}
+
+reaching!(process_vm_readv SYS_process_vm_readv process_vm_writev SYS_process_vm_writev);

@@ -2,7 +2,9 @@
 
 pub(crate) mod contact;
 pub(crate) mod locking;
+pub(crate) mod pipes;
 pub(crate) mod sending;
+pub(crate) mod signalling;
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -56,7 +58,7 @@ pub enum Call {
         line: String,
         program: Option<Found>,
     },
-    /// Opens a way to another process, or sends it a datagram.
+    /// Opens a way to or from another process, or sends it a datagram or a signal.
     Contact(Peer),
     /// Runs this program, which the filter keeps from the rights of its owner or group.
     Disarm(PathBuf),

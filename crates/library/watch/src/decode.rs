@@ -9,7 +9,9 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{FileType, OFlags};
 use rustix::io::Errno;
 
-use crate::call::contact::{Connection, Peer, Pipes, socket_path};
+use crate::call::contact::{Connection, Peer, read_address, socket_path};
+use crate::call::pipes::Pipes;
+use crate::call::signalling::{Signal, sends_signal};
 use crate::call::{Call, Edit, Found, is_unwritable, locking, reads, sending};
 use crate::filter::{
     ARCHITECTURE, COMMANDS, FOREIGN_CALLS, SYS_REMOVEXATTRAT, SYS_SETXATTRAT, Watched,
@@ -50,10 +52,22 @@ impl Decoder {
 
     pub fn decode(&mut self, thread: u32, data: &libc::seccomp_data) -> Vec<Call> {
         self.writing.remove(&thread);
+        let opened = self.pipes.take_opened(thread);
+        let calls = self.decode_call(thread, data);
+        // This call may be the one that opens the other end.
+        let pipe = opened.and_then(|opened| self.pipes.judge(opened));
+        pipe.map(Call::Contact).into_iter().chain(calls).collect()
+    }
+
+    fn decode_call(&mut self, thread: u32, data: &libc::seccomp_data) -> Vec<Call> {
         if data.arch != ARCHITECTURE || data.nr as u32 >= FOREIGN_CALLS {
             return vec![Call::Hidden("it ran a 32-bit program".into())];
         }
         let (thread, number) = (Thread(thread), data.nr.into());
+        if sends_signal(number) {
+            let signal = Signal::of(thread, number, data.args);
+            return Vec::from_iter(signal.map(|it| Call::Contact(Peer::Process(it))));
+        }
         // This is shown only for the sake of the rank's mounts.
         if self.watched == Watched::Names && is_fstat(data) {
             return Vec::new();
@@ -67,13 +81,18 @@ impl Decoder {
         let flags = open_flags(thread, number, data.args);
         let input = naming.as_ref().filter(|_| looks_at_files);
         let reading = input.and_then(|naming| read(number, flags, &naming.path));
-        let may_open_pipe =
-            flags.is_some_and(|flags| !flags.intersects(OFlags::PATH | OFlags::DIRECTORY));
-        if let Some(naming) = naming.as_ref().filter(|_| may_open_pipe && looks_at_files) {
-            // If this fails, so does the call or the search for its other effects.
-            let _ = self.pipes.before_open(naming);
+        if let Some(naming) =
+            input.filter(|_| matches!(number, libc::SYS_mknod | libc::SYS_mknodat))
+        {
+            self.pipes.before_making(&naming.path);
         }
-        let mut calls = Vec::from_iter(naming.map(Call::Name));
+        let opens = flags.filter(|flags| !flags.intersects(OFlags::PATH | OFlags::DIRECTORY));
+        // If this fails, so does the call or the search for its other effects.
+        let pipe = input.zip(opens).and_then(|(naming, flags)| {
+            self.pipes.before_open(thread.0, &naming.path, flags).ok()?
+        });
+        let mut calls =
+            Vec::from_iter(naming.map(Call::Name).into_iter().chain(pipe.map(Call::Contact)));
         if let Some(path) = look {
             calls.extend([Call::Look(path)].into_iter().chain(reading));
             return calls;
@@ -164,7 +183,8 @@ impl Decoder {
             libc::SYS_utime | libc::SYS_utimes => edit(file(HERE, first, 0)?, Edit::Times),
             libc::SYS_futimesat => edit(file(first, second, 0)?, Edit::Times),
             libc::SYS_utimensat => edit(file(first, second, fourth)?, Edit::Times),
-            libc::SYS_bind => bind(thread, second, third),
+            libc::SYS_bind => bind(thread, first, (second, third), self.watched),
+            libc::SYS_accept | libc::SYS_accept4 => contacts(Peer::accepting(thread, first)?),
             libc::SYS_connect => {
                 let connection = Connection::of(thread, first, second, third)?;
                 self.result = connection.result;
@@ -302,15 +322,18 @@ fn cut(file: Found, size: u64) -> Option<Call> {
     (!is_unwritable(&file.path)).then_some(Call::Edit(file, Edit::Resize(size)))
 }
 
-/// A socket of the file system's is made by its address.
 fn contacts(peers: impl IntoIterator<Item = Peer>) -> Calls {
     Ok(peers.into_iter().map(Call::Contact).collect())
 }
 
-fn bind(thread: Thread, address: u64, length: u64) -> Calls {
-    let bytes =
-        thread.read(address, (length as u32 as usize).min(size_of::<libc::sockaddr_un>()))?;
-    socket_path(thread, &bytes).iter().map(|path| Ok(Call::Create(name(path)?))).collect()
+/// A socket of the file system's is made by its address.
+fn bind(thread: Thread, socket: u64, address: (u64, u64), watched: Watched) -> Calls {
+    let address = read_address(thread, address)?;
+    let mut calls = contacts(Peer::receiving(thread, socket, &address)?)?;
+    if let Some(path) = socket_path(thread, &address).filter(|_| watched == Watched::Lookups) {
+        calls.push(Call::Create(name(&path)?));
+    }
+    Ok(calls)
 }
 
 fn map(thread: Thread, flags: u64, descriptor: u64, mapping: Edit) -> Calls {

@@ -10,13 +10,14 @@ use libc::{
 use serde::{Deserialize, Serialize};
 
 use crate::call::locking::LOCK_COMMANDS;
+use crate::call::signalling::{SIGNAL_CALLS, UNSHOWN_SIGNALS};
 use crate::mounted::{ATTRIBUTE_CALLS, PIECES_SAFE};
 use crate::unwatched::{OWN_SEND, PASS, PASSING, SHOW};
 
 /// The calls to show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Watched {
-    /// Only the names that calls use, commands, connections and sends. The watcher looks at no file, since each look could cross a link.
+    /// Only the names that calls use, commands, connections, sends and signals. The watcher looks at no file, since each look could cross a link.
     Names = 1,
     /// Also what each call does to which file.
     Lookups,
@@ -34,6 +35,8 @@ const ARCHITECTURE_AT: u32 = 4;
 const ARGUMENTS_AT: u32 = 16;
 
 pub const COMMANDS: [c_long; 2] = [libc::SYS_execve, libc::SYS_execveat];
+
+pub const CONNECTIONS: [c_long; 3] = [libc::SYS_connect, libc::SYS_accept, libc::SYS_accept4];
 
 /// Each has its flags in the argument at this place.
 pub const SENDS: [(c_long, u32); 3] =
@@ -150,19 +153,28 @@ fn program(watched: Watched, has_mounts: bool) -> Vec<sock_filter> {
         vec![load(ARCHITECTURE_AT), step(BPF_JMP | BPF_JEQ, ARCHITECTURE, 1, 0), show];
     program.extend([load(NUMBER_AT), unless(BPF_JGE, FOREIGN_CALLS, 1), show]);
     // A lock on a mount's directory that passes holds for this node alone.
-    for call in PASSING.into_iter().chain([libc::SYS_flock]) {
+    // The signals that pass are those that a moved rank's warden hands on.
+    for call in
+        PASSING.into_iter().chain([libc::SYS_flock, libc::SYS_kill, libc::SYS_rt_sigqueueinfo])
+    {
         program.extend([unless(BPF_JEQ, call as u32, 4), load(ARGUMENTS_AT + 8 * 5)]);
         program.extend([unless(BPF_JEQ, PASS, 1), allow, load(NUMBER_AT)]);
     }
     program.extend(each(&COMMANDS, show));
     program.extend(each(BY_NAME, show));
-    program.extend(each(&[libc::SYS_connect], show));
+    program.extend(each(&CONNECTIONS, show));
     let by_flag = |call: c_long, place: u32, bits: i32, [with, without]: [sock_filter; 2]| {
         let flags = load(ARGUMENTS_AT + 8 * place);
         [unless(BPF_JEQ, call as u32, 4), flags, unless(BPF_JSET, bits as u32, 1), with, without]
     };
     for (call, place) in SENDS {
         program.extend(by_flag(call, place, OWN_SEND.bits() as i32, [allow, show]));
+    }
+    for (call, place) in SIGNAL_CALLS {
+        let steps = each(&UNSHOWN_SIGNALS.map(c_long::from), allow);
+        let other = unless(BPF_JEQ, call as u32, 2 + steps.len() as u8);
+        program
+            .extend([other, load(ARGUMENTS_AT + 8 * place)].into_iter().chain(steps).chain([show]));
     }
     if has_mounts {
         program.extend(each(&ON_MOUNTS, show));

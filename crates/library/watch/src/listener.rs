@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
@@ -43,6 +44,9 @@ pub trait Observer: Send + 'static {
     /// The kernel would get this thread's call wrong, and the watcher cannot hold the thread to make it. The call
     /// fails when this returns.
     fn cannot_hold(&mut self, _thread: u32, _cause: &io::Error) {}
+
+    /// The kernel is about to refuse a shared mapping of this served file, which home's would allow.
+    fn cannot_share(&mut self, _file: &Path) {}
 }
 
 fn grant_permit(
@@ -127,7 +131,7 @@ pub fn listen(
         let own = may_differ.then(conceal).flatten();
         let own =
             own.or(decoder.result.take().map(|it| Answer::of(it.map(|()| 0).map_err(Into::into))));
-        let own = own.or_else(|| match mounts.prepare(thread, data) {
+        let own = own.or_else(|| match mounts.prepare(thread, data, &mut observer) {
             Ok(()) => (!mounts.is_empty()).then(|| mounts.perform(&caller, data))?,
             Err(error) => Some(Answer::of(Err(error))),
         });

@@ -41,6 +41,7 @@ use crate::caller::Caller;
 use crate::conceal::Answer;
 use crate::filter::ARCHITECTURE;
 use crate::groups::ChownCall;
+use crate::listener::Observer;
 use crate::status::StatCall;
 use crate::thread::{HERE, Thread};
 
@@ -62,7 +63,8 @@ pub const MAY_GIVE: &str = "system.causeway.may-give.";
 /// A file's path at home. It exists only on a mount out of which something was renamed into another, since the
 /// kernel cannot follow that.
 pub const PATH: &str = "system.causeway.path";
-/// With an offset after it. Reading it says that a mapping of the file is about to reach that far.
+/// With an offset after it. Reading it says that a mapping of the file is about to reach that far. The
+/// error is `ENODEV` if the kernel shares no mapping of the mount's files.
 pub const MAPPED_TO: &str = "system.causeway.mapped-to.";
 /// Before the name of an access list's attribute.
 pub const ALIAS_PREFIX: &str = "system.causeway.alias.";
@@ -139,26 +141,35 @@ impl Mounts {
     }
 
     /// Does what must come before a call that the kernel then makes.
-    pub(crate) fn prepare(&self, thread: Thread, data: &libc::seccomp_data) -> io::Result<()> {
-        let [first, second, third, _, fifth, sixth] = data.args;
+    pub(crate) fn prepare(
+        &self,
+        thread: Thread,
+        data: &libc::seccomp_data,
+        observer: &mut impl Observer,
+    ) -> io::Result<()> {
+        let [first, second, third, fourth, fifth, sixth] = data.args;
         match data.nr.into() {
             _ if self.is_empty() || data.arch != ARCHITECTURE => Ok(()),
             libc::SYS_sendfile => self.renew_source(thread, second),
             libc::SYS_splice | libc::SYS_copy_file_range => self.renew_source(thread, first),
             libc::SYS_lseek => self.before_seek(thread, first, third as i32),
             libc::SYS_mmap => {
-                self.announce_mapping(&thread.descriptor(fifth), sixth.saturating_add(second));
+                let file = thread.descriptor(fifth);
+                let may_share = self.announce_mapping(&file, sixth.saturating_add(second));
+                if !may_share && fourth as i32 & libc::MAP_SHARED != 0 {
+                    observer.cannot_share(&file.read_link().unwrap_or(file));
+                }
                 Ok(())
             }
             _ => Ok(()),
         }
     }
 
-    fn announce_mapping(&self, file: &Path, end: u64) {
-        if self.hold(file) {
-            // It never has a value.
-            let _ = rustix::fs::getxattr(file, format!("{MAPPED_TO}{end}"), &mut [0; 0][..]);
-        }
+    /// Says whether the mapping could be a shared one.
+    fn announce_mapping(&self, file: &Path, end: u64) -> bool {
+        // It never has a value.
+        let announce = || rustix::fs::getxattr(file, format!("{MAPPED_TO}{end}"), &mut [0; 0][..]);
+        !self.hold(file) || announce() != Err(rustix::io::Errno::NODEV)
     }
 
     /// Makes a call in the kernel's place, if it is one of these.

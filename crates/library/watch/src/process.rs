@@ -14,6 +14,13 @@ impl ProcessStatus {
         Ok(Self(String::from_utf8_lossy(&bytes).into_owned()))
     }
 
+    /// A process or thread, its parent, and so on. There is none if it does not exist.
+    pub fn ancestors(id: u32) -> impl Iterator<Item = u32> {
+        let read = |id| Self::read(id).ok();
+        let statuses = std::iter::successors(read(id), move |it| read(it.number("PPid")?));
+        statuses.filter_map(|status| status.number("Tgid"))
+    }
+
     pub fn field(&self, name: &str) -> Option<&str> {
         self.0.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':')).map(str::trim)
     }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::census::path_of;
 use crate::{Instances, Journal, Origin, Report, Topic};
 
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Linux allows no longer value of an extended attribute.
 const ATTRIBUTE_BYTES_MAX: usize = 64 << 10;
@@ -41,6 +41,11 @@ pub enum Request {
     Lives(u32),
     /// The answer is that of [`change_and_read_owner`](causeway_watch::change_and_read_owner), or its error number.
     Owner(OsString, Option<NewOwner>),
+    /// The member's copy that this attempt made is about to signal a process. The answer is a
+    /// [`TieAnswer`](causeway_wire::local::TieAnswer).
+    Signal { member: u32, made_by: u32, pid: u32 },
+    /// The answer says whether a rank's first node has a process with this pid.
+    HasProcess(Box<Origin>, u32),
 }
 
 /// What a keeper wants of the console's table.

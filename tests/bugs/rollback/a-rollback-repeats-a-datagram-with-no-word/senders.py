@@ -1,10 +1,13 @@
-"""Each way to send a datagram, to a port of its own on this node."""
+"""Each way to send a datagram, to a port of its own on this node, and to take bytes from an outsider."""
 
+import contextlib
 import ctypes
 import os
 import socket
 import struct
 import subprocess
+import sys
+import time
 
 HOST = "127.0.0.1"
 
@@ -42,3 +45,37 @@ def send_what_may_repeat() -> None:
         sock.sendto(b"query", (HOST, 53))
         sock.sendto(b"line", (HOST, 514))
         connected(sock, 7000)
+
+
+def receive_each_way(folder: str) -> None:
+    os.mkfifo(f"{folder}/made")
+    for name in "pipe", "made":
+        with open(f"{folder}/{name}", "rb") as pipe:
+            assert pipe.read(1)
+    for family, address in (socket.AF_INET, (HOST, 7311)), (socket.AF_UNIX, f"{folder}/socket"):
+        with socket.socket(family) as server:
+            server.bind(address)
+            server.listen()
+            server.accept()[0].close()
+    with socket.socket(type=socket.SOCK_DGRAM) as sock:
+        sock.bind((HOST, 7312))
+        assert sock.recv(1)
+
+
+def offer_each_way(folder: str) -> None:
+    """The outsider's part. It goes round until its lab is taken down."""
+    print(os.getpid())
+    while True:
+        for name in "pipe", "made":
+            with contextlib.suppress(OSError), open(os.open(f"{folder}/{name}", os.O_WRONLY | os.O_NONBLOCK), "wb") as pipe:
+                pipe.write(b"x")
+        for family, address in (socket.AF_INET, (HOST, 7311)), (socket.AF_UNIX, f"{folder}/socket"):
+            with contextlib.suppress(OSError), socket.socket(family) as client:
+                client.connect(address)
+        with socket.socket(type=socket.SOCK_DGRAM) as sock:
+            sock.sendto(b"x", (HOST, 7312))
+        time.sleep(0.05)
+
+
+if __name__ == "__main__":
+    offer_each_way(sys.argv[1])

@@ -3,9 +3,11 @@
 use std::rc::Rc;
 
 use anyhow::{Context, ensure};
+use causeway_membership::CopyId;
 use causeway_mesh::{MessageReader, Stream};
 use causeway_temporary::{Answer, Journal, Request, Ticket, Topic, serve_owner};
-use causeway_wire::{DomainId, JobId, Role, codec};
+use causeway_watch::ProcessStatus;
+use causeway_wire::{AttemptId, DomainId, JobId, MemberId, Role, codec};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
@@ -23,6 +25,14 @@ pub enum Question {
     Name(Ticket, Topic),
     /// The answer says whether this member has a process on the node.
     Lives(u32),
+    /// The answer says whether the node has a process with this pid.
+    HasProcess(Ticket, u32),
+}
+
+/// Threads, the kernel's own tasks and processes that have ended do not count.
+pub fn has_process(pid: u32) -> bool {
+    ProcessStatus::read(pid)
+        .is_ok_and(|status| status.number("Tgid") == Some(pid) && status.field("VmSize").is_some())
 }
 
 /// A keeper asks again if it gets no answer.
@@ -37,6 +47,13 @@ pub async fn keeper(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> 
             codec::frame(&Answer { ruling: ruling?, report })
         }
         Request::Lives(member) => codec::frame(&job.temporary.lives_anywhere(member).await),
+        Request::Signal { member, made_by, pid } => {
+            let sender = CopyId { member: MemberId(member), made_by: AttemptId(made_by) };
+            codec::frame(&job.processes.tie_by_signal(sender, pid).await)
+        }
+        Request::HasProcess(origin, pid) => {
+            codec::frame(&job.temporary.origin_has_process(*origin, pid).await)
+        }
         Request::Owner(path, new) => {
             codec::frame(&spawn_blocking(move || serve_owner(path.as_ref(), new)).await?)
         }
@@ -66,6 +83,10 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
                 directories.map(|it| Journal::new(it).beside(mounted_by, Default::default()));
             let report = move || journal.map(|it| it.report(&topic)).unwrap_or_default();
             codec::encode(&spawn_blocking(report).await?)
+        }
+        Question::HasProcess(ticket, pid) => {
+            let may_ask = ticket.redeem(&agent.node.state.ticket_key()?).is_some();
+            codec::encode(&(may_ask && has_process(pid)))
         }
         Question::Lives(member) => {
             codec::encode(&job.is_some_and(|job| job.temporary.lives_here(member)))

@@ -6,6 +6,9 @@ use core::fmt;
 
 use super::text::{Failure, Text, failure};
 
+/// The watch crate's mark, which the restorer cannot import. A signal with it does not wait for the keeper.
+pub const PASS: u32 = 0x6357_a71c;
+
 pub const PAGE: usize = 4096;
 
 const READ: i64 = 0;

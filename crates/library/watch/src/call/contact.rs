@@ -1,6 +1,5 @@
-//! Calls that reach another process by a connection or a named pipe, whatever that then does.
+//! Calls that reach another process by a connection, whatever that then does.
 
-use std::collections::{HashMap, VecDeque};
 use std::ffi::OsStr;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -11,11 +10,11 @@ use std::path::{Path, PathBuf};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
-use rustix::net::{SocketType, sockopt::socket_type};
+use rustix::net::{SocketType, getsockname, sockopt::socket_type};
 
 use crate::call::Found;
-use crate::naming::{Intent, Naming};
-use crate::thread::{HERE, Thread, Unread};
+use crate::call::signalling::Signal;
+use crate::thread::{HERE, Thread, Unread, name};
 
 /// DNS, the port mapper, LDAP with and without TLS, the system's log, and the two kinds of multicast DNS.
 const LOOKUP_PORTS: [u16; 7] = [53, 111, 389, 636, 514, 5353, 5355];
@@ -39,9 +38,6 @@ const LOOKUP_PLACES: [&str; 9] = [
 /// How long a caller is held to see whether its connection is refused. A later refusal counts as a contact.
 const REFUSAL_TIME_MAX: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
 
-/// A pipe that was opened for reading before this many others is taken to be an outsider's.
-const READ_PIPES_MAX: usize = 256;
-
 /// What is at the other end.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Peer {
@@ -50,6 +46,8 @@ pub enum Peer {
     Local(PathBuf),
     /// A socket with an abstract name, as `ss` shows it.
     Abstract(String),
+    /// The receiver of a signal.
+    Process(Signal),
 }
 
 /// What comes of a call to `connect`.
@@ -103,53 +101,41 @@ impl Connection {
     }
 }
 
-/// A device, an inode and its time of birth, since inodes are soon used again.
-type PipeId = (u64, u64, i64, u32);
-
-/// The named pipes that a rank and its commands have opened. One that they read themselves leads to no outsider.
-/// The writer may come first, so that is known only at its first write.
-#[derive(Default)]
-pub(crate) struct Pipes {
-    read: VecDeque<PipeId>,
-    unwritten: HashMap<PipeId, Peer>,
-}
-
-impl Pipes {
-    pub fn before_open(&mut self, naming: &Naming) -> Result<(), Unread> {
-        let mut file = Found::at(naming.path.clone())?;
-        // A mount may lead whoever opens a pipe to another than it describes.
-        if file.kind() == FileType::Fifo
-            && let Ok(opened) =
-                crate::call::name_of(&file.path, OFlags::empty()).and_then(Found::at)
-        {
-            file = opened;
-        }
-        let id = Self::id(&file);
-        match naming.intent {
-            Intent::Change | Intent::MakeOrChange | Intent::Overwrite => {
-                self.unwritten.extend(Peer::at(file, FileType::Fifo)?.map(|peer| (id, peer)));
-            }
-            Intent::Look if file.kind() == FileType::Fifo && !self.read.contains(&id) => {
-                self.read.push_front(id);
-                self.read.truncate(READ_PIPES_MAX);
-            }
-            _ => {}
-        }
-        Ok(())
-    }
-
-    pub fn before_write(&mut self, file: &Found) -> Option<Peer> {
-        let id = Self::id(file);
-        self.unwritten.remove(&id).filter(|_| !self.read.contains(&id))
-    }
-
-    fn id(file: &Found) -> PipeId {
-        let born = file.stat.stx_btime;
-        (file.device(), file.stat.stx_ino, born.tv_sec, born.tv_nsec)
-    }
-}
-
 impl Peer {
+    /// The socket at which a call takes a connection. What comes that way is gone for a replay.
+    pub(crate) fn accepting(thread: Thread, socket: u64) -> Result<Option<Self>, Unread> {
+        let address = borrow_socket(thread, socket)?.and_then(|it| getsockname(it).ok());
+        let Some(address) = address else { return Ok(None) };
+        // SAFETY: the kernel has filled this many bytes.
+        #[allow(unsafe_code)]
+        let bytes = unsafe {
+            std::slice::from_raw_parts(address.as_ptr().cast(), address.addr_len() as usize)
+        };
+        Self::listening(thread, bytes)
+    }
+
+    /// The same for a socket that is being bound, if it is for datagrams. The library's own have no chosen port.
+    pub(crate) fn receiving(
+        thread: Thread,
+        socket: u64,
+        address: &[u8],
+    ) -> Result<Option<Self>, Unread> {
+        let kind = borrow_socket(thread, socket)?.and_then(|it| socket_type(it).ok());
+        let has_any_port = host_address(address).is_some_and(|it| it.port() == 0);
+        match kind == Some(SocketType::DGRAM) && !has_any_port {
+            true => Self::listening(thread, address),
+            false => Ok(None),
+        }
+    }
+
+    /// As [`Self::named`], for an address whose file need not exist.
+    fn listening(thread: Thread, address: &[u8]) -> Result<Option<Self>, Unread> {
+        match socket_path(thread, address) {
+            Some(path) => Ok(Some(Self::Local(name(&path).unwrap_or(path)))),
+            None => Self::named(thread, address),
+        }
+    }
+
     /// Whom a socket's address names, unless a replay may send there again.
     pub(crate) fn named(thread: Thread, address: &[u8]) -> Result<Option<Self>, Unread> {
         if let Some(path) = socket_path(thread, address) {
@@ -167,7 +153,7 @@ impl Peer {
         (!LOOKUP_PORTS.contains(&address.port())).then_some(Self::Host(address))
     }
 
-    fn at(file: Found, kind: FileType) -> Result<Option<Self>, Unread> {
+    pub(crate) fn at(file: Found, kind: FileType) -> Result<Option<Self>, Unread> {
         if file.kind() != kind {
             return Ok(None);
         }
@@ -188,7 +174,16 @@ impl std::fmt::Display for Peer {
             Self::Host(address) => address.fmt(f),
             Self::Local(path) => path.display().fmt(f),
             Self::Abstract(name) => name.fmt(f),
+            Self::Process(signal) => write!(f, "the receiver of signal {}", signal.number),
         }
+    }
+}
+
+/// Nothing, if the descriptor is not open.
+pub(crate) fn borrow_socket(thread: Thread, socket: u64) -> Result<Option<OwnedFd>, Unread> {
+    match thread.duplicate(socket) {
+        Err(error) if error.raw_os_error() == Some(libc::EBADF) => Ok(None),
+        socket => socket.map(Some).map_err(Unread::of_thread),
     }
 }
 
@@ -275,39 +270,5 @@ mod tests {
         let connection = connect_to_port(&eager, address.port());
         assert_eq!((connection.peer, connection.result), (None, Some(Err(Errno::INPROGRESS))));
         assert_eq!(socket_error(&eager), Ok(Err(Errno::CONNREFUSED)));
-    }
-
-    fn write_after(path: &Path, opens: &[Intent]) -> Option<Peer> {
-        let mut pipes = Pipes::default();
-        for intent in opens.iter().cloned() {
-            let naming = Naming {
-                thread: own().0,
-                path: path.into(),
-                intent,
-                follows: true,
-                is_for_directory: false,
-                kind: Default::default(),
-                access: None,
-            };
-            assert!(pipes.before_open(&naming).is_ok());
-        }
-        pipes.before_write(&Found::at(path.into()).unwrap())
-    }
-
-    #[test]
-    fn a_named_pipe_counts_unless_the_rank_reads_it_too() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().canonicalize().unwrap().join("pipe");
-        rustix::fs::mknodat(rustix::fs::CWD, &path, FileType::Fifo, 0o600.into(), 0).unwrap();
-        assert_eq!(write_after(&path, &[Intent::Overwrite]), Some(Peer::Local(path.clone())));
-        assert_eq!(write_after(&path, &[Intent::Overwrite, Intent::Look]), None);
-        assert_eq!(write_after(&path, &[Intent::Look, Intent::Overwrite]), None);
-    }
-
-    #[test]
-    fn a_pipe_with_no_name_does_not_count() {
-        let (_reader, writer) = std::io::pipe().unwrap();
-        let path = own().descriptor(writer.as_raw_fd() as u64);
-        assert_eq!(write_after(&path, &[Intent::Overwrite]), None);
     }
 }

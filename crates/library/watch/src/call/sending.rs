@@ -8,16 +8,17 @@ use std::os::unix::ffi::OsStrExt;
 use rustix::net::sockopt::socket_type;
 use rustix::net::{SocketType, getpeername};
 
-use super::contact::{Peer, read_address};
-use crate::filter::SENDS;
+use super::contact::{Peer, borrow_socket, read_address};
+use crate::filter::{CONNECTIONS, SENDS};
 use crate::thread::{Thread, Unread};
 
-/// Whether a call connects or sends. This looks at no file, so it never waits for a mount.
+/// Whether a call connects, accepts or sends. This looks at no file, so it never waits for a mount.
 pub fn uses_socket(thread: Thread, number: c_long, descriptor: u64) -> bool {
     match number {
         libc::SYS_write | libc::SYS_writev => std::fs::read_link(thread.descriptor(descriptor))
             .is_ok_and(|name| name.as_os_str().as_bytes().starts_with(b"socket:")),
-        _ => number == libc::SYS_connect || SENDS.iter().any(|&(send, _)| send == number),
+        libc::SYS_bind => true,
+        _ => CONNECTIONS.contains(&number) || SENDS.iter().any(|&(send, _)| send == number),
     }
 }
 
@@ -48,10 +49,7 @@ pub fn peers(thread: Thread, socket: u64, messages: u64, count: u32) -> Result<V
 }
 
 pub fn connected_peer(thread: Thread, socket: u64) -> Result<Option<Peer>, Unread> {
-    let socket = match thread.duplicate(socket) {
-        Err(error) if error.raw_os_error() == Some(libc::EBADF) => return Ok(None),
-        socket => socket.map_err(Unread::of_thread)?,
-    };
+    let Some(socket) = borrow_socket(thread, socket)? else { return Ok(None) };
     if socket_type(&socket).is_ok_and(|kind| kind == SocketType::STREAM) {
         return Ok(None);
     }

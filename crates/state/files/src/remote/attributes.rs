@@ -7,6 +7,7 @@ use bytes::Bytes;
 use causeway_watch::mounted::{GROUP, HAS_RENAMED, MAPPED_TO, MAY_GIVE, PATH};
 use fuser::{INodeNo, SetAttr, TimeOrNow};
 
+use super::filesystem::kernel_shares_mappings;
 use super::following::Reach;
 use super::forwarded::name_at_home;
 use super::holds::Confirmation;
@@ -84,7 +85,8 @@ impl Volume {
             return self.list_numbers(first, room, then);
         }
         if let Some(Ok(end)) = text.strip_prefix(MAPPED_TO).map(str::parse) {
-            return self.expect_mapping(number, end, || then(Err(libc::ENODATA)));
+            let error = if kernel_shares_mappings() { libc::ENODATA } else { libc::ENODEV };
+            return self.expect_mapping(number, end, move || then(Err(error)));
         }
         if let Some(Ok(group)) = text.strip_prefix(MAY_GIVE).map(str::parse) {
             return self.session.call(Request::Outside(Query::MayGive(group)), then);

@@ -6,6 +6,7 @@ use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use causeway_watch::mounted::{LOCK_DIRECTORY, TRUE_POSITION};
 use fuser::{
@@ -40,6 +41,14 @@ fn lock_of(lock: LockType) -> Lock {
     }
 }
 
+/// Set by each mount, since only a mount is told.
+static SHARES_MAPPINGS: AtomicBool = AtomicBool::new(true);
+
+/// Before Linux 6.6, `MAP_SHARED` fails for a file whose reads and writes go past the page cache.
+pub fn kernel_shares_mappings() -> bool {
+    SHARES_MAPPINGS.load(Ordering::Relaxed)
+}
+
 impl fuser::Filesystem for Filesystem {
     fn init(&mut self, _: &Caller, config: &mut KernelConfig) -> io::Result<()> {
         let wanted = InitFlags::FUSE_ATOMIC_O_TRUNC
@@ -48,6 +57,8 @@ impl fuser::Filesystem for Filesystem {
             | InitFlags::FUSE_POSIX_LOCKS
             | InitFlags::FUSE_FLOCK_LOCKS
             | InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP;
+        let shares = config.capabilities().contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+        SHARES_MAPPINGS.store(shares, Ordering::Relaxed);
         let _ = config.set_max_write(1 << 20);
         config
             .add_capabilities(wanted & config.capabilities())

@@ -1,50 +1,120 @@
-//! Answers for the pids of the other ranks of a host. They share its name, so a lock file may name one as its owner.
+//! Answers for the pids that a rank names: those of its host's other ranks, and of strangers on its first node.
+//!
+//! They share its host name, so a lock file may name one as its owner.
 
 use std::collections::HashSet;
 use std::fs;
 use std::path::Path;
 
-use causeway_watch::ProcessStatus;
+use causeway_watch::{ProcessStatus, Receiver};
+use causeway_wire::local::TieAnswer;
 
-use super::Objection;
-use crate::agent::Request;
+use super::{Guard, Objection};
+use crate::agent::{RETRY_DELAY, Request};
 use crate::{AgentPlan, Origin};
 
 #[derive(Default)]
 pub struct Pids {
-    /// Those that a command has had since.
-    reused: HashSet<u32>,
+    /// Those that the rank's commands have had since its host was parted. It means the command by such a pid,
+    /// also once that has ended.
+    commands: HashSet<u32>,
+    /// Those whose ranks it is tied to.
+    tied: HashSet<u32>,
 }
 
-impl Pids {
-    /// `kill` has found no process with this pid. See [`UNSEEN_PID`](causeway_checkpoint::temporary::UNSEEN_PID).
-    pub fn answer(
-        &self,
-        (origin, agent): (&Origin, &AgentPlan),
-        message: &Path,
-        pid: u32,
-    ) -> Result<(), Objection> {
-        let member = origin.pids.get(&pid).filter(|_| !self.reused.contains(&pid));
-        if !member.is_some_and(|&member| agent.ask(&Request::Lives(member))) {
+/// Who has a pid that a rank could have reached, had none moved.
+enum Absentee {
+    Rank,
+    /// This may be chance: the rank may mean a child that has ended, and never ran a program.
+    Stranger,
+}
+
+impl Guard {
+    /// Whether the rank is still being rebuilt from its image.
+    pub fn is_arriving(&self) -> bool {
+        self.writer.is_arriving()
+    }
+
+    pub fn before_signal(&mut self, receiver: Receiver) -> Result<(), Objection> {
+        let (Receiver::Other(pid) | Receiver::Unseen(pid)) = receiver else { return Ok(()) };
+        let is_seen = receiver == Receiver::Other(pid);
+        if is_seen && self.tie_to(pid)? {
             return Ok(());
         }
-        let failed =
-            |error| Objection::Stop(format!("it cannot be told that pid {pid} lives: {error}"));
-        match fs::read(message).map_err(failed)?[..] {
-            [0] => fs::write(message, "lives").map_err(failed),
-            _ => Err(Objection::Stop(format!(
-                "it sent a signal to pid {pid}, a rank that began on its node and that a move has \
-                 put out of its reach; start the job with --ranks-per-host 1"
+        // The pid that a rank has left behind may be another process's by now.
+        let origin = self.parted_origin().filter(|it| !is_seen || it.pids.contains_key(&pid));
+        match origin.and_then(|origin| self.pids.absentee((&origin, &self.plan.agent), pid)) {
+            Some(absentee) => Err(absentee.out_of_reach(pid)),
+            None if is_seen => Err(Objection::Irreversible(format!(
+                "it sent a signal to pid {pid}, which is outside the job"
             ))),
+            None => Ok(()),
         }
     }
 
-    /// A command may get the pid that an absent rank had. Its parent then means the command, also once that has ended.
-    pub fn note_command(&mut self, origin: &Origin, thread: u32) {
+    /// Says whether this is a process of another rank's. Waits while that is being copied.
+    fn tie_to(&mut self, pid: u32) -> Result<bool, Objection> {
+        let request = Request::Signal { member: self.plan.member, made_by: self.plan.made_by, pid };
+        while !self.pids.tied.contains(&pid) {
+            match self.plan.agent.ask(&request) {
+                TieAnswer::Alone => return Ok(false),
+                TieAnswer::Tied => _ = self.pids.tied.insert(pid),
+                TieAnswer::Undecided => std::thread::sleep(RETRY_DELAY),
+                TieAnswer::Parted => return Err(Absentee::Rank.out_of_reach(pid)),
+            }
+        }
+        Ok(true)
+    }
+}
+
+impl Pids {
+    /// A call has found no process with this pid. See [`UNSEEN_PID`](causeway_checkpoint::temporary::UNSEEN_PID).
+    pub fn answer(
+        &self,
+        host: (&Origin, &AgentPlan),
+        message: &Path,
+        pid: u32,
+    ) -> Result<(), Objection> {
+        let Some(absentee) = self.absentee(host, pid) else { return Ok(()) };
+        let failed =
+            |error| Objection::Stop(format!("it cannot be told that pid {pid} lives: {error}"));
+        match (&absentee, &fs::read(message).map_err(failed)?[..]) {
+            (Absentee::Rank, [0]) => fs::write(message, "lives").map_err(failed),
+            _ => Err(absentee.out_of_reach(pid)),
+        }
+    }
+
+    fn absentee(&self, (origin, agent): (&Origin, &AgentPlan), pid: u32) -> Option<Absentee> {
+        match origin.pids.get(&pid) {
+            _ if self.commands.contains(&pid) => None,
+            Some(&member) => agent.ask::<bool>(&Request::Lives(member)).then_some(Absentee::Rank),
+            None => {
+                let request = Request::HasProcess(origin.clone().into(), pid);
+                agent.ask::<bool>(&request).then_some(Absentee::Stranger)
+            }
+        }
+    }
+
+    pub fn note_command(&mut self, _: &Origin, thread: u32) {
         let own_pid = || {
             let status = ProcessStatus::read(thread).ok()?;
-            status.field("NStgid")?.split_whitespace().next_back()?.parse().ok()
+            status.field("NStgid")?.split_whitespace().next_back()?.parse::<u32>().ok()
         };
-        self.reused.extend(own_pid().filter(|pid| origin.pids.contains_key(pid)));
+        self.commands.extend(own_pid());
+    }
+}
+
+impl Absentee {
+    fn out_of_reach(&self, pid: u32) -> Objection {
+        Objection::Stop(match self {
+            Self::Rank => format!(
+                "it sent a signal to pid {pid} or used its memory, but that is a rank which a move has \
+                 put out of its reach; start the job with --ranks-per-host 1"
+            ),
+            Self::Stranger => format!(
+                "it used pid {pid}, a process on its first node that a move or a rollback has put out \
+                 of its reach; reach that by a file or a socket, or leave the rank where it starts"
+            ),
+        })
     }
 }

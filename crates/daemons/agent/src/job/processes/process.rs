@@ -101,6 +101,7 @@ impl Process {
                 self.shutdown.signalled_at = Some(Instant::now());
                 self.retag(|tag| tag.is_terminated = true);
             }
+            Some(FromKeeper::Reraised) => self.shutdown.has_reraised = true,
             Some(FromKeeper::KilledLeftovers) => self.has_killed_leftovers = true,
             Some(FromKeeper::InputBegun) => self.has_input = true,
             Some(FromKeeper::Flushed { input_offset }) => {

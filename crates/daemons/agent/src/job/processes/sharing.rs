@@ -6,6 +6,7 @@ use std::io::{BufRead, BufReader};
 
 use causeway_membership::{CopyId, Job};
 use causeway_mover::Survey;
+use causeway_watch::ProcessStatus;
 use causeway_wire::MemberId;
 use causeway_wire::local::{Shared, TieAnswer};
 use serde::{Deserialize, Serialize};
@@ -28,12 +29,25 @@ pub struct Sharing {
 impl Processes {
     /// Answers the rank whose ticket has this secret, and which waits to share something.
     pub async fn tie(&self, secret: u64, shared: Shared) -> TieAnswer {
+        self.tie_asker(shared, |_, process| process.tag().secret == secret).await
+    }
+
+    /// The same for the keeper of a rank that is about to signal this process, or whose command is.
+    pub async fn tie_by_signal(&self, sender: CopyId, pid: u32) -> TieAnswer {
+        self.tie_asker(Shared::Signals(pid), |copy, _| copy == sender).await
+    }
+
+    async fn tie_asker(
+        &self,
+        shared: Shared,
+        is_asker: impl Fn(CopyId, &Process) -> bool,
+    ) -> TieAnswer {
         let job = self.scope.replica().await;
         let mut table = self.table_mut();
         if table.values().any(|process| process.unknown) {
             return TieAnswer::Undecided;
         }
-        let asker = table.iter().find(|(_, process)| process.tag().secret == secret);
+        let asker = table.iter().find(|&(&copy, process)| is_asker(copy, process));
         let Some((&asker, _)) = asker else { return TieAnswer::Alone };
         let original = |member| {
             let mut copies = table.iter().filter(|(copy, _)| copy.member == member);
@@ -41,7 +55,8 @@ impl Processes {
         };
         let mut others = match shared {
             Shared::Signals(pid) => {
-                let found = table.iter().filter(|(_, process)| process.is_native_with(pid));
+                let line = Vec::from_iter(ProcessStatus::ancestors(pid));
+                let found = table.iter().filter(|(_, process)| process.is_native_among(&line));
                 Vec::from_iter(found.map(|(copy, _)| copy.member))
             }
             Shared::SystemV | Shared::Segment => ranks_of_host(&job, asker.member).collect(),
@@ -110,9 +125,9 @@ impl Processes {
 }
 
 impl Process {
-    /// Whether other ranks can reach it by this pid. A wrapper may stand between it and its keeper.
-    fn is_native_with(&self, pid: u32) -> bool {
-        let has_pid = self.pid == Some(pid) || self.tag().holder == Some(pid as i32);
+    /// Whether it began on this node, and is one of these processes.
+    fn is_native_among(&self, pids: &[u32]) -> bool {
+        let has_pid = self.pid.is_some_and(|pid| pids.contains(&pid));
         has_pid && !self.tag().restored && !self.has_ended()
     }
 }

@@ -25,6 +25,8 @@ const LINGER_TIME_MAX: Duration = Duration::from_secs(120);
 pub struct Shutdown {
     /// When the rank had a `SIGTERM`.
     pub signalled_at: Option<Instant>,
+    /// A handler has had the signal and raised it again, so the rank may have saved its work.
+    pub has_reraised: bool,
     pub holds_failure: bool,
     failed_at: Option<Instant>,
 }
@@ -45,7 +47,9 @@ impl Shutdown {
             (_, Some(Stage::Aborted(_)), _) => Some(SHUTDOWN_TIME_MAX),
             (.., None | Some(Exit::Vanished | Exit::NotStarted(_))) => None,
             (.., Some(Exit::Signal(libc::SIGTERM | libc::SIGKILL))) if is_elastic => None,
-            // One that saves its work exits instead. So this one can wait for the end of a slow shutdown.
+            // The leader waits as long for its node as this does for that of a rank which exits.
+            (.., Some(Exit::Signal(libc::SIGTERM))) if self.has_reraised => None,
+            // It has saved nothing that a rollback could undo, so it can wait for the end of a slow shutdown.
             (.., Some(Exit::Signal(libc::SIGTERM))) => Some(LINGER_TIME_MAX),
             _ => Some(SHUTDOWN_TIME_MAX),
         };

@@ -1,4 +1,4 @@
-//! Asks other agents, for a keeper, what a rank's first node has under a temporary name, and whether a rank lives.
+//! Asks other agents, for a keeper, what a rank's first node has under a temporary name, and whether a process lives.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Temporary;
-use crate::services::temporary::{Question, SERVICE};
+use crate::services::temporary::{Question, SERVICE, has_process};
 
 /// A node that the job has left may have been switched off. It is taken to be after this silence, which is longer
 /// than a cut takes to show.
@@ -34,6 +34,15 @@ impl Temporary {
             return None;
         }
         self.ask_while_there(origin.node, Question::Name(origin.ticket, topic)).await
+    }
+
+    pub async fn origin_has_process(self: &Rc<Self>, origin: Origin, pid: u32) -> bool {
+        if origin.node == self.scope.node.follower.node() {
+            return has_process(pid);
+        }
+        let question = Question::HasProcess(origin.ticket, pid);
+        !self.silent.borrow().contains(&origin.node)
+            && self.ask_while_there(origin.node, question).await == Some(true)
     }
 
     pub async fn lives_anywhere(self: &Rc<Self>, member: u32) -> bool {

@@ -44,7 +44,7 @@ pub fn examine(keeps_ids: bool, findings: &mut Findings) {
     }
     if !maps_served_files(&rustix::system::uname().release().to_string_lossy()) {
         lacks.push(
-            "a rank here that maps a served file with MAP_SHARED gets ENODEV, unless the distribution \
+            "a rank here that maps a served file with MAP_SHARED is stopped, unless the distribution \
              has added FUSE_DIRECT_IO_ALLOW_MMAP; use Linux 6.6 or later"
                 .into(),
         );
