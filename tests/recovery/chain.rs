@@ -11,6 +11,8 @@ pub struct Chain<'a> {
     lab: &'a Lab,
     ranks: usize,
     pub job: Process,
+    /// What the commands before a `resume` have printed.
+    earlier_output: String,
 }
 
 impl<'a> Chain<'a> {
@@ -20,12 +22,27 @@ impl<'a> Chain<'a> {
         fs::create_dir(lab.path("out")).unwrap();
         let job = lab.run(&format!("--name job {options} -n {ranks} {program} out {MEGABYTES}"));
         job.wait_for("step ");
-        Self { lab, ranks, job }
+        Self { lab, ranks, job, earlier_output: String::new() }
     }
 
     #[track_caller]
     pub fn progresses(&self) {
         self.job.wait_for_more("step ", 3);
+    }
+
+    /// Waits until the job is kept, and returns its directory.
+    #[track_caller]
+    pub fn is_kept(&mut self) -> String {
+        let ending = self.job.wait().exited(75);
+        self.earlier_output += &ending.stdout;
+        let advice = ending.stderr.split_once("causeway resume ").expect("it names a directory").1;
+        advice.split_whitespace().next().unwrap().into()
+    }
+
+    #[track_caller]
+    pub fn resume(&mut self, arguments: &str) {
+        self.job = self.lab.spawn_causeway(&format!("resume {arguments}"));
+        self.job.wait_for("the job runs again");
     }
 
     pub fn status(&self) -> Value {
@@ -59,11 +76,12 @@ impl<'a> Chain<'a> {
         self.lab.write("out/stop", "");
         let ending = self.job.wait().succeeded();
         let (program, ranks) = (compile("tests/recovery/programs/chain.c"), self.ranks);
-        let steps = ending.stdout.lines().count();
+        let output = self.earlier_output + &ending.stdout;
+        let steps = output.lines().count();
         fs::create_dir(self.lab.path("calm")).unwrap();
         let calm =
             self.lab.run(&format!("--snapshots off -n {ranks} {program} calm {MEGABYTES} {steps}"));
-        assert!(calm.wait().succeeded().stdout == ending.stdout, "the output differs: {ending}");
+        assert!(calm.wait().succeeded().stdout == output, "the output differs: {ending}");
         for rank in 0..ranks {
             let [ours, calm] = ["out", "calm"].map(|run| self.lab.read(&format!("{run}/{rank}")));
             assert!(ours == calm, "the file of rank {rank} differs");

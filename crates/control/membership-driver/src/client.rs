@@ -7,8 +7,8 @@ use anyhow::{anyhow, bail};
 use causeway_membership::messages::{ConsoleRequest, ProtectionRequest, Reply, Request};
 use causeway_membership::timing::{LEADER_WAIT, TICK};
 use causeway_membership::{
-    Account, ConsoleSite, DomainView, History, Job, Measure, Outcome, Overview, PidClaim, PidGrant,
-    Requester, Resize, Switch, Switched, Token, Unanswered,
+    Account, ConsoleSite, DomainView, History, Job, Measure, Origin, Outcome, Overview, PidClaim,
+    PidGrant, Requester, Resize, Switch, Switched, Token, Unanswered,
 };
 use causeway_mesh::{Cluster, Mesh};
 use causeway_wire::{Allowances, DomainId, Epoch, JobId, JobSpec, NodeId, Seat, SendMode};
@@ -111,6 +111,16 @@ impl Client {
         self.ask_for_job(Request::Create { spec, seats, site: site.map(Box::new) }).await
     }
 
+    /// As [`Self::create`], for a job that was kept. It begins in a rollback.
+    pub async fn resume(
+        &self,
+        spec: JobSpec,
+        seats: Vec<Seat>,
+        origin: Arc<Origin>,
+    ) -> anyhow::Result<Arc<Job>> {
+        self.ask_for_job(Request::Resume { spec, seats, origin }).await
+    }
+
     /// Follows a job from the version given, through any fault, until it is closed. The
     /// channel closes if the registrars have lost the job.
     pub fn watch(&self, job: Arc<Job>) -> watch::Receiver<Arc<Job>> {
@@ -127,6 +137,11 @@ impl Client {
     /// Takes a snapshot, and waits until it is safe.
     pub async fn snapshot(&self, job: JobId) -> Outcome {
         self.outcome(Request::Protect(job, ProtectionRequest::Snapshot)).await
+    }
+
+    /// The same, but the ranks then stay stopped.
+    pub async fn hold(&self, job: JobId) -> Outcome {
+        self.outcome(Request::Protect(job, ProtectionRequest::Hold)).await
     }
 
     /// Gives domains up, and waits until the job runs without them.

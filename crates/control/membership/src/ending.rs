@@ -5,7 +5,7 @@ use std::fmt;
 use causeway_wire::{MemberId, NodeId, Rank};
 use serde::{Deserialize, Serialize};
 
-use crate::{Job, Life};
+use crate::{Job, KEPT_STATUS, Life};
 
 const SIGKILL: i32 = 9;
 pub(crate) const SIGTERM: i32 = 15;
@@ -123,6 +123,7 @@ impl Job {
         match self.ending() {
             Some(Ending::Cancelled) => 128 | SIGTERM as u8,
             Some(Ending::ConsoleLost) => 1,
+            _ if self.kept().is_some() => KEPT_STATUS,
             _ if self.recovery_failure().is_some() => 1,
             _ => code.unwrap_or(self.fault.is_some().into()),
         }

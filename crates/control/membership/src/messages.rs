@@ -188,6 +188,12 @@ pub enum Request {
     Allow(JobId, Allowances),
     /// Holds the job's spawns back for a while, or until a resize has begun.
     ReserveTurn(JobId),
+    /// As `Create`, for a job that was kept. It has a seat for each rank of the snapshot.
+    Resume {
+        spec: JobSpec,
+        seats: Vec<Seat>,
+        origin: Arc<crate::Origin>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -203,6 +209,12 @@ pub enum ProtectionRequest {
     Undone(Timeline, Result<(), String>),
     /// From the console: another process has made the files unfit for a rollback to home's copy, which is this one.
     Obstructed(SnapshotId),
+    /// From the console: as `Snapshot`, but the ranks then stay stopped.
+    Hold,
+    /// From the console: the ranks that are held after this snapshot are to run on.
+    LetGo(SnapshotId),
+    /// From the console. The job shows whether it came in time.
+    Keep(crate::Keeping),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -12,13 +12,13 @@ use std::sync::Arc;
 
 use causeway_wire::{
     AttemptId, Change, DomainId, Epoch, MemberId, NodeId, RankMap, SnapshotId, SnapshotPolicy,
-    Timeline,
+    Timeline, stored,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::planted::{Bug, planted};
 use crate::snapshot::{HomeCopy, ImageSet, Snapshot, SnapshotStep};
-use crate::{Ending, Job, Life, Misfit, NodeEntry, Token, Verdict};
+use crate::{Ending, Job, Keeping, Life, Misfit, NodeEntry, Token, Verdict};
 
 /// A job remembers this many of its rollbacks.
 const RECOVERIES_MAX: usize = 256;
@@ -46,6 +46,24 @@ pub(crate) struct Protection {
     recoveries: Arc<Vec<Recovery>>,
     /// Why the job could not be saved.
     failure: Option<String>,
+    /// See [`Job::held_snapshot`].
+    #[serde(deserialize_with = "stored::since_7")]
+    pub(crate) held: Option<SnapshotId>,
+    #[serde(deserialize_with = "stored::since_7")]
+    pub(crate) kept: Option<Arc<Keeping>>,
+}
+
+impl Protection {
+    /// That of a job which has only this snapshot, and has been on no later timeline than this.
+    pub(crate) fn for_resuming(&self, snapshot: Snapshot, timeline: Timeline) -> Self {
+        Self {
+            policy: self.policy,
+            is_armed: self.is_armed,
+            snapshots: vec![snapshot],
+            timeline: self.timeline.max(timeline),
+            ..Self::default()
+        }
+    }
 }
 
 /// The rollback in progress.
@@ -130,6 +148,16 @@ pub enum Protect {
     GiveUp(String),
     /// A resize goes on without its snapshot, which cannot begin for this reason.
     Forgo(String),
+    /// As `Begin`, but the ranks stay stopped once the snapshot is safe.
+    BeginAndHold {
+        token: Option<Token>,
+        sets: Arc<Vec<ImageSet>>,
+        spares: Vec<NodeEntry>,
+    },
+    /// They run on, since the job could not be suspended.
+    LetGo,
+    /// Ends the job, whose snapshot is in a directory.
+    Keep(Keeping),
 }
 
 impl Job {
@@ -216,7 +244,9 @@ impl Job {
 
     /// Whether every rank stands still for a snapshot or a rollback.
     pub fn stands_still(&self) -> bool {
-        self.rollback().is_some() || self.unsafe_snapshot().is_some_and(Snapshot::is_frozen)
+        self.rollback().is_some()
+            || self.unsafe_snapshot().is_some_and(Snapshot::is_frozen)
+            || self.held_snapshot().is_some()
     }
 
     /// Whether a copy that was stopped for this attempt must stay stopped.
@@ -225,6 +255,7 @@ impl Job {
         attempt > self.attempts
             || self.undecided().is_some_and(|open| open.id == attempt)
             || frozen.is_some_and(|snapshot| snapshot.id.attempt() == attempt)
+            || self.held_snapshot().is_some_and(|id| id.attempt() == attempt)
             || self.rollback().is_some()
     }
 
@@ -237,6 +268,7 @@ impl Job {
             && !is_preparing
             && self.leavers.is_empty()
             && self.unsafe_snapshot().is_none()
+            && self.held_snapshot().is_none()
             && self.rollback().is_none()
     }
 
@@ -261,6 +293,20 @@ impl Job {
             }
             (Protect::Begin { token, sets, spares }, ..) if self.can_freeze() => {
                 self.freeze(*token, sets, spares);
+            }
+            (Protect::BeginAndHold { token, sets, spares }, ..) if self.can_freeze() => {
+                self.freeze(*token, sets, spares);
+                self.protection.held = self.unsafe_snapshot().map(|snapshot| snapshot.id);
+            }
+            (Protect::LetGo, ..) => self.protection.held = None,
+            (Protect::Keep(keeping), ..) if self.awaits(keeping) => {
+                let cause = self.recoveries().last().map_or("", |recovery| &recovery.cause);
+                self.protection.failure = Some(match &keeping.refusal {
+                    Some(refusal) => format!("{cause}, and it cannot roll back: {refusal}"),
+                    None => "it was suspended".into(),
+                });
+                self.protection.kept = Some(Arc::new(keeping.clone()));
+                self.end(Ending::Failed);
             }
             (Protect::Staged, Some(Staging), ..) => self.enter_snapshot_step(Freezing),
             (Protect::Frozen, Some(Freezing), ..) => self.enter_snapshot_step(Marking),
@@ -312,6 +358,7 @@ impl Job {
             home: if is_all_home { HomeCopy::Held } else { HomeCopy::Absent },
             sets: sets.clone(),
             is_tied: false,
+            is_with_console: false,
         });
         self.protection.is_armed = true;
         self.protection.tried_in = Some(self.epoch());
@@ -373,7 +420,7 @@ impl Job {
         Ok(())
     }
 
-    fn roll_back(&mut self, plan: &RollbackPlan) -> Result<(), Misfit> {
+    pub(crate) fn roll_back(&mut self, plan: &RollbackPlan) -> Result<(), Misfit> {
         let lost: BTreeSet<_> = plan.lost.iter().copied().collect();
         let snapshot = self.snapshot(plan.snapshot).ok_or(Misfit::Step)?;
         let (taken_in, seats) = (snapshot.epoch, RankMap::first(self.seats_of(snapshot))?);
@@ -386,6 +433,7 @@ impl Job {
         let reason = format!("the job rolled back, since {}", plan.cause);
         // A rank may have had work left after `MPI_Finalize`.
         self.life = Life::Running;
+        self.protection.held = None;
         self.take_worlds_back(taken_in, moved.seats(), &reason);
         self.spoil(&reason);
         self.protection.snapshots.retain(|snapshot| snapshot.id <= plan.snapshot);

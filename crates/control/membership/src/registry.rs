@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::power::Power;
 use crate::{
-    Account, ConsoleSite, Event, History, Job, Jobs, Life, Measure, NodeEntry, NodeUse, Switched,
-    Switching, Token, WallTime,
+    Account, ConsoleSite, Event, History, Job, Jobs, Life, Measure, Misfit, NodeEntry, NodeUse,
+    Origin, Switched, Switching, Token, WallTime,
 };
 
 const ENDED_JOBS_MAX: usize = 256;
@@ -58,6 +58,7 @@ pub enum Record {
     SelfDrains(Vec<NodeId>, Vec<NodeId>),
     /// The job holds its console's node from its first version on.
     CreateDetached(Creation, ConsoleSite),
+    Resume(Creation, Arc<Origin>),
 }
 
 /// A new job.
@@ -69,6 +70,15 @@ pub struct Creation {
     pub nodes: Vec<NodeEntry>,
     #[serde(deserialize_with = "stored::since_4")]
     pub time: WallTime,
+}
+
+impl Creation {
+    pub(crate) fn job(&self, id: JobId, origin: Option<&Origin>) -> Result<Job, Misfit> {
+        match origin {
+            Some(origin) => Job::resumed(id, self, origin),
+            None => Job::new(id, self.token, self.spec.clone(), self.seats.clone(), &self.nodes),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,8 +150,9 @@ impl Registry {
                 self.accounts.get_mut(job)?.measure(*epoch, measure);
                 return None;
             }
-            Record::Create(creation) => self.create(creation, None)?,
-            Record::CreateDetached(creation, site) => self.create(creation, Some(site))?,
+            Record::Create(creation) => self.create(creation, None, None)?,
+            Record::CreateDetached(creation, site) => self.create(creation, Some(site), None)?,
+            Record::Resume(creation, origin) => self.create(creation, None, Some(origin))?,
             Record::Append { job, version, event, .. } if !self.live.contains_key(job) => {
                 let ended =
                     self.ended.iter_mut().find(|it| (it.id(), it.version()) == (*job, *version))?;
@@ -179,13 +190,18 @@ impl Registry {
         Some(job)
     }
 
-    fn create(&mut self, creation: &Creation, site: Option<&ConsoleSite>) -> Option<Job> {
-        let Creation { token, spec, seats, nodes, time } = creation;
+    fn create(
+        &mut self,
+        creation: &Creation,
+        site: Option<&ConsoleSite>,
+        origin: Option<&Origin>,
+    ) -> Option<Job> {
+        let Creation { token, spec, time, .. } = creation;
         if self.running(&spec.name).is_some() || self.created_by(*token).is_some() {
             return None;
         }
         let id = self.last_job.next();
-        let mut job = Job::new(id, *token, spec.clone(), seats.clone(), nodes).ok()?;
+        let mut job = creation.job(id, origin).ok()?;
         if let Some(site) = site {
             job.apply(&Event::Console(spec.console, site.clone())).ok()?;
         }

@@ -19,6 +19,9 @@ pub struct Snapshot {
     pub(crate) sets: Arc<Vec<ImageSet>>,
     /// Whether some ranks of one node share memory or temporary files, and so cannot be parted.
     pub(crate) is_tied: bool,
+    /// Whether the job was resumed from it. Its console then supplies every image, and no node need hold one.
+    #[serde(deserialize_with = "stored::since_7")]
+    pub is_with_console: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -121,6 +124,10 @@ impl Snapshot {
         self.step < SnapshotStep::Copying
     }
 
+    pub fn members(&self) -> impl Iterator<Item = MemberId> {
+        self.sets.iter().flat_map(|set| &set.members).copied()
+    }
+
     /// Every node that holds some of its images, or is to. A node may come more than once.
     pub fn holders(&self) -> impl Iterator<Item = NodeId> {
         self.sets.iter().flat_map(ImageSet::nodes)
@@ -138,7 +145,8 @@ impl Snapshot {
     /// Whether a job could go back to it without the nodes that are `gone`.
     pub fn survives(&self, gone: impl Fn(NodeId) -> bool) -> bool {
         let left = |set| self.confirmed(set).filter(|&node| !gone(node));
-        self.is_safe() && self.sets.iter().all(|set| set.fatal_losses(left(set)) > 0)
+        self.is_with_console
+            || self.is_safe() && self.sets.iter().all(|set| set.fatal_losses(left(set)) > 0)
     }
 
     /// The part of a member's image that `node` is to hold, unless it needs the whole.

@@ -36,4 +36,5 @@ mod unfinished;
 pub use daemon::run;
 pub use gauges::Gauges;
 pub use node::Options;
+pub use node::images::{Order as ImageOrder, SERVICE as IMAGE_SERVICE};
 pub use state::default_library_directory;

@@ -4,20 +4,33 @@ pub mod backlog;
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::mpsc;
 
 use causeway_keeper::{INPUT_BYTES_IN_FLIGHT_MAX, Input};
 use causeway_wire::SnapshotId;
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use self::backlog::Backlog;
 
 const PIECE_BYTES_MAX: usize = 256 << 10;
 
+/// What a kept job's directory has of its input.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct SavedInput {
+    start: u64,
+    end: u64,
+    /// Otherwise more may follow.
+    pub is_whole: bool,
+}
+
 pub struct Feeder {
+    is_finite: bool,
+    /// A resumed rank may ask for any offset up to this, though nothing has been read yet.
+    saved_end: u64,
     /// A detached job's whole input. Nothing is kept in memory then.
     stored: Option<File>,
     kept: watch::Sender<Kept>,
@@ -37,12 +50,18 @@ struct Kept {
 impl Feeder {
     /// After a failure the input never ends, so that a rank cannot take a part of it for the whole.
     /// `on_loss` hears that input which a rollback could need was not saved.
+    ///
+    /// The source begins with what was `saved`. One that `is_finite` has all its bytes already, as a file does.
     pub fn start(
-        mut source: impl Read + Send + 'static,
+        (mut source, is_finite): (impl Read + Send + 'static, bool),
+        saved: SavedInput,
         on_failure: impl FnOnce(io::Error) + Send + 'static,
         on_loss: impl Fn(io::Error) + Send + 'static,
     ) -> Self {
-        let (kept, (wanted, requests)) = (watch::Sender::new(Kept::default()), mpsc::channel());
+        let backlog = Backlog::starting_at(saved.start);
+        let kept =
+            watch::Sender::new(Kept { backlog, consumed_min: saved.start, ..Kept::default() });
+        let (wanted, requests) = mpsc::channel();
         let sender = kept.clone();
         std::thread::spawn(move || {
             let mut piece = vec![0; PIECE_BYTES_MAX];
@@ -60,11 +79,12 @@ impl Feeder {
                 }
             }
         });
-        Self { stored: None, kept, wanted }
+        Self { is_finite, saved_end: saved.end, stored: None, kept, wanted }
     }
 
     pub fn of_file(file: File) -> Self {
-        Self { stored: Some(file), kept: watch::Sender::default(), wanted: mpsc::channel().0 }
+        let (kept, wanted) = (watch::Sender::default(), mpsc::channel().0);
+        Self { is_finite: true, saved_end: 0, stored: Some(file), kept, wanted }
     }
 
     /// Waits for the input at `offset`. There is none for an offset that no rank can still be at.
@@ -78,12 +98,40 @@ impl Feeder {
         let consumed_min = offset.saturating_sub(INPUT_BYTES_IN_FLIGHT_MAX as u64);
         self.kept.send_modify(|kept| kept.consumed_min = kept.consumed_min.max(consumed_min));
         let mut kept = self.kept.subscribe();
-        self.wanted
-            .send(Some(offset).filter(|&offset| offset <= kept.borrow().backlog.end())?)
-            .ok()?;
+        let reach = kept.borrow().backlog.end().max(self.saved_end);
+        self.wanted.send(Some(offset).filter(|&offset| offset <= reach)?).ok()?;
         let kept = kept.wait_for(|kept| offset < kept.backlog.end() || kept.finished).await.ok()?;
         let bytes = tokio::task::block_in_place(|| kept.backlog.read(offset, PIECE_BYTES_MAX));
         Some(Input { offset, bytes: bytes.ok()? })
+    }
+
+    /// Writes all that a rollback to this snapshot could ask for and that needs no wait. No rank may be running.
+    pub async fn save(&self, snapshot: SnapshotId, file: &mut File) -> io::Result<SavedInput> {
+        let (start, consumed_min) = {
+            let kept = self.kept.borrow();
+            (
+                kept.marks.get(&snapshot).copied().filter(|_| self.stored.is_none()),
+                kept.consumed_min,
+            )
+        };
+        let start = start.unwrap_or(0);
+        let (mut saved, mut outcome) = (SavedInput { start, end: start, is_whole: false }, Ok(()));
+        while outcome.is_ok()
+            && !saved.is_whole
+            && (self.is_finite || saved.end < self.saved_end || !self.lacks(saved.end))
+        {
+            outcome = match self.read(saved.end).await {
+                Some(Input { bytes, .. }) => {
+                    (saved.end, saved.is_whole) =
+                        (saved.end + bytes.len() as u64, bytes.is_empty());
+                    tokio::task::block_in_place(|| file.write_all(&bytes))
+                }
+                None => Err(io::Error::other("its standard input cannot be read")),
+            };
+        }
+        // The ranks may yet run on, and have read none of this.
+        self.kept.send_modify(|kept| kept.consumed_min = consumed_min);
+        outcome.map(|()| saved)
     }
 
     /// Whether the input has come this far and no further, and has not ended.
@@ -161,7 +209,12 @@ mod tests {
         for (place, is_usable) in [("", true), ("absent", false)] {
             let (told, losses) = mpsc::channel();
             let on_loss = move |error| told.send(error).unwrap();
-            let feeder = Feeder::start(io::Cursor::new(input.clone()), drop, on_loss);
+            let feeder = Feeder::start(
+                (io::Cursor::new(input.clone()), true),
+                SavedInput::default(),
+                drop,
+                on_loss,
+            );
             feeder.mark(SnapshotId(1), directory.path().join(place));
             assert!(read_all(&feeder).await == input);
             assert_eq!(losses.try_recv().is_err(), is_usable);

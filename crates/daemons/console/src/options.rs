@@ -22,24 +22,11 @@ pub struct Options {
     /// The job's name [default: the program's]
     #[arg(long, value_name = "JOB")]
     pub name: Option<String>,
-    /// Give ranks to domains in rank order, as in home:8,east:8 [default: all at home]
-    #[arg(long, value_name = "DOMAIN:N", value_delimiter = ',')]
-    pub on: Vec<Share>,
-    /// Deal ranks to these nodes in turn, N at a time
-    #[arg(long, value_name = "NODE[:N]", value_delimiter = ',', action = clap::ArgAction::Set, conflicts_with = "on")]
-    pub hosts: Vec<Host>,
-    /// The same, from a file with one node a line
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["on", "hosts"])]
-    pub hostfile: Option<PathBuf>,
-    /// Deal this many ranks at a time to each node
-    #[arg(long, value_name = "N", conflicts_with = "on", value_parser = clap::value_parser!(u32).range(1..))]
-    pub ppn: Option<u32>,
+    #[command(flatten)]
+    pub placement: Placement,
     /// Cut each node's ranks into hosts of K, which behave as separate machines [default: a host is a node]
     #[arg(long, value_name = "K")]
     pub ranks_per_host: Option<NonZeroU32>,
-    /// Wait this long for the domains or nodes to come up, and not fail at once
-    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
-    pub wait: Option<Duration>,
     /// Let ranks join and leave where a step begins: at every Nth barrier on MPI_COMM_WORLD [default N: 1]
     #[arg(long, value_name = "N", num_args = 0..=1, require_equals = true, default_missing_value = "1", value_parser = clap::value_parser!(u32).range(1..))]
     pub elastic: Option<u32>,
@@ -86,6 +73,35 @@ pub struct Options {
     allowed: Allowed,
     #[command(flatten)]
     first: Part,
+}
+
+/// Where a job starts.
+#[derive(clap::Args)]
+pub struct Placement {
+    /// Give ranks to domains in rank order, as in home:8,east:8 [default: all at home]
+    #[arg(long, value_name = "DOMAIN:N", value_delimiter = ',')]
+    pub on: Vec<Share>,
+    /// Deal ranks to these nodes in turn, N at a time
+    #[arg(long, value_name = "NODE[:N]", value_delimiter = ',', action = clap::ArgAction::Set, conflicts_with = "on")]
+    pub hosts: Vec<Host>,
+    /// The same, from a file with one node a line
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["on", "hosts"])]
+    pub hostfile: Option<PathBuf>,
+    /// Deal this many ranks at a time to each node
+    #[arg(long, value_name = "N", conflicts_with = "on", value_parser = clap::value_parser!(u32).range(1..))]
+    pub ppn: Option<u32>,
+    /// Wait this long for the domains or nodes to come up, and not fail at once
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    pub wait: Option<Duration>,
+}
+
+impl Placement {
+    pub fn read_host_file(&mut self) -> anyhow::Result<()> {
+        if let Some(file) = &self.hostfile {
+            self.hosts = super::hosts::read(file)?;
+        }
+        Ok(())
+    }
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]

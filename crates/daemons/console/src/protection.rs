@@ -1,6 +1,7 @@
 //! The console's part in snapshots and rollbacks: the job's files and standard streams.
 
 mod effects;
+mod replay;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
@@ -13,7 +14,7 @@ use causeway_membership::{Job, Outcome, RollbackStep, Snapshot, SnapshotStep};
 use causeway_membership_driver::Client;
 use causeway_mesh::Listener;
 use causeway_resize::OBSTACLE_SERVICE;
-use causeway_undo::{Journal, Obstacle, Places};
+use causeway_undo::{ChangedInput, Journal, Obstacle, Places};
 use causeway_wire::{Change, Role, SnapshotId, Timeline};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -21,6 +22,7 @@ use tokio::time::sleep;
 
 use super::book::Book;
 use super::input::Feeder;
+use super::kept::Custodian;
 use super::output::delays;
 use super::tenure::Tenure;
 use super::transcript::Entry;
@@ -58,6 +60,8 @@ struct Progress {
     marked: Option<SnapshotId>,
     covered: Option<SnapshotId>,
     undone: Timeline,
+    /// The snapshot of a rollback that only `--feed` would have let run.
+    refused_for_input: Option<SnapshotId>,
     kept: Vec<SnapshotId>,
     announced: Timeline,
     rolling_back_since: Option<Instant>,
@@ -106,12 +110,18 @@ impl Protector {
     }
 
     /// Does what each version of the job asks of the console.
-    pub async fn follow(self: Arc<Self>, client: Client, mut versions: watch::Receiver<Arc<Job>>) {
+    pub async fn follow(
+        self: Arc<Self>,
+        client: Client,
+        custodian: Arc<Custodian>,
+        mut versions: watch::Receiver<Arc<Job>>,
+    ) {
         tokio::spawn(self.clone().tidy(versions.clone()));
         tokio::spawn(
             self.clone().answer_inquiries(client.mesh().listen(OBSTACLE_SERVICE), versions.clone()),
         );
         tokio::spawn(self.clone().audit_safe_snapshot(versions.clone()));
+        tokio::spawn(self.clone().watch_replays(versions.clone()));
         tokio::spawn(self.clone().audit_effects(versions.clone()));
         tokio::spawn(self.clone().audit_home_copy(client.clone(), versions.clone()));
         tokio::spawn(self.clone().renew_snapshot(client.clone(), versions.clone()));
@@ -127,6 +137,14 @@ impl Protector {
             progress = after;
             if let Some(ProtectionRequest::Undone(timeline, outcome @ Ok(()))) = &mut report {
                 *outcome = self.outwait_locks(*timeline, &versions).await;
+            }
+            if let Some(snapshot) = progress.refused_for_input.take()
+                && let Some(ProtectionRequest::Undone(_, Err(cause))) = &mut report
+            {
+                match custodian.keep_refused(snapshot, cause.clone()).await {
+                    Ok(()) => report = None,
+                    Err(error) => *cause = format!("{cause}. Nor can it be kept: {error:#}"),
+                }
             }
             while let Some(report) = &report
                 && client.protect(id, report.clone()).await.is_err()
@@ -150,7 +168,8 @@ impl Protector {
         {
             self.book.enter(Entry::Safe(safe));
         }
-        let needed: Vec<_> = job.snapshots().iter().map(|snapshot| snapshot.id).collect();
+        let needed = job.snapshots().iter().map(|snapshot| snapshot.id);
+        let needed = Vec::from_iter(needed.chain(job.kept().map(|kept| kept.snapshot)));
         if progress.kept != needed {
             self.feeder.retain_marks(&needed);
             self.book.enter(Entry::Keep(needed.clone()));
@@ -168,7 +187,7 @@ impl Protector {
             return is_new.then(|| {
                 ProtectionRequest::Undone(
                     job.timeline(),
-                    self.undo(job, rollback.snapshot).map(open),
+                    self.undo(job, rollback.snapshot, progress).map(open),
                 )
             });
         }
@@ -395,15 +414,25 @@ impl Protector {
         self.book.confirm_tenure();
         self.journal.mark(timeline, snapshot).map_err(|error| error.to_string())?;
         self.files.pause_recording();
+        self.mark_streams(snapshot);
+        Ok(())
+    }
+
+    /// The streams of a resumed job begin at its snapshot.
+    pub fn mark_streams(&self, snapshot: SnapshotId) {
         let store = self.journal.directories().next();
         let spare = store.map_or_else(std::env::temp_dir, Into::into);
         self.book.open().printer.spill_to(&spare);
         self.feeder.mark(snapshot, spare);
         self.book.enter(Entry::Mark(snapshot));
-        Ok(())
     }
 
-    fn undo(&self, job: &Arc<Job>, snapshot: SnapshotId) -> Result<(), String> {
+    fn undo(
+        &self,
+        job: &Arc<Job>,
+        snapshot: SnapshotId,
+        progress: &mut Progress,
+    ) -> Result<(), String> {
         let timeline = job.timeline();
         self.files.fence();
         self.book.fence(job);
@@ -427,6 +456,9 @@ impl Protector {
             .then(|| self.journal_of(job).roll_back(timeline, snapshot))
             .ok_or("it has ended")?;
         drop(is_closed);
+        let inner = undone.as_ref().err().and_then(std::io::Error::get_ref);
+        progress.refused_for_input =
+            inner.is_some_and(|it| it.is::<ChangedInput>()).then_some(snapshot);
         let undone = undone.map_err(|error| format!("its files cannot be taken back: {error}"))?;
         undone.warnings.iter().for_each(|text| self.book.say(format!("warning: {text}")));
         for doubt in undone.doubts {
@@ -439,6 +471,19 @@ impl Protector {
                  Anything else that they did stands, and they will run again"
             ));
         }
+        self.take_streams_back(timeline, snapshot)
+    }
+
+    /// For a job that is kept since it could not roll back. `resume` prints what followed the snapshot again.
+    pub fn leave_streams_at_snapshot(&self, job: &Job) {
+        if let Some(kept) = job.kept().filter(|kept| kept.refusal.is_some())
+            && let Err(cause) = self.take_streams_back(kept.timeline, kept.snapshot)
+        {
+            self.book.say(format!("warning: {cause}"));
+        }
+    }
+
+    fn take_streams_back(&self, timeline: Timeline, snapshot: SnapshotId) -> Result<(), String> {
         self.feeder.roll_back(snapshot);
         let set_aside = |file: &std::fs::File, bytes| self.journal.set_aside(timeline, file, bytes);
         let cut = self.book.open().printer.cut_back(snapshot, set_aside);
@@ -494,12 +539,16 @@ impl Protector {
         }
     }
 
-    /// Removes the journal of a job that has ended.
-    pub fn close(&self) {
+    /// Removes the journal of a job that has ended, unless it `is_needed`.
+    pub fn close(&self, is_needed: impl FnOnce() -> bool) {
         *self.is_closed.lock().unwrap() = true;
         // The file server's own records hold files of the store open.
         self.files.fence();
         self.feeder.close();
+        if is_needed() {
+            // If this fails, the resumed job's inputs are only watched for longer.
+            return drop(self.journal.note_end());
+        }
         match self.journal.close() {
             Ok(staying) => staying.iter().for_each(|aside| {
                 self.book.say(format!(

@@ -9,13 +9,14 @@ use causeway_mesh::Cluster;
 use causeway_wire::{DomainId, Program, Seat};
 use serde::{Deserialize, Serialize};
 
+use super::kept::Invocation;
 use super::options::Options;
 use super::programs::directory;
 
 /// Its paths are canonical. The secrets are also there as the user named them, since the links on that way are guarded too.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Served {
-    directories: Vec<OsString>,
+    pub directories: Vec<OsString>,
     secrets: Vec<OsString>,
     /// The directories, if the site has start or stop commands: any may be on an operator's search paths.
     pub to_mark: Vec<OsString>,
@@ -38,6 +39,18 @@ impl Served {
         let named = files.chain(working).chain(options.history.as_deref());
         let directories: Vec<OsString> =
             named.map(|path| Ok(directory(path)?.into())).collect::<anyhow::Result<_>>()?;
+        Self::of(
+            cluster,
+            directories,
+            seats.iter().any(|seat| seat.node.domain() == DomainId::HOME),
+        )
+    }
+
+    fn of(
+        cluster: &Cluster,
+        directories: Vec<OsString>,
+        began_at_home: bool,
+    ) -> anyhow::Result<Self> {
         let mut secrets = vec![cluster.file.clone(), cluster.file.with_file_name("credentials")];
         let fleets = Fleets::load(cluster)?;
         secrets.extend(fleets.files().map(Into::into));
@@ -50,8 +63,12 @@ impl Served {
         });
         let real = secrets.iter().flat_map(|path| path.canonicalize());
         let secrets = real.chain(secrets.clone()).map(Into::into).collect();
-        let began_at_home = seats.iter().any(|seat| seat.node.domain() == DomainId::HOME);
         Ok(Self { directories, secrets, to_mark, with_commands, began_at_home })
+    }
+
+    /// A resumed job has the directories that it had, and this cluster's secrets.
+    pub fn again(cluster: &Cluster, invocation: &Invocation) -> anyhow::Result<Self> {
+        Self::of(cluster, invocation.served.clone(), invocation.began_at_home)
     }
 
     /// What the user must hear of the temporary directories that are served unasked.

@@ -10,14 +10,16 @@ use causeway_agent::console::Context;
 use causeway_files::{MountTable, Server, Trouble};
 use causeway_history::command::Run;
 use causeway_keeper::{Limits, Places, RANKS_SIGNALS};
-use causeway_membership::{Job, Life, name_taken};
+use causeway_membership::{Job, Life, Origin, name_taken};
 use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
+use causeway_undo::Journal;
 use causeway_wire::{DomainId, JobSpec, NodeId, Program, RankSettings, Seat, SendMode};
 
 use crate::console::Console;
 use crate::daemon::{Daemon, Duty};
-use crate::options::{Options, Part};
+use crate::kept::{Custodian, Invocation, KeptJob};
+use crate::options::{Options, Part, Placement};
 use crate::output::OutputMode;
 use crate::protection::Protector;
 use crate::scope::Served;
@@ -34,6 +36,7 @@ pub struct Launch<'a> {
     programs: Vec<Program>,
     limits: Limits,
     duty: Option<Duty>,
+    resumed: Option<KeptJob>,
 }
 
 impl<'a> Launch<'a> {
@@ -48,34 +51,47 @@ impl<'a> Launch<'a> {
             if duty.as_ref().is_some_and(|duty| duty.job.is_some()) { &[] } else { &parts[..] };
         let programs = (0..).zip(to_find).map(|(number, part)| programs::find(part, number));
         let programs = programs.collect::<anyhow::Result<Vec<_>>>()?;
-        Ok(Self { options, parts, programs, limits, duty })
+        Ok(Self { options, parts, programs, limits, duty, resumed: None })
+    }
+
+    /// `options` are those that the job was started with, [adapted](KeptJob::adapt).
+    pub fn resume(options: &'a Options, parts: Vec<Part>, kept: KeptJob) -> Self {
+        let (programs, limits) =
+            (kept.job().spec().programs.clone(), kept.invocation().limits.clone());
+        Self { options, parts, programs, limits, duty: None, resumed: Some(kept) }
     }
 
     /// Returns the exit status. A detached job's consoles are given `arguments`, the command line of `run`.
     pub async fn start(
-        self,
+        mut self,
         client: &Client,
         cluster: &Cluster,
         arguments: Vec<OsString>,
         json: bool,
     ) -> anyhow::Result<u8> {
-        let Self { options, parts, programs, limits, duty } = self;
-        let tenure = match duty {
+        let options = self.options;
+        let arguments = match (&self.duty, &self.resumed) {
+            (Some(duty), _) => duty.arguments.clone(),
+            (_, Some(kept)) => kept.invocation().arguments.clone(),
+            (None, None) => arguments,
+        };
+        let tenure = match self.duty.take() {
             None if options.detach => {
-                let waiting = &mut Waiting::begin(options.wait);
-                let (_, allocation) = place(client, cluster, options, &parts, waiting).await?;
+                let waiting = &mut Waiting::begin(options.placement.wait);
+                let sizes = sizes(options, &self.parts)?;
+                let (_, allocation) = place(client, cluster, options, &sizes, waiting).await?;
                 return detach::start(
                     client,
                     arguments,
-                    &programs[0],
-                    &options.hosts,
+                    &self.programs[0],
+                    &options.placement.hosts,
                     &allocation,
-                    limits,
+                    self.limits,
                     json,
                 )
                 .await;
             }
-            None => Tenure::foreground(options.label)?,
+            None => Tenure::foreground(options.label, self.resumed.as_ref())?,
             Some(duty) => match Daemon::await_turn(duty, client, options.label).await? {
                 Some(tenure) => tenure,
                 None => return Ok(0),
@@ -84,9 +100,10 @@ impl<'a> Launch<'a> {
         if options.output == OutputMode::Live {
             tenure.book.enter(Entry::Live);
         }
-        let programs =
-            tenure.inherited.as_ref().map_or(programs, |job| job.spec().programs.clone());
-        let status = run(client, cluster, options, &parts, programs, limits, &tenure).await;
+        if let Some(job) = &tenure.inherited {
+            self.programs.clone_from(&job.spec().programs);
+        }
+        let status = run(client, cluster, self, arguments, &tenure).await;
         match &tenure.daemon {
             Some(daemon) => daemon.leave(&tenure.book, status),
             None => status,
@@ -98,33 +115,37 @@ impl<'a> Launch<'a> {
 async fn run(
     client: &Client,
     cluster: &Cluster,
-    options: &Options,
-    parts: &[Part],
-    programs: Vec<Program>,
-    limits: Limits,
+    Launch { options, parts, programs, limits, resumed, .. }: Launch<'_>,
+    arguments: Vec<OsString>,
     tenure: &Tenure,
 ) -> anyhow::Result<u8> {
-    let waiting = &mut Waiting::begin(options.wait);
-    let (seats, allocation) = match tenure.inherited {
-        None => place(client, cluster, options, parts, waiting).await?,
-        Some(_) => Default::default(),
+    let (parts, waiting) = (&parts[..], &mut Waiting::begin(options.placement.wait));
+    let (seats, allocation) = match (&tenure.inherited, &resumed) {
+        (Some(_), _) => Default::default(),
+        (None, Some(kept)) => place(client, cluster, options, &[kept.ranks()], waiting).await?,
+        (None, None) => place(client, cluster, options, &sizes(options, parts)?, waiting).await?,
     };
-    let (record, history) = match (&tenure.inherited, options.history.as_deref()) {
+    let is_new = tenure.inherited.is_none() && resumed.is_none();
+    let (record, history) = match (is_new, options.history.as_deref()) {
         (_, None) => (None, None),
-        (None, Some(path)) => {
+        (true, Some(path)) => {
             let record = Run::start(path).context("cannot record a history")?;
             (Some(record), Some(programs::directory(path)?))
         }
         // A record with no end is better than a job with no console.
-        (Some(_), Some(path)) => (Run::resume(path).ok(), None),
+        (false, Some(path)) => (Run::resume(path).ok(), None),
     };
     let environment: Vec<_> = std::env::vars_os()
         .chain(options.genv.iter().cloned())
         .chain(options.variables())
         .collect();
     let temporary = scratch::of_programs(&environment, parts);
-    let shared = scratch::shared(client.mesh(), options, &temporary, &seats).await;
-    let find = || Served::find(cluster, options, &programs, &seats, &shared);
+    let first_seats = if is_new { &seats[..] } else { &[] };
+    let shared = scratch::shared(client.mesh(), options, &temporary, first_seats).await;
+    let find = || match &resumed {
+        Some(kept) => Served::again(cluster, kept.invocation()),
+        None => Served::find(cluster, options, &programs, &seats, &shared),
+    };
     let served = tenure.daemon.as_ref().map_or_else(find, |daemon| daemon.served(find))?;
     served.announcements(&shared).for_each(|text| tenure.book.say(text));
     let scratch = options.scratch.iter().flat_map(std::path::absolute).chain(temporary);
@@ -139,6 +160,17 @@ async fn run(
     })?;
     let places = Places::new(tenure.store.clone(), files.roots().map(Into::into).collect());
     let protector = Protector::new(tenure, files.clone(), places.clone());
+    let origin = resumed.as_ref().map(|kept| kept.origin(&Journal::new(&places))).transpose()?;
+    origin.iter().for_each(|origin| protector.mark_streams(origin.snapshot));
+    let invocation = Invocation {
+        arguments,
+        environment: std::env::vars_os().collect(),
+        working_directory: std::env::current_dir().unwrap_or_else(|_| "/".into()).into(),
+        limits: limits.clone(),
+        served: served.directories.clone(),
+        began_at_home: served.began_at_home,
+        stores: places.stores().0.into_iter().map(Into::into).collect(),
+    };
     let offer = |(program, part): (_, &Part)| {
         programs::offer(&files, program, [&options.genv[..], &part.env].concat())
     };
@@ -177,17 +209,29 @@ async fn run(
         },
         programs,
     };
+    // `set` may have changed what the options say.
+    let spec = match &resumed {
+        Some(kept) => {
+            let JobSpec { name, console, allocation, .. } = spec;
+            let allowances = kept.allowances().clone().into();
+            JobSpec { name, console, allocation, allowances, ..kept.job().spec().clone() }
+        }
+        None => spec,
+    };
+    let streams = (tenure.book.clone(), tenure.feeder.clone());
+    let (custodian, calls) = Custodian::new(client, streams, invocation, resumed);
     // A daemon that is told to end does so, and a standby takes over.
     let signals = tenure.daemon.is_none().then(|| Signals::catch(&RANKS_SIGNALS)).transpose()?;
     let job = match &tenure.inherited {
         None => {
-            create(client, spec, seats, tenure.daemon.as_deref(), options.name.is_none(), waiting)
-                .await?
+            let founder = (tenure.daemon.as_deref(), origin);
+            create(client, spec, seats, founder, options.name.is_none(), waiting).await?
         }
         Some(job) => job.clone(),
     };
     let attendant = attendant::Attendant::start(client, &job, console.parted.clone())?;
     tokio::spawn(advice::watch(client.mesh().clone(), client.watch(job.clone()), files));
+    tokio::spawn(custodian.clone().serve(calls, client.watch(job.clone())));
     console.follow(&job);
     protector.inherit(client, &job).await;
     tenure.take_office(client, &job).await?;
@@ -198,7 +242,7 @@ async fn run(
         }
     };
     let status = tokio::select! {
-        status = supervise::until_closed(client, job.clone(), &console, &protector) => status,
+        status = supervise::until_closed(client, job.clone(), &console, &protector, &custodian) => status,
         status = interrupted => status,
     };
     tenure.book.print_held_output().await;
@@ -208,29 +252,33 @@ async fn run(
     Ok(status)
 }
 
+/// How many ranks each program has.
+fn sizes(options: &Options, parts: &[Part]) -> anyhow::Result<Vec<u32>> {
+    let Placement { hosts, ppn, .. } = &options.placement;
+    parts.iter().map(|part| part.ranks.map_or_else(|| hosts::slots(hosts, *ppn), Ok)).collect()
+}
+
 /// The seats of the first epoch, and the job's allocation.
 async fn place(
     client: &Client,
     cluster: &Cluster,
     options: &Options,
-    parts: &[Part],
+    sizes: &[u32],
     waiting: &mut Waiting,
 ) -> anyhow::Result<(Vec<Seat>, BTreeSet<NodeId>)> {
-    let hosts = &options.hosts;
-    let named = options.on.iter().filter_map(|share| cluster.domain_named(&share.domain).ok());
+    let Placement { on, hosts, ppn, wait, .. } = &options.placement;
+    let named = on.iter().filter_map(|share| cluster.domain_named(&share.domain).ok());
     let wanted: Vec<_> = named.map(|domain| domain.id).chain([DomainId::HOME]).collect();
-    let size = |part: &Part| part.ranks.map_or_else(|| hosts::slots(hosts, options.ppn), Ok);
-    let sizes = parts.iter().map(size).collect::<anyhow::Result<Vec<_>>>()?;
     let attempt = async || {
         // A job keeps its name for a while after its `run` was killed.
-        let taken = match options.wait.and(options.name.as_ref()) {
+        let taken = match wait.and(options.name.as_ref()) {
             Some(name) => is_running(client, name).await.then(|| name_taken(name)),
             None => None,
         };
         let pool = causeway_fleet::pool(&client.domains(&wanted).await?, None);
-        let seats = match hosts.is_empty() && options.ppn.is_none() {
-            true => pool.first_seats(&options.on, &sizes).map_err(Into::into),
-            false => hosts::deal(&pool, hosts, options.ppn, &sizes),
+        let seats = match hosts.is_empty() && ppn.is_none() {
+            true => pool.first_seats(on, sizes).map_err(Into::into),
+            false => hosts::deal(&pool, hosts, *ppn, sizes),
         };
         let seats = taken.map_or(seats, |taken| Err(anyhow::anyhow!(taken)));
         Ok(seats.map(|seats| (seats, hosts::allocation(&pool, hosts))))
@@ -256,19 +304,20 @@ async fn create(
     client: &Client,
     spec: JobSpec,
     seats: Vec<Seat>,
-    daemon: Option<&Daemon>,
+    (daemon, origin): (Option<&Daemon>, Option<Arc<Origin>>),
     may_rename: bool,
     waiting: &mut Waiting,
 ) -> anyhow::Result<Arc<Job>> {
     let mut name = spec.name.clone();
     let attempt = async || loop {
         let named = JobSpec { name: name.clone(), ..spec.clone() };
-        let created = match daemon {
-            Some(daemon) => {
+        let created = match (daemon, &origin) {
+            (_, Some(origin)) => client.resume(named, seats.clone(), origin.clone()).await,
+            (Some(daemon), None) => {
                 let creation = (named, seats.clone(), Some(daemon.site()));
                 sponsor::ask(client, daemon.sponsor(), creation).await
             }
-            None => client.create(named, seats.clone(), None).await,
+            (None, None) => client.create(named, seats.clone(), None).await,
         };
         match created {
             Err(error) if may_rename && error.to_string() == name_taken(&name) => {

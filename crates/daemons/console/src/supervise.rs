@@ -13,6 +13,7 @@ use causeway_wire::JobId;
 
 use super::book::describe_break;
 use super::console::Console;
+use super::kept::Custodian;
 use super::protection::Protector;
 use super::transcript::Entry;
 pub use signals::Signals;
@@ -29,10 +30,11 @@ pub async fn until_closed(
     job: Arc<Job>,
     console: &Console,
     protector: &Arc<Protector>,
+    custodian: &Arc<Custodian>,
 ) -> anyhow::Result<u8> {
     let (mut deaths_told, mut delay_told) = (job.death_count(), false);
     let mut versions = client.watch(job);
-    tokio::spawn(protector.clone().follow(client.clone(), versions.clone()));
+    tokio::spawn(protector.clone().follow(client.clone(), custodian.clone(), versions.clone()));
     let job = loop {
         let job = versions.borrow_and_update().clone();
         console.follow(&job);
@@ -57,9 +59,13 @@ pub async fn until_closed(
         }
     };
     console.take_last_words(&job).await;
+    if job.failure().is_none() {
+        tokio::task::block_in_place(|| protector.check_replay(&job));
+    }
+    protector.leave_streams_at_snapshot(&job);
     console.book.enter(Entry::Closed(Vec::new()));
     let have_files_failed = console.book.open().have_files_failed;
-    protector.close();
+    protector.close(|| custodian.finish(&job));
     match console.book.broken.borrow().as_ref() {
         Some(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(BROKEN_PIPE),
         Some(error) => anyhow::bail!(describe_break(error)),
@@ -71,8 +77,19 @@ pub async fn until_closed(
 
 /// Says why a closed job has failed, and returns its exit status.
 pub fn conclude(job: &Job) -> u8 {
-    if let Some(failure) = job.failure() {
-        eprintln!("causeway: job {} failed: {failure}", job.spec().name);
+    let name = &job.spec().name;
+    if let Some(failure) =
+        job.failure().filter(|_| job.kept().is_none_or(|kept| kept.refusal.is_some()))
+    {
+        eprintln!("causeway: job {name} failed: {failure}");
+    }
+    if let Some(kept) = job.kept() {
+        let (state, option) =
+            if kept.refusal.is_some() { ("kept", " --feed PATH") } else { ("suspended", "") };
+        eprintln!(
+            "causeway: job {name} is {state}; to run it on: causeway resume {}{option}",
+            kept.directory.display()
+        );
     }
     job.exit_code()
 }

@@ -69,7 +69,7 @@ impl Version {
 }
 
 impl Answer {
-    pub(crate) fn without_time_of_change(self) -> Self {
+    pub fn without_time_of_change(self) -> Self {
         match self {
             Self::File(version) => Self::File(Version { changed: None, ..version }),
             other => other,

@@ -191,6 +191,17 @@ impl ReadSet {
         changed.retain(|name| counts(name));
         changed
     }
+
+    /// Whether the job may have had another answer about a name than the first, and not only would have now.
+    /// It may still read a file that it has opened.
+    pub fn may_have_seen_change(&self, name: &Path, replay: &impl Replay) -> bool {
+        let has_other_bytes = |question| {
+            let then = self.answers.get(&(name.into(), question));
+            then.is_some_and(|then| !Question::Open.is_same(then, &replay.answer(name, question)))
+        };
+        self.unsteady.contains(name)
+            || [Question::Contents, Question::Open].into_iter().any(has_other_bytes)
+    }
 }
 
 impl Records for ReadSet {

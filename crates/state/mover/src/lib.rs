@@ -41,8 +41,8 @@ pub use arrivals::Arrivals;
 pub use baggage::Baggage;
 pub use capture::Buffer;
 use causeway_checkpoint::carrier;
-pub use causeway_checkpoint::carrier::allows_tracing;
 pub use causeway_checkpoint::carrier::{ABANDONED, ROLLBACK_VARIABLE, children, rollback_value};
+pub use causeway_checkpoint::carrier::{SHIPPED_DIRECTORY, allows_tracing};
 pub use causeway_checkpoint::{Cpu, DIRECTORIES_VARIABLE, Survey, Usage};
 use causeway_program_store::Store;
 use causeway_wire::AttemptId;
@@ -113,6 +113,18 @@ impl Mover {
             archive: archive::Archive::new(state.join("images")),
             store: Arc::new(Store::new(state.join(carrier::SHIPPED_DIRECTORY))),
         })))
+    }
+
+    /// One that only fetches and supplies images, which it keeps in this directory.
+    pub fn for_images(directory: &Path) -> Self {
+        Self(Arc::new(Shared {
+            platform: Platform { cpu: Cpu::detect(), keeps_ids: false },
+            allows_tracing: false,
+            restorer: PathBuf::new(),
+            last_look: Default::default(),
+            archive: archive::Archive::new(directory.join("images")),
+            store: Arc::new(Store::new(directory.join(carrier::SHIPPED_DIRECTORY))),
+        }))
     }
 
     pub fn store(&self) -> Arc<Store> {

@@ -16,7 +16,7 @@ use crate::capture::{Buffer, Capture};
 use crate::chunk::Effort;
 use crate::manifest::{Entry, Manifest};
 use crate::source::{Halted, ImageSocket};
-use crate::{Mover, Passage, Refusal, Source, Target, memory, source, transfer};
+use crate::{Mover, Passage, Refusal, Shared, Source, Target, memory, source, transfer};
 
 /// Memory and a file for one rank's image.
 pub struct Room(Capture<NamedTempFile>);
@@ -169,6 +169,27 @@ impl Mover {
         let files = self.blocking(move |shared| shared.archive.sync(file, &label)).await?;
         self.0.archive.keep(id, files)?;
         self.blocking(|shared| shared.archive.sync_names()).await
+    }
+
+    /// Reads all of an image, and looks for the files that it maps. It changes nothing.
+    pub fn check_image(&self, image: Passage) -> io::Result<()> {
+        let Shared { archive, store, .. } = &*self.0;
+        let label = archive.open(image)?.0;
+        if label.shard.is_some() || !archive.is_whole(image) {
+            return Err(io::Error::other("its bytes have changed"));
+        }
+        for entry in &label.manifest.mapped {
+            let Some(content) = entry.content else { continue };
+            let place = store.place(entry.path.as_ref(), content);
+            let found = place.and_then(|place| store.content(&place, &place.metadata().ok()?).ok());
+            if found != Some(content) {
+                let name = entry.path.display();
+                return Err(io::Error::other(format!(
+                    "its copy of {name} is missing or has changed"
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Removes this node's copy of an image if it has gone bad, so that it is fetched again.

@@ -41,6 +41,11 @@ pub fn hash(bytes: &[u8]) -> u128 {
     shorten(blake3::hash(bytes))
 }
 
+/// It stands for this host until its next boot.
+pub fn own_kernel() -> u64 {
+    hash(&std::fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default()) as u64
+}
+
 pub fn shorten(hash: blake3::Hash) -> u128 {
     u128::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
 }

@@ -3,6 +3,7 @@
 
 mod looks;
 mod notes;
+pub mod replay;
 mod walk;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -10,7 +11,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use causeway_access::{Answer, Listing, Question, Replay, Version};
-use causeway_watch::Found;
+use causeway_watch::{Disk, Found};
 use rustix::fs::FileType;
 
 pub use self::looks::Seen;
@@ -19,15 +20,35 @@ pub use self::walk::walk;
 use crate::disk::{self, Entry, in_parallel};
 use crate::identity::Volumes;
 use crate::past::Past;
+use crate::places::Places;
 use crate::record::{NameId, Was};
 use crate::rollback::Rollback;
+use crate::store::Store;
 
 /// The names whose answers rule these rollbacks out.
 pub fn changed(rollbacks: &[Rollback], feeds: &[PathBuf]) -> io::Result<BTreeSet<PathBuf>> {
+    changed_if(rollbacks, feeds, |_, _| true)
+}
+
+/// Those of them about which the job may have had two answers.
+pub fn seen_to_change(rollbacks: &[Rollback], feeds: &[PathBuf]) -> io::Result<BTreeSet<PathBuf>> {
+    changed_if(rollbacks, feeds, |name, now| now.past.reads.may_have_seen_change(name, now))
+}
+
+fn changed_if(
+    rollbacks: &[Rollback],
+    feeds: &[PathBuf],
+    counts: impl Fn(&Path, &Restored) -> bool,
+) -> io::Result<BTreeSet<PathBuf>> {
     let (feeds, mut changed) =
         (Vec::from_iter(feeds.iter().flat_map(|feed| names_of(feed))), BTreeSet::new());
-    for rollback in rollbacks {
-        changed.extend(rollback.past.reads.changed(&Restored::survey(rollback)?, &feeds));
+    for Rollback { past, store, .. } in rollbacks {
+        let restored = Restored::survey(past, store)?;
+        let is_in_reach = |name: &PathBuf| {
+            !name.ancestors().take(2).any(|it| past.on_other_disks.contains(&NameId::of(it)))
+        };
+        let names = past.reads.changed(&restored, &feeds).into_iter().filter(is_in_reach);
+        changed.extend(names.filter(|name| counts(name, &restored)));
     }
     // What the console prints is the job's doing too.
     let identity = |file: Found| (file.device(), file.stat.stx_ino);
@@ -45,6 +66,11 @@ pub fn explain(name: &Path) -> String {
          if the result may depend on when the job sees that, give it or its directory to --feed",
         name.display()
     )
+}
+
+/// Whether no other host can reach a name, which is on the same disk as `near`.
+pub fn is_on_a_hosts_disk(places: &Places, name: &Path, near: &Found) -> bool {
+    !places.is_in_root(name) && Disk::of(&near.path, near.device()).is_ok_and(|disk| disk.is_some())
 }
 
 /// A feed covers the name at which its path ends, which need not exist, and that name's links.
@@ -65,8 +91,8 @@ struct Restored<'a> {
 }
 
 impl<'a> Restored<'a> {
-    fn survey(rollback: &'a Rollback) -> io::Result<Self> {
-        let (past, device) = (&rollback.past, Found::at(rollback.store.root().into())?.device());
+    fn survey(past: &'a Past, store: &Store) -> io::Result<Self> {
+        let device = Found::at(store.root().into())?.device();
         let asked = past.reads.answers.keys().map(|(name, question)| (name.as_path(), *question));
         let answers = in_parallel(&Vec::from_iter(asked), |&(name, question)| {
             let answer = restored_answer(past, &mut Volumes::new(device), name, question);

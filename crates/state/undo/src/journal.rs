@@ -6,7 +6,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use causeway_access::Question;
 use causeway_watch::{Found, is_local};
@@ -15,6 +15,7 @@ use rustix::fs::FileType;
 
 use crate::aside::{Aside, PIECE_INFIX, Pending};
 use crate::disk::{explain, path_of, tolerate};
+use crate::inputs::replay::{self, Course, Legacy};
 use crate::inputs::{self, Noter};
 use crate::interval::Interval;
 use crate::keeping::Annexes;
@@ -47,6 +48,18 @@ pub struct Undone {
     /// What the replay may repeat, in words.
     pub warnings: Vec<String>,
 }
+
+/// Inside the error of a rollback that `--feed` would let run.
+#[derive(Debug)]
+pub struct ChangedInput(PathBuf);
+
+impl std::fmt::Display for ChangedInput {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&inputs::explain(&self.0))
+    }
+}
+
+impl std::error::Error for ChangedInput {}
 
 /// Two are equal only if their file has not changed between them.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -108,16 +121,38 @@ impl Journal {
         for file in files {
             let beside = devices.iter().position(|&device| device == file.device());
             let (store, device) = (&self.stores[beside.unwrap_or(0)], devices[beside.unwrap_or(0)]);
-            Noter::new(store.interval(timeline, snapshot), device, is_local(&store.directory))
-                .note_open(&file, beside.is_some())
-                .map_err(explain("write in", &store.directory))?;
+            let mut noter =
+                Noter::new(store.interval(timeline, snapshot), device, is_local(&store.directory));
+            let mut note = || {
+                if beside.is_none() && inputs::is_on_a_hosts_disk(&self.places, &file.path, &file) {
+                    noter.note_own_disk(&file.path)?;
+                }
+                noter.note_open(&file, beside.is_some())
+            };
+            note().map_err(explain("write in", &store.directory))?;
         }
         Ok(())
     }
 
+    /// The time for which a job is kept is no part of what its replay has to catch up with.
+    pub fn note_end(&self) -> io::Result<()> {
+        self.existing().try_for_each(|store| {
+            store.intervals()?.0.last().map_or(Ok(()), |last| last.mark_ended().map(drop))
+        })
+    }
+
+    /// The latest that a rollback has begun. Writers of any earlier one are fenced.
+    pub fn timeline(&self) -> io::Result<Timeline> {
+        let notices = self.existing().map(|store| Notice::read(&File::open(store.notice_path())?));
+        let notices = notices.collect::<io::Result<Vec<_>>>()?.into_iter().flatten();
+        Ok(notices.map(|notice| notice.timeline).max().unwrap_or_default())
+    }
+
     /// Stops the recording, until the next mark.
     pub fn rest(&self, timeline: Timeline) -> io::Result<()> {
-        self.existing().try_for_each(|store| store.post(Notice { timeline, snapshot: None }))
+        self.existing().try_for_each(|store| store.post(Notice { timeline, snapshot: None }))?;
+        // The job's own changes can no longer be told from others'.
+        self.end_replay(timeline)
     }
 
     /// Frees what only a rollback to some other snapshot would need. All of `needed` must have been
@@ -129,7 +164,7 @@ impl Journal {
             intervals.retain(|interval| Some(&interval.snapshot) <= needed.last());
             let (mut earlier, annexes) = (None, Annexes::of(store)?);
             for interval in &intervals {
-                if needed.contains(&interval.snapshot) {
+                if needed.contains(&interval.snapshot) || replay::is_replay(interval) {
                     earlier = Some(interval);
                     continue;
                 }
@@ -170,6 +205,8 @@ impl Journal {
             rollbacks.push(rollback);
             passages.push(passage);
         }
+        let legacies = rollbacks.iter().map(|rollback| Ok((rollback.store, Legacy::of(rollback)?)));
+        let legacies = legacies.collect::<io::Result<Vec<_>>>()?;
         let rotations = rollbacks.iter().flat_map(Rollback::rotations);
         let warnings = Vec::from_iter(rotations.map(|rotation| rotation.to_string()));
         // Once a rollback has begun to change the files, the job's own changes can no longer be told.
@@ -177,7 +214,7 @@ impl Journal {
             && !rollbacks.iter().any(|rollback| rollback.past.is_disturbed)
             && let Some(name) = inputs::changed(&rollbacks, &self.feeds)?.first()
         {
-            return Err(io::Error::other(inputs::explain(name)));
+            return Err(io::Error::other(ChangedInput(name.clone())));
         }
         let asked = rollbacks.iter().flat_map(|rollback| rollback.past.reads.answers.keys());
         let open = asked.filter(|(_, question)| *question == Question::Open);
@@ -189,8 +226,54 @@ impl Journal {
         self.mark(timeline, snapshot)?;
         // The restored ranks have the same files open, and may roll back to here again.
         self.note_open(timeline, snapshot, BTreeSet::new(), open)?;
-        self.stores.iter().try_for_each(|store| make_room(store, timeline))?;
+        for (store, legacy) in legacies {
+            make_room(store, timeline)?;
+            legacy
+                .leave_in(&store.interval(timeline, snapshot), &self.feeds)
+                .map_err(explain("write in", &store.directory))?;
+        }
         Ok(Undone { doubts: doubts.into_iter().collect(), warnings })
+    }
+
+    /// How long the job ran on the lost courses whose inputs are watched, if any are.
+    pub fn lost_span(&self) -> io::Result<Option<Duration>> {
+        let courses = self.existing().map(Course::all).collect::<io::Result<Vec<_>>>()?;
+        let with_courses = courses.iter().filter(|courses| !courses.is_empty());
+        Ok(with_courses.map(|courses| courses.iter().map(|(_, it)| it.span).sum()).max())
+    }
+
+    /// An input of a lost course about which its replay may have had another answer.
+    pub fn departure(&self) -> io::Result<Option<PathBuf>> {
+        for store in self.existing() {
+            let courses = Course::all(store)?;
+            let Some((first, _)) = courses.first() else { continue };
+            let find = || {
+                let since = [Rollback::survey(store, first.snapshot)?];
+                let mut names = inputs::seen_to_change(&since, &self.feeds)?;
+                names.retain(|name| courses.iter().any(|(_, course)| course.covers(name)));
+                io::Result::Ok(names)
+            };
+            // The records are read before the files, so the job's own change may look like another's once.
+            let suspects = find()?;
+            if !suspects.is_empty()
+                && let Some(name) = find()?.intersection(&suspects).next()
+            {
+                return Ok(Some(name.clone()));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The replays that began on this timeline or before have caught up.
+    pub fn end_replay(&self, timeline: Timeline) -> io::Result<()> {
+        self.existing().try_for_each(|store| {
+            store
+                .intervals()?
+                .0
+                .iter()
+                .filter(|it| it.timeline <= timeline)
+                .try_for_each(replay::end)
+        })
     }
 
     /// After a rollback: the exclusive locks that the job may still hold on lost nodes, in words. The replay must

@@ -46,7 +46,7 @@ pub use caches::forget_undone;
 pub use causeway_access::Question;
 pub use causeway_watch::{STORE_PREFIX, is_local};
 pub use inputs::Seen;
-pub use journal::{Journal, Obstacle, Undone};
+pub use journal::{ChangedInput, Journal, Obstacle, Undone};
 pub use locks::{BYTE_MAX, Claims, LockLine, Snag, overlap};
 pub use open_files::OpenFile;
 pub use places::Places;

@@ -10,7 +10,7 @@ use crate::account::Account;
 use crate::attributes::Attributes;
 use crate::directory_times::DirectoryTime;
 use crate::disk::{self, Entry, in_parallel, tolerate};
-use crate::identity::FileId;
+use crate::identity::{FileId, own_kernel};
 use crate::inputs::{self, Notes};
 use crate::interval::Interval;
 use crate::keeping::Annexes;
@@ -35,6 +35,9 @@ pub struct Past {
     directory_times: HashMap<Key, PathBuf>,
     /// What the job has been told about the files.
     pub reads: ReadSet,
+    /// The names in `reads` that were on an earlier console's own disk, which this host cannot reach.
+    pub on_other_disks: HashSet<NameId>,
+    pub on_own_disk: HashSet<NameId>,
     pub account: Account,
     pub is_disturbed: bool,
 }
@@ -161,6 +164,14 @@ impl Past {
         }
         for &key in keys.iter().filter(|key| matches!(key, Key::DirectoryTime(_))) {
             self.directory_times.entry(key).or_insert_with(|| interval.path(key));
+        }
+        let here = own_kernel();
+        for &key in &keys {
+            match key {
+                Key::OnDisk(name, kernel) if kernel == here => _ = self.on_own_disk.insert(name),
+                Key::OnDisk(name, _) => _ = self.on_other_disks.insert(name),
+                _ => {}
+            }
         }
         let named = read_names(interval, &keys)?;
         reads.originals.extend(named.iter().map(|(was, name)| (name.clone(), (*was).into())));

@@ -49,6 +49,8 @@ pub enum Key {
     Unsteady(NameId),
     /// The first [`Listing`](causeway_access::Listing) of a directory.
     Listing(NameId),
+    /// Says that a noted name is on a disk that only this [kernel](crate::identity::own_kernel) has.
+    OnDisk(NameId, u64),
     /// One writer's [`Ledger`](crate::ledger::Ledger).
     Ledger(u64),
     /// A [`DirectoryTime`](crate::directory_times::DirectoryTime).
@@ -80,6 +82,7 @@ impl Key {
             }
             ("unsteady", &[hash]) => Self::Unsteady(NameId(hash)),
             ("listing", &[hash]) => Self::Listing(NameId(hash)),
+            ("disk", &[hash, kernel]) => Self::OnDisk(NameId(hash), kernel as u64),
             ("ledger", &[writer]) => Self::Ledger(writer as u64),
             ("time", &[hash]) => Self::DirectoryTime(NameId(hash)),
             _ => return None,
@@ -101,6 +104,7 @@ impl fmt::Display for Key {
             }
             Self::Unsteady(NameId(hash)) => write!(f, "unsteady-{hash:x}"),
             Self::Listing(NameId(hash)) => write!(f, "listing-{hash:x}"),
+            Self::OnDisk(NameId(hash), kernel) => write!(f, "disk-{hash:x}-{kernel:x}"),
             Self::Ledger(writer) => write!(f, "ledger-{writer:x}"),
             Self::DirectoryTime(NameId(hash)) => write!(f, "time-{hash:x}"),
         }

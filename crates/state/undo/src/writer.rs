@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use causeway_access::Question;
-use causeway_watch::{Call, Disk, Edit, Found, Naming, is_dead_end, is_local, is_unwritable};
+use causeway_watch::{Call, Edit, Found, Naming, is_dead_end, is_local, is_unwritable};
 use causeway_wire::Timeline;
 use rustix::fs::FileType;
 
@@ -167,9 +167,17 @@ impl Writer {
             Call::Hidden(cause) => Err(Refusal::Irreversible(cause.clone())),
             Call::Create(name) | Call::Reopen(name) => self.before_making(caller, name, None),
             Call::Remove(name) => match Holding::of(name)? {
-                Holding::Something(entry, found) => self.with_page(name, |page| {
-                    page.before_removal(caller, name, &entry, &found, false)
-                }),
+                Holding::Something(entry, found) => {
+                    // The call fails for as long as the directory holds this one.
+                    let inner = (found.kind() == FileType::Directory)
+                        .then(|| name.read_dir().ok()?.next()?.ok());
+                    if let Some(inner) = inner.flatten() {
+                        self.note_seen(&inner.path(), Question::Kind, Seen::Unknown)?;
+                    }
+                    self.with_page(name, |page| {
+                        page.before_removal(caller, name, &entry, &found, false)
+                    })
+                }
                 Holding::Nothing | Holding::Barred => Ok(()),
             },
             Call::Rename { from, to } => self.before_rename(caller, from, to),
@@ -184,8 +192,7 @@ impl Writer {
 
     /// Whether the console cannot reach a name, which is on the same disk as `near`.
     fn is_on_own_disk(&self, name: &Path, near: &Found) -> bool {
-        !self.places.is_in_root(name)
-            && Disk::of(&near.path, near.device()).is_ok_and(|disk| disk.is_some())
+        inputs::is_on_a_hosts_disk(&self.places, name, near)
             && !self.places.shares_consoles_kernel()
     }
 
@@ -271,10 +278,17 @@ impl Writer {
         }
         let Some(near) = found.cloned().or_else(|| nearest_directory(name)) else { return Ok(()) };
         let beside = self.with_store().find(|&at| self.shelves[at].device == near.device());
+        let is_on_disk = beside.is_none() && inputs::is_on_a_hosts_disk(&self.places, name, &near);
         // The console could not tell whether it has changed.
-        if beside.is_none() && self.is_on_own_disk(name, &near) {
+        if is_on_disk && !self.places.shares_consoles_kernel() {
             return Ok(());
         }
+        let note = |noter: &mut Noter| {
+            if is_on_disk {
+                noter.note_own_disk(name)?;
+            }
+            note(noter)
+        };
         let at = beside.or_else(|| self.with_store().next());
         at.and_then(|at| self.shelves[at].noter()).map_or(Ok(()), note).map_err(|error| {
             Refusal::Irreversible(format!(

@@ -18,6 +18,7 @@ mod run;
 mod set;
 mod signals;
 mod site;
+mod suspend;
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -65,6 +66,8 @@ enum Command {
     Resize(causeway_resize::Command),
     /// Take a snapshot of a job now, and return when it is safe
     Snapshot { job: String },
+    /// Write a job to a directory, end its processes and free its nodes; `resume` runs it on
+    Suspend(suspend::Options),
     /// Change a running job's options
     Set(set::Options),
     #[command(flatten)]
@@ -98,6 +101,7 @@ pub fn main() -> ExitCode {
         Command::Run(command) => run::execute(command, &globals),
         Command::Resize(command) => resize::execute(command, &globals),
         Command::Snapshot { job } => resize::snapshot(&job, &globals),
+        Command::Suspend(options) => suspend::execute(options, &globals),
         Command::Set(options) => set::execute(options, &globals),
         Command::Fleet(command) => fleet::execute(command, &globals),
         Command::Inspect(command) => inspect::execute(command, &globals),

@@ -1,11 +1,11 @@
-//! `run` and `attach`, and the process of a detached job's console.
+//! `run`, `resume` and `attach`, and the process of a detached job's console.
 
 mod hydra;
 
 use std::process::ExitCode;
 use std::time::Duration;
 
-use causeway_console::{Duty, Launch, Options, OutputMode, attach, read_host_file};
+use causeway_console::{Duty, KeptJob, Launch, Options, OutputMode, ResumeOptions, attach};
 use causeway_membership_driver::Client;
 use causeway_mesh::{Cluster, Delegated, Mesh};
 use clap::Parser;
@@ -17,6 +17,8 @@ use crate::{Arguments, Globals};
 pub enum Command {
     /// Start a job, print its output, and exit with its status (also as `mpiexec` and `mpirun`)
     Run(Box<Options>),
+    /// Run a suspended or kept job on, as `run` does
+    Resume(Box<ResumeOptions>),
     /// Print a detached job's output from its start, and exit with its status
     Attach {
         /// The job's name or id
@@ -35,10 +37,19 @@ pub enum Command {
 pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> {
     match command {
         Command::Run(mut options) => {
-            if let Some(file) = &options.hostfile {
-                options.hosts = read_host_file(file)?;
-            }
+            options.placement.read_host_file()?;
             start(&options, globals, None)
+        }
+        Command::Resume(mut resuming) => {
+            resuming.placement.read_host_file()?;
+            let cluster = Cluster::load(&std::path::absolute(globals.cluster_file()?)?)?;
+            let kept = KeptJob::open(&resuming)?;
+            let (_, mut options) = parse_run(kept.assume()?)?;
+            kept.adapt(&mut options, *resuming);
+            let launch = Launch::resume(&options, options.parts()?, kept);
+            with_client(&cluster, None, async |client| {
+                launch.start(client, &cluster, Vec::new(), globals.json).await
+            })
         }
         Command::Attach { job, label, output } => {
             let cluster = Cluster::load(globals.cluster_file()?)?;
@@ -47,13 +58,19 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
         Command::Console => {
             rustix::process::setsid()?;
             let duty = Duty::assume()?;
-            let Arguments { globals, command } = Arguments::try_parse_from(&duty.arguments)?;
-            let crate::Command::Run(Command::Run(mut options)) = command else {
-                anyhow::bail!("a console takes the command line of `run`");
-            };
-            options.hosts.clone_from(&duty.hosts);
+            let (globals, mut options) = parse_run(&duty.arguments)?;
+            options.placement.hosts.clone_from(&duty.hosts);
             start(&options, &globals, Some(duty))
         }
+    }
+}
+
+fn parse_run(arguments: &[std::ffi::OsString]) -> anyhow::Result<(Globals, Box<Options>)> {
+    match Arguments::try_parse_from(arguments)? {
+        Arguments { globals, command: crate::Command::Run(Command::Run(options)) } => {
+            Ok((globals, options))
+        }
+        _ => anyhow::bail!("a console takes the command line of `run`"),
     }
 }
 

@@ -260,7 +260,9 @@ impl Coordinator {
                 self.appending.remove(job);
                 before = self.registry.job(*job).map(|job| job.domains()).unwrap_or_default();
             }
-            Record::Create(_) | Record::CreateDetached(..) => self.is_creating = false,
+            Record::Create(_) | Record::CreateDetached(..) | Record::Resume(..) => {
+                self.is_creating = false
+            }
             Record::Drain(_)
             | Record::Undrain(_)
             | Record::BeginSwitching(..)

@@ -11,7 +11,7 @@ use super::rollbacks::{Loss, needs_rollback};
 use super::snapshots::why_not_frozen;
 use crate::messages::{ProtectionRequest, Reply};
 use crate::timing::FREEZE_TIME_MAX;
-use crate::{Event, Job, Life, Misfit, Outcome, Protect, RollbackStep, SnapshotStep};
+use crate::{Event, Job, Keeping, Life, Misfit, Outcome, Protect, RollbackStep, SnapshotStep};
 
 const ELASTIC: &str =
     "an --elastic job has no snapshots: it goes on without the ranks that it loses";
@@ -25,6 +25,16 @@ impl Coordinator {
     ) -> Option<Reply> {
         let step = match request {
             ProtectionRequest::Snapshot => return self.for_outcome(held, job, Self::snapshot_now),
+            ProtectionRequest::Hold => return self.for_outcome(held, job, Self::snapshot_and_hold),
+            &ProtectionRequest::LetGo(id) => {
+                (job.held_snapshot() == Some(id)).then_some(Protect::LetGo)
+            }
+            ProtectionRequest::Keep(keeping) => job.awaits(keeping).then(|| {
+                Protect::Keep(Keeping {
+                    refusal: keeping.refusal.as_deref().map(clip),
+                    ..keeping.clone()
+                })
+            }),
             ProtectionRequest::Abandon(domains) => {
                 return self
                     .for_outcome(held, job, |this, held, job| this.abandon(held, job, domains));
@@ -118,6 +128,15 @@ impl Coordinator {
             }
             _ => Ok(None),
         }
+    }
+
+    fn snapshot_and_hold(&self, held: &Held, job: &Job) -> Result<Option<Event>, String> {
+        Ok(self.snapshot_now(held, job)?.map(|event| match event {
+            Event::Protect(Protect::Begin { token, sets, spares }) => {
+                Event::Protect(Protect::BeginAndHold { token, sets, spares })
+            }
+            other => other,
+        }))
     }
 
     fn abandon(

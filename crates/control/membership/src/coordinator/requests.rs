@@ -11,8 +11,8 @@ use super::{Coordinator, JOBS_MAX, Order};
 use crate::messages::{Reply, Request, ToCommand};
 use crate::timing::{ADOPTION_GRACE, REQUEST_HOLD};
 use crate::{
-    ConsoleSite, Creation, Ending, Event, Job, Life, Misfit, NodeEntry, Outcome, Phase, Record,
-    Resize, Token, Verdict,
+    ConsoleSite, Creation, Ending, Event, Job, Life, Misfit, NodeEntry, Origin, Outcome, Phase,
+    Record, Resize, Token, Verdict,
 };
 
 const HELD_MAX: usize = 4096;
@@ -102,8 +102,9 @@ impl Coordinator {
                 (job.life() != Life::Running || this.is_warned(job)).then_some(Reply::Logged)
             }),
             Request::Create { spec, seats, site } => {
-                self.create(held, spec, seats, site.as_deref())
+                self.create(held, spec, seats, site.as_deref(), None)
             }
+            Request::Resume { spec, seats, origin } => self.create(held, spec, seats, None, Some(origin)),
             Request::Resize(id, resize) => {
                 self.with_job(*id, |this, job| this.resize(held, job, resize).map(Reply::Outcome))
             }
@@ -205,13 +206,14 @@ impl Coordinator {
         spec: &JobSpec,
         seats: &[Seat],
         site: Option<&ConsoleSite>,
+        origin: Option<&Arc<Origin>>,
     ) -> Option<Reply> {
         if let Some(job) = self.registry.created_by(held.token) {
             return Some(Reply::Job(job.clone()));
         } else if self.is_creating {
             return None;
         }
-        match self.creation(held.token, spec, seats, site) {
+        match self.creation(held.token, spec, seats, site, origin) {
             Ok(record) => {
                 self.is_creating = true;
                 self.orders.push(Order::Propose(record));
@@ -227,6 +229,7 @@ impl Coordinator {
         spec: &JobSpec,
         seats: &[Seat],
         site: Option<&ConsoleSite>,
+        origin: Option<&Arc<Origin>>,
     ) -> Result<Record, Obstacle> {
         let name = &spec.name;
         let problem = if !(1..=NAME_BYTES_MAX).contains(&name.len())
@@ -251,13 +254,14 @@ impl Coordinator {
         problem.map_or(Ok(()), |problem| Err(Obstacle::Lasting(problem)))?;
         let nodes =
             self.enlist(BTreeSet::new(), seats.iter().map(|seat| seat.node).collect(), None)?;
-        Job::new(JobId::default(), token, spec.clone(), seats.to_vec(), &nodes)
-            .map_err(|misfit| Obstacle::Lasting(misfit.to_string()))?;
         let (spec, seats, time) = (spec.clone(), seats.to_vec(), self.wall_time());
         let creation = Creation { token, spec, seats, nodes, time };
-        Ok(match site {
-            Some(site) => Record::CreateDetached(creation, site.clone()),
-            None => Record::Create(creation),
+        let job = creation.job(JobId::default(), origin.map(Arc::as_ref));
+        job.map_err(|misfit| Obstacle::Lasting(misfit.to_string()))?;
+        Ok(match (origin, site) {
+            (Some(origin), _) => Record::Resume(creation, origin.clone()),
+            (None, Some(site)) => Record::CreateDetached(creation, site.clone()),
+            (None, None) => Record::Create(creation),
         })
     }
 

@@ -13,6 +13,7 @@ impl Coordinator {
             Request::Overview
             | Request::Find(_)
             | Request::Create { .. }
+            | Request::Resume { .. }
             | Request::Allow(..)
             | Request::Drain(_)
             | Request::Undrain(_)

@@ -40,18 +40,23 @@ struct Holding {
 
 /// Opens a stream to a supplier.
 #[derive(Serialize, Deserialize)]
-struct Order {
-    job: JobId,
+pub struct Order {
+    pub job: JobId,
     /// The version of the job in which the image is wanted.
-    version: u64,
-    image: ImageId,
+    pub version: u64,
+    pub image: ImageId,
     /// Absent if the whole image is wanted.
-    shard: Option<Shard>,
-    is_awaited: bool,
+    pub shard: Option<Shard>,
+    pub is_awaited: bool,
 }
 
 pub fn passage(job: JobId, ImageId { snapshot, member }: ImageId) -> Passage {
     Passage { job, attempt: snapshot.attempt(), member }
+}
+
+/// The console takes the images of a job that is kept, and supplies those of one that is resumed.
+fn takes_part(job: &Job, peer: NodeId) -> bool {
+    job.hosts().contains(&peer) || peer.0 == job.console()
 }
 
 impl Images {
@@ -163,7 +168,9 @@ impl Node {
             let replica = self.replica_when(job, |_| true).await;
             let snapshot = replica.snapshot(image.snapshot);
             let suppliers = snapshot.map(|at| at.suppliers(image.member, self.follower.node()));
-            for supplier in suppliers.unwrap_or_default() {
+            let console = Supplier { node: NodeId(replica.console()), is_awaited: false };
+            let console = snapshot.is_some_and(|at| at.is_with_console).then_some(console);
+            for supplier in suppliers.into_iter().flatten().chain(console) {
                 match self.fetch_from(&replica, image, &mut fetch, supplier).await {
                     Ok(true) => return Ok(()),
                     Ok(false) => {}
@@ -193,7 +200,7 @@ impl Node {
             self.mover.fetch_image(fetch, &mut stream).await
         };
         // A stream to a dead node waits for ever.
-        let lost = self.replica_when(job.id(), |job| !job.hosts().contains(&node));
+        let lost = self.replica_when(job.id(), |job| !takes_part(job, node));
         tokio::select! {
             fetched = fetching => fetched.inspect(|_| unfinished.finish()).map_err(|cause| cause.0),
             _ = lost => Err("it stopped answering".into()),
@@ -212,7 +219,9 @@ impl Node {
             let replica = self.replica_when(job, |_| true).await;
             let is_coming = is_awaited && replica.wants_image(self.follower.node(), image);
             match self.images.progress(job, image) {
-                _ if !replica.wants_image(peer, image) => return Err("it is not wanted".into()),
+                _ if !replica.wants_image(peer, image) && peer.0 != replica.console() => {
+                    return Err("it is not wanted".into());
+                }
                 Some(Progress::Done) => return Ok(passage(job, image)),
                 Some(Progress::Failed(cause)) => return Err(cause),
                 None | Some(Progress::Working) if is_coming => {}
@@ -236,12 +245,12 @@ pub async fn serve(node: Rc<Node>, mut stream: Stream) -> anyhow::Result<()> {
         tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
     };
     let has_left = async {
-        let admitted = node.replica_when(job, |replica| replica.hosts().contains(&peer));
+        let admitted = node.replica_when(job, |replica| takes_part(replica, peer));
         if tokio::time::timeout(LOG_DELAY_MAX, admitted).await.is_ok() {
             let is_gone = |jobs: &Option<Jobs>| {
                 jobs.iter()
                     .filter_map(|jobs| jobs.get(&job))
-                    .all(|replica| !replica.hosts().contains(&peer))
+                    .all(|replica| !takes_part(replica, peer))
             };
             drop(node.follower.jobs().wait_for(is_gone).await);
         }

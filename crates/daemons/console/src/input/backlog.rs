@@ -32,6 +32,10 @@ struct Segment {
 }
 
 impl Backlog {
+    pub fn starting_at(start: u64) -> Self {
+        Self { start, ..Self::default() }
+    }
+
     pub fn end(&self) -> u64 {
         self.start + self.memory.len() as u64
     }

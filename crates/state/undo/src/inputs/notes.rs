@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 
 use super::looks::{self, Seen, nanoseconds};
 use crate::disk::in_parallel;
-use crate::identity::Volumes;
+use crate::identity::{Volumes, own_kernel};
 use crate::interval::Interval;
 use crate::record::{Key, NameId, Shape, Was};
 
@@ -118,13 +118,24 @@ pub struct Noter {
     is_local: bool,
     /// A listing has no question.
     noted: HashSet<(NameId, Option<Question>, Glance)>,
+    on_disk: HashSet<NameId>,
 }
 
 impl Noter {
     /// `device` is the store's.
     pub fn new(interval: Interval, device: u64, is_local: bool) -> Self {
         let (notes, volumes) = (Notes::new(interval), Volumes::new(device));
-        Self { notes, volumes, is_local, noted: HashSet::new() }
+        Self { notes, volumes, is_local, noted: HashSet::new(), on_disk: HashSet::new() }
+    }
+
+    /// Comes before the notes about a name that only this host can reach.
+    pub fn note_own_disk(&mut self, name: &Path) -> io::Result<()> {
+        let id = NameId::of(name);
+        if !self.on_disk.contains(&id) {
+            self.notes.interval.offer(Key::OnDisk(id, own_kernel()), (), name)?;
+            self.on_disk.insert(id);
+        }
+        Ok(())
     }
 
     fn once(

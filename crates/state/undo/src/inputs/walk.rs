@@ -22,7 +22,8 @@ pub fn walk(naming: &Naming) -> Vec<Step> {
     let reads = naming.kind == CallKind::Open && naming.access != Some(AccessMode::WriteOnly);
     let question = match naming.intent {
         Intent::Look | Intent::Change | Intent::MakeOrChange if reads => Question::Contents,
-        Intent::Look => Question::Status,
+        // The job may read a file under its new name, whose answers count as its own.
+        Intent::Look | Intent::RenameTo(_) | Intent::RenameToFree(_) => Question::Status,
         _ => Question::Kind,
     };
     let mut steps = Vec::new();

@@ -68,6 +68,8 @@ fn a_changed_answer_stops_a_rollback_unless_it_is_a_feeds() {
         ("test -e flag | !rm flag", "flag", "flag"),
         ("rm -f STOP | !touch STOP", "STOP", "STOP"),
         ("mkdir inbox | !rmdir inbox", "inbox", "inbox"),
+        ("rmdir 1 | !rm 1/f", "1/f", "1"),
+        ("mv day d; cat d; mv d day | !echo tuesday > day", "day", "day"),
         ("./tool | !cp /bin/false tool", "tool", "tool"),
         // Links, by whatever call they were followed.
         ("cat current/f | !ln -sfT 2 current", "current", "current"),
@@ -96,6 +98,35 @@ fn a_changed_answer_stops_a_rollback_unless_it_is_a_feeds() {
             job.journal = job.journal.with_feeds([job.at(feed)]);
             assert_eq!(job.roll_back(1), Ok(()), "{story}");
         });
+    }
+}
+
+#[test]
+fn an_input_that_changes_during_the_replay_shows() {
+    // The lost course, what follows the rollback, and the name that has changed too soon.
+    let cases = [
+        ("cat day", "!echo friday > new; mv new day | cat day", Some("day")),
+        ("cat day", "true | !echo friday > day", Some("day")),
+        ("test -e flag", "!rm flag | test -e flag", Some("flag")),
+        ("echo 1/*; touch 1/h", "!touch 1/g | echo 1/*", Some("1/g")),
+        ("cat day", "cat day | !gzip day", None),
+        ("cat day; echo 1 > day", "cat day; echo 1 > day | cat day | echo 2 > day | cat day", None),
+        ("echo 1/*; touch 1/h; echo 1/*", "echo 1/*; touch 1/h | rm 1/f | echo 1/*", None),
+        ("cat day; test -e STOP", "!touch STOP | test -e STOP", None),
+        ("cat day", "cat 1/f | !echo 3 > 1/f | cat 1/f", None),
+    ];
+    for (lost, replay, name) in cases {
+        for is_lost_again in [false, true] {
+            let mut job = Job::new(INPUTS);
+            play(&mut job, lost, false);
+            (0..=u8::from(is_lost_again)).for_each(|_| job.roll_back(1).unwrap());
+            let last = play(&mut job, replay, true);
+            job.journal.keep_only(&[SnapshotId(last)].into()).unwrap();
+            assert_eq!(job.journal.departure().unwrap(), name.map(|it| job.at(it)), "{replay}");
+            assert_eq!(job.journal.with_feeds([job.at(".")]).departure().unwrap(), None);
+            job.journal.end_replay(job.timeline).unwrap();
+            assert_eq!(job.journal.lost_span().unwrap(), None);
+        }
     }
 }
 

@@ -1,0 +1,113 @@
+//! Jobs that are kept in a directory, and the jobs that run them on.
+//!
+//! ```text
+//! suspend:  BeginAndHold ─▶ ... ─▶ Saved ─▶ Keep    or LetGo
+//! refused:  RollBack ─▶ Stopped ─▶ Keep
+//! ```
+//!
+//! The log holds the snapshot until its console has copied the images, which `Keep` then says. A resumed job is a
+//! new one that begins in a rollback. It has the old one's epochs, since the ranks in the images know those.
+//! See `journal/keeping-a-job.md`.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::sync::Arc;
+
+use causeway_wire::{JobId, NodeId, SnapshotId, Timeline};
+use serde::{Deserialize, Serialize};
+
+use crate::{Creation, HomeCopy, Job, Misfit, RollbackPlan, RollbackStep, Verdict};
+
+/// What `run` exits with if its job is kept. It is `EX_TEMPFAIL`.
+pub const KEPT_STATUS: u8 = 75;
+
+/// The console's word that a snapshot is in a directory.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Keeping {
+    pub timeline: Timeline,
+    pub snapshot: SnapshotId,
+    pub directory: OsString,
+    /// Why the job cannot roll back to it. A suspended job has no such reason.
+    pub refusal: Option<String>,
+}
+
+/// Where a resumed job comes from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// As it was when it was kept.
+    pub job: Job,
+    pub snapshot: SnapshotId,
+    /// The last that its undo journal has seen, which a failed try at resuming may have begun.
+    pub timeline: Timeline,
+}
+
+impl Job {
+    /// The snapshot after which the ranks stay stopped, since the job is being suspended.
+    pub fn held_snapshot(&self) -> Option<SnapshotId> {
+        self.protection.held.filter(|&id| self.snapshot(id).is_some())
+    }
+
+    /// The directory from which `resume` runs it on.
+    pub fn kept(&self) -> Option<&Keeping> {
+        self.protection.kept.as_deref()
+    }
+
+    /// Whether no rank has run since the console began to copy this snapshot.
+    pub fn awaits(&self, keeping: &Keeping) -> bool {
+        let is_held = self.held_snapshot() == Some(keeping.snapshot);
+        let is_undoing = self.rollback().is_some_and(|rollback| {
+            (rollback.snapshot, rollback.step) == (keeping.snapshot, RollbackStep::Undoing)
+        });
+        self.timeline() == keeping.timeline
+            && self.snapshot(keeping.snapshot).is_some_and(|snapshot| snapshot.is_safe())
+            && (is_held || is_undoing)
+    }
+
+    /// False for a resumed job whose ranks have yet to run, or never did.
+    pub fn is_past_resuming(&self) -> bool {
+        !self.protects_for(self.token)
+            && !matches!(self.verdict(self.token), Some(Verdict::Overtaken(_)))
+    }
+
+    /// The `creation` has a seat for each of the snapshot's ranks, in their order, of which only the node counts.
+    /// Ranks that are tied go to the node of the first.
+    pub(crate) fn resumed(id: JobId, creation: &Creation, origin: &Origin) -> Result<Self, Misfit> {
+        let Creation { token, spec, seats, nodes, .. } = creation;
+        let mut job = origin.job.clone();
+        let mut snapshot = job.snapshot(origin.snapshot).ok_or(Misfit::Step)?.clone();
+        let members = job.map_in(snapshot.epoch).ok_or(Misfit::Step)?;
+        let is_known = |node: NodeId| nodes.iter().any(|entry| entry.id == node);
+        if members.seats().len() != seats.len() || !seats.iter().all(|seat| is_known(seat.node)) {
+            return Err(Misfit::Size);
+        }
+        let places = members.seats().iter().zip(seats).map(|(old, new)| (old.member, new.node));
+        let mut moves = BTreeMap::from_iter(places);
+        for set in Arc::make_mut(&mut snapshot.sets) {
+            let first = set.members.first().and_then(|member| moves.get(member)).copied();
+            if let Some(node) = first.filter(|_| snapshot.is_tied) {
+                moves.extend(set.members.iter().map(|&member| (member, node)));
+            }
+            (set.holders, set.home_holders, set.group) = Default::default();
+        }
+        (snapshot.is_with_console, snapshot.home) = (true, HomeCopy::Held);
+
+        (job.id, job.token, job.spec) = (id, *token, Arc::new(spec.clone()));
+        job.protection = job.protection.for_resuming(snapshot, origin.timeline);
+        (job.console, job.standbys, job.fault, job.founders) = Default::default();
+        (job.hosts, job.offered) = Default::default();
+        job.roll_back(&RollbackPlan {
+            snapshot: origin.snapshot,
+            lost: Vec::new(),
+            failed: None,
+            moves: moves.into_iter().collect(),
+            targets: nodes.clone(),
+            cause: "it is resumed".into(),
+            token: Some(*token),
+        })?;
+        // Nothing is left of a resize or a spawn that was under way, on any node.
+        (job.attempt, job.verdicts) = Default::default();
+        job.hosts = Arc::new(job.map().seats().iter().map(|seat| seat.node).collect());
+        job.chain.push(&(id, token));
+        Ok(job)
+    }
+}

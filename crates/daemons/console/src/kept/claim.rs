@@ -1,0 +1,70 @@
+//! Ties a kept directory to the state of the job's files.
+//!
+//! A ticket in the undo journal names the one directory that fits the files, and goes when ranks run. So neither a
+//! directory nor a copy of it is resumed twice. Whoever works with the directory holds a lock on the ticket.
+
+use std::fs::{File, TryLockError};
+use std::io::{self, Read, Write};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+
+const TICKET: &str = "ticket";
+
+/// The console that kept the job may still be on its way out.
+const LOCK_WAIT_MAX: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+pub struct Claim {
+    pub ticket: u64,
+    _locked: File,
+}
+
+impl Claim {
+    /// It takes the place of any earlier one.
+    pub fn make(journal: &Path) -> io::Result<Self> {
+        let (mut draft, ticket) =
+            (tempfile::NamedTempFile::new_in(journal)?, rand::random::<u64>());
+        draft.as_file().lock()?;
+        write!(draft, "{ticket:016x}")?;
+        draft.as_file().sync_all()?;
+        let _locked = draft.persist(journal.join(TICKET))?;
+        File::open(journal)?.sync_all()?;
+        Ok(Self { ticket, _locked })
+    }
+
+    pub fn take(journal: &Path, ticket: u64) -> anyhow::Result<Self> {
+        const SPENT: &str = "the job has run on since, so its files no longer fit";
+        let path = journal.join(TICKET);
+        ensure!(
+            journal.is_dir(),
+            "its undo journal {} has gone, or this host does not see it",
+            journal.display()
+        );
+        ensure!(path.exists(), SPENT);
+        let unusable = || format!("cannot lock {}", path.display());
+        let mut file = File::options().read(true).write(true).open(&path).with_context(unusable)?;
+        let began = Instant::now();
+        while let Err(error) = file.try_lock() {
+            match error {
+                TryLockError::WouldBlock if began.elapsed() < LOCK_WAIT_MAX => {
+                    std::thread::sleep(RETRY_DELAY)
+                }
+                TryLockError::WouldBlock => bail!("another command is resuming it"),
+                TryLockError::Error(error) => return Err(error).with_context(unusable),
+            }
+        }
+        // The last holder may have withdrawn or replaced it.
+        let mut text = String::new();
+        file.read_to_string(&mut text).with_context(unusable)?;
+        let is_current = std::fs::read_to_string(&path).is_ok_and(|named| named == text);
+        ensure!(is_current && text == format!("{ticket:016x}"), SPENT);
+        Ok(Self { ticket, _locked: file })
+    }
+
+    pub fn withdraw(journal: &Path) -> io::Result<()> {
+        std::fs::remove_file(journal.join(TICKET))?;
+        File::open(journal)?.sync_all()
+    }
+}

@@ -1,0 +1,248 @@
+//! The format of a kept job's directory.
+//!
+//! | Name | Holds |
+//! |---|---|
+//! | `job.json` | The [`Manifest`]. It is written last, so a directory without it is incomplete |
+//! | `causeway` | The release that wrote the directory |
+//! | `record` | The [`Job`], as the registrars' log has it |
+//! | `console` | The [`State`] |
+//! | `input` | Standard input, from where a rank may ask for it again |
+//! | `images/`, `causeway-shipped/` | Each rank's image and label, and the files that they map, as an agent keeps them |
+//!
+//! Every later release must read the [`Heading`]. All else is encoded as its release sends it between daemons,
+//! since the ranks in the images speak that protocol for life.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs::{self, DirBuilder, File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use causeway_keeper::Limits;
+use causeway_membership::{Job, Keeping};
+use causeway_mover::Mover;
+use causeway_program_store::Content;
+use causeway_wire::{PROTOCOL_VERSION, SnapshotId, codec};
+use serde::{Deserialize, Serialize};
+
+use super::images;
+use crate::input::SavedInput;
+
+const FORMAT: u32 = 1;
+
+const MANIFEST: &str = "job.json";
+const PROGRAM: &str = "causeway";
+const RECORD: &str = "record";
+const CONSOLE: &str = "console";
+const INPUT: &str = "input";
+const IMAGES: &str = "images";
+
+/// The keys that every format has.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Heading {
+    format: u32,
+    release: String,
+    protocol: u32,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Manifest {
+    #[serde(flatten)]
+    heading: Heading,
+    /// These three are for people.
+    name: String,
+    ranks: usize,
+    cause: String,
+    /// The BLAKE3 hash of each file but the images and what they map, whose hashes are in their labels.
+    files: BTreeMap<String, String>,
+}
+
+/// How the job's first `run` was started, and what it served.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Invocation {
+    pub arguments: Vec<OsString>,
+    pub environment: Vec<(OsString, OsString)>,
+    pub working_directory: OsString,
+    pub limits: Limits,
+    pub served: Vec<OsString>,
+    pub began_at_home: bool,
+    /// The directories of its undo journal, which all have one name.
+    pub stores: Vec<OsString>,
+}
+
+impl Invocation {
+    pub fn journal(&self) -> anyhow::Result<&Path> {
+        let first = self.stores.first().map(Path::new);
+        first.context("the user may write in none of its directories, so it has no undo journal")
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct State {
+    pub invocation: Invocation,
+    pub snapshot: SnapshotId,
+    pub input: SavedInput,
+    /// That of its [`Claim`](super::claim::Claim).
+    pub ticket: u64,
+}
+
+pub struct Directory {
+    pub path: PathBuf,
+}
+
+impl Directory {
+    /// One that exists must be empty. Images hold all of their ranks' memory, so only the user may look in.
+    pub fn create(path: PathBuf) -> io::Result<Self> {
+        match DirBuilder::new().mode(0o700).create(&path) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                if path.read_dir()?.next().is_some() {
+                    return Err(io::ErrorKind::DirectoryNotEmpty.into());
+                }
+                fs::set_permissions(&path, Permissions::from_mode(0o700))?;
+            }
+            made => made?,
+        }
+        Ok(Self { path })
+    }
+
+    pub fn images(&self) -> Mover {
+        Mover::for_images(&self.path)
+    }
+
+    pub fn create_input(&self) -> io::Result<File> {
+        File::create_new(self.path.join(INPUT))
+    }
+
+    pub fn open_input(&self) -> io::Result<File> {
+        File::open(self.path.join(INPUT))
+    }
+
+    /// Comes after the images and the input. All is on the disk when it returns.
+    pub fn complete(&self, job: &Job, keeping: &Keeping, state: &State) -> anyhow::Result<()> {
+        let ranks = self.check_images(job, state.snapshot)?;
+        fs::copy("/proc/self/exe", self.path.join(PROGRAM))?;
+        fs::write(self.path.join(RECORD), codec::encode(job))?;
+        fs::write(self.path.join(CONSOLE), codec::encode(state))?;
+        let mut names = Vec::from([PROGRAM, RECORD, CONSOLE, INPUT].map(String::from));
+        for entry in self.path.join(IMAGES).read_dir()? {
+            let name = entry?.file_name().to_string_lossy().into_owned();
+            names.extend(name.ends_with(".label").then(|| format!("{IMAGES}/{name}")));
+        }
+        let seal = |name: String| {
+            File::open(self.path.join(&name))?.sync_all()?;
+            self.hash(&name).map(|hash| (name, hash))
+        };
+        let release = env!("CARGO_PKG_VERSION").into();
+        let manifest = Manifest {
+            heading: Heading { format: FORMAT, release, protocol: PROTOCOL_VERSION },
+            name: job.spec().name.clone(),
+            ranks,
+            cause: keeping.refusal.clone().unwrap_or_else(|| "it was suspended".into()),
+            files: names.into_iter().map(seal).collect::<io::Result<_>>()?,
+        };
+        File::open(&self.path)?.sync_all()?;
+        let mut draft = tempfile::NamedTempFile::new_in(&self.path)?;
+        writeln!(draft, "{}", serde_json::to_string_pretty(&manifest)?)?;
+        draft.as_file().sync_all()?;
+        draft.persist(self.path.join(MANIFEST))?;
+        Ok(self
+            .path
+            .ancestors()
+            .take(2)
+            .try_for_each(|directory| File::open(directory)?.sync_all())?)
+    }
+
+    fn hash(&self, name: &str) -> io::Result<String> {
+        let hash = Content::of(&File::open(self.path.join(name))?)?.hash;
+        Ok(hash.iter().map(|byte| format!("{byte:02x}")).collect())
+    }
+
+    /// Returns their number.
+    fn check_images(&self, job: &Job, snapshot: SnapshotId) -> anyhow::Result<usize> {
+        let snapshot = job.snapshot(snapshot).context("its record lacks its snapshot")?;
+        images::check(&self.images(), snapshot)?;
+        Ok(snapshot.members().count())
+    }
+
+    /// Reads and checks every byte, and changes none.
+    pub fn open(path: PathBuf) -> anyhow::Result<(Self, Job, State)> {
+        let this = Self { path };
+        ensure!(this.path.is_dir(), "there is no such directory");
+        let text = match fs::read(this.path.join(MANIFEST)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                bail!("it has no {MANIFEST}, so it is incomplete, or holds no job")
+            }
+            text => text.with_context(|| format!("cannot read {MANIFEST}"))?,
+        };
+        let manifest = Manifest::parse(&text, &this.path)?;
+        // The program is for a later release to point at, and this one can do without it.
+        for (name, hash) in manifest.files.iter().filter(|(name, _)| *name != PROGRAM) {
+            let found = this.hash(name).with_context(|| format!("cannot read {name}"))?;
+            ensure!(found == *hash, "{name} is damaged");
+        }
+        let read = |name| {
+            ensure!(manifest.files.contains_key(name), "{MANIFEST} is damaged: it lacks {name}");
+            Ok(fs::read(this.path.join(name))?)
+        };
+        let (job, state): (Job, State) =
+            (codec::decode(&read(RECORD)?)?, codec::decode(&read(CONSOLE)?)?);
+        this.check_images(&job, state.snapshot)?;
+        Ok((this, job, state))
+    }
+
+    /// What others have put there stays.
+    pub fn remove(&self) -> io::Result<()> {
+        let unless_absent = |removed: io::Result<()>| match removed {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        };
+        for name in [MANIFEST, PROGRAM, RECORD, CONSOLE, INPUT] {
+            unless_absent(fs::remove_file(self.path.join(name)))?;
+        }
+        for name in [IMAGES, causeway_mover::SHIPPED_DIRECTORY] {
+            unless_absent(fs::remove_dir_all(self.path.join(name)))?;
+        }
+        unless_absent(fs::remove_dir(&self.path))
+    }
+}
+
+impl Manifest {
+    fn parse(text: &[u8], directory: &Path) -> anyhow::Result<Self> {
+        let damaged = || format!("{MANIFEST} is damaged");
+        let Heading { format, release, protocol } =
+            serde_json::from_slice(text).with_context(damaged)?;
+        ensure!(
+            (format, protocol) == (FORMAT, PROTOCOL_VERSION),
+            "Causeway {release} wrote it, in format {format} and for protocol {protocol}, and its ranks run only \
+             with that release's daemons; start a cluster with {}, which is that release, and resume it there",
+            directory.join(PROGRAM).display()
+        );
+        serde_json::from_slice(text).with_context(damaged)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A real one. It must never be changed.
+    const FORMAT_1: &str = include_str!("samples/job-1.json");
+
+    #[test]
+    fn a_manifest_of_format_1_is_read_or_leads_to_the_release_that_wrote_it() {
+        let with = |protocol: u32| {
+            FORMAT_1.replace("\"protocol\": 6", &format!("\"protocol\": {protocol}"))
+        };
+        let current = with(PROTOCOL_VERSION);
+        let manifest = Manifest::parse(current.as_bytes(), "/kept".as_ref()).unwrap();
+        assert_eq!(serde_json::to_string_pretty(&manifest).unwrap(), current.trim_end());
+
+        let later = r#"{"format": 2, "release": "9.0.0", "protocol": 6, "files": []}"#;
+        for other in [&with(PROTOCOL_VERSION - 1), later] {
+            let error = Manifest::parse(other.as_bytes(), "/kept".as_ref()).unwrap_err();
+            assert!(error.to_string().contains("start a cluster with /kept/causeway"), "{error}");
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! The command line of `resume`, and a directory that has been found fit for it.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use causeway_membership::{Job, Origin};
+use causeway_undo::Journal;
+use causeway_wire::{Allowances, SnapshotId};
+
+use super::claim::Claim;
+use super::directory::{Directory, Invocation, State};
+use crate::allowed::Allowed;
+use crate::input::SavedInput;
+use crate::options::{Options, Placement};
+use crate::output::OutputMode;
+
+#[derive(clap::Args)]
+pub struct ResumeOptions {
+    /// What `suspend` or `run` printed
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// The job's name [default: the one that it had]
+    #[arg(long, value_name = "JOB")]
+    name: Option<String>,
+    #[command(flatten)]
+    pub placement: Placement,
+    #[command(flatten)]
+    allowed: Allowed,
+    /// When standard output gets its lines, as for `run`
+    #[arg(long, env = "CAUSEWAY_OUTPUT", value_enum, default_value_t = OutputMode::Safe)]
+    output: OutputMode,
+}
+
+/// No other command can resume it while this exists.
+pub struct KeptJob {
+    pub(super) directory: Directory,
+    pub(super) state: State,
+    pub(super) claim: Claim,
+    job: Job,
+    allowances: Allowances,
+}
+
+impl KeptJob {
+    /// Changes nothing.
+    pub fn open(options: &ResumeOptions) -> anyhow::Result<Self> {
+        let (path, more) = (std::path::absolute(&options.directory)?, options.allowed.resolve()?);
+        let open = || {
+            let (directory, job, state) = Directory::open(path.clone())?;
+            let claim = Claim::take(state.invocation.journal()?, state.ticket)?;
+            let allowances = job.spec().allowances.and(&more);
+            anyhow::Ok(Self { directory, state, claim, job, allowances })
+        };
+        open().with_context(|| refusal(&path))
+    }
+
+    /// Takes on the first `run`'s environment and directory, and gives its command line. No other thread may exist yet.
+    #[allow(unsafe_code)]
+    pub fn assume(&self) -> anyhow::Result<&[OsString]> {
+        let Invocation { arguments, environment, working_directory, .. } = self.invocation();
+        std::env::set_current_dir(working_directory)
+            .with_context(|| format!("cannot enter {}", working_directory.display()))
+            .with_context(|| refusal(&self.directory.path))?;
+        // A name may begin with `=`, but cannot be set so.
+        let is_plain = |name: &OsString| !name.as_encoded_bytes().contains(&b'=');
+        // SAFETY: no thread exists yet when a command starts.
+        unsafe {
+            let own = Vec::from_iter(std::env::vars_os().map(|(name, _)| name).filter(is_plain));
+            own.into_iter().for_each(|name| std::env::remove_var(name));
+            let saved = environment.iter().filter(|(name, _)| is_plain(name));
+            saved.for_each(|(name, value)| std::env::set_var(name, value));
+        }
+        Ok(arguments)
+    }
+
+    /// The first `run`'s options, but for those that `resume` has too.
+    pub fn adapt(&self, options: &mut Options, resuming: ResumeOptions) {
+        options.name = resuming.name.or_else(|| Some(self.job.spec().name.clone()));
+        (options.placement, options.output) = (resuming.placement, resuming.output);
+        options.detach = false;
+    }
+
+    pub(crate) fn invocation(&self) -> &Invocation {
+        &self.state.invocation
+    }
+
+    pub(crate) fn store_name(&self) -> String {
+        let name = self.invocation().journal().ok().and_then(Path::file_name);
+        name.unwrap_or_default().to_string_lossy().into_owned()
+    }
+
+    pub(crate) fn job(&self) -> &Job {
+        &self.job
+    }
+
+    pub(crate) fn allowances(&self) -> &Allowances {
+        &self.allowances
+    }
+
+    pub(crate) fn snapshot(&self) -> SnapshotId {
+        self.state.snapshot
+    }
+
+    pub(crate) fn ranks(&self) -> u32 {
+        self.job.snapshot(self.snapshot()).map_or(0, |snapshot| snapshot.members().count() as u32)
+    }
+
+    pub(crate) fn input(&self) -> io::Result<(File, SavedInput)> {
+        Ok((self.directory.open_input()?, self.state.input))
+    }
+
+    /// Refuses it if the job's files cannot go back to its snapshot. That changes nothing.
+    pub(crate) fn origin(&self, journal: &Journal) -> anyhow::Result<Arc<Origin>> {
+        let check = || {
+            let stores = BTreeSet::from_iter(journal.directories());
+            let lost =
+                self.invocation().stores.iter().map(Path::new).find(|it| !stores.contains(it));
+            if let Some(store) = lost {
+                anyhow::bail!(
+                    "the directory of its undo journal {} has gone, or may not be written",
+                    store.display()
+                );
+            }
+            let obstacles = journal.with_feeds(&self.allowances.feeds).obstacles(self.snapshot());
+            let causes =
+                Vec::from_iter(obstacles.into_iter().filter(|it| it.is_certain).map(|it| it.cause));
+            ensure!(causes.is_empty(), "{}", causes.join("\n  and "));
+            Ok(Origin {
+                job: self.job.clone(),
+                snapshot: self.snapshot(),
+                timeline: journal.timeline()?,
+            })
+        };
+        check().map(Arc::new).with_context(|| refusal(&self.directory.path))
+    }
+}
+
+fn refusal(directory: &Path) -> String {
+    format!("cannot resume {}", directory.display())
+}

@@ -1,0 +1,67 @@
+//! `causeway suspend`: has a job's console write it to a directory.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, bail, ensure};
+use causeway_console::SUSPEND_SERVICE;
+use causeway_membership::Life;
+use causeway_membership_driver::{Client, JOB_FORGOTTEN};
+use causeway_mesh::Cluster;
+use causeway_wire::Lane;
+
+use crate::Globals;
+
+#[derive(clap::Args)]
+pub struct Options {
+    job: String,
+    /// A new or empty directory that the job's console sees [default: one in the job's hidden directory]
+    #[arg(long, value_name = "DIR")]
+    to: Option<PathBuf>,
+}
+
+pub fn execute(options: Options, globals: &Globals) -> anyhow::Result<ExitCode> {
+    let cluster = Cluster::load(globals.cluster_file()?)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let directory = runtime.block_on(async {
+        let client = Client::connect(&cluster).await?;
+        let suspended = suspend(&client, &options).await;
+        client.mesh().close().await;
+        suspended.with_context(|| format!("cannot suspend {}", options.job))
+    })?;
+    match globals.json {
+        true => println!(
+            "{}",
+            serde_json::json!({ "outcome": "done", "directory": directory.to_string_lossy() })
+        ),
+        false => println!("{}", directory.display()),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Returns once the job's nodes are free.
+async fn suspend(client: &Client, options: &Options) -> anyhow::Result<OsString> {
+    let place = options.to.as_ref().map(std::path::absolute).transpose()?.map(OsString::from);
+    let job = client.job(&options.job).await?;
+    ensure!(job.life() == Life::Running, "it has ended, or is ending");
+    let (console, mut versions) = (job.console(), client.watch(job));
+    let (mut reader, mut writer) =
+        client.mesh().connect(console, SUSPEND_SERVICE, Lane::Control).messages::<String, _>();
+    let refusal = async {
+        writer.send(&place).await?;
+        reader.expect().await
+    };
+    tokio::select! {
+        Ok(cause) = refusal => bail!("{cause}. The job runs on"),
+        job = versions.wait_for(|job| job.is_closed() || job.console() != console) => {
+            let job = job.ok().context(JOB_FORGOTTEN)?;
+            match (job.kept(), job.failure()) {
+                (Some(kept), _) => Ok(kept.directory.clone()),
+                (None, Some(failure)) => bail!("it failed meanwhile: {failure}"),
+                (None, None) if job.is_closed() => bail!("it finished meanwhile"),
+                (None, None) => bail!("its console was replaced meanwhile; try again"),
+            }
+        }
+    }
+}
