@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use causeway_membership::{Job, Outcome};
 use causeway_membership_driver::Client;
+use causeway_wire::{SnapshotId, SnapshotPolicy};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -17,7 +18,7 @@ const LOOK_PERIOD: Duration = Duration::from_millis(100);
 /// While a rank waits at one place in its input, snapshots after the first take one part in so many of the time.
 const PERIOD_PER_SNAPSHOT: u32 = 20;
 
-/// If this many fail in a row, the rank's reader gets the lines without one.
+/// If this many fail in a row, the reader gets the lines without one.
 const FAILURES_MAX: u32 = 3;
 
 /// Once lines have waited for one snapshot this long, the user is told why.
@@ -26,7 +27,39 @@ const QUIET_TIME_MAX: Duration = Duration::from_secs(20);
 const NOTE: &str = "note: standard output is a pipe or a shared file, so its lines wait until a \
     snapshot covers them. `--output live` prints them at once";
 
-/// The input that a rank waits for may be an answer to the output that is held. So that brings a snapshot.
+/// Tells when held lines have waited so long that the snapshot which would cover them must have failed.
+struct Overdue {
+    /// The safe snapshot, and since when it has been that.
+    safe: (Option<SnapshotId>, Instant),
+    held_since: Instant,
+    /// The longest time that a safe snapshot has taken to follow another.
+    period: Duration,
+}
+
+impl Overdue {
+    fn new(now: Instant) -> Self {
+        Self { safe: (None, now), held_since: now, period: Duration::ZERO }
+    }
+
+    fn is_reached(&mut self, job: &Job, is_holding: bool, now: Instant) -> bool {
+        let safe = job.safe_snapshot().map(|snapshot| snapshot.id);
+        if safe != self.safe.0 {
+            let (earlier, since) = std::mem::replace(&mut self.safe, (safe, now));
+            self.period = self.period.max(earlier.map_or(Duration::ZERO, |_| now - since));
+            self.held_since = now;
+        } else if !is_holding {
+            self.held_since = now;
+        }
+        let period = match job.snapshot_policy() {
+            SnapshotPolicy::Every(period) => period.max(self.period),
+            SnapshotPolicy::Auto | SnapshotPolicy::Off => self.period,
+        };
+        now - self.held_since > QUIET_TIME_MAX.max(period.mul_f32(1.5))
+    }
+}
+
+/// Brings a snapshot if held lines are overdue, or if a rank waits for input, which may be an answer to them.
+/// If none can be taken, the lines go without one.
 pub async fn answer_waiting_rank(
     book: Arc<Book>,
     feeder: Arc<Feeder>,
@@ -34,25 +67,28 @@ pub async fn answer_waiting_rank(
     versions: watch::Receiver<Arc<Job>>,
 ) {
     let (mut failures, mut last_served) = (0, None);
+    let mut overdue = Overdue::new(Instant::now());
     loop {
         sleep(LOOK_PERIOD).await;
         let (job, reader) = (versions.borrow().clone(), book.clone());
-        let awaited = spawn_blocking(move || {
+        let look = spawn_blocking(move || {
             let printer = &reader.open().printer;
-            printer.awaited_input().filter(|_| printer.is_holding())
+            (printer.is_holding(), printer.awaited_input())
         });
-        let awaited = awaited.await.ok().flatten().filter(|&offset| feeder.lacks(offset));
-        let Some(offset) = awaited.filter(|_| job.rollback().is_none()) else {
+        let ((is_holding, awaited), began) = (look.await.unwrap_or_default(), Instant::now());
+        let is_unserved =
+            |offset| last_served.is_none_or(|(served, until)| served != offset || began >= until);
+        let awaited = awaited.filter(|&offset| feeder.lacks(offset) && is_unserved(offset));
+        // A resize holds snapshots back, and ends with one.
+        let is_overdue = overdue.is_reached(&job, is_holding, began) && job.attempt().is_none();
+        if !is_holding || job.rollback().is_some() || awaited.is_none() && !is_overdue {
             failures = 0;
-            continue;
-        };
-        let began = Instant::now();
-        if last_served.is_some_and(|(served, until)| served == offset && began < until) {
             continue;
         }
         if matches!(client.snapshot(job.id()).await, Outcome::Done { .. }) {
             failures = 0;
-            last_served = Some((offset, began + began.elapsed() * PERIOD_PER_SNAPSHOT));
+            let until = began + began.elapsed() * PERIOD_PER_SNAPSHOT;
+            last_served = awaited.map(|offset| (offset, until));
             continue;
         }
         failures += 1;
