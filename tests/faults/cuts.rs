@@ -132,7 +132,7 @@ fn cut_during(line: &str, phase: &str, domain: &str) {
     let lab = cluster::lab();
     let witness = Witness::start(&lab, "job", &format!("--elastic {SPREAD}"));
     cluster::slow_down(&lab);
-    let command = cluster::resize_until(&lab, &format!("{line} --deadline 12"), phase);
+    let command = cluster::resize_until(&lab, &format!("{line} --deadline 24"), phase);
     lab.cut(domain);
     // The domain cannot vote on a phase, or adopt an epoch, that it has not heard of by now.
     let status = lab.causeway("--json status").succeeded().json();

@@ -43,7 +43,13 @@ fn the_world_changes_only_at_the_joiners_call_site_in_python() {
         let lab = three_domains();
         std::fs::copy(repository().join("tests/mpi/programs/sites.py"), lab.path("sites.py"))
             .unwrap();
-        grows_and_shrinks(&lab, format!("{python} sites.py"));
+        // A cloud sees a private installation, such as pyenv's, only if it is served.
+        let prefix =
+            lab.exec("home-login", &format!("{python} -c 'import sys; print(sys.prefix)'"));
+        let prefix = prefix.succeeded().stdout.trim().to_owned();
+        let files =
+            if prefix.starts_with("/usr") { String::new() } else { format!("--files {prefix}") };
+        grows_and_shrinks(&lab, format!("{files} {python} sites.py"));
     }
 }
 

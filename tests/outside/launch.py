@@ -76,7 +76,8 @@ class Lab(Launcher):
 
     def up(self, rtt_ms: str) -> None:
         domains = [word for domain in DOMAINS for word in ["--domain", f"{domain}:2"]]
-        options = ["--rtt-ms", rtt_ms, "--owner", str(os.getpid())]
+        # mpi4py's tests write a script to /tmp, and spawn it on other nodes.
+        options = ["--shared-tmp", "--rtt-ms", rtt_ms, "--owner", str(os.getpid())]
         subprocess.run([*self.lab, "up", self.directory, *domains, *options], check=True)
 
     def down(self) -> None:

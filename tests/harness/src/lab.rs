@@ -101,6 +101,8 @@ impl Lab {
         let mut command = Command::new(causeway());
         command.args(["lab", action]).arg(self.directory().path());
         command.current_dir(self.path("")).env("PATH", env::join_paths(folders).unwrap());
+        // This is cargo's, for the test itself. A cloud's loader would ask home about each of its folders.
+        command.env_remove("LD_LIBRARY_PATH");
         // Tests follow a job by its piped lines. `--output safe` overrides this.
         command.env("CAUSEWAY_OUTPUT", "live");
         command
