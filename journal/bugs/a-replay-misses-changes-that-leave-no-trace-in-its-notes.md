@@ -1,0 +1,10 @@
+# A replay misses changes that leave no trace in its notes
+
+- Status: open
+- Test: `tests/bugs/rollback/a-replay-misses-changes-that-leave-no-trace-in-its-notes`
+- Kind: wrong answer, status 0
+- Takes: a lost node, after another process has changed one of these since the snapshot: an extended attribute that the job lists; the size of a file that the job has open only for writing, and asks with `fstat`; or the bytes of an input over 1 MiB that has two links, and keeps its size and time, as with `cp -p`
+- Shows: the replay has the later answer from its start, with no warning
+- Found by: a tester (a model)
+- Cause: [the read set](../validating-inputs.md) notes no attributes, and does not see `fstat`. It cannot use the time of change of a file with two links, since the second may be the journal's.
+- Idea for a fix: hash the attributes into the answer, and ask the journal whether it has a link. Counting every write-only file would stop each job that shares a log.
