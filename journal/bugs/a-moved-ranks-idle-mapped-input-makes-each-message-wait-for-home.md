@@ -17,3 +17,8 @@
 
 As the tester proposed. The lead had counted on a lease to spare such a file, and [it often gets none](a-mapped-input-never-gets-a-lease-after-its-ranks-have-left-home.md).
 The tester's script measured a rate. This one requires that the exchanges go on in a cut. A file that is open for writing still pays.
+
+## The script raced a snapshot
+
+It began to fail when ranks with many libraries got faster to survey. The snapshot that follows a move stops the ranks for 0.2 s, and that moment went from 0.44 s after the move to straight after it, where the script cut the link.
+A stopped rank asks home about its files, so it stays stopped until the cut heals, in the released code too. That costs only time, and is left. The script now waits for that snapshot. The first suspects, the read set and the leases, had no part.
