@@ -2,7 +2,7 @@
 
 ## One table
 
-MPICH 5 exports 707 `MPI_` names and their `PMPI_` twins. Generating them from MPICH's own description files would put a
+[Fortran and other ABIs](one-table-of-calls.md) came later, from the same table. MPICH 5 exports 707 `MPI_` names and their `PMPI_` twins. Generating them from MPICH's own description files would put a
 generator and foreign data in the build. A declarative macro does it instead: an entry is a call's C signature and
 its body, and yields up to four symbols. Pointer arguments have types that only a C caller can make and that check for null,
 so nearly all entries are safe code.

@@ -123,3 +123,18 @@ fn intels_wide_integers_are_refused() {
     let program = built_with_intel(folder.path(), &["-Wl,--no-as-needed", "-lmpi_ilp64"]);
     assert!(matches!(check(&program), Err(ProgramError::WideIntegers(_))));
 }
+
+#[test]
+fn doctor_tells_whether_a_program_finds_its_symbols() {
+    let lab = Lab::up("--domain home:1");
+    let doctor = |program: PathBuf| lab.causeway(&format!("doctor {}", program.display()));
+    doctor(built_with_intel(&lab.path(""), &[])).succeeded().said("MPI calls are provided");
+
+    // As if its mpi_f08 were another compiler's.
+    let program = built_as_on_a_cray(&lab.path(""), "tests/mpi/programs/bindings.f90", "gnu_91");
+    let (mut bytes, name) = (std::fs::read(&program).unwrap(), b"libmpifort_gnu_91");
+    let at = bytes.windows(name.len()).position(|window| window == name).unwrap();
+    bytes[at..at + name.len()].copy_from_slice(b"libmpifort_nvidia");
+    std::fs::write(&program, bytes).unwrap();
+    doctor(program).failed().said("that no library has").said("LD_PRELOAD, for their mpi_f08");
+}

@@ -46,4 +46,5 @@ pub use daemon::Duty;
 pub use kept::{KeptJob, ResumeOptions, SUSPEND_SERVICE};
 pub use options::{Options, Sends, snapshot_policy};
 pub use output::OutputMode;
+pub use programs::loaded_files;
 pub use start::Launch;

@@ -92,6 +92,15 @@ impl<T: Copy> Out<T> {
         self.fill([value])
     }
 
+    /// For an argument that may be left out.
+    #[inline(always)]
+    pub fn set_if_given(self, value: T) {
+        if !self.0.is_null() {
+            // SAFETY: as in `fill`.
+            unsafe { self.0.write_unaligned(value) };
+        }
+    }
+
     /// Stores a number that may be too large for C's type, in which case it is `MPI_UNDEFINED`.
     pub fn set_number(self, value: impl TryInto<T>) -> Result<()>
     where

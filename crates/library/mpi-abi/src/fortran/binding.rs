@@ -72,8 +72,8 @@ pub enum Interface {
 
 /// What a call's arguments tell about its later ones.
 pub struct Context {
-    interface: Interface,
-    text_lengths: std::array::IntoIter<u32, 2>,
+    pub interface: Interface,
+    text_lengths: [u32; 2],
     pub length: usize,
     stored: Option<Out<i32>>,
 }
@@ -81,7 +81,7 @@ pub struct Context {
 impl Context {
     #[inline(always)]
     pub fn new(interface: Interface, text_lengths: [u32; 2]) -> Self {
-        Self { interface, text_lengths: text_lengths.into_iter(), length: 0, stored: None }
+        Self { interface, text_lengths, length: 0, stored: None }
     }
 
     /// # Safety
@@ -93,7 +93,8 @@ impl Context {
     }
 
     pub fn next_text_length(&mut self) -> usize {
-        self.text_lengths.next().expect("no call has over two texts") as usize
+        self.text_lengths.rotate_left(1);
+        self.text_lengths[1] as usize
     }
 }
 
@@ -131,9 +132,7 @@ hidden! {
 #[inline(always)]
 pub fn conclude(call: &str, code: i32, conversion: Result<()>, place: Out<i32>) {
     let code = conversion.map_or_else(|error| handler::raise(call, &error, None), |()| code);
-    if let Ok(place) = place.checked() {
-        let _ = place.set(code);
-    }
+    place.set_if_given(code);
 }
 
 /// Kinds that Fortran stores as C does. Every compiler takes 0 for false and 1 for true.

@@ -25,13 +25,9 @@ macro_rules! procedures {
 /// Not a reference, since a program may pass one variable twice, or leave the error code out.
 type Place<T> = crate::argument::Out<T>;
 
-fn store<T: Copy>(place: Place<T>, value: T) {
-    let _ = place.set(value);
-}
-
 fn duplicate<T: Copy>(old: Place<T>, new: Place<T>, flag: Place<i32>, error: Place<i32>) {
-    store(flag, old.get().and_then(|value| new.set(value)).is_ok().into());
-    store(error, 0);
+    flag.set_if_given(old.get().and_then(|value| new.set(value)).is_ok().into());
+    error.set_if_given(0);
 }
 
 procedures! {
@@ -42,16 +38,16 @@ procedures! {
     "MPI_Pcontrol" "MPI_F_sync_reg" "MPI_Conversion_fn_null" "MPI_Conversion_fn_null_c" => () {}
     "mpi_f08_types.mpi_status_f2f08" "mpi_f08_types.mpi_status_f082f"
     => (from: Place<Status>, to: Place<Status>, error: Place<i32>) {
-        store(error, from.get().and_then(|status| to.set(status)).map_or_else(|cause| cause.class() as i32, |()| 0))
+        error.set_if_given(from.get().and_then(|status| to.set(status)).map_or_else(|cause| cause.class() as i32, |()| 0))
     }
 
     "MPI_Null_copy_fn" "MPI_Comm_null_copy_fn" "MPI_Type_null_copy_fn" "MPI_Win_null_copy_fn"
     => (_: usize, _: usize, _: usize, _: usize, _: usize, flag: Place<i32>, error: Place<i32>) {
-        store(flag, 0);
-        store(error, 0);
+        flag.set_if_given(0);
+        error.set_if_given(0);
     }
     "MPI_Null_delete_fn" "MPI_Comm_null_delete_fn" "MPI_Type_null_delete_fn" "MPI_Win_null_delete_fn"
-    => (_: usize, _: usize, _: usize, _: usize, error: Place<i32>) { store(error, 0) }
+    => (_: usize, _: usize, _: usize, _: usize, error: Place<i32>) { error.set_if_given(0) }
     "MPI_Dup_fn"
     => (_: usize, _: usize, _: usize, old: Place<i32>, new: Place<i32>, flag: Place<i32>, error: Place<i32>) {
         duplicate(old, new, flag, error)
@@ -71,8 +67,8 @@ macro_rules! sizes {
     )*};
     (@one $bytes:literal, $($name:literal),*) => {
         procedures!(@one [(_: usize, size: Place<i32>, error: Place<i32>) {
-            store(size, $bytes);
-            store(error, 0);
+            size.set_if_given($bytes);
+            error.set_if_given(0);
         }] $($name)*);
     };
 }

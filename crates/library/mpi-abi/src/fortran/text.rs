@@ -4,7 +4,7 @@ use std::ffi::c_char;
 
 use causeway_mpi::Result;
 
-use super::binding::{Context, FromFortran};
+use super::binding::{Context, FromFortran, Interface};
 use super::markers::is;
 use crate::argument::{In, Out, Text};
 use crate::environment::VERSION_BYTES;
@@ -15,11 +15,12 @@ use crate::kind::{ArgumentLists, Arguments, List, Word};
 struct Padded {
     address: usize,
     length: usize,
+    interface: Interface,
 }
 
 impl Padded {
     fn new(address: usize, context: &mut Context) -> Self {
-        Self { address, length: context.next_text_length() }
+        Self { address, length: context.next_text_length(), interface: context.interface }
     }
 
     /// # Safety
@@ -42,13 +43,15 @@ impl Padded {
         &text[text.iter().take_while(|&&byte| byte == b' ').count()..]
     }
 
-    /// Every `stride`th word from `first` on, up to a blank one.
+    /// Every `stride`th argument from `first` on, up to a blank one. Those of MPICH's `mpi_f08` keep their
+    /// leading blanks, which the standard strips.
     ///
     /// # Safety
     /// There is such a blank item.
     unsafe fn until_blank(self, first: usize, stride: usize) -> Words {
+        let read = if self.interface == Interface::F08 { Self::text } else { Self::word };
         // SAFETY: see above.
-        let words = (first..).step_by(stride).map(|position| unsafe { self.word(position) });
+        let words = (first..).step_by(stride).map(|position| unsafe { read(self, position) });
         Pointers::to(words.take_while(|word| !word.is_empty()).map(terminated))
     }
 }
