@@ -53,7 +53,8 @@ where one would wait for the other for ever.
 - The planner treated a tied rank as one that cannot move. It now packs a group as one unit.
 
 A table of 16 MiB among 64 GiB of holes, shared by six ranks, crosses as under 30 MiB in all. The seeded test has random groups of a host's ranks share windows, segments and semaphores, by random parts and
-descriptors, through two moves, two lost nodes and a shrink. It compares a digest of all that they saw with an undisturbed run's.
+descriptors, through three moves, two lost nodes and a shrink. It compares a digest of all that they saw with an undisturbed run's. Two seeds also gave equal digests with no daemon as root.
+Without the second wait the seeded test still passed for four seeds, so a unit test holds that rule.
 
 ## What is left
 

@@ -8,7 +8,7 @@ Those on host names, signals between ranks, temporary files and files' numbers h
 | x86-64, glibc and `CONFIG_CHECKPOINT_RESTORE` | No | A refusal already |
 | The wall clock and `rdtsc` are the target's | Yes | **Kept**, by design |
 | The monotonic clocks went back in a rollback, and timers stood still | Yes | [Fixed](clocks-in-a-rollback.md) |
-| Protection keys were dropped | Yes | **Now a refusal.** `pkey_mprotect` on an unmapped address says `ENOMEM` for a key that the process has, and `EINVAL` for any other, so no list of mappings is read |
+| Protection keys were dropped | Yes | **Now a refusal.** `pkey_mprotect` on an unmapped address says `ENOMEM` for a key that the process has, and `EINVAL` for any other, so no list of mappings is read. The test machine has no keys, so only that probe was tried, in an emulator |
 | Processor time by `syscall()` | Yes | **Fixed.** The library's `syscall` takes `clock_gettime`, `getrusage` and `times` too |
 | An absolute deadline on a CPU clock | Yes: late | **Fixed.** `clock_nanosleep` and `timer_settime` give the kernel the time that is left |
 | The hard `RLIMIT_CPU` | Yes: late | **Fixed**, by a timer, as the soft one was |

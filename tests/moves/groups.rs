@@ -34,6 +34,8 @@ fn random_groups_see_what_an_undisturbed_run_sees() {
             lab.wait_until_ready();
             next_phase(&job, phase + 1);
         }
+        lab.resize(&format!("move j{seed} 0-5:east-2")).done();
+        job.wait_for_more("phase 2", 3);
         lab.resize(&format!("shrink j{seed} east")).done();
         next_phase(&job, 3);
         job.write_input("\n");

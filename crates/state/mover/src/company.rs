@@ -142,3 +142,54 @@ fn has_common_opening(stopped: &BTreeMap<u32, Vec<Holding>>, pid: u32) -> bool {
         })
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::task::{Context, Poll, Waker};
+
+    use super::*;
+
+    /// A carrier and a taker of one segment, and a rank that shares nothing.
+    async fn stopped() -> [Seat; 3] {
+        let state = tempfile::tempdir().unwrap();
+        let (mover, company) =
+            (Mover::new(state.path(), true).unwrap(), Company::new(vec![1, 2, 3]));
+        let [mut carrier, mut taker, mut other] = [1, 2, 3].map(|pid| company.clone().seat(pid));
+        let held = Holding::decode_all(&[0; size_of::<Holding>()]);
+        let (first, second, _) = tokio::try_join!(
+            carrier.divide(&mover, &held),
+            taker.divide(&mover, &held),
+            other.divide(&mover, &[]),
+        )
+        .unwrap();
+        assert_eq!(first, [Role { carries: 1, sharers: 1, ..second[0] }]);
+        assert_eq!((second[0].carries, second[0].sharers), (0, 1));
+        [carrier, taker, other]
+    }
+
+    /// Nothing while it must wait.
+    fn may_run(seat: &Seat) -> Option<bool> {
+        match pin!(seat.await_carriers()).poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(outcome) => Some(outcome.is_ok()),
+            Poll::Pending => None,
+        }
+    }
+
+    #[tokio::test]
+    async fn a_rank_runs_on_only_once_the_carrier_of_its_segment_has_been_read() {
+        let [carrier, taker, other] = stopped().await;
+        taker.note_read();
+        assert_eq!((may_run(&taker), may_run(&other)), (None, Some(true)));
+        carrier.note_read();
+        assert_eq!(may_run(&taker), Some(true));
+    }
+
+    #[tokio::test]
+    async fn a_carrier_that_fails_ends_the_wait() {
+        let [carrier, taker, _other] = stopped().await;
+        taker.note_read();
+        drop(carrier);
+        assert_eq!(may_run(&taker), Some(false));
+    }
+}
