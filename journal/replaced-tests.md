@@ -64,6 +64,7 @@ None had hidden a bug. The whole table of inputs failed once in two runs, on fou
 | Piped farms and children | The pipe was compared with another stream of the same job, and counted. Both could be wrong alike | No result may come twice, and the Monte Carlo farm must equal an undisturbed run |
 | A Python import, `du` beside an editor's link, classic netCDF with `nc_sync`, `tar`'s directory time | The rows named as their replacements had other workloads | Rows `imported`, `measured`, `fed-netcdf-3`, `newest` |
 | `the-registrars-record-success...` | No row asked `status` | Each row that stops does |
+| `random_groups_see_what...` | Its third seed had been dropped when it got a second loss | All three run |
 | `bench/attrition` | It ignored the whole hidden directory, and so a journal that was left | It ignores only `undone-N` |
 
 ### Accepted
@@ -78,6 +79,10 @@ None had hidden a bug. The whole table of inputs failed once in two runs, on fou
 | The other scripts on temporary names | Most took either outcome. Their rows must succeed when served, and otherwise stop at a stated name |
 | Shutdowns give 143, monitors need `--kill-leftovers`, Slurm's late signal may come twice, `--elastic=2`, a shared window needs one host | Each is the new rule, with the old workload |
 | A cloud's shell at home | It now runs under the packaged agent, and must reach neither its key nor its memory. Under an agent with the ranks' own user, the key is a stated limit |
+| `cut_during` gives its command 24 s, and gave it 12 | The deadline ends the cut, so the fault is longer, and no assertion changed. It no longer shows that a move reaches adoption in 12 s at 400 ms. A like move into a view of home took 6.7 s with c8f2eab9 and 7.1 s now, once each |
+| The harness drops cargo's `LD_LIBRARY_PATH`; `--files` for a private Python; `--shared-tmp` for outside suites | Set-up that the old lab gave for nothing. The slow join that the path showed is an open bug with its own script |
+| The idle mapping's script takes a snapshot before its cut | The check and its limit are the same. It was not tried without its fix. A cut during a snapshot stops a cloud's ranks until it heals, which costs only time |
+| `a-rollback-takes-a-locked-file...` names its file as a feed | `flock` opens it for reading, so the other writer changes an input. The line that must survive is checked as before |
 | Unit tests of comparing lines, copies and courses | They went with their code |
 
 ### What now stops, and used to go on

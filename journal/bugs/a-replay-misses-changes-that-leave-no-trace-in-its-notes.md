@@ -8,3 +8,6 @@
 - Found by: a tester (a model)
 - Cause: [the read set](../validating-inputs.md) notes no attributes, and does not see `fstat`. It cannot use the time of change of a file with two links, since the second may be the journal's.
 - Idea for a fix: hash the attributes into the answer, and ask the journal whether it has a link. Counting every write-only file would stop each job that shares a log.
+
+A reviewer (a model) added two rows. The job renames a directory and reads a file in it, which another process then rewrites: every name below counts as the job's own.
+And a home rank asks a small open file's time with `fstat`, where only its bytes count.

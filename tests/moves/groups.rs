@@ -18,7 +18,7 @@ fn random_groups_see_what_an_undisturbed_run_sees() {
         "--domain home:2 --domain east:3 --relays 1 --registrars 1 --rtt-ms 4 --private-files .",
     );
     let (groups, seeds) = (program("groups"), std::env::var("GROUP_SEEDS"));
-    for seed in seeds.as_deref().unwrap_or("1,2").split(',') {
+    for seed in seeds.as_deref().unwrap_or("1,2,3").split(',') {
         let job = lab.run(&format!("--name j{seed} --snapshots 3600 {HOSTS} {groups} {seed}"));
         job.wait_for("phase 0");
         // The first loss takes one host back where it is, and the second takes both to one node.

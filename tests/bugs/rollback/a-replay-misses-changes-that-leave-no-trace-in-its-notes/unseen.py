@@ -18,6 +18,12 @@ UNSEEN = {
         "cp -p $OWN/f f",
         "",
     ),
+    "renamed-directory": Story(
+        "mkdir in; echo a >in/f", 'day == 1 and os.rename("in", "mine"); put(open("mine/f").read())', "echo b >mine/f", ""
+    ),
+    "time-of-open-file": Story(
+        "touch -d @100 f", 'with open("f") as f: put(os.fstat(f.fileno()).st_mtime)', "touch -d @200 f", ""
+    ),
 }
 
 
