@@ -45,7 +45,7 @@ compared with what the rollback *would leave*. A record enters the write set bef
 The second plan had the keeper look at each path, as at home, which would double the round trips of a `stat`. So the mount tells home what it has told a rank, once for each answer and snapshot, and nothing waits for that. An answer from the last half round trip before a loss can die with its node. The replay is then one of a job that was a moment slower.
 
 **During the replay.** A check at the rollback is not enough. A script that prepares tomorrow's forcing once the job has read today's may put it in place before the replay has read that again. So the replay's read set begins with the lost course's answers,
-and the console keeps that interval and watches over it. Nothing shows when a replay has caught up, since ranks that poll do not repeat their calls, so the watch lasts three times the lost time. Only a change that the replay may have *seen* ends the job:
+and the console keeps that interval and watches over it. Nothing shows when a replay has caught up, since ranks that poll do not repeat their calls, so the watch lasts three times the lost time. Ranks that come home from a cloud can be slower than that, so the names that have changed by then stay watched up to thirty times. The limit is there since an archived file is never asked for again, and the watch keeps old states on the disk. Only a change that the replay may have *seen* ends the job:
 a second answer, or other bytes in a file that it may hold open. Absent names are left out, or no job could be stopped by a file after a loss. The job fails, and is not kept, since a newer snapshot may have the wrong input in it by then.
 
 **A console's own disk.** A cloud rank's command looks at `/usr` as the console has it, and the next console has another. Such a note carries the kernel's identity, and only that kernel judges it.

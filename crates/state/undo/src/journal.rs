@@ -264,6 +264,19 @@ impl Journal {
         Ok(None)
     }
 
+    /// For the replays that began on this timeline or before, only the inputs that have changed by now stay watched.
+    pub fn narrow_replay(&self, timeline: Timeline) -> io::Result<()> {
+        for store in self.existing() {
+            let courses = Course::all(store)?;
+            let Some((first, _)) = courses.first() else { continue };
+            let changed =
+                inputs::changed(&[Rollback::survey(store, first.snapshot)?], &self.feeds)?;
+            let mut due = courses.iter().filter(|(interval, _)| interval.timeline <= timeline);
+            due.try_for_each(|(interval, course)| course.narrow(interval, &changed))?;
+        }
+        Ok(())
+    }
+
     /// The replays that began on this timeline or before have caught up.
     pub fn end_replay(&self, timeline: Timeline) -> io::Result<()> {
         self.existing().try_for_each(|store| {

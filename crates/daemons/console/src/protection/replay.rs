@@ -10,9 +10,10 @@ use tokio::time::sleep;
 
 use super::{AUDIT_PERIOD_MIN, PERIOD_PER_AUDIT, Protector};
 
-/// Nothing shows when a replay has caught up, and it may have fewer nodes. It is given this many times as long
-/// as the lost course took, and a little more.
-const SLOWNESS_MAX: u32 = 3;
+/// Nothing shows when a replay has caught up, and it may have fewer nodes. All inputs are watched for so many times
+/// as long as the lost course took, and a little more. Those that have changed by then are watched for longer.
+const SLOWNESS_USUAL: u32 = 3;
+const SLOWNESS_MAX: u32 = 30;
 const MARGIN: Duration = Duration::from_secs(10);
 
 impl Protector {
@@ -24,24 +25,32 @@ impl Protector {
                 return;
             };
             watched = timeline;
-            let (began, mut delay) = (Instant::now(), AUDIT_PERIOD_MIN);
+            let (began, mut delay, mut slowness) =
+                (Instant::now(), AUDIT_PERIOD_MIN, SLOWNESS_USUAL);
             loop {
                 sleep(delay).await;
                 let (this, job, now) = (self.clone(), versions.borrow().clone(), Instant::now());
                 if job.timeline() != timeline || job.is_doomed() {
                     break;
                 }
-                let goes_on = spawn_blocking(move || {
-                    let Ok(Some(span)) = this.journal.lost_span() else { return false };
-                    let is_over = began.elapsed() > span * SLOWNESS_MAX + MARGIN;
-                    let is_true = this.check_replay(&job);
-                    // If this fails, the journal only keeps more than it needs.
-                    _ = (is_over && is_true).then(|| this.journal.end_replay(timeline));
-                    is_true && !is_over
+                let next = spawn_blocking(move || {
+                    let span = this.journal.lost_span().ok()??;
+                    let is_over = began.elapsed() > span * slowness + MARGIN;
+                    this.check_replay(&job).then_some(())?;
+                    if !is_over {
+                        return Some(slowness);
+                    }
+                    // If either fails, more is watched and kept than need be.
+                    let _held = this.is_closed.lock().unwrap();
+                    if slowness == SLOWNESS_MAX {
+                        let _ = this.journal.end_replay(timeline);
+                        return None;
+                    }
+                    let _ = this.journal_of(&job).narrow_replay(timeline);
+                    Some(SLOWNESS_MAX)
                 });
-                if !goes_on.await.unwrap_or(false) {
-                    break;
-                }
+                let Ok(Some(next)) = next.await else { break };
+                slowness = next;
                 delay = AUDIT_PERIOD_MIN.max(now.elapsed() * PERIOD_PER_AUDIT);
             }
         }

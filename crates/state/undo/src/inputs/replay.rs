@@ -39,6 +39,17 @@ impl Course {
         intervals.map(|it| link_record::read(&place(&it)).map(|(course, _)| (it, course))).collect()
     }
 
+    /// From now on it covers only those of its names that are among these.
+    pub fn narrow(&self, interval: &Interval, changed: &BTreeSet<PathBuf>) -> io::Result<()> {
+        let names = changed.iter().filter(|name| self.covers(name)).map(|name| NameId::of(name));
+        let rest = Self { span: self.span, names: names.collect(), listed: HashSet::new() };
+        end(interval)?;
+        if rest.names.is_empty() {
+            return Ok(());
+        }
+        link_record::write(&place(interval), &rest, Path::new("/"))
+    }
+
     pub fn covers(&self, name: &Path) -> bool {
         self.names.contains(&NameId::of(name))
             || name.parent().is_some_and(|parent| self.listed.contains(&NameId::of(parent)))

@@ -131,6 +131,19 @@ fn an_input_that_changes_during_the_replay_shows() {
 }
 
 #[test]
+fn only_the_inputs_that_changed_early_in_a_replay_stay_watched() {
+    let mut job = Job::new(INPUTS);
+    play(&mut job, "cat day 1/f", false);
+    job.roll_back(1).unwrap();
+    job.outside("echo friday > new; mv new day");
+    job.journal.narrow_replay(job.timeline).unwrap();
+    play(&mut job, "!echo 3 > 1/f | cat 1/f", false);
+    assert_eq!(job.journal.departure().unwrap(), None);
+    play(&mut job, "cat day", false);
+    assert_eq!(job.journal.departure().unwrap(), Some(job.at("day")));
+}
+
+#[test]
 fn the_ordinary_day_of_a_model_stops_nothing() {
     let stories = [
         "cat day large; test -e STOP | !echo note > notes; cp -l day large 2",
