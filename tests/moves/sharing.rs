@@ -5,7 +5,7 @@
 
 use std::fs;
 
-use causeway_harness::{Lab, Process, repository};
+use causeway_harness::{Lab, Process, eventually, repository};
 
 const PRELUDE: &str = r#"import glob, shutil, tempfile, threading, pathlib
 T = os.environ['TMPDIR'] + '/'
@@ -172,4 +172,44 @@ fn calls_get_one_kernels_answers_or_the_job_stops_3() {
 #[test]
 fn calls_get_one_kernels_answers_or_the_job_stops_4() {
     try_cases(3);
+}
+
+#[test]
+fn a_new_console_knows_the_claims_of_movers_and_leavers() {
+    let lab = Lab::up("--domain home:4 --relays 1 --registrars 1");
+    let folder = "tests/bugs/moves/a-moved-ranks-append-to-a-shared-scratch-file-is-lost-when-it-leaves-the-job";
+    fs::copy(repository().join(folder).join("appends.py"), lab.path("appends.py")).unwrap();
+    lab.write(
+        "end-console",
+        "kill -9 $(grep -lsa '^causeway.consol[e]' /proc/[0-9]*/cmdline | cut -d/ -f3)",
+    );
+    for (job, scratch, next_use) in [("mover", "/tmp", "append-0"), ("leaver", "/var/tmp", "left")]
+    {
+        let line = format!(
+            "--detach --elastic --name {job} --genv TMPDIR={scratch} --hosts home-0:2,home-1,home-2,home-3"
+        );
+        lab.run(&format!("{line} -n 2 /usr/bin/python3 appends.py a")).wait().succeeded();
+        let attached = lab.spawn_causeway(&format!("attach {job}"));
+        attached.wait_for_lines("running", 2);
+        lab.resize(&format!("move {job} 1:home-1")).done();
+        lab.write("append-1", "");
+        attached.wait_for("appended 1");
+        if job == "leaver" {
+            lab.resize(&format!("leave {job} 1")).done();
+        }
+        let console = || {
+            let status = lab.causeway(&format!("status {job} --json")).succeeded().json();
+            status["jobs"][0]["console"].as_str().unwrap().to_owned()
+        };
+        let lost = console();
+        lab.exec(&lost, "sh end-console").succeeded();
+        eventually("another console", || console() != lost);
+        lab.write(next_use, "");
+        attached.wait_for("results\", which member 1 has written");
+        lab.causeway(&format!("cancel {job}"));
+        ["append-1", next_use]
+            .into_iter()
+            .for_each(|name| fs::remove_file(lab.path(name)).unwrap());
+        lab.wait_until_nodes_are_empty();
+    }
 }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::ffi::OsString;
 use std::os::fd::AsRawFd;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 
 use rustix::fs::{Mode, OFlags};
 
@@ -40,6 +40,10 @@ impl Resolver {
         follows: bool,
         is_suspect: impl Fn(&Path) -> bool,
     ) -> PathBuf {
+        // The kernel has resolved an open file's path, and a call on it must not come to wait for home.
+        if length_in_proc(path) == Some(path.iter().count()) {
+            return absolute(path);
+        }
         let mut name = self.name(&absolute(path));
         for _ in 0..LINKS_MAX {
             let may_look = follows && (self.remembered.is_none() || is_suspect(&name));
@@ -86,15 +90,20 @@ fn real_path(directory: &Path) -> Option<PathBuf> {
     std::fs::read_link(format!("/proc/self/fd/{}", opened.as_raw_fd())).ok()
 }
 
-/// Puts the path of a thread's working directory or descriptor in the place of its name in `/proc`.
+/// How many parts name a thread's working directory or descriptor, if the path begins with that.
+fn length_in_proc(path: &Path) -> Option<usize> {
+    match path.iter().take(5).collect::<Vec<_>>()[..] {
+        [_, top, _, what, ..] if top == "proc" && what == "cwd" => Some(4),
+        [_, top, _, what, _] if top == "proc" && what == "fd" => Some(5),
+        _ => None,
+    }
+}
+
+/// Puts the path of that directory or file in the place of its name in `/proc`.
 fn absolute(path: &Path) -> PathBuf {
-    let parts: Vec<_> = path.components().take(5).map(Component::as_os_str).collect();
-    let length = match parts[..] {
-        [_, top, _, what, ..] if top == "proc" && what == "cwd" => 4,
-        [_, top, _, what, _] if top == "proc" && what == "fd" => 5,
-        _ => return path.into(),
-    };
-    let base = PathBuf::from_iter(&parts[..length]).read_link().ok().filter(|it| it.is_absolute());
+    let Some(length) = length_in_proc(path) else { return path.into() };
+    let link: PathBuf = path.iter().take(length).collect();
+    let base = link.read_link().ok().filter(|it| it.is_absolute());
     let Some(mut whole) = base else { return "/proc/unnamed".into() };
     whole.extend(path.components().skip(length));
     whole
