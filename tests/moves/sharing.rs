@@ -103,7 +103,7 @@ fn try_case(lab: &Lab, scratch: &str, (case, way): (&Case, Way), name: String) {
     let mut stop = None;
     for &(kind, text) in &case.lines {
         match (kind, way) {
-            ("stage", _) | ("move" | "snapshot" | "lose", Way::Unmoved) => {}
+            ("stage" | "after" | "says", _) | ("move" | "snapshot" | "lose", Way::Unmoved) => {}
             ("outside", _) => shell(text),
             // A rank that has the file open is stopped as it arrives.
             ("move", _) if stop.is_some() => _ = lab.causeway(&format!("move {} {text}", run.name)),
@@ -123,7 +123,12 @@ fn try_case(lab: &Lab, scratch: &str, (case, way): (&Case, Way), name: String) {
     assert!(!finished.stdout.contains("error "), "{}: {finished}", run.what);
     println!("{}", run.what);
     match stop {
-        None => drop(finished.succeeded()),
+        None => {
+            let texts =
+                |kind| case.lines.iter().filter(move |line| line.0 == kind).map(|line| line.1);
+            texts("says").fold(finished.succeeded(), |finished, text| finished.said(text));
+            texts("after").for_each(|script| shell(&format!("cd $TMPDIR; {script}")));
+        }
         Some(text) => drop(text.split(" ... ").fold(finished.failed(), |it, part| it.said(part))),
     }
 }

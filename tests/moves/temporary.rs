@@ -246,3 +246,15 @@ fn a_file_that_is_written_on_after_its_first_snapshot_goes_back() {
     world.finish();
     assert_eq!(fs::read_to_string(world.temporary.path().join("log")).unwrap(), "..");
 }
+
+#[test]
+fn a_rollback_does_not_pass_over_anothers_change_to_a_temporary_input() {
+    for (name, change) in [("flag", "storm"), ("staged", "friday")] {
+        let world = World::start("home-1,home-0", 2, "obeys");
+        world.lab.causeway("snapshot j").succeeded();
+        world.obey(&format!("cat $TMPDIR/{name}; true"));
+        fs::write(world.temporary.path().join(name), change).unwrap();
+        world.restart("home-1");
+        world.job.wait().failed().said(name);
+    }
+}

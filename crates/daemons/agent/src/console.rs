@@ -128,6 +128,8 @@ pub enum ToConsole {
     Parted,
     /// A rank cannot be restored until the user has ended this cause.
     RollbackWaits(String),
+    /// For the user.
+    Notice(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -58,6 +58,7 @@ use self::setup::Setup;
 use self::temporary::Temporary;
 use self::terminal::Terminal;
 pub use self::turns::SERVICE as TURN_SERVICE;
+use crate::console::ToConsole;
 use crate::node::Node;
 
 /// How often to repeat what nothing confirms at once: a release, or a look at a silent console.
@@ -213,6 +214,9 @@ impl LocalJob {
     fn reconcile(self: &Rc<Self>, job: &Arc<Job>) -> bool {
         self.scope.node.switch.route(job);
         self.mount.doubt_files(self.moves.step().is_some());
+        let terminal = self.terminal.clone();
+        let delivers =
+            self.temporary.deliver(job, move |text| terminal.tell(ToConsole::Notice(text)));
         let mut processes = self.processes.table_mut();
         for (copy, process) in
             processes.extract_if(.., |_, process| process.forgotten && process.finished)
@@ -226,7 +230,7 @@ impl LocalJob {
         let mut repeat = holds.filter(|&holds| holds).count() > 0;
         let known = processes.iter().filter(|(_, process)| !process.forgotten);
         let known: Vec<_> = known.map(|(&copy, process)| process.facts(job, copy)).collect();
-        let unwritten = processes.values().any(Process::lingers);
+        let unwritten = delivers || processes.values().any(Process::lingers);
         drop(processes);
 
         let moving = self.moves.step();
@@ -245,7 +249,10 @@ impl LocalJob {
             job.attempt().is_some() && self.processes.table().values().any(Process::is_flushing);
         review.report.findings.extend(is_unread.then_some(Finding::Unread));
         let finished = Finding::Finished(job.epoch());
-        review.report.findings.retain(|it| *it != finished || !self.temporary.leaves_files());
+        review
+            .report
+            .findings
+            .retain(|it| *it != finished || !delivers && !self.temporary.leaves_files());
         self.scope.node.follower.report(self.scope.id, review.report);
         for action in review.image_actions {
             match action {

@@ -162,6 +162,8 @@ impl Naming {
             libc::SYS_stat | libc::SYS_access | libc::SYS_chdir | libc::SYS_execve => {
                 (plain, (Intent::Look, true))
             }
+            libc::SYS_getxattr | libc::SYS_listxattr => (plain, (Intent::Look, true)),
+            libc::SYS_lgetxattr | libc::SYS_llistxattr => (plain, (Intent::Look, false)),
             libc::SYS_lstat | libc::SYS_readlink => (plain, (Intent::Look, false)),
             libc::SYS_readlinkat => (at, (Intent::Look, false)),
             libc::SYS_faccessat | libc::SYS_execveat => (at, (Intent::Look, true)),

@@ -18,18 +18,19 @@ use crate::{Journal, Ledger, Origin};
 /// The claims of a rank that has stopped. They travel beside its image.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Footprint {
+    pub origin: Option<Origin>,
     claims: Claims,
     /// What its directories had under each name that it had written there.
     found: BTreeMap<TemporaryName, Option<Found>>,
 }
 
 impl Footprint {
-    pub fn take(journal: &Journal, claims: Claims) -> Self {
+    pub fn take(journal: &Journal, origin: Option<Origin>, claims: Claims) -> Self {
         let is_written_here = |(name, claim): &(&TemporaryName, &Claim)| {
             claim.mode != ClaimMode::Read && claim.directory == journal.directory_of(name.path())
         };
         let look = |(name, _): (&TemporaryName, _)| (name.clone(), journal.found(name.path()));
-        Self { found: claims.iter().filter(is_written_here).map(look).collect(), claims }
+        Self { found: claims.iter().filter(is_written_here).map(look).collect(), origin, claims }
     }
 
     /// For when the rank, and all that came with it, have been restored into the journal's directories.
@@ -46,6 +47,12 @@ impl Journal {
     /// That of the temporary directory which holds a path.
     pub fn directory_of(&self, path: &Path) -> DirectoryId {
         directory_id(self.root_of(path).and_then(|root| site_of(&self.reach(root))))
+    }
+
+    /// A path's name in the table, and its directory here.
+    pub fn name_here(&self, origin: &Origin, path: &Path) -> Option<(TemporaryName, DirectoryId)> {
+        let root = self.directories.checked_root_of(path)?;
+        Some((origin.name(root, path), self.directory_of(path)))
     }
 
     fn found(&self, path: &Path) -> Option<Found> {
@@ -95,10 +102,7 @@ impl Journal {
         ledger: Ledger,
     ) -> io::Result<Vec<(TemporaryName, DirectoryId)>> {
         let paths: BTreeSet<_> = ledger.inputs()?;
-        let name = |path: &Path| {
-            let root = self.directories.checked_root_of(path)?;
-            self.found(path).map(|_| (origin.name(root, path), self.directory_of(path)))
-        };
-        Ok(paths.iter().filter_map(|path| name(path)).collect())
+        let present = paths.iter().filter(|path| self.found(path).is_some());
+        Ok(present.filter_map(|path| self.name_here(origin, path)).collect())
     }
 }

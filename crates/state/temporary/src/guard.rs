@@ -24,7 +24,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use causeway_access::{Access, ClaimMode, Grant};
-use causeway_checkpoint::temporary::{ACCESS_LIST, ARRIVING, FOR_IMAGE, RELEASED, UNSEEN_PID};
+use causeway_checkpoint::temporary::{
+    ACCESS_LIST, ARRIVING, Entry, FOR_IMAGE, RELEASED, UNSEEN_PID,
+};
 use causeway_watch::{CallKind, Found, Intent, Naming, is_unwritable};
 use serde::{Deserialize, Serialize};
 
@@ -81,6 +83,8 @@ pub struct Guard {
     staged: StagedFiles,
     writer: JournalWriter,
     pids: Pids,
+    /// The names that its image holds of files that have several.
+    linked: Vec<PathBuf>,
 }
 
 impl Guard {
@@ -92,6 +96,7 @@ impl Guard {
             staged: StagedFiles::default(),
             writer: JournalWriter::new(&plan),
             pids: Pids::default(),
+            linked: Vec::new(),
             plan,
         }
     }
@@ -127,7 +132,9 @@ impl Guard {
         }
         let is_restoring = self.writer.is_arriving() && call.kind == CallKind::Open;
         let is_recorded = match call.intent {
-            Intent::Look | Intent::List => self.writer.awaits_uses() || is_restoring,
+            Intent::Look | Intent::List => {
+                self.writer.awaits_uses() || self.writer.notes_answers() || is_restoring
+            }
             Intent::Write => self.writer.awaits_writes(),
             Intent::Lock { .. } => false,
             _ => true,
@@ -191,6 +198,9 @@ impl Guard {
         self.writer.release(manifest, attempt);
         self.staged.release(manifest, &self.plan.directories);
         self.claimer.note_copied();
+        let held = manifest.paths(Entry::HeldInput).chain(manifest.paths(Entry::HeldOutput));
+        self.linked =
+            held.filter(|path| uses::linked_inode(path).is_some()).map(Into::into).collect();
         let Some(placed) = placed else { return Ok(()) };
         self.origin = manifest.records().find_map(Origin::parse).map(Arc::new);
         let Some(origin) = self.origin.clone() else { return Ok(()) };
@@ -230,6 +240,12 @@ impl Guard {
         // A check may put a directory in place, and the call may then do something else.
         loop {
             let mut uses = uses::of(call, name, other);
+            if matches!(
+                call.intent,
+                Intent::Write | Intent::Lock { .. } | Intent::Change | Intent::Overwrite
+            ) {
+                uses.extend(uses::of_other_names(&uses[0], &self.linked));
+            }
             if uses == checked {
                 return Ok(());
             }
@@ -315,13 +331,19 @@ impl Guard {
     fn record(&mut self, call: &Naming, name: &Path, other: Option<&Path>) {
         let (writer, thread) = (&mut self.writer, call.thread);
         match (&call.intent, other) {
+            (Intent::Look, _) if writer.notes_answers() && !is_librarys_look(call) => {
+                writer.before_look(name)
+            }
             (Intent::Look | Intent::List | Intent::Lock { .. }, _) => {}
             (Intent::Write, _) => writer.before_write(name),
             _ if is_refused(call, name) => {}
             (Intent::Make, _) => writer.before_making(thread, name),
             (Intent::Change | Intent::MakeOrChange | Intent::Overwrite, _) => {
                 match call.kind {
-                    CallKind::Open => writer.before_opening_to_write(name),
+                    CallKind::Open => {
+                        writer.before_look(name);
+                        writer.before_opening_to_write(name)
+                    }
                     _ => writer.before_change(name),
                 }
                 if call.intent != Intent::Change {

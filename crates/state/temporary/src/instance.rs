@@ -47,7 +47,7 @@ impl Instances {
         }
     }
 
-    /// For the job's programs and libraries, which may lie in one of the directories.
+    /// For the job's programs, libraries and surroundings, which may lie in one of the directories.
     pub fn showing<'a>(self, files: impl Iterator<Item = &'a Path>) -> Self {
         let is_covered = |file: &&Path| self.roots.iter().any(|root| file.starts_with(root));
         Self { shown: files.filter(is_covered).map(Into::into).collect(), ..self }
@@ -55,6 +55,15 @@ impl Instances {
 
     pub fn is_empty(&self) -> bool {
         self.roots.is_empty()
+    }
+
+    pub(crate) fn roots(&self) -> impl Iterator<Item = &Path> {
+        self.roots.iter().map(Path::new)
+    }
+
+    /// Whether a path is the node's own all the same.
+    pub(crate) fn shows(&self, path: &Path) -> bool {
+        self.shown.iter().any(|shown| path.starts_with(shown))
     }
 
     pub fn host(&self) -> Option<u32> {
@@ -82,7 +91,12 @@ impl Instances {
             let inside = directories.roots().chain(directories.lasting.iter().map(Path::new));
             let inside = inside.filter(is_inside).filter(|path| path.is_dir());
             let inside = inside.map(|path| Ok((path, open_directory(path)?)));
-            let inside: BTreeMap<_, _> = inside.collect::<io::Result<_>>()?;
+            let mut inside: BTreeMap<_, _> = inside.collect::<io::Result<_>>()?;
+            // A second mount inside the first would forbid renames between the two.
+            let all = Vec::from_iter(inside.keys().copied());
+            inside.retain(|path, _| {
+                all.iter().all(|outer| outer == path || !path.starts_with(outer))
+            });
             store::make(root, &directories.store)?;
             let instance = self.place((root, root), &directories.store).expect("it is one of them");
             fs::create_dir_all(&instance)?;
@@ -96,7 +110,12 @@ impl Instances {
         }
         for file in self.shown.iter().map(Path::new) {
             let own = directories.root_of(file).and_then(|root| covered.reach(root, file));
-            if let Some((own, parent)) = own.filter(|own| own.is_file()).zip(file.parent()) {
+            if let Some(own) = own.as_ref().filter(|own| own.is_dir()) {
+                make(file)?;
+                mount_bind_recursive(own, file)?;
+            } else if let Some((own, parent)) =
+                own.filter(|own| own.is_file() && !file.exists()).zip(file.parent())
+            {
                 make(parent)?;
                 File::options().create(true).append(true).open(file)?;
                 mount_bind_recursive(&own, file)?;

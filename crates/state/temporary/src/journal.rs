@@ -39,7 +39,7 @@ pub struct Journal {
     /// Where a directory is found that was made for the job, and that only its ranks see.
     ranks_root: Option<PathBuf>,
     /// What those ranks have in the place of the node's own directories.
-    instances: Instances,
+    pub(crate) instances: Instances,
 }
 
 impl Journal {
@@ -57,7 +57,7 @@ impl Journal {
     }
 
     /// The path by which this process finds what a rank does.
-    pub(crate) fn reach(&self, path: &Path) -> PathBuf {
+    pub fn reach(&self, path: &Path) -> PathBuf {
         let holders = self.directories.roots().filter(|root| path.starts_with(root));
         let Some(root) = holders.max() else { return path.into() };
         let own = match &self.ranks_root {
@@ -97,7 +97,7 @@ impl Journal {
         store::make(&root, &self.directories.store)
     }
 
-    fn stores(&self) -> impl Iterator<Item = PathBuf> {
+    pub(crate) fn stores(&self) -> impl Iterator<Item = PathBuf> {
         let find = |root| store::find(&self.reach(root), &self.directories.store);
         self.directories.roots().filter_map(find)
     }
@@ -305,7 +305,13 @@ impl Journal {
     /// For when the job is over.
     pub fn discard(&self) {
         let series = |root| store::series(root, &self.directories.store).unwrap_or_default();
-        self.directories.roots().flat_map(series).for_each(|store| _ = fs::remove_dir_all(store));
+        for store in self.directories.roots().flat_map(series) {
+            let entries = store.read_dir().into_iter().flatten().flatten().map(|it| it.path());
+            for entry in entries.filter(|it| !it.with_extension(crate::delivery::KEPT).exists()) {
+                let _ = fs::remove_dir_all(&entry).or_else(|_| fs::remove_file(&entry));
+            }
+            let _ = fs::remove_dir(store);
+        }
     }
 }
 
@@ -313,7 +319,7 @@ fn record_in(store: &Path, path: &Path) -> PathBuf {
     store.join(RECORDS).join(link_name(path))
 }
 
-fn link_name(path: &Path) -> String {
+pub(crate) fn link_name(path: &Path) -> String {
     format!("{:016x}", PathHash::of(path).0)
 }
 

@@ -7,9 +7,11 @@
 //! [`Journal`] of what the job makes, by which a rollback removes just that. See `journal/temporary-files.md`.
 
 mod agent;
+mod answers;
 mod census;
 mod claim_log;
 mod counted;
+mod delivery;
 mod directories;
 mod footprint;
 mod guard;
@@ -26,6 +28,7 @@ pub use agent::{AgentPlan, Answer, Application, Request, Ruling, serve_owner};
 pub use causeway_checkpoint::temporary::{Gate, Site};
 pub use census::{Census, Ledger};
 pub use claim_log::ClaimLog;
+pub use delivery::{PIECE_BYTES_MAX, Piece, Sender};
 pub use directories::Directories;
 pub use footprint::Footprint;
 pub use guard::{Guard, Objection, Plan};

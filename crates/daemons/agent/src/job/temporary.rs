@@ -1,6 +1,7 @@
 //! The job's temporary directories on this node: counting what they hold, claiming their names, and taking them back.
 
 mod claims;
+mod deliveries;
 mod gates;
 mod inquiry;
 mod parting;
@@ -56,6 +57,7 @@ pub struct Temporary {
     silent: inquiry::Silent,
     arrivals: claims::Arrivals,
     seeded: parting::Seeded,
+    deliveries: deliveries::Deliveries,
 }
 
 impl Temporary {
@@ -76,13 +78,18 @@ impl Temporary {
             silent: Default::default(),
             arrivals: Default::default(),
             seeded: Default::default(),
+            deliveries: Default::default(),
         })
     }
 
     /// Former neighbours of this node's ranks may yet read those.
     pub fn leaves_files(&self) -> bool {
-        let journal = |setting| self.journal(setting, &Default::default());
-        self.setup.known_setting().is_some_and(|setting| journal(setting).has_files())
+        let Some(setting) = self.setup.known_setting() else { return false };
+        let mut all =
+            Vec::from_iter(self.processes.table().values().map(|it| it.tag().instances.clone()));
+        all.push(Instances::default());
+        all.dedup();
+        all.iter().any(|instances| self.journal(setting, instances).has_files())
     }
 
     pub fn directories(&self, setting: &Setting) -> Directories {
@@ -235,14 +242,25 @@ impl Temporary {
             return Ok(());
         }
         let journal = Journal::new(self.directories(setting));
-        let undo = move || journal.undo(|timeline, since| is_undone(&job, timeline, since));
+        let undo = move || {
+            let is_undone = |timeline, since| is_undone(&job, timeline, since);
+            journal.check_answers(is_undone, |path| {
+                job.spec().allowances.feeds.iter().any(|feed| path.starts_with(feed))
+            })?;
+            journal.undo(is_undone)
+        };
         self.undone.get_or_try_init(async || spawn_blocking(undo).await?).await.map(drop)
     }
 
     /// While the job runs elsewhere, a rollback may yet need the records, and other nodes may share them.
     pub fn discard_journal(&self) {
         self.claim_log().discard();
-        let is_over = self.scope.known_replica().as_ref().is_some_and(|job| job.ending().is_some());
+        // Without its records, what the job made on a node that it has dropped would look staged to a replay.
+        let node = self.scope.node.follower.node();
+        let is_over = |job: Arc<Job>| {
+            job.is_closed() || job.ending().is_some() && job.hosts().contains(&node)
+        };
+        let is_over = self.scope.known_replica().is_some_and(is_over);
         // A rollback may take a finished job back.
         if let Some(setting) =
             self.setup.known_setting().filter(|_| is_over && !self.scope.is_abandoned())

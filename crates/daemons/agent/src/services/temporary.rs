@@ -5,7 +5,7 @@ use std::rc::Rc;
 use anyhow::{Context, ensure};
 use causeway_membership::CopyId;
 use causeway_mesh::{MessageReader, Stream};
-use causeway_temporary::{Answer, Journal, Request, Ticket, Topic, serve_owner};
+use causeway_temporary::{Answer, Journal, Piece, Request, Sender, Ticket, Topic, serve_owner};
 use causeway_watch::ProcessStatus;
 use causeway_wire::{AttemptId, DomainId, JobId, MemberId, Role, codec};
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,8 @@ pub const SERVICE: &str = TEMPORARY_SERVICE;
 pub enum Question {
     /// The answer is a [`Report`](causeway_temporary::Report).
     Name(Ticket, Topic),
+    /// The answer is that of [`Journal::receive`].
+    Deliver(Ticket, Sender, Vec<Piece>),
     /// The answer says whether this member has a process on the node.
     Lives(u32),
     /// The answer says whether the node has a process with this pid.
@@ -74,19 +76,29 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
     let (mut reader, mut writer) = stream.messages();
     let (id, question): (JobId, _) = reader.expect().await?;
     let job = agent.find(id);
+    // A directory that was made for the job is only where its ranks are.
+    let mounted_by = job.as_ref().and_then(|job| job.setup.known_setting()?.mounted_by);
+    let redeem = |ticket: Ticket| {
+        let directories = ticket.redeem(&agent.node.state.ticket_key()?);
+        anyhow::Ok(directories.map(|it| Journal::new(it).beside(mounted_by, Default::default())))
+    };
     let answer = match question {
         Question::Name(ticket, topic) => {
-            let directories = ticket.redeem(&agent.node.state.ticket_key()?);
-            // A directory that was made for the job is only where its ranks are.
-            let mounted_by = job.and_then(|job| job.setup.known_setting()?.mounted_by);
-            let journal =
-                directories.map(|it| Journal::new(it).beside(mounted_by, Default::default()));
+            let journal = redeem(ticket)?;
             let report = move || journal.map(|it| it.report(&topic)).unwrap_or_default();
             codec::encode(&spawn_blocking(report).await?)
         }
         Question::HasProcess(ticket, pid) => {
             let may_ask = ticket.redeem(&agent.node.state.ticket_key()?).is_some();
             codec::encode(&(may_ask && has_process(pid)))
+        }
+        Question::Deliver(ticket, sender, pieces) => {
+            let journal = redeem(ticket)?;
+            let receive = move || match journal {
+                Some(journal) => journal.receive(sender, pieces),
+                None => pieces.into_iter().map(|piece| piece.path).collect(),
+            };
+            codec::encode(&spawn_blocking(receive).await?)
         }
         Question::Lives(member) => {
             codec::encode(&job.is_some_and(|job| job.temporary.lives_here(member)))

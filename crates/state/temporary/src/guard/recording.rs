@@ -41,6 +41,9 @@ pub struct JournalWriter {
     unused: HashSet<PathHash>,
     /// The files that it has opened for writing, and has not changed yet.
     unchanged: HashSet<PathHash>,
+    /// What it has found under others' names since it was last copied. Only a node's own directory has others.
+    answers: Option<HashSet<(PathHash, u64)>>,
+    has_instances: bool,
     /// The names that each thread's last call may have made or removed.
     unfinished: HashMap<u32, Vec<Unfinished>>,
     /// Why no rollback can pass over the present call.
@@ -59,6 +62,8 @@ impl JournalWriter {
             inputs: None,
             unused: HashSet::new(),
             unchanged: HashSet::new(),
+            answers: None,
+            has_instances: !plan.instances.is_empty(),
             unfinished: HashMap::new(),
             irreversible: None,
         }
@@ -70,6 +75,25 @@ impl JournalWriter {
 
     pub fn awaits_uses(&self) -> bool {
         !self.unused.is_empty()
+    }
+
+    pub fn notes_answers(&self) -> bool {
+        self.answers.is_some()
+    }
+
+    /// For a call whose outcome depends on what has the name.
+    pub fn before_look(&mut self, name: &Path) {
+        let is_noted = self.answers.is_some()
+            && self.journal.directories.checked_root_of(name).is_some_and(|root| root != name);
+        let Some(answer) = is_noted.then(|| self.journal.answer_for(name)).flatten() else {
+            return;
+        };
+        if self.answers.as_mut().is_some_and(|it| it.insert((PathHash::of(name), answer)))
+            && let Err(error) = self.journal.note_answer(name, (self.timeline, self.since), answer)
+        {
+            self.irreversible
+                .get_or_insert(format!("its look at {name:?} could not be recorded: {error}"));
+        }
     }
 
     pub fn awaits_writes(&self) -> bool {
@@ -91,6 +115,7 @@ impl JournalWriter {
     pub fn release(&mut self, manifest: &Manifest, attempt: u32) {
         self.finish_calls(|_| true);
         self.since = self.since.max(attempt);
+        self.answers = (!self.has_instances).then(HashSet::new);
         if std::mem::take(&mut self.is_arriving) {
             self.take_over(manifest);
         }

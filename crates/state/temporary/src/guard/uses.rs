@@ -1,6 +1,6 @@
 //! Says what a call is about to do with each of its names. That depends on what it would find.
 
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use causeway_access::Access;
@@ -26,6 +26,12 @@ pub fn of(call: &Naming, name: &Path, other: Option<&Path>) -> Vec<Use> {
         _ => Access::Look,
     };
     let Some(found) = kind(name) else {
+        // The file may be one that has never had a name.
+        if let Some(new) =
+            other.filter(|_| matches!(call.intent, Intent::LinkAs(_)) && call.path.exists())
+        {
+            return vec![one(new, making(new), Need::Vacancy)];
+        }
         let (access, need) = match call.intent {
             Intent::Make if call.is_for_directory && making(name) == Access::Write => {
                 (Access::MakeDirectory { permissions: permissions(call.thread) }, Need::Vacancy)
@@ -80,6 +86,21 @@ pub fn of(call: &Naming, name: &Path, other: Option<&Path>) -> Vec<Use> {
         _ => (Access::Write, Need::Content),
     };
     vec![one(name, access, need)]
+}
+
+/// Nothing, unless the file has several names.
+pub fn linked_inode(path: &Path) -> Option<(u64, u64)> {
+    let status = path.symlink_metadata().ok().filter(|it| it.is_file() && it.nlink() > 1)?;
+    Some((status.dev(), status.ino()))
+}
+
+/// To write a file is to write it under each of its names, of which these `linked` ones have left the first node.
+pub fn of_other_names(first: &Use, linked: &[PathBuf]) -> Vec<Use> {
+    let inode =
+        (first.access == Access::Write && !linked.is_empty()).then(|| linked_inode(&first.name));
+    let Some(inode) = inode.flatten() else { return Vec::new() };
+    let others = linked.iter().filter(|it| **it != first.name && linked_inode(it) == Some(inode));
+    others.map(|name| Use { name: name.clone(), access: Access::Write, need: None }).collect()
 }
 
 fn taken_along(old: &Path, new: &Path) -> impl Iterator<Item = Use> + use<> {

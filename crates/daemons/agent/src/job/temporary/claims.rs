@@ -108,23 +108,23 @@ impl Temporary {
     pub async fn footprint(&self, setting: &Setting, copy: CopyId) -> io::Result<Footprint> {
         let (instances, log) = (self.processes.instances(copy), self.claim_log());
         let journal = self.journal(setting, &instances);
-        let unclaimed = match self.is_claiming(copy) {
-            true => None,
-            false => self.processes.rank_pid(copy),
-        };
+        let (is_claiming, pid) = (self.is_claiming(copy), self.processes.rank_pid(copy));
         let take = move || {
             let mut claims = log.compact(claimant(copy))?;
-            let origin = unclaimed.and_then(Ledger::of).map(Ledger::origin).transpose()?.flatten();
-            if let Some((origin, pid)) = origin.zip(unclaimed) {
-                claims.extend(journal.first_claims_of(&origin, copy.member.0, pid)?);
+            let origin = pid.and_then(Ledger::of).map(Ledger::origin).transpose()?.flatten();
+            if let Some((origin, pid)) = origin.as_ref().zip(pid).filter(|_| !is_claiming) {
+                claims.extend(journal.first_claims_of(origin, copy.member.0, pid)?);
             }
-            Ok(Footprint::take(&journal, claims))
+            Ok(Footprint::take(&journal, origin, claims))
         };
         spawn_blocking(take).await?
     }
 
     pub fn expect(&self, copy: CopyId, footprint: &Footprint) -> io::Result<()> {
-        self.claim_log().expect(claimant(copy), footprint)
+        self.claim_log().expect(claimant(copy), footprint)?;
+        let instances = self.processes.instances(copy);
+        let visitor = footprint.origin.as_ref().filter(|_| !instances.is_empty());
+        visitor.map_or(Ok(()), |origin| origin.store(&self.visitor_file(&instances)))
     }
 
     /// Each of a rollback's ranks must have its old claims in the table, and no later ones, before any runs.

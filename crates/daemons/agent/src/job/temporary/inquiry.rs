@@ -69,7 +69,7 @@ impl Temporary {
     }
 
     /// Waits through a cut, and for as long as the job counts on the node.
-    async fn ask_while_there<T: DeserializeOwned + 'static>(
+    pub(super) async fn ask_while_there<T: DeserializeOwned + 'static>(
         self: &Rc<Self>,
         node: NodeId,
         question: Question,

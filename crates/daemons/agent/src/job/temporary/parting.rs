@@ -2,18 +2,18 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use causeway_files::MountTable;
 use causeway_membership::{CopyId, Job};
 use causeway_temporary::{Instances, Ledger, Origin, Site, Ticket};
-use causeway_wire::{Change, Epoch, Host, MemberId};
+use causeway_wire::{Change, DomainId, Epoch, Host, MemberId};
 use futures::future::try_join_all;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
-use super::Temporary;
+use super::{COMMON, Temporary};
 use crate::console::ToTable;
 use crate::job::setup::Setting;
 
@@ -36,7 +36,19 @@ impl Temporary {
                 let code = programs.flat_map(|it| it.program.iter().chain(&it.libraries));
                 let instances =
                     Instances::new(&self.directories(setting), job.timeline().0, host.first.0);
-                instances.showing(code.map(|cargo| cargo.path()))
+                // A cloud's view shows the folder around a job's directory, whose links may lead there.
+                let has_seen_home = host.is_small || host.node.domain() != DomainId::HOME;
+                let shares = setting
+                    .context
+                    .shares
+                    .iter()
+                    .filter(|_| has_seen_home && setting.view.is_none());
+                let is_top = |it: &&Path| {
+                    it.parent().is_some_and(|top| COMMON.map(Path::new).contains(&top))
+                };
+                let folders =
+                    shares.filter_map(|share| share.path().ancestors().skip(1).find(is_top));
+                instances.showing(folders.chain(code.map(|cargo| cargo.path())))
             }
             false => Instances::default(),
         }
@@ -154,6 +166,8 @@ impl Temporary {
                 }
             };
             match watched {
+                // A wrapper that began before the watch is like a job script.
+                Err(_) if self.processes.rank_pid(copy).is_some_and(is_watched_below) => Ok(()),
                 Err(cause) if is_running(copy) && !leaving.contains(&copy.member) => anyhow::bail!(
                     "member {} has the same temporary directories, and {cause}",
                     copy.member
@@ -174,4 +188,10 @@ impl Temporary {
         seeded.extend(copies);
         Ok(())
     }
+}
+
+/// Whether this process, or the rank that it has started, shows its calls to a keeper.
+fn is_watched_below(pid: u32) -> bool {
+    causeway_watch::is_watched(pid)
+        || causeway_mover::children(pid).into_iter().any(is_watched_below)
 }
