@@ -46,6 +46,10 @@ Ranks of two hosts used to share a node's directory, with marks for who had whic
 - An agent without root needs a user namespace for the mount, and the keeper is then inside it. It could no longer answer for the user's other groups, and a project's file came back from a move with the wrong one. The agent now reads and sets owners for such a keeper.
 - A restorer opens mapped files that its agent has found equal on the node, and the instance covers those in `/tmp`. The keeper copies them in.
 
+A model tester then found the worse one. The usual job script collects results from each node's disk afterwards. It found nothing after small hosts, whose instances were deleted, and old versions
+after a job that ended in a cloud, both with status 0. Keeping the instances and saying so would have left the old versions looking like results. So each node now sends what its ranks have claimed to their first node, before it
+reports them gone. A walk of the instance would not do there, since it also holds the stale files of ranks that have moved on. The limit of 256 MiB a node is for programs that never delete their spill.
+
 ## What the property found
 
 The design was reasoned out first, and passed the lab's cases. The seeded property in `crates/state/access` then found seven wrong answers in it within ten minutes:

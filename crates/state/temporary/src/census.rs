@@ -190,15 +190,23 @@ impl Census {
     /// has written it. It is asked with the file's path, and with where this process finds that.
     pub fn take(
         journal: &Journal,
-        ledgers: Vec<(u32, Ledger)>,
+        ledgers: impl Fn() -> Vec<(u32, Ledger)>,
         began: Option<SystemTime>,
         is_secret: impl Fn(&Path, &Path) -> bool,
     ) -> io::Result<Self> {
-        let (mut this, writers) = (Self::default(), Writers::gather(journal, ledgers, began)?);
+        let (mut this, writers) = (Self::default(), Writers::gather(journal, ledgers(), began)?);
         for (root, site) in journal.sites() {
             this.sites.push(site);
             this.walk(journal, (root.as_ref(), site), &writers);
         }
+        // The ranks run on, and what they have made meanwhile must not pass for staged.
+        let later = Writers::gather(journal, ledgers(), began)?;
+        for name in this.names.iter_mut().filter(|name| name.writers.is_empty()) {
+            name.writers = later.of(&name.path);
+            name.counted.is_written = !name.writers.is_empty();
+            name.offered_bytes.take_if(|_| name.counted.is_written);
+        }
+        this.names.retain(|name| journal.reach(&name.path).symlink_metadata().is_ok());
         let is_secret = |path: &Path| is_secret(path, &journal.reach(path));
         // A rank is offered the first that fit, so no others need be searched.
         let (mut bytes_left, mut names_left) = (OFFERED_BYTES_MAX, OFFERED_NAMES_MAX);

@@ -304,6 +304,7 @@ impl Journal {
 
     /// For when the job is over.
     pub fn discard(&self) {
+        store::note_discarded(&self.directories.store);
         let series = |root| store::series(root, &self.directories.store).unwrap_or_default();
         for store in self.directories.roots().flat_map(series) {
             let entries = store.read_dir().into_iter().flatten().flatten().map(|it| it.path());

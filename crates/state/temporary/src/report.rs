@@ -83,7 +83,9 @@ impl Journal {
     pub fn report(&self, topic: &Topic) -> Report {
         let path = Path::new(&topic.path);
         let is_plain = path.components().all(|part| part != Component::ParentDir);
-        let Some(root) = self.directories.checked_root_of(path).filter(|_| is_plain) else {
+        // A node that was given up may have taken the job for ended, and can no longer tell its files from a script's.
+        let can_tell = is_plain && !crate::store::is_discarded(&self.directories.store);
+        let Some(root) = self.directories.checked_root_of(path).filter(|_| can_tell) else {
             return Report::default();
         };
         let site = site_of(&self.reach(root));

@@ -3,7 +3,7 @@
 //! Keepers and nodes that share the directory must agree on one, with no lock, which a stranger could hold.
 //! So each gives a directory its records only after a listing has shown that it is the only one of its series.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ffi::OsStr;
 use std::fs::{self, DirBuilder};
 use std::io::{self, ErrorKind};
@@ -34,6 +34,19 @@ const LISTED_MAX: usize = 1024;
 
 /// By each store's first name. It spares a listing for each call of a rank.
 static LISTED: Mutex<BTreeMap<PathBuf, Listed>> = Mutex::new(BTreeMap::new());
+
+/// The names of the stores that this process has lately removed.
+static DISCARDED: Mutex<VecDeque<String>> = Mutex::new(VecDeque::new());
+
+pub fn note_discarded(name: &str) {
+    let mut all = DISCARDED.lock().unwrap();
+    all.truncate(LISTED_MAX - 1);
+    all.push_front(name.into());
+}
+
+pub fn is_discarded(name: &str) -> bool {
+    DISCARDED.lock().unwrap().iter().any(|it| it == name)
+}
 
 pub fn find(root: &Path, name: &str) -> Option<PathBuf> {
     let version = root

@@ -214,7 +214,8 @@ impl Temporary {
         let (journal, pids) = (self.journal(setting, instances), self.ranks_with(instances));
         let is_secret = setting.secrecy();
         let began = self.origin(setting, instances).ok().and_then(|origin| origin.began);
-        let take = move || Census::take(&journal, ledgers(&pids), began, is_secret).map(Arc::new);
+        let take =
+            move || Census::take(&journal, || ledgers(&pids), began, is_secret).map(Arc::new);
         let adopted = self.adopt_files(setting, instances, began);
         let counted = async {
             adopted.await??;
@@ -255,12 +256,7 @@ impl Temporary {
     /// While the job runs elsewhere, a rollback may yet need the records, and other nodes may share them.
     pub fn discard_journal(&self) {
         self.claim_log().discard();
-        // Without its records, what the job made on a node that it has dropped would look staged to a replay.
-        let node = self.scope.node.follower.node();
-        let is_over = |job: Arc<Job>| {
-            job.is_closed() || job.ending().is_some() && job.hosts().contains(&node)
-        };
-        let is_over = self.scope.known_replica().is_some_and(is_over);
+        let is_over = self.scope.known_replica().as_ref().is_some_and(|job| job.ending().is_some());
         // A rollback may take a finished job back.
         if let Some(setting) =
             self.setup.known_setting().filter(|_| is_over && !self.scope.is_abandoned())
