@@ -1,6 +1,6 @@
 # Temporary files that are renamed during the first snapshot stop the replay
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/temporary-files-that-are-renamed-during-the-first-snapshot-stop-the-replay`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
@@ -9,3 +9,7 @@
 - The tester's guess at the cause: the names are counted while the ranks run (crates/state/temporary/src/census.rs), and one that is newer than the rank's list passes for a staged file. A move did not show it in 5 runs of one rank.
 - The tester's idea for a fix: once the rank is frozen, drop each counted name that its list has since claimed, or that has gone.
 - Repeats: 11 of 11 runs at 600e51a8, and 3 of 7 with one rank; the control is right.
+
+## The fix
+
+The tester's guess was right. The census now reads the ranks' lists again after its walk, and drops the names that have gone.

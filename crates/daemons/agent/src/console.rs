@@ -59,6 +59,8 @@ pub enum ToTable {
     Outdated(Vec<(TemporaryName, DirectoryId)>),
     /// Passes a [`TemporaryQuestion::Part`] to the nodes of the asker's domain.
     Part(Vec<Site>),
+    /// Tells the user of files that could not go back to their first node. The answer is `()`.
+    Kept(String),
 }
 
 /// Which of the console's directories a node has too.
@@ -128,8 +130,6 @@ pub enum ToConsole {
     Parted,
     /// A rank cannot be restored until the user has ended this cause.
     RollbackWaits(String),
-    /// For the user.
-    Notice(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -58,7 +58,6 @@ use self::setup::Setup;
 use self::temporary::Temporary;
 use self::terminal::Terminal;
 pub use self::turns::SERVICE as TURN_SERVICE;
-use crate::console::ToConsole;
 use crate::node::Node;
 
 /// How often to repeat what nothing confirms at once: a release, or a look at a silent console.
@@ -214,9 +213,7 @@ impl LocalJob {
     fn reconcile(self: &Rc<Self>, job: &Arc<Job>) -> bool {
         self.scope.node.switch.route(job);
         self.mount.doubt_files(self.moves.step().is_some());
-        let terminal = self.terminal.clone();
-        let delivers =
-            self.temporary.deliver(job, move |text| terminal.tell(ToConsole::Notice(text)));
+        let delivers = self.temporary.deliver(job);
         let mut processes = self.processes.table_mut();
         for (copy, process) in
             processes.extract_if(.., |_, process| process.forgotten && process.finished)

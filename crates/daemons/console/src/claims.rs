@@ -15,6 +15,7 @@ use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use tokio::sync::{OnceCell, watch};
 
+use crate::book::Book;
 use crate::tenure::Tenure;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -24,6 +25,7 @@ const LEAVERS_FILE: &str = "claims-of-leavers";
 
 pub struct ClaimsService {
     mesh: Mesh,
+    book: Arc<Book>,
     table: Mutex<Table>,
     job: watch::Sender<Option<Arc<Job>>>,
     /// Set once the table has all that earlier consoles have granted.
@@ -52,6 +54,7 @@ impl ClaimsService {
         let spool = tenure.daemon.as_ref().and_then(|daemon| daemon.site().spool);
         Self {
             mesh: mesh.clone(),
+            book: tenure.book.clone(),
             table: Mutex::default(),
             job: watch::Sender::default(),
             rebuilt: OnceCell::new_with(tenure.inherited.is_none().then_some(())),
@@ -86,6 +89,10 @@ impl ClaimsService {
                 let table = self.table.lock().unwrap();
                 inputs.retain(|(name, directory)| table.is_written_elsewhere(name, *directory));
                 codec::encode(&Vec::from_iter(inputs.into_iter().map(|(name, _)| name)))
+            }
+            ToTable::Kept(text) => {
+                let (book, text) = (self.book.clone(), text.replace(char::is_control, "?"));
+                codec::encode(&tokio::task::spawn_blocking(move || book.say(text)).await?)
             }
             ToTable::Part(sites) => codec::encode(&self.part(domain, sites).await),
         };

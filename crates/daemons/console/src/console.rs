@@ -272,7 +272,6 @@ impl Console {
                     }
                     ToConsole::InputWanted(copy, _) | ToConsole::Pid(copy, _) if !self.book.hears(copy) => {}
                     ToConsole::Parted => self.parted.notify_one(),
-                    ToConsole::Notice(text) => self.book.say(text.replace(char::is_control, "?")),
                     ToConsole::RollbackWaits(cause) => {
                         self.book.say(format!("the rollback waits: {}", cause.replace(char::is_control, "?")));
                     }

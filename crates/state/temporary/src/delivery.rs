@@ -6,9 +6,11 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, PermissionsExt, symlink};
 use std::path::{Component, Path, PathBuf};
+use std::sync::Mutex;
 use std::time::SystemTime;
 
 use causeway_checkpoint::temporary::{Deed, JournalRecord, UNKNOWN};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde::{Deserialize, Serialize};
 
 use crate::Journal;
@@ -121,6 +123,9 @@ impl Journal {
 
     /// On the first node. Gives the paths that it could not take.
     pub fn receive(&self, sender: Sender, pieces: Vec<Piece>) -> Vec<OsString> {
+        // A name's record and its file must be one host's.
+        static TURN: Mutex<()> = Mutex::new(());
+        let _turn = TURN.lock().unwrap();
         let refused = pieces.into_iter().filter(|piece| self.receive_piece(sender, piece).is_err());
         refused.map(|piece| piece.path).collect()
     }
@@ -179,7 +184,11 @@ impl Journal {
         };
         let displaced = found.as_ref().map_or(UNKNOWN, identity);
         self.note_delivered(sender, path, [identity(&draft.symlink_metadata()?), displaced])?;
-        fs::rename(draft, place)
+        // Another host may just have taken a free name.
+        let how = if found.is_some() { RenameFlags::empty() } else { RenameFlags::NOREPLACE };
+        let renamed = renameat_with(CWD, &draft, CWD, &place, how);
+        // NFS lacks that flag, and a link does the same.
+        renamed.or_else(|_| fs::hard_link(&draft, &place).and_then(|()| fs::remove_file(&draft)))
     }
 
     fn make_directory(&self, sender: Sender, path: &Path, mode: u32) -> io::Result<()> {

@@ -37,8 +37,8 @@ impl Temporary {
         self.folder().join(format!("visitor-{}", instances.host().unwrap_or_default()))
     }
 
-    /// Says whether any is under way. `tell` gets what the user must hear.
-    pub fn deliver(self: &Rc<Self>, job: &Job, tell: impl Fn(String) + Clone + 'static) -> bool {
+    /// Says whether any is under way.
+    pub fn deliver(self: &Rc<Self>, job: &Job) -> bool {
         let (node, mut hosts) =
             (self.scope.node.follower.node(), BTreeMap::<_, (Instances, Vec<_>, bool)>::new());
         for (&copy, process) in
@@ -60,18 +60,24 @@ impl Temporary {
             };
             if have_ended && job.rollback().is_none() && deliveries.get(&host).is_none_or(is_due) {
                 deliveries.insert(host, (copies.clone(), true));
-                let (this, tell, timeline) = (self.clone(), tell.clone(), job.timeline().0);
+                let (this, timeline) = (self.clone(), job.timeline().0);
                 let names = [node, host.node].map(|node| job.node_name(node).to_owned());
                 self.scope.spawn(async move {
                     let [here, first] = names;
-                    match this.send_files((host, timeline), &instances, &copies).await {
-                        Ok(kept) if kept.is_empty() => {}
-                        Ok(kept) => tell(format!(
-                            "{} temporary file(s) of the host of member {} could not be put on {first}, where it began, \
-                             and are kept on {here}, such as {:?}",
-                            kept.len(), host.first, kept[0]
-                        )),
-                        Err(error) => tell(format!("the temporary files on {here} could not be put on {first}: {error}")),
+                    let text = match this.send_files((host, timeline), &instances, &copies).await {
+                        Ok(kept) => kept.first().map(|example| {
+                            format!(
+                                "{} temporary file(s) of member {}'s host could not be put on {first}, where it began, \
+                                 and are kept on {here}, such as {example:?}",
+                                kept.len(),
+                                host.first.0
+                            )
+                        }),
+                        Err(error) => Some(format!("the temporary files on {here} could not be put on {first}: {error}")),
+                    };
+                    if let Some(text) = text {
+                        tracing::warn!("{text}");
+                        let _ = timeout(ANSWER_TIME_MAX, this.ask_table::<()>(&ToTable::Kept(text))).await;
                     }
                     this.deliveries.borrow_mut().entry(host).and_modify(|it| it.1 = false);
                     this.scope.touch();
