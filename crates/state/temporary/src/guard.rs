@@ -130,6 +130,10 @@ impl Guard {
         if let Some(outcome) = self.hear_message(call) {
             return outcome;
         }
+        let is_for_image = call.path.as_os_str().as_bytes().starts_with(FOR_IMAGE);
+        if is_for_image && call.intent == Intent::Look && call.kind != CallKind::Open {
+            return Ok(());
+        }
         let is_restoring = self.writer.is_arriving() && call.kind == CallKind::Open;
         let is_recorded = match call.intent {
             Intent::Look | Intent::List => {
@@ -145,7 +149,7 @@ impl Guard {
             return Ok(());
         };
         let other = call.intent.second_path().map(|path| self.resolve(path, false));
-        if !call.path.as_os_str().as_bytes().starts_with(FOR_IMAGE) && self.writer.awaits_uses() {
+        if !is_for_image && self.writer.awaits_uses() {
             let link = self.resolve(&call.path, false);
             [&link, &name].into_iter().for_each(|name| self.writer.before_use(name));
         }

@@ -368,12 +368,12 @@ impl TemporaryFiles {
         for name in self.names.iter_mut().filter(|name| name.is_carried && !name.is_anothers) {
             let path = PathText::from_bytes(&self.bytes[name.path.clone()]);
             name.own_from = placing::own_from(path.bytes());
-            match attributes::save(path.as_c_str(), &mut self.bytes) {
+            let mut marked = PathText::from_bytes(super::FOR_IMAGE);
+            marked.push(path.bytes());
+            match attributes::save(marked.as_c_str(), &mut self.bytes) {
                 Err(_) if name.entry == Entry::Offered => name.is_carried = false,
                 attributes => name.attributes = attributes?,
             }
-            let mut marked = PathText::from_bytes(super::FOR_IMAGE);
-            marked.push(path.bytes());
             if kind(&name.status).is_dir() && name.is_written() {
                 name.take_group(fs::lstat(marked.as_c_str()));
             } else if kind(&name.status).is_file() || kind(&name.status).is_symlink() {
