@@ -295,7 +295,10 @@ impl Copier {
         let noted = self.temporary.expect(copy, &footprint);
         noted.map_err(|error| format!("its target cannot note its temporary files: {error}"))?;
         let setting = self.setup.known_setting().ok_or("its new copy has ended")?;
-        self.setup.provide(setting, &surroundings).map_err(|error| format!("{error:#}"))?;
+        let journal = self.temporary.journal(setting, &self.processes.instances(copy));
+        self.setup
+            .provide(setting, &surroundings, &journal)
+            .map_err(|error| format!("{error:#}"))?;
         let taken = self.processes.with(copy, |process| {
             process.retag(|tag| {
                 (tag.signals, tag.own_pid, tag.sharing) = (signals, own_pid, sharing);

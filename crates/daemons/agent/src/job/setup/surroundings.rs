@@ -6,6 +6,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
+use causeway_temporary::Journal;
 use rustix::fs::Access;
 use serde::{Deserialize, Serialize};
 
@@ -48,8 +49,14 @@ impl Setup {
         Surroundings { library: tag.library.clone().unwrap_or_else(own), scratch }
     }
 
-    /// Makes what an arriving rank would miss here, or says why this node cannot take it.
-    pub fn provide(&self, setting: &Setting, wanted: &Surroundings) -> anyhow::Result<()> {
+    /// Makes what an arriving rank would miss here, or says why this node cannot take it. The `journal` is that
+    /// of the rank's temporary directories.
+    pub fn provide(
+        &self,
+        setting: &Setting,
+        wanted: &Surroundings,
+        journal: &Journal,
+    ) -> anyhow::Result<()> {
         let is_served = |path: &&Path| setting.view.is_some() || self.serves(path);
         for directory in wanted.scratch.iter().map(Path::new).filter(|path| !is_served(path)) {
             let made = DirBuilder::new().recursive(true).mode(0o700).create(directory);
@@ -62,9 +69,13 @@ impl Setup {
         let install = || {
             let is_hidden = setting.view.as_ref().is_some_and(|view| view.covers(library));
             ensure!(!is_hidden, "ranks there see home's files at that path");
-            Ok(causeway_embedded_library::install(&private_directory(library)?)?)
+            // The rank's instance of a temporary directory was mounted before it named this path. Later ones show the node's.
+            for place in [library, &journal.reach(library)] {
+                causeway_embedded_library::install(&private_directory(place)?)?;
+            }
+            Ok(())
         };
-        install().map(drop).with_context(|| {
+        install().with_context(|| {
             format!(
                 "the rank's commands need the MPI library in {}; give all agents the same --library",
                 library.display()
