@@ -111,9 +111,10 @@ fn what_stayed_behind_is_there_again_at_home() {
     world.finish();
 }
 
+/// The replay finds another's file where the first run found none, which only a feed may hold.
 #[test]
 fn a_rollback_removes_a_lost_nodes_later_files_and_no_others() {
-    let world = World::start("home-0:1,home-1:2", 3, "probes");
+    let world = World::start_with("home-0:1,home-1:2", 3, "probes", "", &["--feed"]);
     world.lab.causeway("snapshot j").succeeded();
     world.look();
     let replaced = world.temporary.path().join("result-2");

@@ -20,6 +20,17 @@ impl World {
 
     /// `script` is the job script's part before the job.
     pub fn start_after(hosts: &str, ranks: usize, part: &str, script: &str) -> World {
+        Self::start_with(hosts, ranks, part, script, &[])
+    }
+
+    /// Each of the options is given the temporary directory.
+    pub fn start_with(
+        hosts: &str,
+        ranks: usize,
+        part: &str,
+        script: &str,
+        options: &[&str],
+    ) -> World {
         let temporary = tempfile::tempdir().unwrap();
         let folder = temporary.path().display();
         // At home both directories are in one mount, so that a hard link can join them.
@@ -31,8 +42,9 @@ impl World {
         lab.write("table", &format!("{}old", "\0".repeat(4096)));
         lab.write("before", script);
         lab.exec("home-login", &format!("env TMPDIR={folder} sh -e before")).succeeded();
+        let options: String = options.iter().map(|option| format!("{option} {folder} ")).collect();
         let job = lab.run(&format!(
-            "--name j --genv TMPDIR={folder} --scratch {folder} --hosts {hosts} -n {ranks} ./model {part}"
+            "--name j --genv TMPDIR={folder} --scratch {folder} {options}--hosts {hosts} -n {ranks} ./model {part}"
         ));
         job.wait_for("ready");
         World { job, lab, temporary }
