@@ -174,6 +174,8 @@ impl Protector {
             self.feeder.retain_marks(&needed);
             self.book.enter(Entry::Keep(needed.clone()));
             if needed.is_empty() && !is_closed() {
+                // The watch over a replay ends with the recording, and that with the job.
+                self.check_replay(job);
                 // If this fails, ranks only go on saving what nobody needs.
                 let _ = self.journal.rest(job.timeline());
             }

@@ -63,7 +63,6 @@ impl Protector {
             return true;
         }
         let Ok(Some(name)) = self.journal_of(job).departure() else { return true };
-        drop(is_closed);
         self.book.fail_files(format!(
             "the job's results since its rollback cannot be trusted: another process has changed {} while the \
              job was repeating the work that used it; if the result may depend on when the job sees that, \
