@@ -1,6 +1,6 @@
 # A replay that ends just after it reads a replaced input succeeds
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-replay-that-ends-just-after-it-reads-a-replaced-input-succeeds`
 - Rank: 1 (model-labelled)
 - Found by: a tester (a model)
@@ -10,3 +10,9 @@
 - A wrong guess: that only a slow replay shows it. One that is ten times as slow and works on is caught, in 6 of 6 runs.
 - The tester's idea for a fix: a rank's exit waits for its notes, as it does for its writes.
 - Repeats: 3 of 5 runs at e9a7ae5d, so one right run proves nothing; the control is right.
+
+## The fix
+
+A job that ends drops its snapshots. That stopped the recording, and with it the watch over the replay, often before the last check. The console now checks first. The script was then right in 12 of 12 runs.
+
+What is left: nothing waits for a mount's notes. The news of a job's end has further to go than they do, and no run has shown it to overtake them.
