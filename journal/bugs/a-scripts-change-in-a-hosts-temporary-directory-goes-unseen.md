@@ -9,3 +9,5 @@
 - Found by: a reviewer (a model)
 - Cause (read, not proved): [the read set](../validating-inputs.md) leaves out temporary directories, which the console cannot see. A moved rank asks its first node only when it uses a name, and a descriptor uses none.
 - Idea for a fix: each agent compares its own node's answers before a rollback, and watches the staged files that ranks have open elsewhere.
+
+The replay has since been fixed: it stops the job at such a name, which `tests/moves/temporary.rs` checks. The open descriptor is what is left.
