@@ -83,6 +83,7 @@ None had hidden a bug. The whole table of inputs failed once in two runs, on fou
 | The harness drops cargo's `LD_LIBRARY_PATH`; `--files` for a private Python; `--shared-tmp` for outside suites | Set-up that the old lab gave for nothing. The slow join that the path showed is an open bug with its own script |
 | The idle mapping's script takes a snapshot before its cut | The check and its limit are the same. It was not tried without its fix. A cut during a snapshot stops a cloud's ranks until it heals, which costs only time |
 | `a-rollback-takes-a-locked-file...` names its file as a feed | `flock` opens it for reading, so the other writer changes an input. The line that must survive is checked as before |
+| `a_rollback_removes_a_lost_nodes_later_files...` names its temporary directory as a feed | Its outsider changes an input there. No assertion changed |
 | Unit tests of comparing lines, copies and courses | They went with their code |
 
 ### What now stops, and used to go on
