@@ -38,7 +38,8 @@ one a program wants. Programs with `DT_RPATH` ignore our directory anyway. So we
 ours**, as MPICH's does. It needs 26 more symbols, and those of 2021.3, 2021.6, 2021.10 and 2021.13 need a subset. Three were not obvious:
 
 - `mpirinitf_` publishes the addresses of `MPI_IN_PLACE` and its like. Intel has it in the C library and MPICH in the Fortran one, so ours
-  displaces MPICH's, and must set all that MPICH's does. We compared with the disassembly of 4.0.2, 4.3.2 and 5.0.2.
+  displaces MPICH's, and must set all that MPICH's does. We compared with the disassembly of 4.0.2, 4.3.2 and 5.0.2. We missed that Intel's
+  library reads `MPI_ARGV_NULL` as a list, so it must be blank. MPICH's spawn tests crashed until it was.
 - `MPII_Op_set_f08` looked like a marker that could be ignored. A C program on Intel's own library showed that the operation then gets the
   addresses *of* its two addresses. Ignoring it would have given wrong sums.
 - Intel's `MPI_BSEND_OVERHEAD` is 88 and MPICH's 96, so a buffer of exactly the right size would have been refused.
@@ -71,9 +72,12 @@ Each includes the caller's own work on its arguments. The target is 20 ns for a 
 nine runs of C alone took from 222 to 626 ns. At the best run's 6.5 instructions a nanosecond, 84 would be 13 ns and 329 would be 50, so
 `mpi_f08` probably misses the target, as MPICH's does.
 
-## Open MPI and the standard ABI: designed, not built
+## Open MPI and the standard ABI: not in the library yet
 
-Each is another arm of `bindings!`, with a conversion for each kind. Nothing below has been tried.
+Each is another arm of `bindings!`, with a conversion for each kind. A trial of Open MPI 5's took about 700 lines and changed no call's logic.
+With its library of names preloaded by hand, 77 of 79 of MPICH's C tests passed, built against Open MPI; two ran over a limit of 15 s on a busy machine.
+It showed one gap in the table: Open MPI has less room for names, keys and messages, so those texts need kinds. It tried the first three points
+below, except the constants in contents and attributes.
 
 - **Handles.** Open MPI's predefined handles are addresses of exported objects, which a program may hold copies of. Keep the inner handle in
   each object's first word, and make every other handle the inner one with a tag bit. The way in is a test and a load. The way out needs a

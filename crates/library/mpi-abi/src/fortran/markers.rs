@@ -30,7 +30,11 @@ macro_rules! markers {
         #[unsafe(export_name = "mpirinitf_")]
         pub extern "C" fn publish() {
             // SAFETY: every call stores the same values, in aligned words.
-            unsafe { $((&raw mut $published).write_volatile($marker());)* }
+            unsafe {
+                // Intel's library does not know `MPI_ARGV_NULL` by its address, and reads it as an empty list.
+                (no_arguments() as *mut u8).write_volatile(b' ');
+                $((&raw mut $published).write_volatile($marker());)*
+            }
         }
     };
 }
