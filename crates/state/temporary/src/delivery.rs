@@ -77,7 +77,7 @@ impl Journal {
             while let Some(directory) = unopened.pop() {
                 for entry in self.reach(&directory).read_dir().into_iter().flatten().flatten() {
                     let path = directory.join(entry.file_name());
-                    if self.root_of(&path) == Some(root) && !self.instances.shows(&path) {
+                    if self.root_of(&path) == Some(root) && !self.instances.shows(root, &path) {
                         unopened.extend(
                             entry.file_type().is_ok_and(|it| it.is_dir()).then(|| path.clone()),
                         );

@@ -61,9 +61,10 @@ impl Instances {
         self.roots.iter().map(Path::new)
     }
 
-    /// Whether a path is the node's own all the same.
-    pub(crate) fn shows(&self, path: &Path) -> bool {
-        self.shown.iter().any(|shown| path.starts_with(shown))
+    /// Whether a path in the instance of `root` is the node's own all the same. A folder that is shown does not
+    /// show the temporary directories in it.
+    pub(crate) fn shows(&self, root: &Path, path: &Path) -> bool {
+        self.shown.iter().any(|shown| path.starts_with(shown) && !root.starts_with(shown))
     }
 
     pub fn host(&self) -> Option<u32> {
@@ -88,7 +89,8 @@ impl Instances {
             for inner in directories.roots().filter(is_inside) {
                 let _ = make(inner);
             }
-            let inside = directories.roots().chain(directories.lasting.iter().map(Path::new));
+            let own = directories.lasting.iter().chain(&self.shown).map(Path::new);
+            let inside = directories.roots().chain(own);
             let inside = inside.filter(is_inside).filter(|path| path.is_dir());
             let inside = inside.map(|path| Ok((path, open_directory(path)?)));
             let mut inside: BTreeMap<_, _> = inside.collect::<io::Result<_>>()?;
@@ -110,10 +112,7 @@ impl Instances {
         }
         for file in self.shown.iter().map(Path::new) {
             let own = directories.root_of(file).and_then(|root| covered.reach(root, file));
-            if let Some(own) = own.as_ref().filter(|own| own.is_dir()) {
-                make(file)?;
-                mount_bind_recursive(own, file)?;
-            } else if let Some((own, parent)) =
+            if let Some((own, parent)) =
                 own.filter(|own| own.is_file() && !file.exists()).zip(file.parent())
             {
                 make(parent)?;
