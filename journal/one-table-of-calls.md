@@ -95,3 +95,8 @@ below, except the constants in contents and attributes.
 
 Cray's own libraries and compilers: the names are from public build files and from memory, and the tests link MPICH's headers against those names.
 `ifx` and `ifort`, and so Intel's `mpi_f08` and the names of Intel's module procedures, which we took from its library's symbols.
+
+## Open MPI's conversion, unfinished
+
+Commit 8154fd9e is in the history and not in the tree. With it preloaded by hand, 77 of 79 of MPICH's C tests pass when built with Open MPI 5. It is left out because `run` does not choose it,
+and a call outside the table would silently take MPICH's ABI. Its message lists what is missing.
