@@ -57,7 +57,7 @@ fn public_names(symbol: &str) -> Option<[Vec<String>; 2]> {
     })
 }
 
-fn define(name: &str, kind: &str, contents: &str) -> String {
+pub fn define(name: &str, kind: &str, contents: &str) -> String {
     format!(".globl {name}\n.type {name}, @{kind}\n{name}: {contents}\n.size {name}, . - {name}\n")
 }
 
@@ -67,6 +67,7 @@ pub fn build(library: &Path) {
     let file = object::File::parse(bytes.as_slice()).expect("the library is an ELF file");
     let mut symbols = Vec::from_iter(file.dynamic_symbols().filter_map(|it| it.name().ok()));
     symbols.sort_unstable();
+    crate::open_mpi::build(library, &symbols);
     let mut texts = [String::new(), String::new()];
     for symbol in symbols {
         // A jump leaves no frame, so a call site is the same through either library.
@@ -81,15 +82,16 @@ pub fn build(library: &Path) {
         let name = format!("__mpi_f08_compile_constants_MOD_mpi_{name}");
         f08 += &define(&name, "object", &format!(".long {value}"));
     }
-    link(library, "fortran", &any);
-    link(library, "gfortran", &(any + &f08));
+    link(library, "fortran", &any, &[]);
+    link(library, "gfortran", &(any + &f08), &[]);
 }
 
-fn link(library: &Path, name: &str, text: &str) {
+pub fn link(library: &Path, name: &str, text: &str, flags: &[&str]) {
     let [source, output] = ["s", "so"].map(|end| library.with_file_name(format!("{name}.{end}")));
     fs::write(&source, text).expect("OUT_DIR can be written");
     let mut link = Command::new("cc");
-    link.args(["-shared", "-nostdlib", "-s", "-Wl,-z,defs,-z,noexecstack", "-o"])
+    link.args(flags)
+        .args(["-shared", "-nostdlib", "-s", "-Wl,-z,defs,-z,noexecstack", "-o"])
         .args([&output, &source, library]);
     assert!(link.status().expect("cc runs").success(), "a Fortran library did not build");
 }

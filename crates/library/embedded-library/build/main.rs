@@ -2,6 +2,7 @@
 
 mod constants;
 mod fortran;
+mod open_mpi;
 
 use std::env;
 use std::fs;

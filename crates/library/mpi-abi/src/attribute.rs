@@ -193,8 +193,12 @@ fn get<T: Width>(
 /// The five calls that each kind of object has.
 macro_rules! attribute_calls {
     ($($type:ty, $width:ty: $create:ident $free:ident $set:ident $get:ident $delete:ident;)*) => {$(calls! {
-        fn $create[no_fortran](copy: Option<CopyFunction>, delete: Option<DeleteFunction>, key: Out<AttributeKey>, state: usize) {
+        fn $create[mpich](copy: Option<CopyFunction>, delete: Option<DeleteFunction>, key: Out<AttributeKey>, state: usize) {
             create_key(<$type>::KIND, copy, delete, key, state, OnceLock::new())
+        }
+
+        fn $create[ompi](copy: Option<CopyFunction>, delete: Option<DeleteFunction>, key: Out<AttributeKey>, state: usize) {
+            create_key(<$type>::KIND, copy, delete, key, state, crate::open_mpi::callbacks::proxies::<$type>())
         }
 
         fn $create[mpif](

@@ -1,7 +1,5 @@
 //! Communicators: asking about them, making them and freeing them.
 
-use std::ffi::c_char;
-
 use causeway_mpi::communicator;
 use causeway_mpi::construct::{self, Made};
 use causeway_mpi::engine::Outcome;
@@ -99,7 +97,7 @@ calls! {
         Ok(())
     }
 
-    fn MPI_Comm_get_name(comm: Comm, name: Out<c_char>, length: Out<i32>) on comm {
+    fn MPI_Comm_get_name(comm: Comm, name: Out<ObjectName>, length: Out<i32>) on comm {
         let text = if comm.0 == communicator::NULL { "MPI_COMM_NULL".into() } else { comm.get()?.properties.name.get() };
         length.set(name.set_text(&text, Name::BYTES)?)
     }

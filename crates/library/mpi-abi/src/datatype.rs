@@ -1,7 +1,5 @@
 //! Datatypes: constructors, queries and packing.
 
-use std::ffi::c_char;
-
 use causeway_mpi::datatype::pack::Representation;
 use causeway_mpi::datatype::{self, Combiner, Constructor, FortranKind, Width};
 use causeway_mpi::{Buffer, Datatype, Name, Result, Status, UNDEFINED};
@@ -272,7 +270,7 @@ calls! {
         contents(handle, room, (integers, addresses, Some(large_counts), types))
     }
 
-    fn MPI_Type_get_name(handle: TypeHandle, name: Out<c_char>, length: Out<i32>) {
+    fn MPI_Type_get_name(handle: TypeHandle, name: Out<ObjectName>, length: Out<i32>) {
         let text = if handle == datatype::NULL { "MPI_DATATYPE_NULL".into() } else { datatype::object(handle)?.name.get() };
         length.set(name.set_text(&text, Name::BYTES)?)
     }

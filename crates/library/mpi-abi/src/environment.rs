@@ -86,7 +86,7 @@ calls! {
         hints.set(info::NULL)
     }
 
-    fn MPI_Get_library_version(text: Out<c_char>, length: Out<i32>) {
+    fn MPI_Get_library_version(text: Out<VersionText>, length: Out<i32>) {
         let version = concat!("Causeway ", env!("CARGO_PKG_VERSION"), ", with the ABI of MPICH");
         length.set(text.set_text(version.as_bytes(), VERSION_BYTES)?)
     }
@@ -127,7 +127,7 @@ fn finalise() -> i32 {
     code
 }
 
-bindings!([c mpif f08] "MPI_Finalize", finalise());
+bindings!([c ompi mpif f08] "MPI_Finalize", finalise());
 
 pub const TICK_SECONDS: f64 = 1e-9;
 

@@ -1,7 +1,6 @@
 //! Error handlers, classes and codes.
 
 use std::collections::BTreeMap;
-use std::ffi::c_char;
 use std::sync::{Arc, Mutex};
 
 use causeway_mpi::Result;
@@ -11,6 +10,7 @@ use causeway_mpi::handler::{self, Kind, Slot};
 
 use crate::argument::{Closure, Comm, Out, Text};
 use crate::file::FileHandle;
+use crate::open_mpi::scalar::Scalar;
 use crate::session::Session;
 use crate::window::Win;
 
@@ -77,7 +77,16 @@ fn call_handler(call: &str, object: impl HasHandler, code: i32) -> i32 {
 /// The calls that each kind of object has.
 macro_rules! handler_calls {
     ($($type:ty: $create:ident $set:ident $get:ident $($call:ident)?;)*) => {$(calls! {
-        fn $create(function: Option<Function>, handle: Out<HandlerHandle>) {
+        fn $create[ompi](function: Option<extern "C-unwind" fn(&mut usize, &mut i32, usize)>, handle: Out<HandlerHandle>) {
+            let function = function.ok_or_else(|| error!(Arg, "the function is null"))?;
+            let call = move |object, code| {
+                function(&mut <$type>::outward(object as i32), &mut crate::open_mpi::outer_code(code), 0);
+                code
+            };
+            handle.checked()?.set(handler::create(<$type>::KIND, Arc::new(call)))
+        }
+
+        fn $create[no_ompi](function: Option<Function>, handle: Out<HandlerHandle>) {
             create(<$type>::KIND, function, handle)
         }
 
@@ -93,7 +102,7 @@ macro_rules! handler_calls {
         fn call(object: $type, code: i32) -> i32 {
             call_handler(stringify!($call), object, code)
         }
-        bindings!([c mpif f08] stringify!($call), call(object: $type, code: ErrorCode));
+        bindings!([c ompi mpif f08] stringify!($call), call(object: $type, code: ErrorCode));
     };)?)*};
 }
 
@@ -115,7 +124,7 @@ calls! {
         class.set(codes::class_of(code)?)
     }
 
-    fn MPI_Error_string(code: ErrorCode, text: Out<c_char>, length: Out<i32>) {
+    fn MPI_Error_string(code: ErrorCode, text: Out<ErrorText>, length: Out<i32>) {
         length.set(text.set_text(codes::text_of(code)?.as_bytes(), TEXT_BYTES)?)
     }
 
@@ -136,7 +145,7 @@ calls! {
 macro_rules! closure_calls {
     ($($create:ident: $kind:ident;)*) => {$(calls! {
 
-        fn $create[no_fortran](
+        fn $create[mpich](
             function: Option<extern "C-unwind" fn(isize, i32, usize)>, destructor: Option<extern "C" fn(usize)>,
             state: usize, handle: Out<HandlerHandle>,
         ) {

@@ -71,7 +71,7 @@ calls! {
         count.set(info::with(handle, |info| info.entries().len() as i32)?)
     }
 
-    fn MPI_Info_get_nthkey(handle: InfoHandle, position: i32, key: Out<c_char>) {
+    fn MPI_Info_get_nthkey(handle: InfoHandle, position: i32, key: Out<InfoKey>) {
         let found = info::with(handle, |info| info.entries().nth(position as usize).map(|entry| entry.0.to_vec()))?;
         let found = found.ok_or_else(|| error!(Arg, "there is no key number {position}"))?;
         key.set_text(&found, info::KEY_BYTES_MAX + 1).map(drop)

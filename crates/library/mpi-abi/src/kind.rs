@@ -82,6 +82,14 @@ kinds! {
     OnlyC<K>: K::Inner;
 }
 
+// The letters of texts whose longest length each ABI sets in its own way.
+kinds! {
+    ErrorText: c_char;
+    InfoKey: c_char;
+    ObjectName: c_char;
+    VersionText: c_char;
+}
+
 // Pointers that may be a marker instead.
 kinds! {
     /// An address that the call does not use as a buffer, or `MPI_BOTTOM`.

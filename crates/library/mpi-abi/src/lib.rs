@@ -14,6 +14,8 @@ extern crate causeway_mpi;
 mod table;
 #[macro_use]
 mod fortran;
+#[macro_use]
+mod open_mpi;
 
 mod absent;
 mod argument;

@@ -8,6 +8,7 @@ use causeway_mpi::handle::locked;
 use causeway_mpi::op::{self, Reducer, UserFunction};
 
 use crate::argument::{Address, Closure, Out, Type, length};
+use crate::open_mpi::scalar::Scalar;
 
 /// The function behind each handle, which the C++ library and Intel's `mpi_f08` need back.
 static FUNCTIONS: Mutex<BTreeMap<i32, usize>> = Mutex::new(BTreeMap::new());
@@ -52,7 +53,15 @@ extern "C" fn MPII_Op_set_f08(handle: i32) {
 }
 
 calls! {
-    fn MPI_Op_create[c](
+    fn MPI_Op_create[ompi](
+        function: Option<extern "C" fn(usize, usize, &mut i32, &mut usize)>, commutes: Logical, handle: Out<OpHandle>,
+    ) {
+        let function = function.ok_or_else(|| error!(Arg, "the function is null"))?;
+        let apply = move |left, right, count, datatype| function(left, right, &mut (count as i32), &mut Type::outward(datatype));
+        handle.checked()?.set(op::create(in_batches(i32::MAX as usize, apply), commutes != 0))
+    }
+
+    fn MPI_Op_create[c_no_ompi](
         function: Option<extern "C" fn(usize, usize, &mut Count, &mut i32)>, commutes: Logical, handle: Out<OpHandle>,
     ) {
         let function = function.ok_or_else(|| error!(Arg, "the function is null"))?;
@@ -96,7 +105,7 @@ calls! {
 calls! {
 
     // MPICH 5's Fortran library makes its operations with this.
-    fn MPIX_Op_create_x[no_fortran](
+    fn MPIX_Op_create_x[mpich](
         function: Option<extern "C" fn(usize, usize, i64, i32, usize)>, destructor: Option<extern "C" fn(usize)>,
         commutes: Logical, state: usize, handle: Out<OpHandle>,
     ) {

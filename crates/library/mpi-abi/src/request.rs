@@ -255,7 +255,7 @@ calls! {
         timed_out.map_or(Ok(()), Err)
     }
 
-    fn MPI_Grequest_start[no_fortran](
+    fn MPI_Grequest_start[mpich](
         query: Option<Query>, free: Option<Free>, cancel: Option<Cancel>, state: State, request: Out<RequestHandle>,
     ) {
         start_generalized((query, free, cancel), state, false, request)

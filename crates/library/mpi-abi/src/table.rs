@@ -20,6 +20,8 @@ use crate::call_site;
 ///   and `MPI_Count` and `MPI_Aint` in the large one. `LARGE` tells which it is.
 /// - `[no_fortran]` leaves Fortran out, and `[no_mpif]` all of it but `mpi_f08`. Where Fortran has the
 ///   call with another meaning, a second entry is marked `[fortran]`, or one each `[mpif]` and `[f08]`.
+/// - `[ompi]` is Open MPI's own entry, where the usual one is `[no_ompi]`, `[c_no_ompi]` or, for MPICH's C
+///   alone, `[mpich]`.
 macro_rules! calls {
     ($(
         $(#[$meta:meta])* fn $name:ident $([$mark:ident])? ($($arguments:tt)*) $(on $object:ident)? $body:block
@@ -27,20 +29,30 @@ macro_rules! calls {
         calls!(@marked [$($mark)?] $name ($($arguments)*) [$($object)?] $body);
     )*};
     (@marked [] $name:ident $($rest:tt)*) => {
-        calls!(@one [c mpif f08] i32, i32, stringify!($name), $($rest)*);
+        calls!(@one [c ompi mpif f08] i32, i32, stringify!($name), $($rest)*);
     };
     (@marked [no_fortran] $name:ident $($rest:tt)*) => {
-        calls!(@one [c] i32, i32, stringify!($name), $($rest)*);
+        calls!(@one [c ompi] i32, i32, stringify!($name), $($rest)*);
     };
     (@marked [fortran] $name:ident $($rest:tt)*) => {
         calls!(@one [mpif f08] i32, i32, stringify!($name), $($rest)*);
     };
     (@marked [no_mpif] $name:ident $($rest:tt)*) => {
-        calls!(@one [c f08] i32, i32, stringify!($name), $($rest)*);
+        calls!(@one [c ompi f08] i32, i32, stringify!($name), $($rest)*);
+    };
+    (@marked [mpich] $name:ident $($rest:tt)*) => {
+        calls!(@one [c] i32, i32, stringify!($name), $($rest)*);
+    };
+    (@marked [no_ompi] $name:ident $($rest:tt)*) => {
+        calls!(@one [c mpif f08] i32, i32, stringify!($name), $($rest)*);
+    };
+    (@marked [c_no_ompi] $name:ident $($rest:tt)*) => {
+        calls!(@marked [no_ompi] $name $($rest)*);
+        calls!(@one [c f08] i64, isize, concat!(stringify!($name), "_c"), $($rest)*);
     };
     (@marked [c] $name:ident $($rest:tt)*) => {
         calls!(@marked [] $name $($rest)*);
-        calls!(@one [c f08] i64, isize, concat!(stringify!($name), "_c"), $($rest)*);
+        calls!(@one [c ompi f08] i64, isize, concat!(stringify!($name), "_c"), $($rest)*);
     };
     (@marked [$language:ident] $name:ident $($rest:tt)*) => {
         calls!(@one [$language] i32, i32, stringify!($name), $($rest)*);
@@ -83,6 +95,9 @@ macro_rules! bindings {
         twins!($symbol, fn($($argument: <$kind as Parameter>::Inner),*) -> i32 { $call($($argument),*) });
         // A test compares these lines with MPICH's header.
         listed!("causeway_calls", concat!($symbol, $(";", stringify!($kind),)* "\0"));
+    };
+    (@ompi $($rest:tt)*) => {
+        open_mpi_call!($($rest)*);
     };
     (@mpif $($rest:tt)*) => {
         subroutine!("causeway_fortran_", Mpif, $($rest)*);

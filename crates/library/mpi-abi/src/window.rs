@@ -1,6 +1,5 @@
 //! Windows and one-sided communication.
 
-use std::ffi::c_char;
 use std::sync::Arc;
 
 use causeway_mpi::attribute::{Attributes, Value};
@@ -189,7 +188,7 @@ calls! {
         win.get()?.set_hints(&info::hints(hints)?)
     }
 
-    fn MPI_Win_get_name(win: Win, name: Out<c_char>, length: Out<i32>) on win {
+    fn MPI_Win_get_name(win: Win, name: Out<ObjectName>, length: Out<i32>) on win {
         let text = if win.0 == window::NULL { "MPI_WIN_NULL".into() } else { win.get()?.name.get() };
         length.set(name.set_text(&text, Name::BYTES)?)
     }

@@ -8,7 +8,9 @@ use super::binding::{Context, FromFortran, Interface};
 use super::markers::is;
 use crate::argument::{In, Out, Text};
 use crate::environment::VERSION_BYTES;
-use crate::kind::{ArgumentLists, Arguments, List, Word};
+use crate::kind::{
+    ArgumentLists, Arguments, ErrorText, InfoKey, List, ObjectName, VersionText, Word,
+};
 
 /// An array of texts. A single text is the first of one.
 #[derive(Clone, Copy)]
@@ -134,25 +136,31 @@ inward! {
     };
 }
 
-impl FromFortran for Out<c_char> {
-    const TEXTS: usize = 1;
-    type Given = usize;
-    /// Fortran's text, its length, and room for the longest that any call gives.
-    type Held = (Out<u8>, usize, Vec<u8>);
+macro_rules! outward {
+    ($($letter:ty),*) => {$(
+        impl FromFortran for Out<$letter> {
+            const TEXTS: usize = 1;
+            type Given = usize;
+            /// Fortran's text, its length, and room for the longest that any call gives.
+            type Held = (Out<u8>, usize, Vec<u8>);
 
-    unsafe fn take(given: usize, context: &mut Context) -> Self::Held {
-        // SAFETY: the caller vouches for the address.
-        (unsafe { Out::new(given) }, context.next_text_length(), vec![b' '; VERSION_BYTES])
-    }
+            unsafe fn take(given: usize, context: &mut Context) -> Self::Held {
+                // SAFETY: the caller vouches for the address.
+                (unsafe { Out::new(given) }, context.next_text_length(), vec![b' '; VERSION_BYTES])
+            }
 
-    fn lend((_, _, copy): &mut Self::Held) -> Self {
-        // SAFETY: the copy outlives the call.
-        unsafe { Out::new(copy.as_mut_ptr() as usize) }
-    }
+            fn lend((_, _, copy): &mut Self::Held) -> Out<c_char> {
+                // SAFETY: the copy outlives the call.
+                unsafe { Out::new(copy.as_mut_ptr() as usize) }
+            }
 
-    fn give_back((place, length, copy): Self::Held) -> Result<()> {
-        // With no terminator the call stored nothing, and the old text stays.
-        let Some(end) = copy.iter().position(|&byte| byte == 0) else { return Ok(()) };
-        place.fill(copy[..end].iter().copied().chain(std::iter::repeat(b' ')).take(length))
-    }
+            fn give_back((place, length, copy): Self::Held) -> Result<()> {
+                // With no terminator the call stored nothing, and the old text stays.
+                let Some(end) = copy.iter().position(|&byte| byte == 0) else { return Ok(()) };
+                place.fill(copy[..end].iter().copied().chain(std::iter::repeat(b' ')).take(length))
+            }
+        }
+    )*};
 }
+
+outward!(c_char, ErrorText, InfoKey, ObjectName, VersionText);
