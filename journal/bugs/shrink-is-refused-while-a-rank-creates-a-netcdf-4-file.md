@@ -22,3 +22,8 @@ Eight ranks that paused only 0.1 s between files then passed 5 of 5 shrinks and 
 Not chosen: to move the lock of any empty file. Most are lock files, for which others do wait.
 
 The cost: a cloud rank that has just locked such a file of its own is refused 2 s later, and its MPI calls wait meanwhile. A creation that takes longer than 2 s is still refused, with the job running on.
+
+## Two looks were not enough
+
+The script later failed in 3 of 28 runs. We first blamed a load of 200, but it failed on a quiet machine too. By reading: the first look meets the empty file, and the rank closes the file during the second, which then finds no signature.
+A refusal now counts only for a file that was not new before the look, and is still open after it. The unchanged script then passed 36 of 36, beside the old code's 22 of 24. Which change had made the race likelier was not traced.

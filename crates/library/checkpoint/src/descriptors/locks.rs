@@ -99,15 +99,19 @@ impl Lock {
         path: &PathText,
         deadline: Duration,
     ) -> Result<Option<Lock>, Failure> {
-        loop {
-            let may_wait = || clock::now() < deadline && is_new_and_empty(number);
-            match Lock::of(number, path) {
-                Err(_) if may_wait() => std::thread::sleep(CREATION_PAUSE),
-                // It may have written the signature, or closed the file, during that look.
-                Err(_) => return Lock::of(number, path),
-                lock => return lock,
+        let inode = || rustix::fs::fstat(borrow(number)).map(|file| file.st_ino).ok();
+        Lock::of(number, path).or_else(|_| {
+            loop {
+                // A look takes round trips, in which the process may write the signature or close the file.
+                // So a refusal counts only for a file that was not new before the look, and is open after it.
+                let (before, was_new) = (inode(), is_new_and_empty(number));
+                let lock = Lock::of(number, path);
+                if lock.is_ok() || !was_new && inode() == before || clock::now() >= deadline {
+                    return lock;
+                }
+                std::thread::sleep(CREATION_PAUSE);
             }
-        }
+        })
     }
 
     fn operation(self) -> usize {
