@@ -98,3 +98,8 @@ These follow from the rules, and are their price.
 - Held output, the default, is not under the independent check or any test of `tests/recovery`. One script and one property cover it.
 - The rows on inputs have one rank, whose node is lost. Several old scripts had a second rank that survived.
 - No test demands `MPI_ERR_RMA_SHARED` of ranks from several hosts that a move has put on one node.
+
+## The staggered shutdown's SIGKILL
+
+The script killed the first node as soon as its first job had ended, after 21 s, though it states 30. That raced with the second job's own end, and lost once under load. It now waits for that end, up to the 30 s.
+A model that did not write the change found it as strict: a build without the fix is still wrong, and the present one is right, once each.
