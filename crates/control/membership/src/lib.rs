@@ -32,6 +32,7 @@ mod notice;
 mod numbered;
 mod overview;
 mod ownership;
+mod pace;
 mod parcel;
 mod participant;
 pub mod planted;
@@ -61,6 +62,7 @@ pub use keeping::{KEPT_STATUS, Keeping, Origin};
 pub use node::{Incarnation, NodeEntry, NodeInfo};
 pub use overview::{DomainView, EndedJob, Footprint, JobView, Overview};
 pub use ownership::{Drain, NodeUse, usable_nodes};
+pub use pace::{Pace, Pacer, SnapshotTimes};
 pub use parcel::{Fanout, Parcel};
 pub use participant::{
     Action, CaptureStep, CopyId, Facts, ImageAction, ImageFacts, MoveStep, Mover, Process,

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::planted::{Bug, planted};
 use crate::snapshot::{HomeCopy, ImageSet, Snapshot, SnapshotStep};
-use crate::{Ending, Job, Keeping, Life, Misfit, NodeEntry, Token, Verdict};
+use crate::{Ending, Job, Keeping, Life, Misfit, NodeEntry, Pace, Token, Verdict};
 
 /// A job remembers this many of its rollbacks.
 const RECOVERIES_MAX: usize = 256;
@@ -51,6 +51,8 @@ pub(crate) struct Protection {
     pub(crate) held: Option<SnapshotId>,
     #[serde(deserialize_with = "stored::since_7")]
     pub(crate) kept: Option<Arc<Keeping>>,
+    #[serde(deserialize_with = "stored::since_7")]
+    pub(crate) pace: Pace,
 }
 
 impl Protection {
@@ -158,11 +160,16 @@ pub enum Protect {
     LetGo,
     /// Ends the job, whose snapshot is in a directory.
     Keep(Keeping),
+    SetPace(Pace),
 }
 
 impl Job {
     pub fn snapshot_policy(&self) -> SnapshotPolicy {
         self.protection.policy.unwrap_or(self.spec.snapshots)
+    }
+
+    pub fn pace(&self) -> Pace {
+        self.protection.pace.fit(self.map().seats().len(), self.snapshot_policy())
     }
 
     /// Whether snapshots are taken unasked. An elastic job outlives its nodes by failure epochs instead.
@@ -298,6 +305,7 @@ impl Job {
                 self.freeze(*token, sets, spares);
                 self.protection.held = self.unsafe_snapshot().map(|snapshot| snapshot.id);
             }
+            (&Protect::SetPace(pace), None, ..) => self.protection.pace = pace,
             (Protect::LetGo, ..) => self.protection.held = None,
             (Protect::Keep(keeping), ..) if self.awaits(keeping) => {
                 let cause = self.recoveries().last().map_or("", |recovery| &recovery.cause);

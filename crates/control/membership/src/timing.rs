@@ -26,9 +26,6 @@ pub fn node_silence(node_timeout: Duration) -> Duration {
 /// How long a job with a snapshot waits to see whether a rank's node follows it, after a stray `SIGTERM`.
 pub const SHUTDOWN_TIME_MAX: Duration = Duration::from_secs(20);
 
-/// A snapshot is dropped if its ranks have stood still for this long. A thread may take 10 s to stop.
-pub const FREEZE_TIME_MAX: Duration = Duration::from_secs(15);
-
 /// For this many node time-outs, a live connection speaks for an agent that is too busy to beat.
 pub const BUSY_TIMEOUTS_MAX: u32 = 6;
 

@@ -28,8 +28,8 @@ pub(super) struct Domains {
     answered: BTreeMap<DomainId, Duration>,
     /// Since when every live relay of its domain has called each node silent.
     silent_since: BTreeMap<NodeId, Duration>,
-    /// How much longer those of them are waited for that some job cannot spare.
-    reprieves: BTreeMap<NodeId, Duration>,
+    /// How long each of them is waited for, from then on.
+    waits: BTreeMap<NodeId, Duration>,
     /// The nodes that a relay has stopped listing, and when.
     unlisted: BTreeMap<NodeId, (NodeEntry, Duration)>,
     /// When a relay last said that each node had drained itself.
@@ -181,20 +181,20 @@ impl Domains {
         self.silent_since = suspects.map(|node| (*node, since(node))).collect();
     }
 
-    /// The nodes that every live relay of their domain calls silent.
-    pub fn silent(&self) -> impl Iterator<Item = NodeId> {
-        self.silent_since.keys().copied()
+    /// The nodes that every live relay of their domain calls silent, and since when.
+    pub fn silent(&self) -> impl Iterator<Item = (NodeId, Duration)> {
+        self.silent_since.iter().map(|(&node, &since)| (node, since))
     }
 
-    pub fn set_reprieves(&mut self, reprieves: BTreeMap<NodeId, Duration>) {
-        self.reprieves = reprieves;
+    pub fn set_waits(&mut self, waits: BTreeMap<NodeId, Duration>) {
+        self.waits = waits;
     }
 
     /// The silent nodes whose time is up. A relay must have answered after that, so nobody is
     /// evicted on the last word of a domain that is cut off.
     pub fn lost(&self, vigil: &Vigil) -> impl Iterator<Item = NodeId> {
         let confirmed = |node: &NodeId, since: Duration| {
-            let wait = LOSS_GRACE + self.reprieves.get(node).copied().unwrap_or_default();
+            let wait = self.waits.get(node).copied().unwrap_or(LOSS_GRACE);
             let answered = self.answered.get(&node.domain());
             vigil.watched(since) >= wait && answered.is_some_and(|&at| at >= since + wait)
         };

@@ -1,6 +1,7 @@
-//! Which silent nodes are given up early.
+//! When each silent node is given up.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use causeway_wire::NodeId;
 
@@ -8,28 +9,42 @@ use super::Coordinator;
 use super::decide::deaths;
 use super::rollbacks::Loss;
 use crate::Job;
-use crate::timing::node_silence;
+use crate::timing::{LOSS_GRACE, node_silence};
+
+/// A node's loss waits for those of its job that have fallen silent up to this long after it.
+const TOGETHER: Duration = Duration::from_secs(3);
 
 impl Coordinator {
-    /// A node gets the whole node time-out, unless every job on it can spare all its silent hosts together.
-    pub(super) fn reprieve_needed_nodes(&mut self) {
-        let timeout = self.settings.node_timeout;
-        let rest = timeout.saturating_sub(node_silence(timeout));
-        let mut reprieves = BTreeMap::new();
-        for job in self.registry.live().values() {
-            let silent: BTreeSet<_> =
-                self.domains.silent().filter(|node| job.hosts().contains(node)).collect();
-            if !silent.is_empty() && !self.can_spare(job, &silent) {
-                reprieves.extend(silent.into_iter().map(|node| (node, rest)));
-            }
+    /// A node is waited for as long as any of its jobs wants.
+    pub(super) fn set_waits_for_silent_nodes(&mut self) {
+        let mut waits: BTreeMap<NodeId, Duration> = BTreeMap::new();
+        for (node, wait) in self.registry.live().values().flat_map(|job| self.silent_hosts(job)) {
+            waits.entry(node).and_modify(|longest| *longest = wait.max(*longest)).or_insert(wait);
         }
-        self.domains.set_reprieves(reprieves);
+        self.domains.set_waits(waits);
+    }
+
+    /// How long a job waits for each of them: the whole node time-out, unless it can spare them all.
+    /// No rollback could end while another is silent, so those that go together are given up together.
+    fn silent_hosts(&self, job: &Job) -> Vec<(NodeId, Duration)> {
+        let silent = self.domains.silent().filter(|(node, _)| job.hosts().contains(node));
+        let silent = BTreeMap::from_iter(silent);
+        let timeout = self.settings.node_timeout;
+        let mut wait = LOSS_GRACE;
+        if !silent.is_empty() && !self.can_spare(job, silent.keys().copied().collect()) {
+            wait += timeout.saturating_sub(node_silence(timeout));
+        }
+        let window = if job.safe_snapshot().is_some() { TOGETHER } else { Duration::ZERO };
+        let onsets = BTreeSet::from_iter(silent.values().copied());
+        let last = |since| onsets.range(since..=since + window).next_back().copied();
+        let waits = silent.iter().map(|(&node, &at)| (node, last(at).unwrap_or(at) - at + wait));
+        waits.collect()
     }
 
     /// Home's copy may be far older than the newest snapshot. It will do only once ranks have died, as
     /// in a cloud that shuts down: their nodes' return would then not save the job.
-    fn can_spare(&self, job: &Job, nodes: &BTreeSet<NodeId>) -> bool {
-        let loss = Loss { lost: nodes.clone(), ..Loss::default() };
+    fn can_spare(&self, job: &Job, lost: BTreeSet<NodeId>) -> bool {
+        let loss = Loss { lost, ..Loss::default() };
         let Some(Ok(plan)) = self.plan_rollback(job, loss) else { return false };
         job.safe_snapshot().is_some_and(|newest| newest.id == plan.snapshot)
             || deaths(job, &self.ballot(job, &job.domains())).is_some()

@@ -319,7 +319,7 @@ impl Coordinator {
     /// Decides what has become due, and returns all that there is to do.
     pub fn poll(&mut self) -> Vec<Order> {
         if !self.stale.is_empty() {
-            self.reprieve_needed_nodes();
+            self.set_waits_for_silent_nodes();
         }
         for id in std::mem::take(&mut self.stale) {
             if let Some(job) = self.registry.live().get(&id).cloned()

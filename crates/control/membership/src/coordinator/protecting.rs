@@ -10,7 +10,6 @@ use super::requests::Held;
 use super::rollbacks::{Loss, needs_rollback};
 use super::snapshots::why_not_frozen;
 use crate::messages::{ProtectionRequest, Reply};
-use crate::timing::FREEZE_TIME_MAX;
 use crate::{Event, Job, Keeping, Life, Misfit, Outcome, Protect, RollbackStep, SnapshotStep};
 
 const ELASTIC: &str =
@@ -123,7 +122,7 @@ impl Coordinator {
         match self.domains.cut(&domains, &self.vigil) {
             Some(cut) if self.is_overdue(held) => Err(self.describe_cut(cut)),
             // A resize, snapshot or rollback that is in its way ends by itself.
-            None if job.can_freeze() && self.vigil.watched(held.since) > FREEZE_TIME_MAX => {
+            None if job.can_freeze() && self.vigil.watched(held.since) > job.pace().patience => {
                 Err(why_not_frozen(job).into())
             }
             _ => Ok(None),

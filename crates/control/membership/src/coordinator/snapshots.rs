@@ -11,10 +11,11 @@ use super::Coordinator;
 use super::ballot::Ballot;
 use super::decide::clip;
 use super::home_budget::HomeBudget;
-use crate::timing::FREEZE_TIME_MAX;
+use crate::job::span;
+use crate::pace::CALM_PERIOD_MIN;
 use crate::{
-    Finding, HomeCopy, ImageSet, Job, NodeEntry, NodeInfo, Phase, Protect, Redundancy, Snapshot,
-    SnapshotStep, Token,
+    Finding, HomeCopy, ImageSet, Job, NodeEntry, NodeInfo, Pacer, Phase, Protect, Redundancy,
+    Snapshot, SnapshotStep, SnapshotTimes, Token,
 };
 
 /// An image is on its owner and two neighbours, so that it outlives any two nodes.
@@ -27,21 +28,13 @@ const HOME_HOLDERS: usize = 2;
 /// Home gives more nodes to a job that has fewer than one there for this many in the clouds.
 const SETS_PER_HOME_NODE: usize = 4;
 
-/// The next snapshot waits this many times the cost of the last, which keeps that cost under 1%.
-const PERIOD_PER_COST: u32 = 125;
-/// The ranks run while room is made and images are copied. On busy cores they lose this part of that time.
-const BACKGROUND_PER_COST: u32 = 2;
-/// A snapshot that keeps failing with its ranks frozen takes at most 5% of their time.
-const PERIOD_PER_FAILED_PAUSE: u32 = 20;
-/// More frequent snapshots of a small job would save it next to nothing.
-const PERIOD_MIN: Duration = Duration::from_secs(15);
-
 /// What the leader times of one job's snapshots.
 #[derive(Debug)]
 pub(super) struct Schedule {
     taking: Option<Taking>,
-    /// When the last one ended, and how long the next waits by default.
-    last: (Duration, Duration),
+    last_ended: Duration,
+    pacer: Pacer,
+    is_rolling_back: bool,
     budget: HomeBudget,
     /// A copy at home to which the files cannot go back.
     obstructed: Option<SnapshotId>,
@@ -66,7 +59,9 @@ impl Schedule {
     pub fn new(now: Duration) -> Self {
         Self {
             taking: None,
-            last: (now, PERIOD_MIN),
+            last_ended: now,
+            pacer: Pacer::new(now),
+            is_rolling_back: false,
             budget: HomeBudget::default(),
             obstructed: None,
             repair_budget: HomeBudget::default(),
@@ -76,16 +71,29 @@ impl Schedule {
     }
 
     pub fn observe(&mut self, job: &Job, now: Duration) {
+        let at_home = job.hosts().range(span(DomainId::HOME)).count();
+        self.pacer.advance(now, at_home, job.hosts().len() - at_home);
+        // A resumed job begins with a rollback, for which it has lost no node.
+        let is_resuming = job.safe_snapshot().is_some_and(|snapshot| snapshot.is_with_console);
+        if job.rollback().is_some() && !self.is_rolling_back && !is_resuming {
+            self.pacer.note_loss();
+        }
+        self.is_rolling_back = job.rollback().is_some();
         let current = job.unsafe_snapshot();
         if let Some(taken) =
             self.taking.take_if(|taking| current.is_none_or(|at| at.id != taking.id))
         {
-            let pause = taken.thawed.unwrap_or(now) - taken.frozen.unwrap_or(now);
-            let cost = pause + (now - taken.began - pause) / BACKGROUND_PER_COST;
-            // One that failed may have waited for a fault, which says nothing of the next one's cost.
-            let after_failure = self.last.1.max(pause * PERIOD_PER_FAILED_PAUSE);
-            let period = job.snapshot(taken.id).map_or(after_failure, |_| cost * PERIOD_PER_COST);
-            self.last = (now, period.max(PERIOD_MIN));
+            let (frozen, thawed) = (taken.frozen.unwrap_or(now), taken.thawed.unwrap_or(now));
+            let times = SnapshotTimes {
+                staging: frozen - taken.began,
+                pause: thawed - frozen,
+                copying: now - thawed,
+            };
+            match job.snapshot(taken.id) {
+                Some(_) => self.pacer.note_safe(times),
+                None => self.pacer.note_failure(times),
+            }
+            self.last_ended = now;
         }
         if let Some(&Snapshot { id, step, .. }) = current {
             let taking =
@@ -107,16 +115,26 @@ impl Schedule {
     }
 
     fn may_refresh(&self, now: Duration) -> bool {
-        self.budget.allows(now) && self.last_sending.is_none_or(|last| now >= last + PERIOD_MIN)
+        self.budget.allows(now)
+            && self.last_sending.is_none_or(|last| now >= last + CALM_PERIOD_MIN)
     }
 
     pub fn is_due(&self, job: &Job, now: Duration) -> bool {
+        let usual = self.pacer.pace(job.protection.pace).period;
         let period = match job.snapshot_policy() {
-            SnapshotPolicy::Every(period) if job.snapshot_trouble().is_none() => period,
-            _ if job.snapshot_trouble().is_none() && holds_vacant_cloud(job) => PERIOD_MIN,
-            _ => self.last.1,
+            _ if job.snapshot_trouble().is_some() => self.pacer.rest_after_failure(),
+            SnapshotPolicy::Every(period) => period,
+            _ if holds_vacant_cloud(job) => usual.min(CALM_PERIOD_MIN),
+            _ => usual,
         };
-        job.takes_snapshots() && (!job.has_tried_snapshot() || now >= self.last.0 + period)
+        job.takes_snapshots() && (!job.has_tried_snapshot() || now >= self.last_ended + period)
+    }
+
+    /// Brings the log up to date with what has been measured. A snapshot keeps the pace that it began with.
+    fn new_pace(&self, job: &Job) -> Option<Protect> {
+        let pace = self.pacer.pace(job.protection.pace);
+        let fitted = pace.fit(job.map().seats().len(), job.snapshot_policy());
+        (job.can_freeze() && fitted.differs_from(job.pace())).then_some(Protect::SetPace(pace))
     }
 }
 
@@ -209,10 +227,17 @@ impl Coordinator {
     ) -> Option<Protect> {
         next_of_snapshots(job, ballot).or_else(|| {
             let snapshot = job.unsafe_snapshot()?;
-            let cut = self.domains.cut(&job.domains(), &self.vigil).map(|cut| self.describe_cut(cut));
+            let cut =
+                self.domains.cut(&job.domains(), &self.vigil).map(|cut| self.describe_cut(cut));
+            let patience = job.pace().patience;
             let is_late = snapshot.is_frozen()
-                && schedule.taking.is_some_and(|taking| self.vigil.watched(taking.began) > FREEZE_TIME_MAX);
-            let late = || format!("the ranks, their output and their writes were not still within {FREEZE_TIME_MAX:?}");
+                && schedule
+                    .taking
+                    .is_some_and(|taking| self.vigil.watched(taking.began) > patience);
+            let late = || {
+                let all = "the ranks, their output and their writes";
+                format!("{all} were not still within {patience:.0?}; the next snapshot gets longer")
+            };
             cut.or(is_late.then(late)).map(Protect::Spoil)
         })
     }
@@ -232,6 +257,8 @@ impl Coordinator {
         };
         if job.attempt().is_some() || self.overflow().is_some() {
             return None;
+        } else if let Some(pace) = schedule.new_pace(job) {
+            return Some(pace);
         } else if schedule.is_due(job, now) || is_damaged(job.safe_snapshot()) {
             return self.freeze(job, ballot, None).filter(|_| schedule.has_console);
         }

@@ -11,7 +11,6 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_membership::timing::FREEZE_TIME_MAX;
 use causeway_membership::{CaptureStep, CopyId, ImageFacts, ImageId, Job, Progress, Snapshot};
 use causeway_mover::{Arrivals, Buffer, Company, Passage, Pause, Restorer, Survey, Target};
 use causeway_program_store::Shown;
@@ -198,11 +197,14 @@ impl Recovery {
         // Without this, a cut or the loss of the registrars would stop ranks that have no need of either.
         let job = self.clone();
         self.scope.spawn(async move {
+            let patience = job.scope.replica().await.pace().patience;
             let thawed = job
                 .scope
                 .replica_when(|job| !job.snapshot(snapshot).is_some_and(Snapshot::is_frozen));
-            if tokio::time::timeout(FREEZE_TIME_MAX, thawed).await.is_err() {
-                let cause = format!("its ranks were let go after {FREEZE_TIME_MAX:?}");
+            if tokio::time::timeout(patience, thawed).await.is_err() {
+                let cause = format!(
+                    "its ranks were let go after {patience:.0?}; the next snapshot gets longer"
+                );
                 job.with_capture(snapshot, |capture| capture.step = CaptureStep::Failed(cause));
             }
         });

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use causeway_membership::{Job, Outcome};
 use causeway_membership_driver::Client;
-use causeway_wire::{SnapshotId, SnapshotPolicy};
+use causeway_wire::SnapshotId;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -24,36 +24,20 @@ const FAILURES_MAX: u32 = 3;
 /// Once lines have waited for one snapshot this long, the user is told why.
 const QUIET_TIME_MAX: Duration = Duration::from_secs(20);
 
-const NOTE: &str = "note: standard output is a pipe or a shared file, so its lines wait until a \
-    snapshot covers them. `--output live` prints them at once";
-
-/// Tells when held lines have waited so long that the snapshot which would cover them must have failed.
+/// Tells when lines have been held for long, and no snapshot that would cover them is to be expected.
 struct Overdue {
-    /// The safe snapshot, and since when it has been that.
-    safe: (Option<SnapshotId>, Instant),
+    safe: Option<SnapshotId>,
     held_since: Instant,
-    /// The longest time that a safe snapshot has taken to follow another.
-    period: Duration,
 }
 
 impl Overdue {
-    fn new(now: Instant) -> Self {
-        Self { safe: (None, now), held_since: now, period: Duration::ZERO }
-    }
-
     fn is_reached(&mut self, job: &Job, is_holding: bool, now: Instant) -> bool {
         let safe = job.safe_snapshot().map(|snapshot| snapshot.id);
-        if safe != self.safe.0 {
-            let (earlier, since) = std::mem::replace(&mut self.safe, (safe, now));
-            self.period = self.period.max(earlier.map_or(Duration::ZERO, |_| now - since));
-            self.held_since = now;
-        } else if !is_holding {
+        if std::mem::replace(&mut self.safe, safe) != safe || !is_holding {
             self.held_since = now;
         }
-        let period = match job.snapshot_policy() {
-            SnapshotPolicy::Every(period) => period.max(self.period),
-            SnapshotPolicy::Auto | SnapshotPolicy::Off => self.period,
-        };
+        let is_expected = job.takes_snapshots() && job.snapshot_trouble().is_none();
+        let period = if is_expected { job.pace().period } else { Duration::ZERO };
         now - self.held_since > QUIET_TIME_MAX.max(period.mul_f32(1.5))
     }
 }
@@ -67,7 +51,7 @@ pub async fn answer_waiting_rank(
     versions: watch::Receiver<Arc<Job>>,
 ) {
     let (mut failures, mut last_served) = (0, None);
-    let mut overdue = Overdue::new(Instant::now());
+    let mut overdue = Overdue { safe: None, held_since: Instant::now() };
     loop {
         sleep(LOOK_PERIOD).await;
         let (job, reader) = (versions.borrow().clone(), book.clone());
@@ -110,7 +94,12 @@ pub async fn explain(book: Arc<Book>, versions: watch::Receiver<Arc<Job>>) {
         let (snapshot, was_holding) = (safe(), is_holding().await);
         sleep(if was_holding { QUIET_TIME_MAX } else { Duration::from_secs(1) }).await;
         if was_holding && safe() == snapshot && is_holding().await {
-            let _ = spawn_blocking(move || book.say(NOTE.into())).await;
+            let note = format!(
+                "note: standard output is a pipe or a shared file, so its lines wait until a snapshot \
+                 covers them, about every {} s. `--output live` prints them at once",
+                versions.borrow().pace().period.as_secs().max(1)
+            );
+            let _ = spawn_blocking(move || book.say(note)).await;
             return;
         }
     }

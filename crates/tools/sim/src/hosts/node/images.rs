@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use causeway_membership::timing::FREEZE_TIME_MAX;
 use causeway_membership::{
     CaptureStep, CopyId, ImageAction, ImageFacts, ImageId, Job, Progress, Snapshot,
 };
@@ -105,7 +104,7 @@ impl Node {
                 (recovery.capture, recovery.staged) =
                     (Some((snapshot, CaptureStep::Staging)), copies);
                 let give_up = NodeEvent::Images(id, ImageEvent::GiveUp(snapshot));
-                context.agenda.after(FREEZE_TIME_MAX, Event::Node(self.id, give_up));
+                context.agenda.after(job.pace().patience, Event::Node(self.id, give_up));
                 (100, ImageEvent::Staged(snapshot))
             }
             ImageAction::Freeze => {
