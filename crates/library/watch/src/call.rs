@@ -2,7 +2,6 @@
 
 pub(crate) mod contact;
 pub(crate) mod locking;
-pub(crate) mod pipes;
 pub(crate) mod sending;
 pub(crate) mod signalling;
 

@@ -10,7 +10,6 @@ use rustix::fs::{FileType, OFlags};
 use rustix::io::Errno;
 
 use crate::call::contact::{Connection, Peer, read_address, socket_path};
-use crate::call::pipes::Pipes;
 use crate::call::signalling::{Signal, sends_signal};
 use crate::call::{Call, Edit, Found, is_unwritable, locking, reads, sending};
 use crate::filter::{
@@ -35,7 +34,6 @@ pub struct Decoder {
     watched: Watched,
     /// The threads whose last call was a write at a descriptor's position. It may not have moved that yet.
     writing: HashMap<u32, Write>,
-    pipes: Pipes,
     /// The result of the last call, if it had to be made to learn its effects.
     pub result: Option<Result<(), Errno>>,
 }
@@ -47,19 +45,11 @@ struct Write {
 
 impl Decoder {
     pub fn new(watched: Watched) -> Self {
-        Self { watched, writing: HashMap::new(), pipes: Pipes::default(), result: None }
+        Self { watched, writing: HashMap::new(), result: None }
     }
 
     pub fn decode(&mut self, thread: u32, data: &libc::seccomp_data) -> Vec<Call> {
         self.writing.remove(&thread);
-        let opened = self.pipes.take_opened(thread);
-        let calls = self.decode_call(thread, data);
-        // This call may be the one that opens the other end.
-        let pipe = opened.and_then(|opened| self.pipes.judge(opened));
-        pipe.map(Call::Contact).into_iter().chain(calls).collect()
-    }
-
-    fn decode_call(&mut self, thread: u32, data: &libc::seccomp_data) -> Vec<Call> {
         if data.arch != ARCHITECTURE || data.nr as u32 >= FOREIGN_CALLS {
             return vec![Call::Hidden("it ran a 32-bit program".into())];
         }
@@ -81,16 +71,9 @@ impl Decoder {
         let flags = open_flags(thread, number, data.args);
         let input = naming.as_ref().filter(|_| looks_at_files);
         let reading = input.and_then(|naming| read(number, flags, &naming.path));
-        if let Some(naming) =
-            input.filter(|_| matches!(number, libc::SYS_mknod | libc::SYS_mknodat))
-        {
-            self.pipes.before_making(&naming.path);
-        }
         let opens = flags.filter(|flags| !flags.intersects(OFlags::PATH | OFlags::DIRECTORY));
         // If this fails, so does the call or the search for its other effects.
-        let pipe = input.zip(opens).and_then(|(naming, flags)| {
-            self.pipes.before_open(thread.0, &naming.path, flags).ok()?
-        });
+        let pipe = opens.and(input).and_then(|naming| Peer::named_pipe(&naming.path).ok()?);
         let mut calls =
             Vec::from_iter(naming.map(Call::Name).into_iter().chain(pipe.map(Call::Contact)));
         if let Some(path) = look {
@@ -254,7 +237,7 @@ impl Decoder {
         match file.kind() {
             FileType::RegularFile => {}
             FileType::Socket => return contacts(sending::connected_peer(thread, descriptor)?),
-            _ => return contacts(self.pipes.before_write(&file)),
+            _ => return Ok(Vec::new()),
         }
         // Only a position that is read afterwards is sure to be past the writes that have returned.
         let is_crowded = self.writing.len() > WRITING_MAX;

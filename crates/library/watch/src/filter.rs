@@ -158,9 +158,12 @@ fn program(watched: Watched, has_mounts: bool) -> Vec<sock_filter> {
     program.extend([load(NUMBER_AT), unless(BPF_JGE, FOREIGN_CALLS, 1), show]);
     // A lock on a mount's directory that passes holds for this node alone.
     // The signals that pass are those that a moved rank's warden hands on.
-    for call in
-        PASSING.into_iter().chain([libc::SYS_flock, libc::SYS_kill, libc::SYS_rt_sigqueueinfo])
-    {
+    for call in PASSING.into_iter().chain([
+        libc::SYS_bind,
+        libc::SYS_flock,
+        libc::SYS_kill,
+        libc::SYS_rt_sigqueueinfo,
+    ]) {
         program.extend([unless(BPF_JEQ, call as u32, 4), load(ARGUMENTS_AT + 8 * 5)]);
         program.extend([unless(BPF_JEQ, PASS, 1), allow, load(NUMBER_AT)]);
     }

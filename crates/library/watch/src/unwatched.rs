@@ -2,10 +2,13 @@
 //! [`Permit`](crate::Permit) covers.
 
 use std::ffi::{CStr, c_long};
+use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, BorrowedFd};
 
 use rustix::fs::Stat;
 use rustix::io::Errno;
 use rustix::net::SendFlags;
+use rustix::net::addr::SocketAddrArg;
 
 /// The filter lets the [`PASSING`] calls through if this is in the register for a sixth argument, which they ignore.
 pub const PASS: u32 = 0x6357_a71c;
@@ -66,6 +69,16 @@ unsafe fn marked<const MARK: u32>(number: c_long, arguments: [usize; 5]) -> Resu
         );
     }
     usize::try_from(result).map_err(|_| Errno::from_raw_os_error(-result as i32))
+}
+
+/// Binds a socket of the library's, at which nothing comes that a replay would miss.
+#[allow(unsafe_code)]
+pub fn bind_unwatched(socket: BorrowedFd, address: SocketAddr) -> Result<(), Errno> {
+    let address = address.as_any();
+    let (place, length) = (address.as_ptr() as usize, address.addr_len() as usize);
+    // SAFETY: the kernel only reads the address.
+    unsafe { marked::<PASS>(libc::SYS_bind, [socket.as_raw_fd() as usize, place, length, 0, 0]) }
+        .map(drop)
 }
 
 pub fn lstat_unwatched(path: &CStr) -> Result<Stat, Errno> {

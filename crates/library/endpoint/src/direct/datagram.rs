@@ -8,15 +8,16 @@
 use std::cell::Cell;
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::os::fd::AsFd;
 use std::sync::Arc;
 
-use causeway_watch::OWN_SEND;
+use causeway_watch::{OWN_SEND, bind_unwatched};
 use causeway_wire::{FRAME_BYTES_MAX, MemberId};
 use nix::sys::socket::setsockopt;
 use nix::sys::socket::sockopt::UdpGsoSegment;
 use quinn_udp::{RecvMeta, UdpSocketState};
 use rustix::io::{Errno, retry_on_intr};
-use rustix::net::{sendto, sockopt};
+use rustix::net::{AddressFamily, SocketFlags, SocketType, sendto, socket_with, sockopt};
 
 use super::cipher::{Key, TAG_BYTES, wipe_stack};
 use super::replay::ReplayWindow;
@@ -234,7 +235,10 @@ pub struct Socket {
 impl Socket {
     pub fn bind(address: IpAddr) -> io::Result<Self> {
         let _streams = crate::closed_streams::ClosedStreams::hold();
-        let udp = UdpSocket::bind((address, 0))?;
+        let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+        let udp =
+            UdpSocket::from(socket_with(family, SocketType::DGRAM, SocketFlags::CLOEXEC, None)?);
+        bind_unwatched(udp.as_fd(), SocketAddr::new(address, 0))?;
         let state = UdpSocketState::new((&udp).into())?;
         sockopt::set_socket_recv_buffer_size(&udp, SOCKET_BYTES)?;
         sockopt::set_socket_send_buffer_size(&udp, SOCKET_BYTES)?;

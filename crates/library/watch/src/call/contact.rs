@@ -12,8 +12,8 @@ use rustix::fs::{FileType, OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 use rustix::net::{SocketType, getsockname, sockopt::socket_type};
 
-use crate::call::Found;
 use crate::call::signalling::Signal;
+use crate::call::{Found, name_of};
 use crate::thread::{HERE, Thread, Unread, name};
 
 /// DNS, the port mapper, LDAP with and without TLS, the system's log, and the two kinds of multicast DNS.
@@ -114,18 +114,28 @@ impl Peer {
         Self::listening(thread, bytes)
     }
 
-    /// The same for a socket that is being bound, if it is for datagrams. The library's own have no chosen port.
+    /// The same for a socket that is being bound, if it is for datagrams.
     pub(crate) fn receiving(
         thread: Thread,
         socket: u64,
         address: &[u8],
     ) -> Result<Option<Self>, Unread> {
         let kind = borrow_socket(thread, socket)?.and_then(|it| socket_type(it).ok());
-        let has_any_port = host_address(address).is_some_and(|it| it.port() == 0);
-        match kind == Some(SocketType::DGRAM) && !has_any_port {
+        match kind == Some(SocketType::DGRAM) {
             true => Self::listening(thread, address),
             false => Ok(None),
         }
+    }
+
+    /// The named pipe that a call opens. Nothing shows who else has it open, so the rank's own count too.
+    pub(crate) fn named_pipe(path: &Path) -> Result<Option<Self>, Unread> {
+        let file = Found::at(path.into())?;
+        if file.kind() != FileType::Fifo {
+            return Ok(None);
+        }
+        // A mount may lead whoever opens a pipe to another than it describes.
+        let file = name_of(&file.path, OFlags::empty()).and_then(Found::at).unwrap_or(file);
+        Self::at(file, FileType::Fifo)
     }
 
     /// As [`Self::named`], for an address whose file need not exist.
@@ -153,11 +163,11 @@ impl Peer {
         (!LOOKUP_PORTS.contains(&address.port())).then_some(Self::Host(address))
     }
 
-    pub(crate) fn at(file: Found, kind: FileType) -> Result<Option<Self>, Unread> {
+    fn at(file: Found, kind: FileType) -> Result<Option<Self>, Unread> {
         if file.kind() != kind {
             return Ok(None);
         }
-        let path = crate::call::name_of(&file.path, OFlags::empty())?;
+        let path = name_of(&file.path, OFlags::empty())?;
         // A pipe with no name, such as `/dev/stdout`, is called `pipe:[N]`.
         let counts = path.is_absolute() && !LOOKUP_PLACES.iter().any(|at| path.starts_with(at));
         Ok(counts.then_some(Self::Local(path)))
@@ -255,6 +265,17 @@ mod tests {
             Some(Peer::Abstract("@bus".into()))
         );
         assert_eq!(connect(&server, libc::AF_UNIX, b"/absent/socket").peer, None);
+    }
+
+    #[test]
+    fn a_pipe_counts_if_it_has_a_name() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().canonicalize().unwrap().join("pipe");
+        rustix::fs::mknodat(rustix::fs::CWD, &path, FileType::Fifo, 0o600.into(), 0).unwrap();
+        assert_eq!(Peer::named_pipe(&path).ok(), Some(Some(Peer::Local(path))));
+        let (_reader, writer) = std::io::pipe().unwrap();
+        let nameless = own().descriptor(writer.as_raw_fd() as u64);
+        assert_eq!(Peer::named_pipe(&nameless).ok(), Some(None));
     }
 
     #[test]
