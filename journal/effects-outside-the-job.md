@@ -34,18 +34,20 @@ Not seen: `io_uring` in a cloud.
 ## What the job takes
 
 A reviewer (a model) had a rank read an outsider's named pipe, and accept a connection. The replay got the next records, and the job succeeded. `read` is not shown, so the call that opens the way counts: `accept`, the `bind` of a
-datagram socket to a name or a chosen port, and the `open` of a named pipe for reading.
+datagram socket, and the `open` of a named pipe. The library's own `bind` carries the mark.
 
-A job's own pipes must not count, and their reader often comes first.
+At first we held that a job's own pipes must not count, though their reader often comes first.
 
 | Option | Verdict |
 |---|---|
 | Count every reader that knows no writer of the rank's | `mkfifo p; gzip <p &` in each step would leave no rollback |
 | Hold the reader for a moment | Its writer may come minutes later |
 | Trust every pipe that the rank has made | Misses a control pipe |
-| Judge a pipe that the rank has made at the reader's next call, and any other at once | Chosen. `open` returns only once there is a writer, and C, Fortran and Python call `fstat` before they read |
+| Judge a pipe that the rank has made at the reader's next call, and any other at once | Built, and deleted. `open` returns only once there is a writer, and C, Fortran and Python call `fstat` before they read. But it missed a bare `read`, and a pipe that both the rank and an outsider use |
+| Count the opens with inotify | Equal events are merged, and the node may die before it has told of one |
+| Count every named pipe | Chosen. It is one rule for 140 lines. A job with pipes of its own names their directory in `--may-repeat` |
 
-Left: a bare `read` of a pipe that the rank has made, until that thread's next watched call; a pipe that both the rank and an outsider write; datagrams to a port that the kernel chose.
+A port that the kernel chose used to pass too, since the library binds one. The price of counting it is that a client which binds before it sends needs a second allowance, which the warning names.
 
 ## Signals
 

@@ -22,6 +22,8 @@ A rank that had a stray `SIGTERM`, or whose command had to be killed, has not su
 - The exit is held until 3 s after the signal. Slurm signals `run` too, which passes that on after a second, and a quick rank would have looked stray. A node that goes within those 3 s is an ordinary loss.
 - Now that killing fails the job, all commands get 10 minutes, whether or not they hold the output. The 2 s of a spawned rank became 20 s, and a drain no longer hurries any. `--kill-leftovers` is in the log, so that `set` can free a job that already waits.
 
+A `SIGTERM` that somebody sends to one rank alone, which handles it and runs on, does not count. No shutdown spares the keeper, and stock MPI gives 0 there too. To see it the library would have to own every handler, and tell the job's own signals from others'.
+
 The cost is two scripts reversed. A job that saves and finalises in a shutdown gives 143 where it gave 0. One whose handler exits with 0 after `MPI_Finalize`, on a node that goes over 3 s later, gives 143 where it rolled back and succeeded.
 
 ## A slow shutdown at home

@@ -21,3 +21,5 @@
 - Cost: one more `statx` for each open for reading by a watched rank that writes its files directly.
 - Limits: a pipe between two ranks, one that is opened only with `O_RDWR`, and a socket that the job bound still count. A pipe that is opened and never written does not, nor one that both the rank and an outsider read.
 - Other tests: `a_named_pipe_counts_unless_the_rank_reads_it_too`.
+
+That fix has since been [deleted](../effects-outside-the-job.md#what-the-job-takes), since its last limit was a wrong answer. Such a job gives `--may-repeat` with the pipes' directory, as the script now does.

@@ -1,6 +1,6 @@
 # A rollback loses a datagram that came to a port of the kernel's choice
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-rollback-loses-a-datagram-that-came-to-a-port-of-the-kernels-choice`
 - Rank: 3 (model-labelled)
 - Kind: a wrong answer
@@ -10,3 +10,7 @@
 - The cause: the library binds port 0 too, so only a chosen port [counts](../effects-outside-the-job.md#what-the-job-takes). A named pipe that the rank has made has a like gap, if its reader makes no watched call after `open` or the rank writes to it too
 - An idea for a fix: mark the library's socket before it is bound, and count all others
 - Found by: a model that read the code
+
+## The fix
+
+Every datagram socket that the program binds counts, and every named pipe that it opens: see [what the job takes](../effects-outside-the-job.md#what-the-job-takes).
