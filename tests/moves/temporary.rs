@@ -165,6 +165,8 @@ fn an_input_that_is_rewritten_after_the_move_stops_the_job() {
     let world = World::start("home-0", 1, "obeys");
     world.lab.resize("move j 0:east-0").done();
     world.obey("grep -q script $TMPDIR/staged");
+    // By this the keeper knows that the file was closed in time.
+    world.lab.causeway("snapshot j").succeeded();
     fs::write(world.temporary.path().join("staged"), "anew").unwrap();
     world.lab.causeway("snapshot j").succeeded();
     world.order("cat $TMPDIR/staged; true");
@@ -257,5 +259,61 @@ fn a_rollback_does_not_pass_over_anothers_change_to_a_temporary_input() {
         fs::write(world.temporary.path().join(name), change).unwrap();
         world.restart("home-1");
         world.job.wait().failed().said(name);
+    }
+}
+
+#[test]
+fn a_rollback_does_not_pass_over_anothers_change_to_a_listed_directory() {
+    for (moves, look, change) in [
+        (None, "echo $TMPDIR/*", "touch new"),
+        (None, "echo $TMPDIR/box/*", "touch box/new"),
+        (None, "echo $TMPDIR/box/*", "rm box/old"),
+        (Some("1:east-0"), "echo $TMPDIR/box/*", "touch box/new"),
+        (Some("1:east-0"), "test ! -e $TMPDIR/new", "touch new"),
+    ] {
+        let script = "mkdir $TMPDIR/box; touch $TMPDIR/box/old";
+        let world = World::start_after("home-1,home-0", 2, "obeys", script);
+        world.lab.causeway("set j --snapshots 3600").succeeded();
+        moves.iter().for_each(|moves| _ = world.lab.resize(&format!("move j {moves}")).done());
+        world.lab.causeway("snapshot j").succeeded();
+        world.obey(look);
+        let folder = world.temporary.path().display();
+        world.lab.exec("home-0", &format!("env -C {folder} {change}")).succeeded();
+        if moves.is_some() {
+            world.lab.kill("east-0");
+            world.lab.resize("shrink j east --abandon");
+        } else {
+            world.restart("home-1");
+        }
+        world.job.close_input();
+        let name = change.split_once(' ').unwrap().1;
+        world.job.wait().failed().said(&format!("{name} since the job looked at it"));
+    }
+}
+
+#[test]
+fn a_rollback_passes_over_the_jobs_own_changes_to_a_listed_directory() {
+    let world = World::start("home-1,home-0", 2, "obeys");
+    world.lab.causeway("snapshot j").succeeded();
+    world.obey("cd $TMPDIR; [ $(ls) = staged ] && mkdir box && touch own && ls && rm staged && ls");
+    world.restart("home-1");
+    world.job.wait_for("runs again");
+    world.finish();
+}
+
+#[test]
+fn a_write_that_would_show_under_a_name_that_stayed_stops_the_job() {
+    for (before, after, cause) in [
+        ("ln staged other", "true", "another hard link"),
+        ("cp staged other", "ln other third", "another hard link"),
+        ("true", "ln -s staged other", "other\", which stayed"),
+    ] {
+        let world = World::start_after("home-0", 1, "obeys", &format!("cd $TMPDIR; {before}"));
+        world.lab.resize("move j 0:east-0").done();
+        let folder = world.temporary.path().display();
+        world.lab.exec("home-0", &format!("env -C {folder} {after}")).succeeded();
+        world.order("echo new > $TMPDIR/other");
+        world.job.close_input();
+        world.job.wait().failed().said(cause);
     }
 }

@@ -63,6 +63,7 @@ struct Keeper {
     has_had_sigterm: bool,
     is_terminated: bool,
     has_killed_leftovers: bool,
+    is_killed: bool,
     tag: Vec<u8>,
     child: Option<Child>,
     ending: Option<Ending>,
@@ -121,6 +122,7 @@ impl Keeper {
             has_had_sigterm: false,
             is_terminated: false,
             has_killed_leftovers: false,
+            is_killed: false,
             tag: launch.tag,
             child,
             ending,
@@ -268,6 +270,7 @@ impl Keeper {
                 pid.into_iter().for_each(|pid| child::send_signal(-pid, signal))
             }
             ToKeeper::Kill => {
+                self.is_killed = true;
                 self.end_child(|child| child.kill().map(Some))?;
                 child::kill_descendants();
             }
@@ -294,6 +297,7 @@ impl Keeper {
             self.commands = self.child.take().map(|child| Commands::after(&ending, child.deaths));
             self.ending = Some(ending);
             self.witness.note_end();
+            self.witness.check_reads();
         }
         Ok(())
     }
@@ -336,23 +340,39 @@ impl Keeper {
             }
             if let Some(fate) = commands.review(&mut self.outputs) {
                 (self.commands, self.has_killed_leftovers) = (None, fate == Fate::Killed);
+                self.witness.check_reads();
             }
             news.extend(self.outputs.read().cloned().map(FromKeeper::Output));
         }
         if self.is_terminated && !std::mem::replace(&mut self.told.terminated, true) {
             news.push(FromKeeper::Terminated);
         }
-        if let Some(ending) = self.ending.as_ref().filter(|_| !self.told.ending) {
+        let reads = self.witness.were_reads_current();
+        // Only a success waits for the check, and one that is cut short is none.
+        let may_stand = match self.ending {
+            Some(Ending::Exited(0)) => reads.or(self.is_killed.then_some(false)),
+            _ => Some(true),
+        };
+        if may_stand == Some(false) && !self.told.ending {
+            self.ending = Some(Ending::Signalled(libc::SIGKILL));
+        } else if may_stand == Some(false) {
+            self.has_killed_leftovers = true;
+        }
+        if let Some(ending) =
+            self.ending.as_ref().filter(|_| !self.told.ending && may_stand.is_some())
+        {
             self.told.ending = true;
             news.extend(self.witness.has_raised_sigterm().then_some(FromKeeper::Reraised));
             news.push(FromKeeper::Ended(ending.clone()));
         }
         if self.outputs.is_confirmed() {
-            for _ in 0..std::mem::take(&mut self.flushes_due) {
+            // No image may hold bytes that were out of date.
+            let may_flush = reads == Some(true) || self.told.ending;
+            for _ in 0..if may_flush { std::mem::take(&mut self.flushes_due) } else { 0 } {
                 let input_offset = self.input.as_ref().map_or(Ok(0), InputPipe::consumed)?;
                 news.push(FromKeeper::Flushed { input_offset });
             }
-            let is_empty = self.ending.is_some() && self.commands.is_none();
+            let is_empty = self.told.ending && self.commands.is_none() && may_stand.is_some();
             if is_empty && self.outputs.is_closed() && !self.told.finished {
                 self.told.finished = true;
                 self.witness.finish();

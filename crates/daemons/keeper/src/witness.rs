@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, mpsc};
 
 use causeway_checkpoint::temporary::RELEASED;
 use causeway_files::{GuardPlan, LeaseGuard, UNCOVERED};
-use causeway_temporary::{Covered, Guard, Objection};
+use causeway_temporary::{AgentPlan, Covered, Guard, Objection, OpenCopies};
 use causeway_undo::{Caller, Claims, Places, Recorder, Refusal, Snag};
 use causeway_watch::mounted::Mounts;
 use causeway_watch::{Call, Intent, Naming, Peer, Receiver, Signal, Watched, Watcher};
@@ -64,7 +64,9 @@ struct Shared {
     has_ended: AtomicBool,
     has_stopped: AtomicBool,
     has_raised_sigterm: AtomicBool,
-    /// Readable while some are untold.
+    open_copies: Arc<OpenCopies>,
+    has_outdated_copy: AtomicBool,
+    /// Readable while some effects are untold, and after a check of the open copies.
     bell: OwnedFd,
 }
 
@@ -87,6 +89,8 @@ impl Witness {
             has_ended,
             has_stopped,
             has_raised_sigterm,
+            open_copies: Arc::default(),
+            has_outdated_copy: false.into(),
             bell,
         };
         Ok(Self { shared: Arc::new(shared), waiting: Vec::new() })
@@ -100,7 +104,14 @@ impl Witness {
         let (watcher, watched) =
             (Watcher::bind(plan.name)?.correcting(mounts.clone()).hiding(hidden), plan.watched);
         let guard = plan.leases.clone().map(LeaseGuard::new);
-        let temporary = Guard::new(plan.temporary.clone()).above(covered);
+        let temporary = Guard::new(plan.temporary.clone())
+            .above(covered)
+            .filling(self.shared.open_copies.clone());
+        // Only a rank that comes from an image can be away from its first node.
+        if plan.temporary.is_restored {
+            let (shared, agent) = (self.shared.clone(), plan.temporary.agent.clone());
+            std::thread::Builder::new().spawn(move || shared.check_open_copies(&agent))?;
+        }
         let observer = Observer { shared: self.shared.clone(), plan, guard, temporary, mounts };
         let serve = move || watcher.serve(watched, observer);
         std::thread::Builder::new().spawn(serve).map(drop)
@@ -123,6 +134,20 @@ impl Witness {
     pub fn pause(&self) {
         self.shared.recorder.lock().unwrap().iter().for_each(Recorder::pause);
         self.shared.effects.lock().unwrap().since_pause.clear();
+        self.check_reads();
+    }
+
+    /// For when the rank stands still or has ended. See [`OpenCopies`].
+    pub fn check_reads(&self) {
+        self.shared.open_copies.demand_check();
+    }
+
+    /// Whether all that it had read of staged files by then was up to date. Nothing, until that is known.
+    pub fn were_reads_current(&self) -> Option<bool> {
+        match self.shared.has_outdated_copy.load(Ordering::Relaxed) {
+            true => Some(false),
+            false => self.shared.open_copies.are_checked().then_some(true),
+        }
     }
 
     /// For when it has ended. Its commands may run on.
@@ -160,6 +185,36 @@ impl Witness {
 }
 
 impl Shared {
+    fn check_open_copies(&self, agent: &AgentPlan) {
+        let cause = loop {
+            match self.open_copies.check_next(agent) {
+                Ok(()) => self.ring(),
+                Err(cause) => break cause,
+            }
+        };
+        self.stop(&format!("a moved rank is stopped: {cause}"));
+        self.has_outdated_copy.store(true, Ordering::Relaxed);
+        self.ring();
+    }
+
+    fn stop(&self, text: &str) {
+        self.tell(Channel::Error, &format!("causeway: {text}\n"));
+        let pid = self.pid.load(Ordering::Relaxed);
+        assert!(pid > 0, "only a rank that has run is stopped");
+        match self.has_ended.load(Ordering::Relaxed) {
+            true => self.has_stopped.store(true, Ordering::Relaxed),
+            false => crate::child::send_signal(pid as i32, libc::SIGKILL),
+        }
+    }
+
+    fn tell(&self, channel: Channel, text: &str) {
+        self.note(channel, text).map(|confirmation| confirmation.recv());
+    }
+
+    fn ring(&self) {
+        let _ = rustix::io::write(&self.bell, &1u64.to_ne_bytes());
+    }
+
     /// Returns what to wait for, if this is a new address or the first of its kind: the node may die straight after the
     /// call, and a rollback must still know that there was one.
     fn note(&self, channel: Channel, text: &str) -> Option<mpsc::Receiver<()>> {
@@ -174,7 +229,7 @@ impl Shared {
         let (sender, receiver) = mpsc::channel();
         effects.since_pause.push(effect.clone());
         effects.untold.push((channel, effect.1, sender));
-        let _ = rustix::io::write(&self.bell, &1u64.to_ne_bytes());
+        self.ring();
         (is_contact || earlier == 0).then_some(receiver)
     }
 }
@@ -317,18 +372,12 @@ impl Observer {
     }
 
     fn stop(&self, text: &str) -> ! {
-        self.tell(Channel::Error, &format!("causeway: {text}\n"));
-        let pid = self.shared.pid.load(Ordering::Relaxed);
-        assert!(pid > 0, "only a rank that has run is stopped");
-        match self.shared.has_ended.load(Ordering::Relaxed) {
-            true => self.shared.has_stopped.store(true, Ordering::Relaxed),
-            false => crate::child::send_signal(pid as i32, libc::SIGKILL),
-        }
+        self.shared.stop(text);
         hold_caller()
     }
 
     fn tell(&self, channel: Channel, text: &str) {
-        self.shared.note(channel, text).map(|confirmation| confirmation.recv());
+        self.shared.tell(channel, text);
     }
 
     fn with_claims<T>(&self, work: impl FnOnce(&Claims) -> T) -> T {

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::census::path_of;
-use crate::{Instances, Journal, Origin, Report, Topic};
+use crate::{Instances, Journal, Origin, Original, Report, Topic};
 
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -46,6 +46,8 @@ pub enum Request {
     Signal { member: u32, made_by: u32, pid: u32 },
     /// The answer says whether a rank's first node has a process with this pid.
     HasProcess(Box<Origin>, u32),
+    /// The answer has the [`OriginalState`](crate::OriginalState) of each, unless the first node is switched off.
+    Originals(Box<Origin>, Vec<Original>),
 }
 
 /// What a keeper wants of the console's table.

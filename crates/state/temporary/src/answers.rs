@@ -1,46 +1,83 @@
 //! What ranks have found under temporary names that are not the job's own. A replay must find the same.
 
-use std::ffi::OsStr;
+use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::fs;
 use std::io;
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::symlink;
-use std::path::Path;
+use std::os::unix::fs::{FileTypeExt, symlink};
+use std::path::{Path, PathBuf};
 
 use causeway_checkpoint::temporary::{Deed, USES};
+use causeway_wire::codec;
 
 use crate::Journal;
 use crate::counted::{PathHash, hash};
+use crate::journal::{identity, is_users, link_name};
 use crate::report::Found;
 
 /// In a store. Each is a link to its path, and is named by the timeline, the attempt, the answer and that path.
 const ANSWERS: &str = "answers";
 
+/// In a store. Each is named in the same way, and holds a directory's path and its [`Listing`].
+const LISTINGS: &str = "listings";
+
 const ABSENT: u64 = 0;
+
+/// The names that the user's other processes have in a directory.
+type Listing = BTreeSet<OsString>;
+
+/// A timeline, and the latest attempt that has copied the rank.
+pub(crate) type Moment = (u32, u32);
 
 impl Journal {
     /// Nothing, if the job has made the file that has the name.
     pub(crate) fn answer_for(&self, path: &Path) -> Option<u64> {
-        let Ok(status) = path.symlink_metadata() else { return Some(ABSENT) };
+        let Ok(status) = self.reach(path).symlink_metadata() else { return Some(ABSENT) };
         let is_jobs = self.author(path, &status).is_some_and(|it| it.deed != Deed::Placed);
-        match Found::at(path).filter(|_| !is_jobs)? {
-            Found::Directory { .. } => Some(1),
-            Found::File { version } => Some(hash(&version.to_le_bytes()) | 2),
-        }
+        (!is_jobs).then(|| match Found::of(&status) {
+            Found::Directory { .. } => 1,
+            Found::File { version } => hash(&version.to_le_bytes()) | 2,
+        })
     }
 
-    pub(crate) fn note_answer(
-        &self,
-        path: &Path,
-        (timeline, since): (u32, u32),
-        answer: u64,
-    ) -> io::Result<()> {
-        let folder = self.make_store(path)?.join(ANSWERS);
-        fs::create_dir_all(&folder)?;
-        let name = format!("{timeline}-{since}-{answer}-{:x}", PathHash::of(path).0);
-        symlink(path, folder.join(name)).or_else(|error| {
+    pub(crate) fn note_answer(&self, path: &Path, moment: Moment, answer: u64) -> io::Result<()> {
+        symlink(path, self.note_path(ANSWERS, path, moment, answer)?).or_else(|error| {
             if error.kind() == io::ErrorKind::AlreadyExists { Ok(()) } else { Err(error) }
         })
+    }
+
+    pub(crate) fn note_listing(&self, directory: &Path, moment: Moment) -> io::Result<()> {
+        let bytes = codec::encode(&(directory.as_os_str(), self.listing(directory)));
+        let note = self.note_path(LISTINGS, directory, moment, hash(&bytes))?;
+        if note.exists() { Ok(()) } else { crate::claim_log::replace(&note, &bytes) }
+    }
+
+    fn note_path(
+        &self,
+        kind: &str,
+        path: &Path,
+        moment: Moment,
+        answer: u64,
+    ) -> io::Result<PathBuf> {
+        let (folder, (timeline, since)) = (self.make_store(path)?.join(kind), moment);
+        fs::create_dir_all(&folder)?;
+        Ok(folder.join(format!("{timeline}-{since}-{answer}-{:x}", PathHash::of(path).0)))
+    }
+
+    fn listing(&self, directory: &Path) -> Listing {
+        let is_others = |entry: &fs::DirEntry| {
+            let path = directory.join(entry.file_name());
+            let Ok(status) = entry.metadata() else { return false };
+            self.root_of(&path) == self.root_of(directory)
+                && is_users(&status)
+                // No call that a keeper sees makes a socket, so the job's own have no record.
+                && !status.file_type().is_socket()
+                && self.author(&path, &status).is_none()
+                // A rank may just have removed its file, and the record with it.
+                && entry.metadata().is_ok_and(|now| identity(&now) == identity(&status))
+        };
+        let entries = self.reach(directory).read_dir().into_iter().flatten().flatten();
+        entries.filter(is_others).map(|entry| entry.file_name()).collect()
     }
 
     /// Fails if another process has changed what the job found in the time that `is_undone`. Call it before the undo.
@@ -49,41 +86,60 @@ impl Journal {
         is_undone: impl Fn(u32, u32) -> bool,
         is_feed: impl Fn(&Path) -> bool,
     ) -> io::Result<()> {
-        let parse = |name: &OsStr| {
-            let mut words = str::from_utf8(name.as_bytes()).ok()?.split('-');
-            Some((
-                words.next()?.parse().ok()?,
-                words.next()?.parse().ok()?,
-                words.next()?.parse::<u64>().ok()?,
-            ))
-        };
-        let mut checked = Vec::new();
+        let (mut checked, mut changed) = (Vec::new(), Vec::new());
         for store in self.stores() {
-            for entry in store.join(ANSWERS).read_dir().into_iter().flatten().flatten() {
-                let noted = parse(&entry.file_name()).filter(|it| is_undone(it.0, it.1));
-                let Some(((.., answer), path)) = noted.zip(entry.path().read_link().ok()) else {
-                    continue;
-                };
-                // The job has removed it itself, or an image brings it back.
-                let comes_back = || {
-                    let used = store.join(USES).join(crate::journal::link_name(&path));
-                    self.read(&path).is_some() || used.symlink_metadata().is_ok()
-                };
-                match self.answer_for(&path) {
-                    Some(now)
-                        if now != answer && !is_feed(&path) && !(now == ABSENT && comes_back()) =>
-                    {
-                        return Err(io::Error::other(format!(
-                            "another process has made, changed or removed {} since the job looked at it; \
-                             if the result may depend on when it sees that, run with --feed",
-                            path.display()
-                        )));
-                    }
-                    _ => checked.push(entry.path()),
-                }
+            // The job has removed it itself, or an image brings it back.
+            let comes_back = |path: &Path| {
+                let used = store.join(USES).join(link_name(path));
+                self.read(path).is_some() || used.symlink_metadata().is_ok()
+            };
+            for (note, answer) in notes(&store.join(ANSWERS), &is_undone) {
+                let Ok(path) = note.read_link() else { continue };
+                let is_same = self.answer_for(&path).is_none_or(|now| {
+                    now == answer
+                        || now == ABSENT && comes_back(&path)
+                        || answer == ABSENT && self.has_placed_directory(&path)
+                });
+                changed.extend((!is_same).then_some(path));
+                checked.push(note);
+            }
+            for (note, _) in notes(&store.join(LISTINGS), &is_undone) {
+                // A node that shares the directory may have checked it.
+                let Ok(bytes) = fs::read(&note) else { continue };
+                let (directory, then): (OsString, Listing) = codec::decode(&bytes)?;
+                let (directory, now) = (Path::new(&directory), self.listing(directory.as_ref()));
+                changed.extend(now.difference(&then).map(|name| directory.join(name)));
+                let gone = then.difference(&now).map(|name| directory.join(name));
+                changed.extend(gone.filter(|path| !comes_back(path)));
+                checked.push(note);
             }
         }
-        checked.into_iter().for_each(|answer| _ = fs::remove_file(answer));
+        if let Some(path) = changed.iter().find(|path| !is_feed(path)) {
+            return Err(io::Error::other(format!(
+                "another process has made, changed or removed {} since the job looked at it; \
+                 if the result may depend on when it sees that, run with --feed",
+                path.display()
+            )));
+        }
+        checked.into_iter().for_each(|note| _ = fs::remove_file(note));
         Ok(())
     }
+
+    /// Whether it stands for one that a rank has made on another node.
+    fn has_placed_directory(&self, path: &Path) -> bool {
+        let status = self.reach(path).symlink_metadata();
+        status.is_ok_and(|status| status.is_dir() && self.author(path, &status).is_some())
+    }
+}
+
+/// Those in a folder that date from the time that `is_undone`, each with its answer.
+fn notes(folder: &Path, is_undone: impl Fn(u32, u32) -> bool) -> Vec<(PathBuf, u64)> {
+    let parse = |entry: fs::DirEntry| {
+        let name = entry.file_name();
+        let mut words = name.to_str()?.split('-');
+        let (timeline, since) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
+        let answer = words.next()?.parse().ok()?;
+        is_undone(timeline, since).then(|| (entry.path(), answer))
+    };
+    folder.read_dir().into_iter().flatten().flatten().filter_map(parse).collect()
 }

@@ -27,6 +27,11 @@ pub fn version(status: &Metadata) -> u64 {
     hash(parts.map(i64::to_le_bytes).as_flattened())
 }
 
+/// How many names a regular file has. Anything else has none.
+pub fn links(status: &Metadata) -> u64 {
+    if status.is_file() { status.nlink() } else { 0 }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     /// A file or link in this version.
@@ -57,13 +62,16 @@ pub struct Counted {
     pub parent: PathHash,
     /// Of a directory, its mode.
     pub version: u64,
+    /// See [`links`].
+    pub links: u64,
 }
 
 impl Counted {
     /// As a record of a rank's ledger.
     pub fn record(&self) -> Vec<u8> {
-        let Self { site, kind, is_users, is_written, name, parent, version } = *self;
-        let numbers = [kind as u64, is_users.into(), is_written.into(), name.0, parent.0, version];
+        let Self { site, kind, is_users, is_written, name, parent, version, links } = *self;
+        let numbers =
+            [kind as u64, is_users.into(), is_written.into(), name.0, parent.0, version, links];
         let text = numbers.map(|number| format!("{number:x}")).join(" ");
         [&[Entry::Counted as u8], site.bytes(), text.as_bytes()].concat()
     }
@@ -80,6 +88,7 @@ impl Counted {
             name: PathHash(next()?),
             parent: PathHash(next()?),
             version: next()?,
+            links: next()?,
         })
     }
 }

@@ -37,13 +37,13 @@ use self::recording::JournalWriter;
 use self::staged::StagedFiles;
 use self::uses::Use;
 use crate::agent::Request;
-use crate::counted::PathHash;
+use crate::counted::{PathHash, version};
 use crate::left_behind::Need;
 use crate::open_files::{open_files, path_of_descriptor};
 use crate::origin::site_of;
-use crate::report::digest;
+use crate::report::{self, digest};
 use crate::resolver::Resolver;
-use crate::{AgentPlan, Covered, Directories, Instances, Origin, Topic};
+use crate::{AgentPlan, Covered, Directories, Instances, OpenCopies, Origin, Original, Topic};
 
 /// The names of the library's own thread, which looks at a rank's files for its image.
 const LIBRARY_THREAD: [&[u8]; 2] = [b"causeway\n", b"causeway-frozen\n"];
@@ -85,6 +85,7 @@ pub struct Guard {
     pids: Pids,
     /// The names that its image holds of files that have several.
     linked: Vec<PathBuf>,
+    open_copies: Arc<OpenCopies>,
 }
 
 impl Guard {
@@ -97,6 +98,7 @@ impl Guard {
             writer: JournalWriter::new(&plan),
             pids: Pids::default(),
             linked: Vec::new(),
+            open_copies: Arc::default(),
             plan,
         }
     }
@@ -105,6 +107,11 @@ impl Guard {
     pub fn above(mut self, covered: Covered) -> Self {
         self.staged.covered = covered;
         self
+    }
+
+    /// It adds the staged files that the rank opens away from its first node.
+    pub fn filling(self, open_copies: Arc<OpenCopies>) -> Self {
+        Self { open_copies, ..self }
     }
 
     /// Whether the host's ranks may be on several nodes, so that even a look may have to be stopped.
@@ -211,11 +218,31 @@ impl Guard {
         // It could use these with no call, and a move may have parted it from a rank that has them too.
         let open = open_files(thread, |path| self.plan.directories.root_of(path).is_some());
         let access = |mode| if mode == ClaimMode::Write { Access::Write } else { Access::Read };
-        let open = open.iter().map(|(path, &mode)| (path.as_path(), access(mode)));
-        let uses = placed.into_iter().map(|path| (path, Access::Bring)).chain(open);
+        let opened = open.iter().map(|(path, &mode)| (path.as_path(), access(mode)));
+        let uses = placed.into_iter().map(|path| (path, Access::Bring)).chain(opened);
         let wishes =
             uses.filter_map(|(path, access)| self.claimer.wish(&origin, path, access)).collect();
-        self.claimer.apply(&origin, wishes, None, |_| false).map(drop)
+        let (grant, _) = self.claimer.apply(&origin, wishes, None, |_| false)?;
+        let (inputs, outputs) =
+            (manifest.hashes(Entry::HeldInput), manifest.hashes(Entry::HeldOutput));
+        for path in open.keys().filter(|path| !grant.written.iter().any(|it| it == *path)) {
+            let (root, hash) = (self.plan.directories.checked_root_of(path), PathHash::of(path));
+            if let Some(root) = root.filter(|root| self.has_left(&origin, root))
+                && let Some(status) = path.metadata().ok().filter(|it| it.is_file())
+                && !outputs.contains(&hash)
+            {
+                let brought = inputs.contains(&hash).then(|| version(&status));
+                let version = brought.or_else(|| self.staged.counted_version(path));
+                let original = Original { path: path.into(), site: origin.site(root), version };
+                self.open_copies.add(&origin, original, false);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the rank began with another directory at this path, in which a job script may have files.
+    fn has_left(&self, origin: &Origin, root: &Path) -> bool {
+        !self.plan.is_small_host && origin.site(root) != site_of(root)
     }
 
     /// Nothing, for a file that has lost its name.
@@ -259,7 +286,7 @@ impl Guard {
             }
             let (needy, others): (Vec<_>, Vec<_>) =
                 uses.into_iter().partition(|it| it.need.is_some());
-            needy.iter().try_for_each(|one| self.check_use(origin, one))?;
+            needy.iter().try_for_each(|one| self.check_use(origin, call, one))?;
             let wish = |it: &Use| self.claimer.wish(origin, &it.name, it.access);
             let wishes: Vec<_> = others.iter().filter_map(wish).collect();
             if !wishes.is_empty() {
@@ -268,7 +295,7 @@ impl Guard {
         }
     }
 
-    fn check_use(&mut self, origin: &Origin, one: &Use) -> Result<(), Objection> {
+    fn check_use(&mut self, origin: &Origin, call: &Naming, one: &Use) -> Result<(), Objection> {
         let (name, need) = (one.name.as_path(), one.need.unwrap_or(Need::Way));
         let Some(root) = self.plan.directories.checked_root_of(name).map(Path::to_owned) else {
             return Ok(());
@@ -277,8 +304,11 @@ impl Guard {
         let is_own =
             need != Need::Listing && (name == root || self.claimer.has_written(origin, name));
         let first_site = origin.site(&root);
-        let has_left = !is_own && !self.plan.is_small_host && first_site != site_of(&root);
-        let topic = Topic { path: name.into(), lists: need == Need::Listing, digest: None };
+        let has_left = !is_own && self.has_left(origin, &root);
+        let opens = call.kind.opens() && need == Need::Content;
+        let moment = (need != Need::Way).then(|| self.writer.moment());
+        let topic =
+            Topic { path: name.into(), lists: need == Need::Listing, digest: None, opens, moment };
         // A job script does not take a directory away from under its job.
         let question = Some(topic.clone()).filter(|it| has_left && (it.lists || !name.is_dir()));
         let (grant, report) = match wish.is_some() || question.is_some() {
@@ -296,15 +326,33 @@ impl Guard {
         let written = grant.written.iter().map(Path::new);
         written.filter(|path| !path.is_dir()).for_each(|path| self.staged.settle(path));
         self.staged.check_census((&root, name), need, &mut self.writer)?;
-        if let Some(report) = report.filter(|report| report.site == first_site) {
+        let report = report.filter(|report| report.site == first_site);
+        if let Some(report) = &report {
+            report.unrecorded.iter().for_each(|error| self.writer.fail_to_note(name, error));
             let written: HashSet<_> =
                 grant.written.iter().map(|it| PathHash::of(it.as_ref())).collect();
-            self.staged.check_report((&root, name), need, (&report, &written), &mut self.writer)?;
+            self.staged.check_report((&root, name), need, (report, &written), &mut self.writer)?;
         }
         if need == Need::Content && one.access != Access::Look && self.staged.needs_proof(name) {
             let topic = Topic { digest: digest(name).ok(), ..topic };
             let (_, report) = self.claimer.apply(origin, Vec::new(), Some(topic), |_| true)?;
             self.staged.take_proof(name, report.as_ref())?;
+        }
+        if !grant.written.iter().any(|it| it == name) {
+            let changes_file = call.intent == Intent::Overwrite
+                || need == Need::Content && call.intent != Intent::Remove;
+            if one.access == Access::Write && changes_file {
+                let known = uses::known_links(name, &self.linked);
+                self.staged.check_links(name, known, report.as_ref())?;
+            }
+            let sighting = report.as_ref().and_then(|it| it.sighting(name)).filter(|_| opens);
+            if let Some(report::Found::File { version }) =
+                sighting.filter(|it| it.links > 0).map(|it| it.found)
+            {
+                let original =
+                    Original { path: name.into(), site: first_site, version: Some(version) };
+                self.open_copies.add(origin, original, true);
+            }
         }
         if one.access == Access::Write && !name.is_dir() {
             self.staged.settle(name);
@@ -337,6 +385,9 @@ impl Guard {
         match (&call.intent, other) {
             (Intent::Look, _) if writer.notes_answers() && !is_librarys_look(call) => {
                 writer.before_look(name)
+            }
+            (Intent::List, _) if writer.notes_answers() && !is_librarys_look(call) => {
+                writer.before_listing(name)
             }
             (Intent::Look | Intent::List | Intent::Lock { .. }, _) => {}
             (Intent::Write, _) => writer.before_write(name),

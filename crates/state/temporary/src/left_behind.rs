@@ -47,7 +47,11 @@ impl LeftBehind {
 
     /// Whether a census has found the name, and no rank had made it.
     pub fn was_staged(&self, path: &Path) -> bool {
-        self.versions.get(&PathHash::of(path)).is_some_and(|counted| !counted.is_written)
+        self.staged(path).is_some()
+    }
+
+    pub fn staged(&self, path: &Path) -> Option<&Counted> {
+        self.versions.get(&PathHash::of(path)).filter(|counted| !counted.is_written)
     }
 
     /// What has stayed behind under this name.

@@ -8,8 +8,9 @@ use causeway_checkpoint::temporary::{Deed, JournalRecord, Site};
 use serde::{Deserialize, Serialize};
 
 use crate::Journal;
+use crate::answers::Moment;
 use crate::census::list;
-use crate::counted::{PathHash, version};
+use crate::counted::{PathHash, links, version};
 use crate::journal::is_users;
 use crate::origin::site_of;
 
@@ -24,6 +25,10 @@ pub struct Topic {
     pub lists: bool,
     /// What the asker's node has under that name, if it is to stand in for a file that stayed.
     pub digest: Option<[u8; 32]>,
+    /// Whether the rank is about to open its copy of the file.
+    pub opens: bool,
+    /// When the rank looks, if a replay must find the same. That may run on this node, where it asks nobody.
+    pub moment: Option<Moment>,
 }
 
 pub fn digest(path: &Path) -> std::io::Result<[u8; 32]> {
@@ -42,6 +47,7 @@ pub struct Sighting {
     pub name: PathHash,
     pub found: Found,
     pub is_users: bool,
+    pub links: u64,
 }
 
 /// What the node has on the way to a name, under it, and perhaps in it. Like a census, it holds only hashes.
@@ -55,9 +61,20 @@ pub struct Report {
     pub(crate) is_equal: bool,
     /// Whether a name that it does not tell of is absent there.
     pub(crate) is_whole: bool,
+    /// Why no rollback will be able to check this answer.
+    pub(crate) unrecorded: Option<String>,
 }
 
 impl Report {
+    pub(crate) fn sighting(&self, path: &Path) -> Option<&Sighting> {
+        let name = PathHash::of(path);
+        self.sightings.iter().find(|it| it.name == name)
+    }
+
+    pub(crate) fn is_written(&self, path: &Path) -> bool {
+        self.written.contains(&PathHash::of(path))
+    }
+
     pub(crate) fn lacks(&self, name: PathHash) -> bool {
         let is_told =
             self.written.contains(&name) || self.sightings.iter().any(|it| it.name == name);
@@ -70,7 +87,7 @@ impl Found {
         path.symlink_metadata().ok().as_ref().map(Self::of)
     }
 
-    fn of(status: &std::fs::Metadata) -> Self {
+    pub(crate) fn of(status: &std::fs::Metadata) -> Self {
         match status.is_dir() {
             true => Self::Directory { mode: status.mode() & 0o777 },
             false => Self::File { version: version(status) },
@@ -92,6 +109,15 @@ impl Journal {
         let mut report = Report { site, is_whole: site.is_some(), ..Report::default() };
         for step in way(root, path) {
             let is_directory = self.sight(step, &mut report);
+            if topic.opens && step == path && report.sighting(path).is_some() {
+                crate::originals::hold(&self.reach(path));
+            }
+            if let Some(moment) = topic.moment.filter(|_| step == path || !is_directory)
+                && let Some(answer) = self.answer_for(step)
+            {
+                report.unrecorded =
+                    self.note_answer(step, moment, answer).err().map(|it| it.to_string());
+            }
             if let Some(theirs) = topic.digest.filter(|_| step == path) {
                 report.is_equal = holds(&self.reach(path), theirs);
             }
@@ -106,6 +132,11 @@ impl Journal {
         let inside = entries.into_iter().flatten().map(|entry| path.join(entry.file_name()));
         for path in inside.filter(|path| self.root_of(path) == Some(root)) {
             self.sight(&path, &mut report);
+        }
+        if let Some(moment) = topic.moment.filter(|_| topic.lists)
+            && let Err(error) = self.note_listing(path, moment)
+        {
+            report.unrecorded = Some(error.to_string());
         }
         if topic.lists {
             self.each(|record| {
@@ -130,7 +161,7 @@ impl Journal {
             report.written.push(name);
         } else if let Some(status) = &status {
             let (found, is_users) = (Found::of(status), is_users(status));
-            report.sightings.push(Sighting { name, found, is_users });
+            report.sightings.push(Sighting { name, found, is_users, links: links(status) });
         }
         status.is_some_and(|status| status.is_dir())
     }
@@ -168,8 +199,9 @@ mod tests {
         std::os::unix::fs::symlink(&outside, root.join("link")).unwrap();
         let named = vec![root.clone().into()];
         let journal = Journal::new(Directories { named, store: "s".into(), ..Default::default() });
-        let list =
-            |path: &Path| journal.report(&Topic { path: path.into(), lists: true, digest: None });
+        let list = |path: &Path| {
+            journal.report(&Topic { path: path.into(), lists: true, ..Topic::default() })
+        };
         let sees =
             |path: &Path| list(path).sightings.iter().any(|it| it.name == PathHash::of(path));
 

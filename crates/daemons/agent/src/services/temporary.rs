@@ -5,7 +5,9 @@ use std::rc::Rc;
 use anyhow::{Context, ensure};
 use causeway_membership::CopyId;
 use causeway_mesh::{MessageReader, Stream};
-use causeway_temporary::{Answer, Journal, Piece, Request, Sender, Ticket, Topic, serve_owner};
+use causeway_temporary::{
+    Answer, Journal, Original, Piece, Request, Sender, Ticket, Topic, serve_owner,
+};
 use causeway_watch::ProcessStatus;
 use causeway_wire::{AttemptId, DomainId, JobId, MemberId, Role, codec};
 use serde::{Deserialize, Serialize};
@@ -29,6 +31,8 @@ pub enum Question {
     Lives(u32),
     /// The answer says whether the node has a process with this pid.
     HasProcess(Ticket, u32),
+    /// The answer is that of [`Journal::states_of`].
+    Originals(Ticket, Vec<Original>),
 }
 
 /// Threads, the kernel's own tasks and processes that have ended do not count.
@@ -55,6 +59,9 @@ pub async fn keeper(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> 
         }
         Request::HasProcess(origin, pid) => {
             codec::frame(&job.temporary.origin_has_process(*origin, pid).await)
+        }
+        Request::Originals(origin, originals) => {
+            codec::frame(&job.temporary.ask_about_originals(*origin, originals).await)
         }
         Request::Owner(path, new) => {
             codec::frame(&spawn_blocking(move || serve_owner(path.as_ref(), new)).await?)
@@ -87,6 +94,12 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
             let journal = redeem(ticket)?;
             let report = move || journal.map(|it| it.report(&topic)).unwrap_or_default();
             codec::encode(&spawn_blocking(report).await?)
+        }
+        Question::Originals(ticket, originals) => {
+            let journal = redeem(ticket)?;
+            codec::encode(
+                &spawn_blocking(move || journal.map(|it| it.states_of(&originals))).await?,
+            )
         }
         Question::HasProcess(ticket, pid) => {
             let may_ask = ticket.redeem(&agent.node.state.ticket_key()?).is_some();

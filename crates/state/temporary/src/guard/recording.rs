@@ -11,6 +11,7 @@ use causeway_checkpoint::temporary::{Deed, Entry, JournalRecord, UNKNOWN};
 use super::Plan;
 use super::manifest::Manifest;
 use crate::Journal;
+use crate::answers::Moment;
 use crate::counted::PathHash;
 use crate::journal::{identity, offered};
 
@@ -89,11 +90,27 @@ impl JournalWriter {
             return;
         };
         if self.answers.as_mut().is_some_and(|it| it.insert((PathHash::of(name), answer)))
-            && let Err(error) = self.journal.note_answer(name, (self.timeline, self.since), answer)
+            && let Err(error) = self.journal.note_answer(name, self.moment(), answer)
         {
-            self.irreversible
-                .get_or_insert(format!("its look at {name:?} could not be recorded: {error}"));
+            self.fail_to_note(name, &error.to_string());
         }
+    }
+
+    pub fn before_listing(&mut self, directory: &Path) {
+        if self.journal.directories.checked_root_of(directory).is_some()
+            && let Err(error) = self.journal.note_listing(directory, self.moment())
+        {
+            self.fail_to_note(directory, &error.to_string());
+        }
+    }
+
+    pub fn fail_to_note(&mut self, name: &Path, error: &str) {
+        self.irreversible
+            .get_or_insert(format!("its look at {name:?} could not be recorded: {error}"));
+    }
+
+    pub fn moment(&self) -> Moment {
+        (self.timeline, self.since)
     }
 
     pub fn awaits_writes(&self) -> bool {

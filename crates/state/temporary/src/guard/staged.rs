@@ -89,6 +89,33 @@ impl StagedFiles {
         Ok(())
     }
 
+    pub fn counted_version(&self, name: &Path) -> Option<u64> {
+        self.left_behind.staged(name).map(|counted| counted.version)
+    }
+
+    /// For the first change to a staged file, of which the rank has brought `known` names. On the first node it would
+    /// have shown under every other name too. The report is newer than the census, but that node may be off.
+    pub fn check_links(
+        &self,
+        name: &Path,
+        known: u64,
+        report: Option<&Report>,
+    ) -> Result<(), Objection> {
+        let links = match report {
+            Some(report) => report.sighting(name).map(|it| it.links),
+            None => self.left_behind.staged(name).map(|it| it.links),
+        };
+        match links {
+            // A symbolic link or a pipe would have passed the bytes on.
+            Some(0) if Found::at(name).is_none() => Err(stayed(name, Need::Content)),
+            Some(links) if links > known => Err(Objection::Stop(format!(
+                "it was about to change {name:?}, which has another hard link on a node that it has left; \
+                 stage a copy, or put both in the job's directory or under --files"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     /// Whether the file here agrees with one that stayed only in size and time, as far as is known.
     pub fn needs_proof(&self, name: &Path) -> bool {
         self.left_behind.kind_of(name) == Some(Kind::File)

@@ -103,6 +103,12 @@ pub fn of_other_names(first: &Use, linked: &[PathBuf]) -> Vec<Use> {
     others.map(|name| Use { name: name.clone(), access: Access::Write, need: None }).collect()
 }
 
+/// How many names of a file its writer can claim.
+pub fn known_links(name: &Path, linked: &[PathBuf]) -> u64 {
+    let Some(inode) = linked_inode(name) else { return 1 };
+    1 + linked.iter().filter(|it| *it != name && linked_inode(it) == Some(inode)).count() as u64
+}
+
 fn taken_along(old: &Path, new: &Path) -> impl Iterator<Item = Use> + use<> {
     renamed(old, new).into_iter().skip(1).flat_map(|(old, new)| {
         let need = old.symlink_metadata().is_ok_and(|it| it.is_dir()).then_some(Need::Listing);

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use causeway_membership::{Job, Phase};
-use causeway_temporary::{Origin, Report, Topic};
+use causeway_temporary::{Origin, Original, OriginalState, Report, Topic};
 use causeway_wire::{Change, DomainId, Lane, MemberId, NodeId, codec};
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
@@ -34,6 +34,21 @@ impl Temporary {
             return None;
         }
         self.ask_while_there(origin.node, Question::Name(origin.ticket, topic)).await
+    }
+
+    /// Nothing, if their node is switched off.
+    pub async fn ask_about_originals(
+        self: &Rc<Self>,
+        origin: Origin,
+        originals: Vec<Original>,
+    ) -> Option<Vec<OriginalState>> {
+        if origin.node == self.scope.node.follower.node() {
+            let journal = self.journal(self.setup.known_setting()?, &Default::default());
+            return tokio::task::spawn_blocking(move || journal.states_of(&originals)).await.ok();
+        } else if self.silent.borrow().contains(&origin.node) {
+            return None;
+        }
+        self.ask_while_there(origin.node, Question::Originals(origin.ticket, originals)).await?
     }
 
     pub async fn origin_has_process(self: &Rc<Self>, origin: Origin, pid: u32) -> bool {
