@@ -10,6 +10,7 @@ mod host;
 pub mod host_name;
 mod identity;
 pub mod inquiry;
+pub mod interface;
 mod job;
 pub mod local;
 mod seat_list;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use causeway_mover::Cpu;
 use causeway_placement::{RANKS_MAX, Share};
 use causeway_wire::environment::STEP_BARRIERS_VARIABLE;
+use causeway_wire::interface::INTERFACE_VARIABLE;
 use causeway_wire::{Allowances, SendMode, SnapshotPolicy};
 use clap::Parser;
 use clap::builder::{OsStringValueParser, TypedValueParser};
@@ -54,6 +55,9 @@ pub struct Options {
     /// Bind each rank, on every node that it comes to: none, hwthread, core, l2cache, l3cache, numa or socket
     #[arg(long, value_name = "LEVEL[:N]")]
     bind_to: Option<causeway_wire::cores::Binding>,
+    /// Send ranks' datagrams over this interface, such as ib0, on each node that has it [default: the agent's]
+    #[arg(long, value_name = "NAME")]
+    interface: Option<String>,
     /// Set a variable for all programs
     #[arg(long, value_name = "NAME=VALUE", value_parser = variable())]
     pub genv: Vec<(OsString, OsString)>,
@@ -147,7 +151,7 @@ impl Options {
         self.allowed.resolve()
     }
 
-    /// The variables that tell ranks of the options about cores and steps.
+    /// The variables that tell ranks of the options about cores, steps and the network.
     pub fn variables(&self) -> impl Iterator<Item = (OsString, OsString)> {
         let cores =
             self.cores_per_rank.map(|cores| (causeway_cores::CORES_VARIABLE, cores.to_string()));
@@ -158,6 +162,7 @@ impl Options {
             .into_iter()
             .chain(binding)
             .chain(barriers)
+            .chain(self.interface.clone().map(|name| (INTERFACE_VARIABLE, name)))
             .map(|(name, value)| (name.into(), value.into()))
     }
 

@@ -9,6 +9,7 @@ use causeway_cores::Team;
 use causeway_delivery::Buffer;
 use causeway_shared_memory::Port;
 use causeway_wire::cores::Allotment;
+use causeway_wire::interface;
 use causeway_wire::local::{Origin, Question, RankState, Ticket, ToAgent, ToRank, Wait, Welcome};
 use causeway_wire::{AttemptId, codec};
 use parking_lot::MutexGuard;
@@ -236,6 +237,10 @@ fn obey<B: Buffer>(
         ToRank::Neighbours(neighbours) => endpoint.on_neighbours(neighbours),
         ToRank::Cut(domains) => endpoint.delivery.set_cut(now(), domains),
         ToRank::Address(address) => {
+            let _streams = crate::closed_streams::ClosedStreams::hold();
+            // A cloud's node need not have home's fabric.
+            let chosen = std::env::var(interface::INTERFACE_VARIABLE).ok();
+            let address = chosen.and_then(|it| interface::address_of(&it).ok()).unwrap_or(address);
             endpoint.paths.direct.set_address(direct::allowed_cipher().and(Some(address)))
         }
         ToRank::Key(scope, secret) => endpoint.paths.direct.on_key(scope, secret),

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -413,12 +414,12 @@ async fn listen(
         }
         Role::Relay => {
             let relay = domain.relay(id).with_context(unlisted)?;
-            (causeway_transport::tcp::resolve(&relay.address).await?, relay.public.as_ref())
+            (listening_address(&relay.address).await?, relay.public.as_ref())
         }
         Role::Registrar => {
             let registrar =
                 domain.registrars.iter().find(|each| each.id() == id).with_context(unlisted)?;
-            (causeway_transport::tcp::resolve(&registrar.address).await?, None)
+            (listening_address(&registrar.address).await?, None)
         }
     };
     let listener = causeway_transport::tcp::listen(address).map_err(|error| {
@@ -440,4 +441,17 @@ async fn listen(
         listeners.extend(causeway_transport::tcp::listen(public));
     }
     Ok(listeners)
+}
+
+/// Many distributions map a host's own name to loopback, where no other host finds it. So that means every interface.
+async fn listening_address(written: &str) -> anyhow::Result<SocketAddr> {
+    let mut address = causeway_transport::tcp::resolve(written).await?;
+    let means_loopback = written.parse::<SocketAddr>().is_ok() || written.contains("localhost");
+    if address.ip().is_loopback() && !means_loopback {
+        address.set_ip(match address {
+            SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+            SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+        });
+    }
+    Ok(address)
 }

@@ -1,70 +1,149 @@
-//! Answering to `mpiexec` and `mpirun`: their flags, rewritten as those of `run`.
+//! Answering to `mpiexec` and `mpirun`: MPICH's and Open MPI's flags, rewritten as those of `run`.
 
+use std::collections::VecDeque;
 use std::ffi::{OsStr, OsString};
 use std::path::Path;
 
+use anyhow::{Context, bail, ensure};
 use clap::CommandFactory;
+use clap::error::ErrorKind;
 
 use crate::Arguments;
 
 const NAMES: [&str; 2] = ["mpiexec", "mpirun"];
 
 /// The command line as `causeway` itself would be given it. Only a call by one of the other names changes.
-pub fn as_mpiexec(mut words: Vec<OsString>) -> Vec<OsString> {
+/// A flag that has no equal ends the process, as any mistake on a command line does.
+pub fn as_mpiexec(words: Vec<OsString>) -> Vec<OsString> {
+    rewrite(words).unwrap_or_else(|error| {
+        clap::Error::raw(ErrorKind::UnknownArgument, format!("{error:#}\n")).exit()
+    })
+}
+
+fn rewrite(mut words: Vec<OsString>) -> anyhow::Result<Vec<OsString>> {
     let is_alias = |word: &OsString| {
         Path::new(word).file_stem().is_some_and(|name| NAMES.iter().any(|alias| name == *alias))
     };
-    let Some(at) = words.iter().take(2).position(is_alias) else { return words };
-    let mut words = words.split_off(at + 1).into_iter();
-    let (mut global, mut parts) = (vec!["causeway".into(), "run".into()], Vec::new());
-    let mut counted = false;
-    while let Some(word) = words.next() {
-        let Some(flag) = word.to_str().filter(|word| word.starts_with('-')) else {
-            // A program's arguments are its own up to a colon.
-            parts.extend((!counted).then(|| "--every-slot".into()));
-            parts.push(word);
-            parts.extend(words.by_ref().take_while(|word| word != ":"));
-            parts.extend((words.len() > 0).then(|| ":".into()));
-            counted = false;
-            continue;
-        };
-        let mut value = || words.next().unwrap_or_default();
-        let mut assignment = || match value() {
-            whole if whole.as_encoded_bytes().contains(&b'=') => whole,
-            name => [name, value()].join(OsStr::new("=")),
-        };
-        match flag.trim_start_matches('-') {
-            "n" | "np" => {
-                parts.extend(["-n".into(), value()]);
-                counted = true;
+    let Some(at) = words.iter().take(2).position(is_alias) else { return Ok(words) };
+    let mut line = Line { unread: words.split_off(at + 1).into(), ..Line::default() };
+    while let Some(word) = line.unread.pop_front() {
+        match word.to_str().filter(|word| word.starts_with('-')) {
+            Some("-V" | "-version" | "--version") => {
+                return Ok(vec!["causeway".into(), "--version".into()]);
             }
-            "wdir" => parts.extend(["--wdir".into(), value()]),
-            "env" => parts.extend(["--env".into(), assignment()]),
-            "genv" => global.extend(["--genv".into(), assignment()]),
-            "host" | "hosts" => global.extend(["--hosts".into(), value()]),
-            "f" | "hostfile" | "machinefile" => global.extend(["--hostfile".into(), value()]),
-            "ppn" => global.extend(["--ppn".into(), value()]),
-            "bind-to" | "binding" => global.extend(["--bind-to".into(), value()]),
-            "l" | "prepend-rank" => global.push("--label".into()),
-            "version" => return vec!["causeway".into(), "--version".into()],
-            // The whole environment is always forwarded, and agents start ranks without a launcher.
-            "envall" | "genvall" => {}
-            "launcher" | "bootstrap" => drop(value()),
-            own => {
-                global.push(word.clone());
-                global.extend(takes_value(own).then(value));
-            }
+            Some(flag) => line.take_flag(flag)?,
+            None => line.take_program(word),
         }
     }
-    global.into_iter().chain(parts).collect()
+    Ok([vec!["causeway".into(), "run".into()], line.global, line.parts].concat())
 }
 
-fn takes_value(flag: &str) -> bool {
+#[derive(Default)]
+struct Line {
+    unread: VecDeque<OsString>,
+    /// The options of the whole job.
+    global: Vec<OsString>,
+    /// The programs with their own options, between colons.
+    parts: Vec<OsString>,
+    /// Whether the next program has had its `-n`.
+    is_counted: bool,
+    has_read_file: bool,
+}
+
+impl Line {
+    /// A program's arguments are its own up to a colon.
+    fn take_program(&mut self, program: OsString) {
+        self.parts.extend((!std::mem::take(&mut self.is_counted)).then(|| "--every-slot".into()));
+        self.parts.push(program);
+        self.parts.extend(std::iter::from_fn(|| self.unread.pop_front().filter(|it| it != ":")));
+        self.parts.extend((!self.unread.is_empty()).then(|| ":".into()));
+    }
+
+    fn take_flag(&mut self, flag: &str) -> anyhow::Result<()> {
+        let Self { unread, global, parts, .. } = self;
+        let mut value = || unread.pop_front().with_context(|| format!("{flag} needs a value"));
+        let has_equals_sign = |word: &OsString| word.as_encoded_bytes().contains(&b'=');
+        let mut assignment = || match value()? {
+            whole if has_equals_sign(&whole) => anyhow::Ok(whole),
+            name => Ok([name, value()?].join(OsStr::new("="))),
+        };
+        match flag.trim_start_matches('-') {
+            "n" | "np" | "c" => {
+                parts.extend(["-n".into(), value()?]);
+                self.is_counted = true;
+            }
+            "wdir" | "wd" => parts.extend(["--wdir".into(), value()?]),
+            "env" => parts.extend(["--env".into(), assignment()?]),
+            "genv" => global.extend(["--genv".into(), assignment()?]),
+            "x" => match value()? {
+                whole if has_equals_sign(&whole) => parts.extend(["--env".into(), whole]),
+                _forwarded_anyway => {}
+            },
+            "H" | "host" | "hosts" | "hostlist" => global.extend(["--hosts".into(), value()?]),
+            "f" | "hostfile" | "machinefile" => global.extend(["--hostfile".into(), value()?]),
+            "ppn" | "perhost" | "N" | "npernode" => global.extend(["--ppn".into(), value()?]),
+            "pernode" => global.push("--ppn=1".into()),
+            "map-by" => global.extend(mapping(flag, &value()?.to_string_lossy())?),
+            "bind-to" | "binding" => global.extend(["--bind-to".into(), value()?]),
+            "iface" => global.extend(["--interface".into(), value()?]),
+            "l" | "prepend-rank" | "tag-output" => global.push("--label".into()),
+            "h" | "help" => global.push("--help".into()),
+            "configfile" | "app" => {
+                ensure!(!std::mem::replace(&mut self.has_read_file, true), "{flag} comes twice");
+                let file = value()?;
+                let words = read_programs(file.as_ref())
+                    .with_context(|| format!("cannot use {flag} {}", file.display()))?;
+                words.into_iter().rev().for_each(|word| unread.push_front(word.into()));
+            }
+            // The whole environment is always forwarded, a node takes any number of ranks, and agents start them.
+            "envall" | "genvall" | "oversubscribe" | "allow-run-as-root" => {}
+            "envlist" | "genvlist" | "launcher" | "bootstrap" => drop(value()?),
+            // These tune Open MPI's own parts.
+            "mca" | "gmca" => drop((value()?, value()?)),
+            own => {
+                let takes_value = takes_value(own).with_context(|| {
+                    format!("{flag} is not supported; `causeway run --help` lists what is")
+                })?;
+                global.push(format!("--{own}").into());
+                global.extend(takes_value.then(value).transpose()?);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn mapping(flag: &str, policy: &str) -> anyhow::Result<Option<OsString>> {
+    match Vec::from_iter(policy.to_lowercase().split(':'))[..] {
+        ["slot" | "core" | "hwthread"] => Ok(None),
+        ["node"] => Ok(Some("--ppn=1".into())),
+        ["ppr", ranks, "node"] => Ok(Some(format!("--ppn={ranks}").into())),
+        _ => bail!("{flag} {policy} is not supported; use -ppn and -bind-to"),
+    }
+}
+
+/// Each line of the file is a program with its flags, quoted as for a shell.
+fn read_programs(file: &Path) -> anyhow::Result<Vec<String>> {
+    let text = std::fs::read_to_string(file)?;
+    let mut programs = Vec::new();
+    for (number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
+        let mut words = shlex::split(line)
+            .with_context(|| format!("line {number} ends inside quotes or with a backslash"))?;
+        words.pop_if(|last| last == ":");
+        programs.extend((!words.is_empty()).then_some(words));
+    }
+    ensure!(!programs.is_empty(), "it names no program");
+    Ok(programs.join(&":".to_owned()))
+}
+
+/// Whether this long option of `run` takes the next word. Nothing, if there is no such option.
+fn takes_value(option: &str) -> Option<bool> {
     let command = Arguments::command();
     let run = command.find_subcommand("run").into_iter().flat_map(clap::Command::get_arguments);
-    run.chain(command.get_arguments())
-        .filter(|known| known.get_long() == Some(flag))
-        .any(|known| known.get_action().takes_values() && !known.is_require_equals_set())
+    let name = option.split('=').next();
+    let known = run.chain(command.get_arguments()).find(|known| known.get_long() == name)?;
+    Some(
+        known.get_action().takes_values() && !known.is_require_equals_set() && name == Some(option),
+    )
 }
 
 #[cfg(test)]
@@ -72,10 +151,10 @@ mod tests {
     use super::*;
 
     fn rewritten(line: &str) -> String {
-        as_mpiexec(line.split(' ').map(OsString::from).collect())
-            .join(OsStr::new(" "))
-            .into_string()
-            .unwrap()
+        match rewrite(line.split(' ').map(OsString::from).collect()) {
+            Ok(words) => words.join(OsStr::new(" ")).into_string().unwrap(),
+            Err(error) => format!("{error:#}"),
+        }
     }
 
     #[test]
@@ -92,5 +171,35 @@ mod tests {
         );
         assert_eq!(rewritten("causeway mpiexec --elastic -n 2 a"), "causeway run --elastic -n 2 a");
         assert_eq!(rewritten("causeway run -n 1 mpiexec"), "causeway run -n 1 mpiexec");
+        assert_eq!(
+            rewritten("mpirun --mca btl self -x PATH -x A=1 --map-by ppr:4:node --name=j -c 8 a"),
+            "causeway run --ppn=4 --name=j --env A=1 -n 8 a"
+        );
+    }
+
+    #[test]
+    fn a_flag_is_refused_by_its_own_name() {
+        for flags in ["-prepend-pattern", "-genvnone", "--map-by socket:PE=4"] {
+            let said = rewritten(&format!("mpiexec {flags} -n 1 a"));
+            assert!(said.starts_with(&format!("{flags} is not supported")), "{said}");
+        }
+        assert_eq!(rewritten("mpiexec -np"), "-np needs a value");
+    }
+
+    #[test]
+    fn a_file_of_programs_reads_as_people_save_it() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let path = file.path().display();
+        let with = |text: &str| {
+            std::fs::write(&file, text).unwrap();
+            rewritten(&format!("mpiexec -l -configfile {path}"))
+        };
+        assert_eq!(
+            with("\u{feff}# both\r\n-n 2 ocean 'a#b' :\r\n\r\n-n 1 air # last\r\n"),
+            "causeway run --label -n 2 ocean a#b : -n 1 air"
+        );
+        assert!(with("\n-n 2 'ocean").contains("line 2 ends inside quotes"));
+        assert!(with("# none").ends_with("it names no program"));
+        assert_eq!(with(&format!("-configfile {path}")), "-configfile comes twice");
     }
 }
