@@ -7,6 +7,7 @@ use libc::{
     BPF_ABS, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, BPF_W, SECCOMP_RET_ALLOW,
     SECCOMP_RET_ERRNO, SECCOMP_RET_USER_NOTIF, c_long, sock_filter,
 };
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::call::locking::LOCK_COMMANDS;
@@ -228,12 +229,20 @@ pub fn kernel_holds_callers() -> bool {
     io::Error::last_os_error().raw_os_error() == Some(libc::EFAULT)
 }
 
-/// Puts the filter on every thread of this process, for good, and returns its listener.
+/// The filter as the kernel reads it.
+pub fn encode(watched: Watched, has_mounts: bool) -> Vec<u8> {
+    let bytes = |sock_filter { code, jt, jf, k }| {
+        [&code.to_ne_bytes()[..], &[jt, jf], &k.to_ne_bytes()].concat()
+    };
+    program(watched, has_mounts).into_iter().flat_map(bytes).collect()
+}
+
+/// Puts the filter on every thread of this process, for good, and returns its listener. This needs no heap.
 #[allow(unsafe_code)]
-pub fn install(watched: Watched, has_mounts: bool) -> io::Result<OwnedFd> {
+pub fn install(steps: &[u8]) -> Result<OwnedFd, Errno> {
     rustix::thread::set_no_new_privs(true)?;
-    let mut steps = program(watched, has_mounts);
-    let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+    let len = (steps.len() / size_of::<sock_filter>()) as u16;
+    let program = libc::sock_fprog { len, filter: steps.as_ptr().cast_mut().cast() };
     // Without SPEC_ALLOW, older kernels would slow the program's arithmetic against speculation.
     let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER
         | libc::SECCOMP_FILTER_FLAG_TSYNC
@@ -243,7 +252,7 @@ pub fn install(watched: Watched, has_mounts: bool) -> io::Result<OwnedFd> {
         // SAFETY: the kernel copies the program, and the descriptor that it returns is new.
         unsafe {
             match libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &program) {
-                -1 => Err(io::Error::last_os_error()),
+                -1 => Err(Errno::from_raw_os_error(*libc::__errno_location())),
                 listener => Ok(OwnedFd::from_raw_fd(listener as i32)),
             }
         }

@@ -1,6 +1,6 @@
 //! How a process gives its filter's listener to the watcher, over a socket with an abstract name.
 //!
-//! The watcher sends one byte, which says which calls it wants or is zero, and the process sends a listener. The
+//! The process sends the pid of a relative, or zero for itself. The watcher sends one byte, which says which calls it wants or is zero, and the process sends a listener. The
 //! watcher then closes the connection, after saying why if some of its descendants go unwatched.
 
 use std::io::{self, IoSlice, IoSliceMut, Read, Write};
@@ -8,12 +8,14 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::sync::{Arc, Mutex};
 
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags,
 };
 
+use crate::decode::Decoder;
 use crate::filter::{self, Watched};
 use crate::kept::Stores;
 use crate::listener::{self, Observer};
@@ -30,31 +32,53 @@ fn address(name: u64) -> io::Result<SocketAddr> {
 /// Has the watcher of this name see this process's calls from now on, unless it does already. Calls
 /// `installed` if that took a filter. Succeeds only if none of the watcher's descendants goes unwatched.
 pub fn submit(name: u64, installed: impl FnOnce()) -> io::Result<()> {
-    let mut watcher = UnixStream::connect_addr(&address(name)?)?;
-    let mut wish = [0];
-    watcher.read_exact(&mut wish)?;
-    let levels = [Watched::Names, Watched::Lookups];
-    if let Some(watched) = levels.into_iter().find(|&level| wish[0] & !HAS_MOUNTS == level as u8) {
-        let listener = filter::install(watched, wish[0] & HAS_MOUNTS != 0).map_err(|error| {
+    Watcher::submit_other(name, 0, |program| {
+        let listener = filter::install(program).map_err(|error| {
             io::Error::other(format!(
                 "the kernel refuses a seccomp filter with a listener: {error}"
             ))
         })?;
         installed();
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-        let (mut ancillary, descriptors) =
-            (SendAncillaryBuffer::new(&mut space), [listener.as_fd()]);
-        ancillary.push(SendAncillaryMessage::ScmRights(&descriptors));
-        rustix::net::sendmsg(
-            &watcher,
-            &[IoSlice::new(&wish)],
-            &mut ancillary,
-            SendFlags::NOSIGNAL | crate::OWN_SEND,
-        )?;
+        Ok(listener)
+    })
+}
+
+impl Watcher {
+    /// Puts the filter from [`Self::submit_other`] on this process. This needs no heap.
+    pub fn install_filter(program: &[u8]) -> rustix::io::Result<OwnedFd> {
+        filter::install(program)
     }
-    let mut objection = String::new();
-    watcher.read_to_string(&mut objection)?;
-    if objection.is_empty() { Ok(()) } else { Err(io::Error::other(objection)) }
+
+    /// As [`submit`], for another of the watcher's descendants. `install` gives it the filter, and returns the listener.
+    pub fn submit_other(
+        name: u64,
+        pid: u32,
+        install: impl FnOnce(&[u8]) -> io::Result<OwnedFd>,
+    ) -> io::Result<()> {
+        let mut watcher = UnixStream::connect_addr(&address(name)?)?;
+        watcher.write_all(&pid.to_ne_bytes())?;
+        let mut wish = [0];
+        watcher.read_exact(&mut wish)?;
+        let levels = [Watched::Names, Watched::Lookups];
+        if let Some(watched) =
+            levels.into_iter().find(|&level| wish[0] & !HAS_MOUNTS == level as u8)
+        {
+            let listener = install(&filter::encode(watched, wish[0] & HAS_MOUNTS != 0))?;
+            let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+            let (mut ancillary, descriptors) =
+                (SendAncillaryBuffer::new(&mut space), [listener.as_fd()]);
+            ancillary.push(SendAncillaryMessage::ScmRights(&descriptors));
+            rustix::net::sendmsg(
+                &watcher,
+                &[IoSlice::new(&wish)],
+                &mut ancillary,
+                SendFlags::NOSIGNAL | crate::OWN_SEND,
+            )?;
+        }
+        let mut objection = String::new();
+        watcher.read_to_string(&mut objection)?;
+        if objection.is_empty() { Ok(()) } else { Err(io::Error::other(objection)) }
+    }
 }
 
 /// Watches the descendants of this process, once one of them has called [`submit`]. It may trace them, so this
@@ -84,30 +108,38 @@ impl Watcher {
         Self { mounts, ..self }
     }
 
-    /// Never returns. `observer` runs on a thread of its own, and each call waits for it.
+    /// Never returns. Each filter gets a thread, and their calls wait for `observer` one at a time.
     pub fn serve(self, watched: Watched, observer: impl Observer) {
-        let mut observer = Some(observer);
+        let (observer, mut is_first) =
+            (Arc::new(Mutex::new((Decoder::new(watched), observer))), true);
         let wish = watched as u8 | if self.mounts.is_empty() { 0 } else { HAS_MOUNTS };
         for mut caller in self.socket.incoming().flatten() {
             let mut answer = || {
                 let credentials = rustix::net::sockopt::socket_peercred(&caller)?;
-                let pid = credentials.pid.as_raw_pid() as u32;
-                let refusal = match descendants().contains(&pid) {
+                let (asker, mut named) = (credentials.pid.as_raw_pid() as u32, [0; 4]);
+                let descendants = descendants();
+                if descendants.contains(&asker) {
+                    caller.read_exact(&mut named)?;
+                }
+                let named = Some(u32::from_ne_bytes(named)).filter(|&pid| pid != 0);
+                let pid = named.unwrap_or(asker);
+                let refusal = match descendants.contains(&pid) {
                     true => std::fs::File::open(format!("/proc/{pid}/mem")).err(),
                     false => Some(io::ErrorKind::PermissionDenied.into()),
                 };
-                let is_wanted = observer.is_some() && refusal.is_none();
+                // The first caller may have a filter of its own.
+                let is_wanted = refusal.is_none() && (is_first || !is_watched(pid));
                 caller.write_all(&[if is_wanted { wish } else { 0 }])?;
                 if let Some(refusal) = refusal {
                     return write!(caller, "its keeper may not read its memory: {refusal}");
                 }
                 if is_wanted {
-                    let (listener, observer) =
-                        (receive(&caller)?, observer.take().expect("wanted"));
+                    let (listener, observer) = (receive(&caller)?, observer.clone());
+                    is_first = false;
                     let (hidden, mounts) = (self.hidden.clone(), self.mounts.clone());
                     // If this fails, the listener closes and the calls fail, so none goes unseen.
                     std::thread::Builder::new().spawn(move || {
-                        listener::listen(listener, watched, &hidden, &mounts, observer)
+                        listener::listen(listener, watched, &hidden, &mounts, &observer)
                     })?;
                 }
                 unwatched().map_or(Ok(()), |name| write!(caller, "`{name}` began before the watch"))

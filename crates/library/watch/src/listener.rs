@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
@@ -73,9 +74,9 @@ pub fn listen(
     watched: Watched,
     stores: &Stores,
     mounts: &Mounts,
-    mut observer: impl Observer,
+    shared: &Mutex<(Decoder, impl Observer)>,
 ) -> io::Result<()> {
-    let (number, mut decoder) = (listener.as_raw_fd(), Decoder::new(watched));
+    let number = listener.as_raw_fd();
     let (groups, mut link_texts) = (Groups::of_this_process(), UnmarkedTexts::default());
     let callers = Callers::new(listener);
     // SAFETY: this request takes a plain number.
@@ -97,6 +98,7 @@ pub fn listen(
             }
             continue;
         }
+        let (decoder, observer) = &mut *shared.lock().unwrap();
         observer.enter(notice.pid);
         let [directory, _, address, ..] = notice.data.args;
         let is_question =
@@ -120,7 +122,7 @@ pub fn listen(
         let caller = Caller::new(notice);
         // A permit's table is used for nothing else, so it may be filled for a caller that has left.
         if is_question {
-            caller.release(Some(grant_permit(&mut observer, watched, mounts, address)));
+            caller.release(Some(grant_permit(observer, watched, mounts, address)));
             continue;
         }
         let conceal = || {
@@ -131,7 +133,7 @@ pub fn listen(
         let own = may_differ.then(conceal).flatten();
         let own =
             own.or(decoder.result.take().map(|it| Answer::of(it.map(|()| 0).map_err(Into::into))));
-        let own = own.or_else(|| match mounts.prepare(thread, data, &mut observer) {
+        let own = own.or_else(|| match mounts.prepare(thread, data, observer) {
             Ok(()) => (!mounts.is_empty()).then(|| mounts.perform(&caller, data))?,
             Err(error) => Some(Answer::of(Err(error))),
         });

@@ -9,8 +9,17 @@ pub struct ProcessStatus(String);
 impl ProcessStatus {
     /// An ended process has one until it is collected.
     pub fn read(id: u32) -> io::Result<Self> {
+        Self::at(&format!("/proc/{id}/status"))
+    }
+
+    /// That of whatever has this id in the `viewer`'s own /proc.
+    pub fn as_seen_by(viewer: u32, id: u32) -> io::Result<Self> {
+        Self::at(&format!("/proc/{viewer}/root/proc/{id}/status"))
+    }
+
+    fn at(path: &str) -> io::Result<Self> {
         // The kernel cuts a name at 15 bytes, even inside a character.
-        let bytes = std::fs::read(format!("/proc/{id}/status"))?;
+        let bytes = std::fs::read(path)?;
         Ok(Self(String::from_utf8_lossy(&bytes).into_owned()))
     }
 
@@ -27,6 +36,11 @@ impl ProcessStatus {
 
     pub fn number<T: FromStr>(&self, name: &str) -> Option<T> {
         self.field(name)?.parse().ok()
+    }
+
+    /// The id in its own pid namespace, from a field such as `NStgid`.
+    pub fn inner_id(&self, name: &str) -> Option<u32> {
+        self.field(name)?.split_whitespace().next_back()?.parse().ok()
     }
 
     /// Whether its state is one of these letters.
