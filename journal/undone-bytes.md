@@ -31,6 +31,32 @@ A console checked its tenure before each change, and a pause can come between an
 | Stop the job if a rollback was left half done | The late call still comes, and a console's death in a rollback would end the job |
 | Move and link each file through one directory in the store, which the successor removes first | Chosen. It doubles a rollback's renames |
 
+## Checksums of the job's bytes
+
+Only a time stamp showed another process's write over bytes that the job had written since the snapshot. On a network disk the job's next write hid it, and on any disk so did the time until a call was seen to
+have returned. Now the keeper sums each write's buffer before the call runs, the file server sums what a cloud sends, and a rollback reads those bytes back before it changes anything.
+
+| Option | Verdict |
+|---|---|
+| Ask the server for a stamp after each write | That sends the bytes, so every write would be synchronous |
+| Sum the file after the call | Needs no care for failed calls, and covers copies. But it takes an edit in the next 50 ms to 2 s for the job's, and opens the file for each write |
+| A hash for each write | A line for each call, and a rewritten header spoils the hash of the write that first held it |
+| One linear sum for each file, of new bytes less old | Needs no order among writers. But each write below the file's end must read first, also into a hole, and a stale cache gives a false stop |
+| A linear sum for each writer and MiB, with the ranges that it covers | Chosen: a CRC-32 from `crc32fast`. A writer reads only bytes of its own that it overwrites in part. 128 bytes of ledger for each MiB |
+
+Only the last was built. Seccomp shows no result, so a write counts if the file's size shows it, or its thread has gone on. Otherwise its range is unknown, as is that of a mapping or a copy.
+Writers have no order, so where two overlap, neither's sum of that MiB is checked. A write that fails inside a file, and is not repeated, gives a needless stop.
+
+The plan was to delete the time stamps. They stay, since they see what no sum can: an edit that the job has since read and overwritten, and one in unknown bytes. They also cost no reading,
+so the console's audit finds them within seconds and takes a new snapshot. A sum is checked only at the loss.
+
+| A watched write to ext4's cache | Before, in three runs | With checksums |
+|---|---|---|
+| 4 KiB | 45, 50 and 51 µs | 56, 59 and 71 µs |
+| 1 MiB | 241, 290 and 279 µs | 333, 419 and 397 µs |
+
+That is a debug build at a load of 100, with old and new in turn: about 9 GB/s for each rank, so 0.1 s for each GB that it writes. A rollback also reads all that it undoes, which was not timed.
+
 ## The manual's limits
 
 Those about inputs and old kernels have pages of their own.
@@ -40,8 +66,8 @@ Those about inputs and old kernels have pages of their own.
 | The times of links and special files are not taken back | Fixed | A test of the crate |
 | Nor is a directory's, if it is large, another user's, or another process has changed its names | **Left.** A rank can see a later time. An older one would hide the other process's names from caches, and to rule that out in a large directory every writer would list it | |
 | A removed directory comes back with a new inode number | **Left**, as [an open bug](bugs/rollback-leaves-directory-times-inode-numbers-and-link-owners.md). Outside the job's directories it is a stop | |
-| Another process's write is undone unnoticed, if it falls on the job's new bytes during the job's own write | Still undone, but kept, and `run` prints where. The result is that of a job that was paused, and wrote those bytes after the other. **No stop** | A test of the crate |
-| On NFS the same at any later time, and after the loss of any home node for any write; `run` only warned | Now a stop: a writer asks for its stamp after a second's rest, which sends its bytes, so a later stamp is another's. A lost node's ledger names each older file that it has changed, and so casts no doubt on the rest. **Left**, with a warning: files that a lost home node had changed or that are new since the snapshot, where a stop would end the job at most such losses. **Left**, unseen: a write over the job's new bytes in a file that the job writes every second, or between two ranks' writes | A test of the crate. Not tried on NFS, where a server that stamps late would bring needless stops |
+| Another process's write is undone unnoticed, if it falls on the job's new bytes during the job's own write | Now a stop, by [checksum](#checksums-of-the-jobs-bytes). **Left** for bytes that have none | A test of the crate |
+| On NFS the same at any later time, and after the loss of any home node for any write; `run` only warned | Now a stop: a writer asks for its stamp after a second's rest, which sends its bytes, so a later stamp is another's. A lost node's ledger names each older file that it has changed, and so casts no doubt on the rest. Checksums find a write in a file that the job writes every second, or between two ranks' writes. **Left**, with a warning: files that a lost home node had changed, where its unsent pages look the same and a stop would end the job at most such losses | A test of the crate. Not tried on NFS, where a server that stamps late would bring needless stops |
 | An NFS client keeps undone pages while another user's process has the file open for writing | Fixed: every changed file that another user may write is opened, and its pages dropped. **Left** for root's processes on a private file | Not tried on NFS |
 | A user's quota does not show as a lack of room | **Left.** The journal does not give way, so the job's write fails with `EDQUOT` sooner than it would have. NFS and Lustre each need a call of their own to ask | |
 | A paused home node's unsent writes | Fixed | A test of the crate, with an unsealed ledger. Not tried on NFS |

@@ -2,6 +2,7 @@
 
 pub(crate) mod contact;
 pub(crate) mod locking;
+pub(crate) mod payload;
 pub(crate) mod sending;
 pub(crate) mod signalling;
 
@@ -16,6 +17,7 @@ use rustix::fs::{
 use rustix::io::Errno;
 
 use self::contact::Peer;
+use self::payload::Payload;
 use crate::naming::Naming;
 
 /// One effect of a call, which may yet fail. A name is an absolute path with no link before its last part.
@@ -45,6 +47,8 @@ pub enum Call {
         to: PathBuf,
     },
     Edit(Found, Edit),
+    /// Follows the edit of a write whose bytes are in the caller's memory.
+    Carry(Payload),
     /// Asks for a lock: by `fcntl` if it is for `records`, which are bytes, and otherwise by `flock`.
     Lock {
         file: Found,

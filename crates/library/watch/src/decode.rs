@@ -10,6 +10,7 @@ use rustix::fs::{FileType, OFlags};
 use rustix::io::Errno;
 
 use crate::call::contact::{Connection, Peer, read_address, socket_path};
+use crate::call::payload::Payload;
 use crate::call::signalling::{Signal, sends_signal};
 use crate::call::{Call, Edit, Found, is_unwritable, locking, reads, sending};
 use crate::filter::{
@@ -101,12 +102,8 @@ impl Decoder {
     fn effects(&mut self, thread: Thread, number: libc::c_long, arguments: [u64; 6]) -> Calls {
         let [first, second, third, fourth, fifth, sixth] = arguments;
         let named = |directory, path| name(&thread.path(directory, path)?);
-        let total = |vectors, count: u64| {
-            let words = thread.words(vectors, 2 * count.min(libc::UIO_MAXIOV as u64) as usize)?;
-            Ok::<_, Unread>(
-                words.iter().skip(1).step_by(2).fold(0, |sum, &n| n.saturating_add(sum)),
-            )
-        };
+        let plain = || Payload::new(thread, &[[second, third]]);
+        let gathered = || Payload::gathered(thread, second, third);
         let pointed = |address| match address {
             0 => Ok::<_, Unread>(None),
             _ => Ok(Some(thread.words(address, 1)?[0])),
@@ -120,13 +117,13 @@ impl Decoder {
             Ok::<_, Unread>(if follows { Found::at(path) } else { Found::named(path) }?)
         };
         match number {
-            libc::SYS_write => self.write(thread, first, None, third, 0),
-            libc::SYS_pwrite64 => self.write(thread, first, Some(fourth), third, 0),
-            libc::SYS_writev => self.write(thread, first, None, total(second, third)?, 0),
-            libc::SYS_pwritev => self.write(thread, first, Some(fourth), total(second, third)?, 0),
+            libc::SYS_write => self.write_from(plain(), thread, first, None, 0),
+            libc::SYS_pwrite64 => self.write_from(plain(), thread, first, Some(fourth), 0),
+            libc::SYS_writev => self.write_from(gathered()?, thread, first, None, 0),
+            libc::SYS_pwritev => self.write_from(gathered()?, thread, first, Some(fourth), 0),
             libc::SYS_pwritev2 => {
                 let offset = Some(fourth).filter(|&offset| offset != u64::MAX);
-                self.write(thread, first, offset, total(second, third)?, sixth as i32)
+                self.write_from(gathered()?, thread, first, offset, sixth as i32)
             }
             libc::SYS_sendfile => {
                 self.write(thread, first, None, fourth.min(supply(thread, second)), 0)
@@ -223,6 +220,21 @@ impl Decoder {
             // The other lookups all take a directory and a path.
             _ => Ok(vec![Call::Look(thread.path(first, second)?)]),
         }
+    }
+
+    fn write_from(
+        &mut self,
+        payload: Payload,
+        thread: Thread,
+        descriptor: u64,
+        offset: Option<u64>,
+        flags: i32,
+    ) -> Calls {
+        let mut calls = self.write(thread, descriptor, offset, payload.length(), flags)?;
+        if matches!(calls[..], [Call::Edit(..)]) {
+            calls.push(Call::Carry(payload));
+        }
+        Ok(calls)
     }
 
     fn write(

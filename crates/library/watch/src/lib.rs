@@ -2,7 +2,7 @@
 //!
 //! The rank puts a seccomp filter on itself ([`submit`]) and hands the filter's listener to its keeper
 //! ([`Watcher`]). The kernel then holds each chosen system call until the keeper has looked at it. The
-//! call itself runs in the rank, so no data passes through the keeper, which answers only those calls
+//! call itself runs in the rank. The keeper may read what a write carries, and answers only those calls
 //! that would show the undo journal. This is no sandbox: a program
 //! that changes a path while the call waits is not caught. See `journal/seeing-file-calls.md`.
 
@@ -28,6 +28,7 @@ mod trace;
 mod unwatched;
 
 pub use call::contact::Peer;
+pub use call::payload::Payload;
 pub use call::signalling::{Receiver, Signal};
 pub use call::{Call, Edit, Found, handle_of, is_dead_end, is_local, is_unwritable, reads};
 pub use disk::{Disk, SHARED_DISKS, is_shared_disk};

@@ -94,15 +94,20 @@ pub struct Opening {
 }
 
 impl Thread {
-    #[allow(unsafe_code)]
     pub fn read(self, address: u64, length: usize) -> Result<Vec<u8>, Unread> {
         let mut bytes = vec![0u8; length];
+        self.read_into(address, &mut bytes).map(|()| bytes)
+    }
+
+    #[allow(unsafe_code)]
+    pub fn read_into(self, address: u64, bytes: &mut [u8]) -> Result<(), Unread> {
+        let length = bytes.len();
         let ours = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: length };
         let theirs = libc::iovec { iov_base: address as *mut _, iov_len: length };
         // SAFETY: the kernel writes at most `length` bytes, to `bytes`.
         match unsafe { libc::process_vm_readv(self.0 as i32, &ours, 1, &theirs, 1, 0) } {
             -1 => Err(Unread::of_thread(io::Error::last_os_error())),
-            read if read as usize == length => Ok(bytes),
+            read if read as usize == length => Ok(()),
             _ => Err(Unread::Futile),
         }
     }

@@ -194,6 +194,7 @@ impl LeaseGuard {
             | Call::List(_)
             | Call::Reopen(_)
             | Call::Lock { .. }
+            | Call::Carry(_)
             | Call::Disarm(_)
             | Call::Execute { .. }
             | Call::Contact(_) => Vec::new(),

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use rangemap::RangeSet;
 
+use crate::checksums::Extents;
 use crate::disk::in_parallel;
 use crate::identity::{Birth, FileId};
 use crate::interval::Interval;
@@ -17,6 +18,10 @@ use crate::record::{Key, NameId, Shape, Was};
 pub struct Account {
     pub files: HashMap<FileId, Tally>,
     pub overwritten: HashMap<FileId, RangeSet<u64>>,
+    pub extents: HashMap<FileId, Extents>,
+    /// The files that have extents in a lost writer's ledger, whose bytes may never have been sent.
+    pub with_lost_extents: HashSet<FileId>,
+    ledgers: usize,
     pub names: HashMap<NameId, History>,
     saved: HashSet<Key>,
     /// The first record of each file's shape.
@@ -46,6 +51,9 @@ impl Default for Account {
         Self {
             files: HashMap::new(),
             overwritten: HashMap::new(),
+            extents: HashMap::new(),
+            with_lost_extents: HashSet::new(),
+            ledgers: 0,
             names: HashMap::new(),
             saved: HashSet::new(),
             shapes: HashMap::new(),
@@ -68,12 +76,16 @@ impl Account {
             for bytes in in_parallel(ledgers, |&&key| std::fs::read(interval.path(key)))? {
                 let (trust, lines) = Ledger::parse(&bytes);
                 self.trust = self.trust.min(trust);
+                self.ledgers += 1;
                 for line in lines {
                     if let Line::Saved(key) = line {
                         is_whole &= keys.binary_search(&key).is_ok() || interval.has(key)?;
                     }
-                    if let (Line::Saved(Key::Shape(id)), Trust::Partial) = (&line, trust) {
-                        self.unflushed.insert(*id);
+                    match line {
+                        _ if trust > Trust::Partial => {}
+                        Line::Saved(Key::Shape(id)) => _ = self.unflushed.insert(id),
+                        Line::Extent(id, _) => _ = self.with_lost_extents.insert(id),
+                        _ => {}
                     }
                     self.add(line);
                 }
@@ -112,6 +124,9 @@ impl Account {
             Line::Blank => {}
             Line::File(id, tally) => self.files.entry(id).or_default().add(tally),
             Line::Overwrote(id, range) => self.overwritten.entry(id).or_default().insert(range),
+            Line::Extent(id, extent) => {
+                self.extents.entry(id).or_default().add(self.ledgers, extent)
+            }
             Line::Name(name, traffic) => self.names.entry(name).or_default().add(traffic),
             Line::Saved(key) => _ = self.saved.insert(key),
             Line::Mapped(id, writer) => _ = self.mapped.insert((id, writer)),
@@ -157,7 +172,10 @@ impl Account {
         let mapped = self.mapped.iter().map(|&(id, writer)| Line::Mapped(id, writer));
         let ended = self.ended.iter().map(|&writer| Line::Ended(writer));
         let lines = files.chain(ranges).chain(names).chain(saved).chain(mapped).chain(ended);
-        Ledger::save(interval, self.trust, lines)
+        let extents = self.extents.iter().flat_map(|(&id, extents)| {
+            extents.merged().into_iter().map(move |extent| Line::Extent(id, extent))
+        });
+        Ledger::save(interval, self.trust, lines.chain(extents))
     }
 }
 

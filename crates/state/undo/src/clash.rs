@@ -1,6 +1,6 @@
 //! Finding another writer's changes among those that a rollback would undo.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fmt;
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
@@ -10,10 +10,11 @@ use causeway_watch::Found;
 use rangemap::RangeSet;
 use rustix::fs::FileType;
 
-use crate::disk::{Entry, in_parallel, open_as_owner};
+use crate::checksums::Extents;
+use crate::disk::{Entry, explain, in_parallel, open_as_owner};
 use crate::identity::FileId;
 use crate::ledger::{Authors, Trust, stamp_of};
-use crate::past::{OldFile, Past};
+use crate::past::{OldFile, Past, Whereabouts};
 use crate::present::{Holder, Present};
 use crate::record::{BLOCK_BYTES, NameId, Shape, Was};
 
@@ -49,11 +50,14 @@ fn clash(past: &Past, name: &Path, evidence: &'static str, needs: Trust) -> Opti
     })
 }
 
-/// For evidence in a file's bytes. A lost writer's ledger names each older file that it has changed, so it
-/// leaves no doubt about the others.
+/// For evidence in a file's bytes. A lost writer's ledger names each file that it has changed and not made, so it
+/// leaves no doubt about an older file, or another writer's, that it does not name.
 fn clash_in(past: &Past, name: &Path, id: FileId, evidence: &'static str) -> Option<Clash> {
+    let account = &past.account;
     let is_older = past.files.get(&id).is_some_and(|old| !past.names.contains_key(&old.name));
-    let is_known = is_older && !past.account.unflushed.contains(&id);
+    let has_known_maker = account.extents.get(&id).is_some_and(Extents::has_maker);
+    let is_named = account.unflushed.contains(&id) || account.with_lost_extents.contains(&id);
+    let is_known = (is_older || has_known_maker) && !is_named;
     clash(past, name, evidence, if is_known { Trust::Partial } else { Trust::Sealed })
 }
 
@@ -128,6 +132,33 @@ pub fn find_in_blocks(past: &Past) -> io::Result<Vec<Clash>> {
         Ok(None)
     };
     Ok(in_parallel(&Vec::from_iter(&past.files), in_blocks)?.into_iter().flatten().collect())
+}
+
+/// By the checksums of the bytes that the job has written, all of which this reads.
+pub fn find_by_checksums(past: &Past, present: &Present, is_local: bool) -> io::Result<Vec<Clash>> {
+    // Each file's name for the user, and where it is.
+    let mut files = HashMap::<FileId, (&Path, &Path)>::new();
+    files.extend(present.0.iter().map(|(name, holder)| (holder.id, (&**name, &**name))));
+    for (&id, old) in &past.files {
+        match past.locate(id)? {
+            Whereabouts::Kept(path) => _ = files.entry(id).or_insert((&old.name, path)),
+            Whereabouts::InPlace(_) => _ = files.insert(id, (&old.name, &old.name)),
+            Whereabouts::New | Whereabouts::Gone => {}
+        }
+    }
+    let shares = in_parallel(&Vec::from_iter(files), |&(id, (name, place))| {
+        let has_bytes = |(_, it): &(_, Found)| it.kind().is_file() && it.stat.stx_size > 0;
+        let file = past.account.extents.get(&id).zip(Entry::taken(place)?.filter(has_bytes));
+        let shares = file.map(|(extents, (entry, _))| extents.shares_in(&entry.path, is_local));
+        Ok(Vec::from_iter(shares.into_iter().flatten().map(|share| (id, name, place, share))))
+    })?;
+    let clashes =
+        in_parallel(&Vec::from_iter(shares.iter().flatten()), |(id, name, place, share)| {
+            let entry = Entry::at(place)?.ok_or(io::ErrorKind::NotFound)?;
+            let is_whole = share.is_in(&entry.path).map_err(explain("read", name))?;
+            Ok(clash_in(past, name, *id, "was changed where the job wrote").filter(|_| !is_whole))
+        })?;
+    Ok(clashes.into_iter().flatten().collect())
 }
 
 fn read_block(path: &Path, start: u64) -> io::Result<Vec<u8>> {

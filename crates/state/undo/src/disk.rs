@@ -59,6 +59,11 @@ pub fn pin(path: &Path) -> io::Result<OwnedFd> {
     Ok(rustix::fs::open(path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())?)
 }
 
+/// As [`pin`], for a path that may be a link, such as a descriptor's in `/proc`.
+pub fn pin_target(path: &Path) -> io::Result<OwnedFd> {
+    Ok(rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?)
+}
+
 /// Opens a file even if its owner, who is the user, has barred that by its mode.
 pub fn open_as_owner(path: &Path, options: &OpenOptions) -> io::Result<File> {
     let refusal = match options.open(path) {
@@ -72,17 +77,22 @@ pub fn open_as_owner(path: &Path, options: &OpenOptions) -> io::Result<File> {
     std::fs::set_permissions(path, permissions).and(opened)
 }
 
+/// Opens a file to read what its server has.
+pub fn open_afresh(path: &Path) -> io::Result<File> {
+    let file = open_as_owner(path, File::options().read(true))?;
+    // An NFS client that has the file open for writing keeps pages that another host has since changed.
+    if rustix::fs::fstatfs(&file)?.f_type == rustix::fs::NFS_SUPER_MAGIC {
+        rustix::fs::fcntl_setfl(&file, OFlags::DIRECT)?;
+    }
+    Ok(file)
+}
+
 /// A copy that has no name yet, so that nobody can find a part of it.
 pub struct Draft(NamedTempFile);
 
 impl Draft {
     pub fn of(source: &Path, bytes: Range<u64>, directory: &Path) -> io::Result<Self> {
-        let mut source = open_as_owner(source, File::options().read(true))?;
-        let mut copy = NamedTempFile::new_in(directory)?;
-        // An NFS client that has the file open for writing keeps pages that another host has since changed.
-        if rustix::fs::fstatfs(&source)?.f_type == rustix::fs::NFS_SUPER_MAGIC {
-            rustix::fs::fcntl_setfl(&source, OFlags::DIRECT)?;
-        }
+        let (mut source, mut copy) = (open_afresh(source)?, NamedTempFile::new_in(directory)?);
         source.seek(SeekFrom::Start(bytes.start))?;
         // This shares blocks, or copies on the server, where the file system can.
         io::copy(&mut source.take(bytes.end.saturating_sub(bytes.start)), copy.as_file_mut())?;

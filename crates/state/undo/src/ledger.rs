@@ -13,6 +13,7 @@ use causeway_watch::Found;
 use causeway_wire::codec;
 use serde::{Deserialize, Serialize};
 
+use crate::checksums::Extent;
 use crate::identity::{Birth, FileId};
 use crate::interval::Interval;
 use crate::record::{Key, NameId, Shape};
@@ -36,6 +37,7 @@ pub enum Line {
     /// The writer can change the file with no call, until it has ended.
     Mapped(FileId, WriterId),
     Ended(WriterId),
+    Extent(FileId, Extent),
 }
 
 /// What a call did to a name.
@@ -134,7 +136,7 @@ pub struct Ledger {
 
 fn encode(line: &Line) -> Vec<u8> {
     let mut bytes = codec::encode(line);
-    assert!(bytes.len() <= SLOT_BYTES, "a line has at most seven numbers");
+    assert!(bytes.len() <= SLOT_BYTES, "a line has at most eight large numbers");
     bytes.resize(SLOT_BYTES, 0);
     bytes
 }

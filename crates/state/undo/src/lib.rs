@@ -14,6 +14,7 @@ mod account;
 mod aside;
 mod attributes;
 mod caches;
+mod checksums;
 mod clash;
 mod directory_times;
 mod disk;

@@ -1,7 +1,7 @@
 //! One writer's part in one interval: the records that it offers, and its calls whose outcome is open.
 
 use std::collections::{HashMap, HashSet};
-use std::io;
+use std::io::{self, BufRead};
 use std::path::{Path, PathBuf};
 
 use causeway_access::Records;
@@ -9,6 +9,7 @@ use causeway_watch::{Edit, Found, Progress, Stores};
 use rustix::fs::FileType;
 
 use crate::attributes::Attributes;
+use crate::checksums::Extent;
 use crate::directory_times;
 use crate::disk::{self, Entry};
 use crate::identity::{Birth, Volumes};
@@ -17,7 +18,7 @@ use crate::interval::Interval;
 use crate::keeping;
 use crate::ledger::{Ledger, Line, Slot, Tally, Traffic, WriterId};
 use crate::record::{Key, NameId, Shape, Was};
-use crate::recorder::{Caller, TICK};
+use crate::recorder::{Caller, Ending, TICK};
 use crate::touched::{FileKey, STAMP_DELAY_MAX, Touched};
 
 /// Past this many names and files a writer forgets what it has saved, and asks the store again.
@@ -262,10 +263,14 @@ impl Page {
 
     /// Notes that the job itself brings this file, as it is, from where no record knows it.
     pub fn adopt(&mut self, file: &Found, name: &Path) -> io::Result<()> {
-        if self.knows(file) || file.kind() != FileType::RegularFile {
+        if file.kind() != FileType::RegularFile {
             return Ok(());
         }
         let (id, tally) = (self.volumes.identify(file, name), Tally::as_found(file));
+        self.ledger.add(&Line::Extent(id, Extent::all_unknown()))?;
+        if self.knows(file) {
+            return Ok(());
+        }
         // Writes that this host has yet to send would move its stamp.
         let tally = if self.is_local { tally } else { Tally { stamp_max: u64::MAX, ..tally } };
         self.ledger.add(&Line::File(id, tally)).map(drop)
@@ -281,7 +286,7 @@ impl Page {
         let id = self.volumes.identify(file, name);
         let is_new = file.stat.stx_nlink == 1 && self.made.get(name) == Some(&id.inode);
         let old_size = if is_new {
-            0
+            None
         } else {
             let now = file.afresh()?;
             let links = stores.own_links(&now).unwrap_or(now.stat.stx_nlink);
@@ -293,7 +298,7 @@ impl Page {
             if !self.is_local {
                 self.ledger.sync()?;
             }
-            size
+            Some(size)
         };
         let touched = Touched::new(id, name, old_size, self.writer, self.ledger.reserve());
         self.files.insert(FileKey::of(file), touched);
@@ -308,13 +313,26 @@ impl Page {
         edit: Edit,
     ) -> Result<(), (PathBuf, io::Error)> {
         let key = FileKey::of(file);
+        self.settle_ended(caller, |effect| matches!(effect, Effect::Edit(it, _) if *it == key));
         let touched = self.files.get_mut(&key).expect("a file is touched before it is edited");
         touched
             .before(&self.interval, &mut self.ledger, file, edit, self.is_local)
+            .and_then(|()| {
+                touched.summer.before(&mut self.ledger, caller, file, edit, self.is_local)
+            })
             .map_err(|error| (touched.name.clone(), error))?;
         self.unstamped.remove(&key);
         self.expect(caller, Effect::Edit(key, file.path.clone()));
         Ok(())
+    }
+
+    /// Takes the bytes of the caller's write, if that is recorded here.
+    pub fn carry(&mut self, caller: Caller, bytes: &mut dyn BufRead) {
+        let effect = self.calls.get(&caller).and_then(|call| call.effects.last());
+        if let Some(Effect::Edit(key, path)) = effect {
+            let touched = self.files.get_mut(key).expect("a page forgets no file");
+            touched.summer.carry(caller, path, bytes);
+        }
     }
 
     /// None of this writer's mappings is left.
@@ -324,27 +342,30 @@ impl Page {
 
     /// Notes what has come of a call that has returned.
     pub fn settle(&mut self, caller: Caller) {
-        self.close_call(caller, true);
+        self.close_call(caller, Ending::Returned);
     }
 
     /// An outcome that cannot be learnt or written stays open in the ledger, which allows for either.
-    fn close_call(&mut self, caller: Caller, has_returned: bool) {
+    fn close_call(&mut self, caller: Caller, ending: Ending) {
         for effect in self.calls.remove(&caller).unwrap_or_default().effects {
-            let _ = self.settle_effect(effect, has_returned);
+            let _ = self.settle_effect(caller, effect, ending);
         }
     }
 
-    /// Only a call that `has_returned` can be known to have failed.
-    fn settle_effect(&mut self, effect: Effect, has_returned: bool) -> io::Result<()> {
+    fn settle_effect(&mut self, caller: Caller, effect: Effect, ending: Ending) -> io::Result<()> {
+        // Only such a call can be known to have failed.
+        let has_returned = ending != Ending::Presumed;
         match effect {
             Effect::Edit(key, path) => {
                 let touched = self.files.get_mut(&key).expect("a page forgets no file");
-                match (touched.end_call(has_returned), self.is_local) {
-                    (true, true) => touched.stamp(&self.ledger, key, Some(&path))?,
-                    (true, false) => _ = self.unstamped.insert(key),
-                    (false, _) => {}
+                let found = touched.find(key, Some(&path));
+                match (touched.end_call(has_returned), self.is_local, &found) {
+                    (true, true, Some(found)) => touched.stamp(&self.ledger, found)?,
+                    (true, false, _) => _ = self.unstamped.insert(key),
+                    _ => {}
                 }
-                Ok(())
+                let size = found.map(|found| found.stat.stx_size);
+                touched.summer.after(&mut self.ledger, caller, size, ending)
             }
             Effect::Arrival(arrival) => self.settle_arrival(arrival, has_returned),
             Effect::Removal { name, slot, file } => match self.volumes.birth(&name)? {
@@ -384,14 +405,17 @@ impl Page {
 
     /// A command's last call has no next one, and must not be judged by what another command has done since.
     pub fn settle_ended_namings(&mut self, but: Caller) {
-        let is_naming = |effect: &Effect| !matches!(effect, Effect::Edit(..));
+        self.settle_ended(but, |effect| !matches!(effect, Effect::Edit(..)));
+    }
+
+    fn settle_ended(&mut self, but: Caller, matters: impl Fn(&Effect) -> bool) {
         let has_returned = |(&caller, call): (&Caller, &OpenCall)| {
             let Caller::Thread(thread) = caller else { return None };
-            let matters = caller != but && call.effects.iter().any(is_naming);
-            (matters && Progress::of(thread) == Progress::Returned).then_some(caller)
+            let matters = caller != but && call.effects.iter().any(&matters);
+            (matters && Progress::of(thread) == Progress::Returned).then_some(thread)
         };
-        for caller in Vec::from_iter(self.calls.iter().filter_map(has_returned)) {
-            self.settle(caller);
+        for thread in Vec::from_iter(self.calls.iter().filter_map(has_returned)) {
+            self.close_call(Caller::Thread(thread), Ending::of_returned(thread));
         }
     }
 
@@ -400,11 +424,13 @@ impl Page {
             let Caller::Thread(thread) = caller else { return None };
             let progress = Progress::of(thread);
             call.ticks += u32::from(progress == Progress::Unknown);
-            let has_returned = progress == Progress::Returned;
-            (has_returned || call.ticks > TICKS_MAX).then_some((caller, has_returned))
+            match progress {
+                Progress::Returned => Some((caller, Ending::of_returned(thread))),
+                _ => (call.ticks > TICKS_MAX).then_some((caller, Ending::Presumed)),
+            }
         };
-        for (caller, has_returned) in Vec::from_iter(self.calls.iter_mut().filter_map(progress)) {
-            self.close_call(caller, has_returned);
+        for (caller, ending) in Vec::from_iter(self.calls.iter_mut().filter_map(progress)) {
+            self.close_call(caller, ending);
         }
         self.stamp_files(Touched::has_rested);
     }
@@ -413,8 +439,8 @@ impl Page {
         self.unstamped.retain(|key| {
             let touched = self.files.get_mut(key).expect("a page forgets no file");
             let is_due = is_due(touched);
-            if is_due {
-                let _ = touched.stamp(&self.ledger, *key, None);
+            if is_due && let Some(Ok(found)) = touched.find(*key, None).map(|it| it.afresh()) {
+                let _ = touched.stamp(&self.ledger, &found);
             }
             !is_due
         });

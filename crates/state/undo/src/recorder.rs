@@ -34,6 +34,24 @@ pub enum Caller {
     Own(u64),
 }
 
+/// How a call came to count as over.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ending {
+    Returned,
+    /// Its thread has gone, and may have been killed before the call ran.
+    Exited,
+    /// Its thread has run for long.
+    Presumed,
+}
+
+impl Ending {
+    pub fn of_returned(thread: u32) -> Self {
+        // Unlike its directory, this goes before a thread is reaped.
+        let lives = std::fs::read_link(format!("/proc/{thread}/exe")).is_ok();
+        if lives { Self::Returned } else { Self::Exited }
+    }
+}
+
 /// Drop it only when none of its callers can change a file any more.
 pub struct Recorder {
     writer: Arc<Mutex<Writer>>,
@@ -67,6 +85,11 @@ impl Recorder {
             self.tick_while_unsettled(&writer);
         }
         verdict
+    }
+
+    /// Gives the bytes of the write that has just been shown to [`Self::before`].
+    pub fn carry(&self, caller: Caller, mut bytes: &[u8]) {
+        self.writer().carry(caller, &mut bytes);
     }
 
     /// Notes what a mount has told a rank about a name.

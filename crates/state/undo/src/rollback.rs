@@ -9,6 +9,7 @@ use causeway_wire::{SnapshotId, Timeline};
 
 use crate::aside::Aside;
 use crate::caches;
+use crate::checksums::Extent;
 use crate::clash::{self, Clash, Rotation};
 use crate::disk::{explain, in_parallel};
 use crate::identity::FileId;
@@ -83,6 +84,8 @@ impl<'a> Rollback<'a> {
         if !self.past.is_disturbed {
             clashes = self.clashes()?;
             clashes.extend(clash::find_in_blocks(&self.past)?);
+            let is_local = is_local(&self.store.directory);
+            clashes.extend(clash::find_by_checksums(&self.past, &self.present, is_local)?);
         }
         if let Some(clash) = clashes.iter().find(|clash| clash.is_certain) {
             return Err(io::Error::other(clash.to_string()));
@@ -126,14 +129,20 @@ impl<'a> Rollback<'a> {
         earlier: &Interval,
         successors: &HashMap<FileId, PathBuf>,
     ) -> io::Result<()> {
-        let mut departures = Vec::new();
+        let mut amendments = Vec::new();
         // A file that was renewed is as the ranks left it, and the earlier records are about that one.
         if !successors.is_empty() {
             let annexes = Annexes::of(self.store)?;
             self.undone.iter().try_for_each(|later| past::merge(earlier, later, &annexes))?;
-            departures.extend(self.present.0.iter().map(|(name, holder)| {
+            amendments.extend(self.present.0.iter().map(|(name, holder)| {
                 Line::Name(NameId::of(name), Traffic::Leaving(holder.birth))
             }));
+            // The merge has brought checksums of undone bytes, and a copy may have a removed file's number.
+            let mut unsummed = Vec::from_iter(self.past.account.extents.keys().copied());
+            for (&id, copy) in successors {
+                unsummed.push(FileId { inode: Found::named(copy.clone())?.stat.stx_ino, ..id });
+            }
+            amendments.extend(unsummed.iter().map(|&id| Line::Extent(id, Extent::all_unknown())));
         }
         let filled = self.past.names.iter().filter(|(_, was)| **was != Was::Absent);
         let present = Present::of(filled.map(|(name, _)| name), self.store.root())?;
@@ -157,7 +166,7 @@ impl<'a> Rollback<'a> {
         Ledger::save(
             earlier,
             trust,
-            arrivals.chain(departures).chain(tallies.into_iter().flatten()),
+            arrivals.chain(amendments).chain(tallies.into_iter().flatten()),
         )
     }
 }

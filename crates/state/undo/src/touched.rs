@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use causeway_watch::{Edit, Found};
 
+use crate::checksums::Summer;
 use crate::disk::Draft;
 use crate::identity::FileId;
 use crate::interval::Interval;
@@ -49,6 +50,7 @@ pub struct Touched {
     id: FileId,
     /// The last that this writer knows.
     pub name: PathBuf,
+    pub summer: Summer,
     writer: WriterId,
     /// Its size when the interval began. Only bytes below that need saving.
     old_size: u64,
@@ -68,12 +70,20 @@ pub struct Touched {
 }
 
 impl Touched {
-    pub fn new(id: FileId, name: &Path, old_size: u64, writer: WriterId, slot: Slot) -> Self {
+    /// A file that this writer has made has no `old_size`.
+    pub fn new(
+        id: FileId,
+        name: &Path,
+        old_size: Option<u64>,
+        writer: WriterId,
+        slot: Slot,
+    ) -> Self {
         Self {
             id,
             name: name.into(),
+            summer: Summer::new(id, writer, old_size.is_none()),
             writer,
-            old_size,
+            old_size: old_size.unwrap_or(0),
             saved_blocks: BTreeSet::new(),
             overwritten: BTreeMap::new(),
             slot,
@@ -171,18 +181,20 @@ impl Touched {
         self.idle_ticks > RESTING_TICKS
     }
 
-    /// Notes the size and the stamp that this writer's calls have left. The `path` of the last may be of a
-    /// descriptor that has since been closed.
-    pub fn stamp(&mut self, ledger: &Ledger, key: FileKey, path: Option<&Path>) -> io::Result<()> {
+    /// The `path` of a call may be of a descriptor that has since been closed.
+    pub fn find(&self, key: FileKey, path: Option<&Path>) -> Option<Found> {
         let find = |path: &Path| Found::at(path.into()).ok().filter(|it| FileKey::of(it) == key);
-        let Some(found) = path.and_then(find).or_else(|| find(&self.name)) else { return Ok(()) };
-        let found = if path.is_some() { found } else { found.afresh()? };
+        path.and_then(find).or_else(|| find(&self.name))
+    }
+
+    /// Notes the size and the stamp that this writer's calls have left.
+    pub fn stamp(&mut self, ledger: &Ledger, found: &Found) -> io::Result<()> {
         if !self.may_grow {
             self.tally.size_max = found.stat.stx_size;
         }
         if !self.is_mapped {
-            self.tally.stamp_max = stamp_of(&found);
-            self.posting.iter().try_for_each(|posting| posting.set(stamp_of(&found)))?;
+            self.tally.stamp_max = stamp_of(found);
+            self.posting.iter().try_for_each(|posting| posting.set(stamp_of(found)))?;
         }
         ledger.set(self.slot, &Line::File(self.id, self.tally))
     }

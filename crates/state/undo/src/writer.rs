@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::io;
+use std::io::{self, BufRead};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -11,6 +11,7 @@ use causeway_watch::{Call, Edit, Found, Naming, is_dead_end, is_local, is_unwrit
 use causeway_wire::Timeline;
 use rustix::fs::FileType;
 
+use crate::checksums;
 use crate::disk::{self, Entry};
 use crate::inputs::{self, Noter, Seen};
 use crate::interval::Interval;
@@ -129,7 +130,10 @@ impl Writer {
     }
 
     pub fn before(&mut self, caller: Caller, call: &Call) -> Result<(), Refusal> {
-        if !matches!(call, Call::Name(_) | Call::Look(_) | Call::Read(_) | Call::List(_)) {
+        if !matches!(
+            call,
+            Call::Name(_) | Call::Look(_) | Call::Read(_) | Call::List(_) | Call::Carry(_)
+        ) {
             self.pages().for_each(|page| page.settle_ended_namings(caller));
         }
         self.in_open_interval(|this| this.record(caller, call))
@@ -183,7 +187,15 @@ impl Writer {
             Call::Rename { from, to } => self.before_rename(caller, from, to),
             Call::Link { file, to } => self.before_making(caller, to, Some(file)),
             Call::Edit(file, edit) => self.before_edit(caller, file, *edit),
+            Call::Carry(payload) => {
+                self.carry(caller, &mut checksums::buffered(payload.clone(), payload.length()));
+                Ok(())
+            }
         }
+    }
+
+    pub fn carry(&mut self, caller: Caller, bytes: &mut dyn BufRead) {
+        self.pages().for_each(|page| page.carry(caller, bytes));
     }
 
     fn with_store(&self) -> impl Iterator<Item = usize> {

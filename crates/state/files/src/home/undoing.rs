@@ -204,6 +204,9 @@ impl Admission<'_> {
                 });
             }
         }
+        if let Request::Write { place: Place::At(_) | Place::End, bytes, .. } = request {
+            recorder.carry(caller, bytes);
+        }
         Ok(Some(recording))
     }
 }

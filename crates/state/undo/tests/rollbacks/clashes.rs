@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 
 use causeway_wire::SnapshotId;
 
@@ -222,6 +222,92 @@ fn an_edit_between_two_writers_stops_the_rollback_and_their_own_do_not() {
             let refusal = job.roll_back(1).err();
             let is_named = refusal.as_ref().map(|it| it.contains("/b was changed when"));
             assert_eq!(is_named, is_edited.then_some(true), "{snapshots}: {refusal:?}");
+        }
+    }
+}
+
+/// Changes one byte of `out`, and leaves its size and time as they were.
+fn edit_unstamped(job: &Job, offset: u64) {
+    let file = fs::File::options().read(true).write(true).open(job.at("out")).unwrap();
+    let (modified, mut byte) = (file.metadata().unwrap().modified().unwrap(), [0]);
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[!byte[0]], offset).unwrap();
+    file.set_modified(modified).unwrap();
+}
+
+fn python(lines: &str) -> String {
+    format!(
+        "python3 -c \"import os, random\nout = os.open('out', os.O_RDWR | os.O_CREAT)\n{lines}\nos.access('out', 0)\""
+    )
+}
+
+#[test]
+fn an_edit_of_the_jobs_new_bytes_stops_the_rollback_though_no_stamp_shows_it() {
+    let scattered = "random.seed(1); os.write(out, bytes(3 << 20))\nfor _ in range(300): \
+        os.pwrite(out, random.randbytes(1 << random.randrange(22)), random.randrange(3 << 20))";
+    let rows = |rank| {
+        python(&format!(
+            "for row in range(50): os.pwrite(out, b'{rank}' * 8, 16 * row + 8 * {rank})"
+        ))
+    };
+    // The scripts of one writer after another, and the byte that is edited.
+    let cases = [
+        (vec!["echo 1 >> out; echo 2 >> out".into()], 5),
+        (vec!["echo 1 >> out".into(), "echo 2 >> out".into()], 4),
+        (vec!["rm out; seq 400000 > out".into()], 2_000_000),
+        (vec!["seq 9 > out; seq 5 > out".into()], 2),
+        (vec!["seq 9 > new; mv new out".into()], 2),
+        (vec![python("os.writev(out, [b'ab', b'', b'cd' * 200000])")], 300_000),
+        (
+            vec![python(
+                "for n in range(9): os.pwrite(out, b'%d' % n, 1); os.pwrite(out, b'row', 4 + 3 * n)",
+            )],
+            1,
+        ),
+        (vec![python("for n in range(9): os.pwrite(out, b'%d' % n, 1)")], 1),
+        (vec![python(scattered)], 1 << 20),
+        (vec![rows(0), rows(1)], 400),
+    ];
+    for ((scripts, offset), is_merged) in cases.iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut job = Job::new("echo old > out");
+        let before = job.tree();
+        scripts.iter().for_each(|script| assert_eq!(job.run(script), []));
+        if is_merged {
+            job.mark(2);
+            job.mark(3);
+            job.journal.keep_only(&[SnapshotId(1), SnapshotId(3)].into()).unwrap();
+        }
+        edit_unstamped(&job, *offset);
+        let refusal = job.roll_back(1).expect_err(&scripts[0]);
+        assert!(refusal.contains("/out was changed where the job wrote"), "{scripts:?}: {refusal}");
+        edit_unstamped(&job, *offset);
+        assert_eq!((job.roll_back(1), job.tree()), (Ok(()), before), "{scripts:?}");
+    }
+}
+
+#[test]
+fn writes_that_overlap_fail_or_pass_no_buffer_are_not_taken_for_anothers() {
+    let fill = "seq 1000 > out";
+    let limited = "import resource; resource.setrlimit(resource.RLIMIT_FSIZE, (9, 9)); os.write(out, b'x' * 99)";
+    let racing = "import threading\nwork = lambda n: [os.pwrite(out, b'%d' % n * 99, at) for at in range(300)]\n\
+        for n in range(3): threading.Thread(target=work, args=[n]).start()";
+    let seconds = [
+        "echo x 1<> out".into(),
+        "truncate -s 9 out; truncate -s 9000 out".into(),
+        "cp a out".into(),
+        "fallocate -p -l 100 out".into(),
+        "rm out; echo x > out".into(),
+        python("import mmap; mmap.mmap(out, 0)[5] = 0"),
+        python("os.sendfile(out, os.open('a', 0), 0, 4)"),
+        python(&format!("os.ftruncate(out, 0); {limited}")),
+        python(racing),
+    ];
+    for second in seconds {
+        for scripts in [vec![fill, &second], vec![&format!("{fill}; {second}")]] {
+            let mut job = Job::new("echo one > a");
+            let before = job.tree();
+            scripts.iter().for_each(|script| assert_eq!(job.run(script), []));
+            assert_eq!((job.roll_back(1), job.tree()), (Ok(()), before), "{scripts:?}");
         }
     }
 }
