@@ -1,6 +1,6 @@
 # A script's change in a host's temporary directory goes unseen
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-scripts-change-in-a-hosts-temporary-directory-goes-unseen`
 - Kind: wrong answer, status 0
 - Takes: a job script that changes `/tmp` or a `--scratch` directory while the job runs, and then a lost node, or a moved rank that has the file open
@@ -10,4 +10,4 @@
 - Cause (read, not proved): [the read set](../validating-inputs.md) leaves out temporary directories, which the console cannot see. A moved rank asks its first node only when it uses a name, and a descriptor uses none.
 - Idea for a fix: each agent compares its own node's answers before a rollback, and watches the staged files that ranks have open elsewhere.
 
-The replay has since been fixed: it stops the job at such a name, which `tests/moves/temporary.rs` checks. The open descriptor is what is left.
+A rollback now stops the job at such a name, and a keeper [holds its rank's open copies against their originals](../one-table-of-claims.md#what-names-do-not-show).
