@@ -6,6 +6,12 @@
 # The arguments are those of `causeway run`, with the allocation in place of --on, --hosts and
 # --hostfile. CAUSEWAY_CLUSTER must be set, and home's relays and registrars must be running. While
 # the job runs, `causeway grow model east` works from anywhere.
+#
+# A job that is longer than an allocation may be is suspended, here 600 s before each time limit, and queued again:
+#
+#     sbatch --signal B:ALRM@600 --requeue --open-mode append packaging/slurm.sbatch --name model ...
+#
+# Its arguments must begin with --name. `slurm.sbatch resume --name model DIR` begins with a job that was kept.
 #SBATCH --exclusive
 #SBATCH --no-kill
 set -euo pipefail
@@ -51,7 +57,7 @@ keep_agent() {
     # An agent that was refused its options, or told to end, stays down. One that crashed comes back.
     case $? in 1 | 2 | 127 | 129 | 143) break ;; *) sleep 1 ;; esac
   done
-  outlast $reader
+  outlast "$reader"
 }
 
 # A node that is lost would keep srun for long.
@@ -64,6 +70,26 @@ end_agents() {
   done
   kill "$agents" || true
 } 2>/dev/null
+
+# Suspends the job, and leaves a link beside its directory for the next allocation.
+# shellcheck disable=SC2317 # A trap calls it.
+suspend_job() {
+  local directory
+  directory=$(causeway suspend "${name:?the job is not suspended, since the arguments do not begin with --name NAME}") &&
+    ln -sfn "$directory" "${directory%/*}/slurm-$SLURM_JOB_ID"
+}
+
+suspended_job() { compgen -G ".causeway-job-*/slurm-$SLURM_JOB_ID"; }
+
+verb=run name=''
+if [[ ${1:-} == resume ]]; then verb=resume && shift; fi
+if [[ ${1:-} == --name ]]; then name=${2:-}; fi
+if link=$(suspended_job); then
+  verb=resume
+  set -- --name "$name" "$(readlink "$link")"
+  rm "$link"
+fi
+trap '(suspend_job) || true' ALRM
 
 mapfile -t hosts < <(scontrol show hostnames | sed "s|^|${CAUSEWAY_DOMAIN:-home}/|")
 
@@ -81,6 +107,12 @@ trap end_agents EXIT
 # The last job's agents had the same names, and may count as alive for 4 s yet. A rank that is placed on one is lost.
 sleep 5
 
-causeway run --hosts "$(IFS=, && echo "${hosts[*]}")" --wait 120 "$@" <&0 {to_agents}>&- &
-forward_signals $!
-outlast $!
+causeway $verb --hosts "$(IFS=, && echo "${hosts[*]}")" --wait 120 "$@" <&0 {to_agents}>&- &
+job=$! status=0
+forward_signals $job
+outlast $job || status=$?
+if suspended_job >/dev/null; then
+  end_agents
+  scontrol requeue "$SLURM_JOB_ID"
+fi
+exit $status

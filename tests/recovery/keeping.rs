@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use causeway_harness::{Lab, repository};
+use causeway_harness::{Lab, causeway, repository};
 
 use crate::chain::Chain;
 use crate::{SPREAD, images, lab};
@@ -64,7 +64,7 @@ fn a_rollback_across_a_changed_input_keeps_the_job_until_that_is_named_as_a_feed
     assert_eq!(lab.read("results"), "1\n2\n");
 
     let directory =
-        first.stderr.split_once("causeway resume ").unwrap().1.split(' ').next().unwrap();
+        first.stderr.split_once("causeway resume ").unwrap().1.split_whitespace().next().unwrap();
     lab.causeway(&format!("resume {directory}")).exited(1).said("/GO has been made");
     assert_eq!(lab.read("results"), "1\n2\n");
     let resumed = lab.spawn_causeway(&format!("resume {directory} --feed GO"));
@@ -140,4 +140,77 @@ fn a_detached_job_is_suspended_with_its_input() {
     lab.write("go", "");
     let resumed = lab.causeway("resume saved").succeeded();
     assert!(resumed.stdout.contains("\n7\nstep 203 done\n"), "{resumed}");
+}
+
+const NODES: [&str; 3] = ["home-0", "home-1", "home-2"];
+
+fn shelved_jobs(lab: &Lab, node: &str) -> usize {
+    let entries = fs::read_dir(lab.directory().state(node).join("shelf")).unwrap();
+    entries.filter(|entry| entry.as_ref().unwrap().file_type().unwrap().is_dir()).count()
+}
+
+#[test]
+fn a_job_waits_for_all_its_nodes_and_is_kept_when_the_registrars_lose_it() {
+    let lab = Lab::up_for_faults(SMALL);
+    let mut chain =
+        Chain::start(&lab, "--snapshots 1 --output safe --hosts home-0,home-1,home-2 --ppn 1", 3);
+    chain.is_protected();
+    for (how, rollbacks) in [("--daemon", 0), ("", 1)] {
+        NODES.iter().for_each(|node| drop(lab.control(&format!("kill {node} {how}")).succeeded()));
+        chain.job.wait_until("it waits", || {
+            chain.status()["waits"].to_string().contains("too few nodes")
+        });
+        NODES.iter().for_each(|node| drop(lab.control(&format!("start {node}")).succeeded()));
+        chain.progresses();
+        assert_eq!(chain.rollbacks(), rollbacks);
+    }
+
+    lab.causeway("snapshot job").succeeded();
+    lab.kill("home-registrar-0");
+    lab.control("start home-registrar-0 --wipe").succeeded();
+    let directory = chain.is_kept();
+    let others = ["home-relay-0"].iter().chain(&NODES);
+    others.clone().for_each(|host| lab.kill(host));
+    others.for_each(|host| drop(lab.control(&format!("start {host} --wipe")).succeeded()));
+    chain.resume(&format!("{directory} --hosts home-0,home-1 --wait 60"));
+    chain.progresses();
+    chain.finish();
+    assert!(!has_journal(&lab));
+}
+
+#[test]
+fn a_job_whose_login_node_is_lost_is_gathered_from_its_rebooted_nodes_and_runs_on_detached() {
+    let lab = Lab::up_for_faults(SMALL);
+    fs::copy(repository().join("tests/bugs/programs/statements.py"), lab.path("statements.py"))
+        .unwrap();
+    let record = r#"rank or print(day := globals().get("day", 0) + 1, file=open("results", "a"))"#;
+    // No snapshot can follow the datagram while the command runs.
+    let send = r#"import socket; rank or os.path.exists("again") or (subprocess.Popen(["sleep", "1000"]), socket.socket(type=socket.SOCK_DGRAM).sendto(b"", ("127.0.0.1", 9)))"#;
+    let wait = |name| format!("while not os.path.exists('{name}'): time.sleep(0.05)");
+    lab.write("input", &[record, &wait("go"), send, record, &wait("again"), record].join("\n"));
+    let run = "run --name job --feed go --feed again -n 2 /usr/bin/python3 statements.py <input";
+    let run = lab.spawn("home-login", &format!("sh -c '{} {run}'", causeway().display()));
+    run.wait_for("step 1 done");
+    lab.causeway("snapshot job").succeeded();
+    lab.causeway("resume job").exited(1).said("its `run` or another `resume` holds");
+    lab.write("go", "");
+    run.wait_for("step 4 done");
+    lab.kill("home-login");
+    lab.causeway("resume job").exited(1).said("has not ended");
+    lab.causeway("attach job").exited(75).said("kept on its nodes for 72 hours");
+    assert!(lab.causeway("status").succeeded().stdout.contains("causeway resume job"));
+
+    NODES.iter().for_each(|node| lab.kill(node));
+    lab.causeway("resume job").exited(1).said("does not answer");
+    NODES.iter().for_each(|node| drop(lab.control(&format!("start {node}")).succeeded()));
+    assert_eq!(shelved_jobs(&lab, "home-0"), 1);
+    lab.write("again", "");
+    lab.causeway("resume job").exited(1).said("--may-repeat 127.0.0.1:9");
+    assert_eq!((shelved_jobs(&lab, "home-0"), &*lab.read("results")), (0, "1\n2\n"));
+
+    let resume = "resume job --detach --may-repeat 127.0.0.1:9 --hosts home-1 --wait 60";
+    assert_eq!(lab.causeway(resume).succeeded().stdout, "job\n");
+    let output = lab.causeway("attach job").succeeded().stdout;
+    assert_eq!(output, String::from_iter((2..=6).map(|step| format!("step {step} done\n"))));
+    assert_eq!(lab.read("results"), "1\n2\n3\n");
 }

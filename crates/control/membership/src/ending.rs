@@ -122,8 +122,8 @@ impl Job {
         let code = fatal.map(|death| death.cause.exit_code()).find(|&code| code != 0);
         match self.ending() {
             Some(Ending::Cancelled) => 128 | SIGTERM as u8,
+            _ if self.kept().is_some() || !self.shelved().is_empty() => KEPT_STATUS,
             Some(Ending::ConsoleLost) => 1,
-            _ if self.kept().is_some() => KEPT_STATUS,
             _ if self.recovery_failure().is_some() => 1,
             _ => code.unwrap_or(self.fault.is_some().into()),
         }

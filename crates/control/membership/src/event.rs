@@ -170,6 +170,9 @@ impl Job {
             (Event::SetSends(mode), _) => Arc::make_mut(&mut self.spec).settings.sends = *mode,
             (Event::Protect(event), _) => self.protect(event)?,
             (Event::Signal(token, signal), _) => self.signals.push((*token, *signal)),
+            (&Event::End(ending @ Ending::ConsoleLost), _) if !self.is_doomed() => {
+                self.shelve(ending)
+            }
             (Event::End(ending), _) if !self.is_doomed() => self.end(*ending),
             (Event::Close, _) if !running => self.close(),
             _ => return Err(Misfit::Step),

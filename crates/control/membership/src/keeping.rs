@@ -3,6 +3,7 @@
 //! ```text
 //! suspend:  BeginAndHold ─▶ ... ─▶ Saved ─▶ Keep    or LetGo
 //! refused:  RollBack ─▶ Stopped ─▶ Keep
+//! no nodes: Strand ─▶ RollBack    or Strand(None), or Shelve
 //! ```
 //!
 //! The log holds the snapshot until its console has copied the images, which `Keep` then says. A resumed job is a
@@ -16,7 +17,10 @@ use std::sync::Arc;
 use causeway_wire::{JobId, NodeId, SnapshotId, Timeline};
 use serde::{Deserialize, Serialize};
 
-use crate::{Creation, HomeCopy, Job, Misfit, RollbackPlan, RollbackStep, Verdict};
+use crate::timing::SHELF_LIFE;
+use crate::{
+    Creation, Ending, HomeCopy, Job, Misfit, RollbackPlan, RollbackStep, Snapshot, Verdict,
+};
 
 /// What `run` exits with if its job is kept. It is `EX_TEMPFAIL`.
 pub const KEPT_STATUS: u8 = 75;
@@ -50,6 +54,51 @@ impl Job {
     /// The directory from which `resume` runs it on.
     pub fn kept(&self) -> Option<&Keeping> {
         self.protection.kept.as_deref()
+    }
+
+    /// The loss after which it waits for nodes, since too few are left for a rollback.
+    pub fn stranded_by(&self) -> Option<&str> {
+        self.protection.stranded_by.as_deref().filter(|_| !self.is_doomed())
+    }
+
+    /// The safe snapshots with which it ended through no fault of its own, oldest first. Their holders keep the
+    /// images for [`SHELF_LIFE`], or until a command gathers them into a directory.
+    pub fn shelved(&self) -> &[Snapshot] {
+        if self.fault.is_some() { &[] } else { &self.protection.shelved }
+    }
+
+    /// Where it was kept and how to run it on, for its user.
+    pub fn keeping_advice(&self) -> Option<String> {
+        if let Some(kept) = self.kept() {
+            let state = if kept.refusal.is_some() { "kept" } else { "suspended" };
+            return Some(format!(
+                "{state}; to run it on: causeway resume {}",
+                kept.directory.display()
+            ));
+        }
+        let (snapshot, directory) =
+            (self.shelved().last()?, &self.spec.programs.first()?.directory);
+        Some(format!(
+            "kept on its nodes for {} hours, as snapshot {}; to run it on, in {}: causeway resume {}",
+            SHELF_LIFE.as_secs() / 3600,
+            snapshot.id.0,
+            directory.display(),
+            self.spec.name
+        ))
+    }
+
+    /// A resumed job whose ranks have yet to run has its directory still.
+    pub(crate) fn shelve(&mut self, ending: Ending) {
+        let safe = self.snapshots().iter().filter(|it| it.is_safe() && self.is_past_resuming());
+        self.protection.shelved = safe.cloned().collect();
+        self.end(ending);
+    }
+
+    /// This version of a job, with one snapshot as a later version has it. It must have been begun.
+    pub fn with_snapshot(&self, snapshot: &Snapshot) -> Option<Self> {
+        let mut job = self.clone();
+        job.protection.snapshots.iter_mut().find(|it| it.id == snapshot.id)?.clone_from(snapshot);
+        Some(job)
     }
 
     /// Whether no rank has run since the console began to copy this snapshot.

@@ -59,6 +59,8 @@ pub struct EndedJob {
     pub name: String,
     pub exit_code: u8,
     pub failure: Option<String>,
+    /// See [`Job::keeping_advice`].
+    pub kept: Option<String>,
 }
 
 /// What a job has in one domain.

@@ -32,7 +32,7 @@ pub(crate) struct Protection {
     /// Whether the job has had a rank outside home, or a snapshot.
     is_armed: bool,
     /// Oldest first. Only the last may be unsafe.
-    snapshots: Vec<Snapshot>,
+    pub(crate) snapshots: Vec<Snapshot>,
     /// The epoch in which a snapshot was last begun, unless a holder has been lost since.
     tried_in: Option<Epoch>,
     /// Why the last snapshot failed, if it did.
@@ -51,6 +51,10 @@ pub(crate) struct Protection {
     pub(crate) held: Option<SnapshotId>,
     #[serde(deserialize_with = "stored::since_7")]
     pub(crate) kept: Option<Arc<Keeping>>,
+    #[serde(deserialize_with = "stored::since_7")]
+    pub(crate) stranded_by: Option<String>,
+    #[serde(deserialize_with = "stored::since_7")]
+    pub(crate) shelved: Vec<Snapshot>,
     #[serde(deserialize_with = "stored::since_7")]
     pub(crate) pace: Pace,
 }
@@ -160,6 +164,10 @@ pub enum Protect {
     LetGo,
     /// Ends the job, whose snapshot is in a directory.
     Keep(Keeping),
+    /// Sets [`Job::stranded_by`].
+    Strand(Option<String>),
+    /// As `GiveUp`, but its snapshots are [shelved](Job::shelved).
+    Shelve(String),
     SetPace(Pace),
 }
 
@@ -306,6 +314,11 @@ impl Job {
                 self.protection.held = self.unsafe_snapshot().map(|snapshot| snapshot.id);
             }
             (&Protect::SetPace(pace), None, ..) => self.protection.pace = pace,
+            (Protect::Strand(cause), ..) => self.protection.stranded_by.clone_from(cause),
+            (Protect::Shelve(reason), ..) => {
+                self.protection.failure = Some(reason.clone());
+                self.shelve(Ending::Failed);
+            }
             (Protect::LetGo, ..) => self.protection.held = None,
             (Protect::Keep(keeping), ..) if self.awaits(keeping) => {
                 let cause = self.recoveries().last().map_or("", |recovery| &recovery.cause);
@@ -441,7 +454,7 @@ impl Job {
         let reason = format!("the job rolled back, since {}", plan.cause);
         // A rank may have had work left after `MPI_Finalize`.
         self.life = Life::Running;
-        self.protection.held = None;
+        (self.protection.held, self.protection.stranded_by) = (None, None);
         self.take_worlds_back(taken_in, moved.seats(), &reason);
         self.spoil(&reason);
         self.protection.snapshots.retain(|snapshot| snapshot.id <= plan.snapshot);

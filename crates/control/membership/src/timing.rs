@@ -57,6 +57,12 @@ pub const LEADER_WAIT: Duration = Duration::from_secs(6);
 /// By default, a job whose `run` command is silent for this long is ended.
 pub const CONSOLE_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// By default, a job that has lost too many nodes to roll back waits this long for them. A reboot takes less.
+pub const RETURN_TIMEOUT: Duration = Duration::from_secs(900);
+
+/// How long a node keeps the images of a job that is shelved. It covers a weekend.
+pub const SHELF_LIFE: Duration = Duration::from_secs(72 * 3600);
+
 /// A detached job's console that is silent for this long gives way to a standby. Two beats may be late.
 pub const CONSOLE_SUSPECT: Duration = Duration::from_secs(3);
 

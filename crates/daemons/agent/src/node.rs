@@ -2,6 +2,7 @@
 
 pub mod images;
 mod memory;
+pub mod shelf;
 
 use std::cell::Cell;
 use std::path::PathBuf;
@@ -21,6 +22,7 @@ use tokio::time::Instant;
 
 use self::images::Images;
 use self::memory::Memory;
+use self::shelf::Shelf;
 use crate::starts::Starts;
 use crate::state::{self, State};
 use crate::switch::Switch;
@@ -54,6 +56,7 @@ pub struct Node {
     pub switch: Switch,
     pub mover: Mover,
     pub images: Images,
+    pub shelf: Shelf,
     pub warehouse: Warehouse,
     pub fetcher: Fetcher,
     /// A rank has asked for cores, or has ended.
@@ -94,6 +97,7 @@ impl Node {
             fetcher: Fetcher::start(&mesh),
             switch: Switch::default(),
             images: Images::default(),
+            shelf: Shelf::open(state.directory())?,
             demand_changed: Notify::new(),
             keeper_signalled: Cell::default(),
             topology: causeway_cores::Topology::detect(cores),

@@ -1,16 +1,19 @@
 //! The console's transcript, as its threads share it.
 
 use std::io;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, Once};
 use std::time::Duration;
 
-use causeway_keeper::Chunk;
+use causeway_keeper::{Channel, Chunk};
 use causeway_membership::messages::ConsoleRequest;
 use causeway_membership::{CopyId, Job};
 use causeway_membership_driver::Client;
 use causeway_wire::JobId;
 use tokio::sync::watch;
 
+use super::kept::Effects;
 use super::spool::Writer;
 use super::transcript::{Entry, Transcript};
 
@@ -25,6 +28,10 @@ pub struct Book {
     /// The job as of the last rollback. Copies of its earlier timelines are not heard.
     fence: Mutex<Option<Arc<Job>>>,
     spool: Option<Writer>,
+    /// The undo journal, once there is one, and the effects that it has.
+    saved_effects: Mutex<Option<(PathBuf, Option<Effects>)>>,
+    has_read_input: Once,
+    has_stopped_printing: AtomicBool,
     /// A failure of a standard stream, which ends the job.
     pub broken: watch::Sender<Option<io::Error>>,
     /// Why the file server has first failed a rank.
@@ -43,6 +50,9 @@ impl Book {
             transcript: Mutex::new(transcript),
             fence: Mutex::default(),
             spool,
+            has_stopped_printing: false.into(),
+            has_read_input: Once::new(),
+            saved_effects: Mutex::default(),
             broken: watch::Sender::default(),
         }
     }
@@ -93,12 +103,19 @@ impl Book {
         printed.unwrap_or_else(|error| self.fail(error));
     }
 
+    /// For ranks that run on though their job is kept. What they print is not confirmed.
+    pub fn stop_printing(&self) {
+        self.has_stopped_printing.store(true, Ordering::SeqCst);
+    }
+
     /// Returns the number of the copy's next chunk.
     pub fn print(&self, copy: CopyId, chunk: Chunk) -> u64 {
         let transcript = self.open();
         let (number, expected) = (chunk.number, transcript.printer.next(copy));
         if !self.hears(copy) {
             return number + 1;
+        } else if self.has_stopped_printing.load(Ordering::SeqCst) {
+            return expected;
         }
         self.write(transcript, (number == expected).then_some(Entry::Output(copy, chunk)));
         expected + u64::from(number == expected)
@@ -106,6 +123,7 @@ impl Book {
 
     /// Output that cannot be printed is dropped, so that the job, which this ends, can clear.
     fn write(&self, mut transcript: MutexGuard<Transcript>, entry: Option<Entry>) {
+        let is_text = matches!(&entry, Some(Entry::Output(_, it)) if matches!(it.channel, Channel::Output | Channel::Error));
         let written = entry.map_or(Ok(()), |entry| {
             let stored = self.spool.as_ref().map_or(Ok(()), |spool| spool.append(&entry));
             transcript.apply(&entry).and(stored)
@@ -114,6 +132,31 @@ impl Book {
         drop(transcript);
         written.unwrap_or_else(|error| self.fail(error));
         self.confirm_tenure();
+        if !is_text {
+            self.save_effects();
+        }
+    }
+
+    pub fn save_effects_in(&self, journal: &Path) {
+        self.saved_effects.lock().unwrap().get_or_insert_with(|| (journal.into(), None));
+    }
+
+    /// Comes before a rank gets any.
+    pub fn note_input(&self) {
+        self.has_read_input.call_once(|| {
+            self.open().has_read_input = true;
+            self.save_effects();
+        });
+    }
+
+    fn save_effects(&self) {
+        if let Some((journal, saved)) = &mut *self.saved_effects.lock().unwrap() {
+            let effects = self.open().lasting_effects();
+            if saved.as_ref() != Some(&effects) {
+                // A failure leaves no file, and `resume` then refuses the job.
+                *saved = effects.save(journal).is_ok().then_some(effects);
+            }
+        }
     }
 
     pub fn fail(&self, error: io::Error) {

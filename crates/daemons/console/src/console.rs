@@ -280,7 +280,11 @@ impl Console {
                         while feeding.try_join_next().is_some() {}
                         let fed = fed.clone();
                         feeding.spawn(async move {
-                            console.feeder.read(offset).await.map(|input| fed.send(FromConsole::Input(copy, input)).is_ok())
+                            let input = console.feeder.read(offset).await?;
+                            if !input.bytes.is_empty() {
+                                spawn_blocking(move || console.book.note_input()).await.ok()?;
+                            }
+                            fed.send(FromConsole::Input(copy, input)).ok()
                         });
                     }
                 },

@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use causeway_wire::{MemberId, SnapshotId};
+use serde::{Deserialize, Serialize};
 
 const ALL: &str = "all";
 
@@ -14,9 +15,10 @@ const ALL: &str = "all";
 const ADDRESSES_MAX: usize = 4096;
 
 /// Every address is kept, allowed or not, so that `set --may-repeat` also covers what was sent before it.
-#[derive(Default)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Contacts(BTreeMap<String, Contact>);
 
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Contact {
     /// The latest snapshot after which the job sent there.
     after: SnapshotId,

@@ -32,6 +32,7 @@ use tokio::time::{sleep, timeout};
 use super::book::Book;
 use super::hosts::Host;
 use super::input::Feeder;
+use super::kept::Resumption;
 use super::output::Printer;
 use super::protection::has_lost_files;
 use super::scope::Served;
@@ -70,6 +71,8 @@ pub struct Duty {
     pub node: Option<(NodeId, String)>,
     /// The first console has none, and finds it.
     pub served: Option<Served>,
+    /// For a job that `resume --detach` began.
+    pub resumption: Option<Resumption>,
 }
 
 impl Duty {
@@ -138,7 +141,8 @@ impl Daemon {
     ) -> anyhow::Result<Option<Tenure>> {
         const UNSEEN: &str = "it does not see the job's directory";
         let named = Path::new(&duty.spool);
-        let store = named.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        let store = named.parent().filter(|_| duty.resumption.is_some()).unwrap_or(named);
+        let store = store.file_name().unwrap_or_default().to_string_lossy().into_owned();
         let spool = File::open(named).context(UNSEEN)?;
         let daemon =
             Arc::new(Self { duty, spool, served: OnceLock::new(), scribe: Mutex::default() });
@@ -182,6 +186,10 @@ impl Daemon {
     pub fn served(&self, find: impl FnOnce() -> anyhow::Result<Served>) -> anyhow::Result<Served> {
         let served = self.duty.served.clone().map_or_else(find, Ok)?;
         Ok(self.served.get_or_init(|| served).clone())
+    }
+
+    pub fn resumption(&self) -> Option<&Resumption> {
+        self.duty.resumption.as_ref()
     }
 
     pub fn sponsor(&self) -> HostId {
@@ -250,6 +258,9 @@ impl Daemon {
         book: &Arc<Book>,
     ) -> anyhow::Result<()> {
         if self.duty.job.is_none() {
+            if !job.is_detached() {
+                client.console(job.id(), ConsoleRequest::Claim(self.site())).await?;
+            }
             spool::name(&self.spool(), &job.spec().name)?;
             self.recruit(client, job).await;
             report_ready(job.id())?;

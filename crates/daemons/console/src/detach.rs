@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
-use std::fs::{DirBuilder, File};
-use std::io::{self, IsTerminal};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{File, Permissions};
+use std::io::{self, IsTerminal, Seek, SeekFrom};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,16 +12,18 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use causeway_keeper::Limits;
 use causeway_membership::{Cause, Exit, Job};
-use causeway_membership_driver::Client;
+use causeway_membership_driver::{Client, JOB_FORGOTTEN};
 use causeway_mesh::Credentials;
 use causeway_wire::local::Question;
 use causeway_wire::{Delegation, JobId, NodeId, Program, Role, codec};
 use futures::future::join_all;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
 use super::daemon::{Duty, home_nodes};
 use super::hosts::Host;
+use super::kept::{KeptJob, Resumption};
 use super::{sponsor, spool, tenure};
 
 /// If this many nodes do not see the job's directory, home has no shared storage for it.
@@ -38,11 +40,30 @@ const INPUT_WAIT: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
 const POLL_PERIOD: Duration = Duration::from_millis(50);
 
+/// Makes the directory for the job's streams, with its input. A resumed job's is in its undo journal, which may
+/// itself be the spool of an earlier run.
+pub fn make_spool(program: &Program, resumed: Option<&KeptJob>) -> anyhow::Result<TempDir> {
+    let parent =
+        resumed.map_or(Ok(Path::new(&program.directory)), |it| it.invocation().journal())?;
+    let name = tenure::new_store_name();
+    let spool = tempfile::Builder::new()
+        .prefix(&name)
+        .rand_bytes(0)
+        .permissions(Permissions::from_mode(0o700))
+        .tempdir_in(parent)
+        .with_context(|| {
+            format!("cannot make {}, for the job's output", parent.join(&name).display())
+        })?;
+    save_input(&spool::input_path(spool.path()), resumed)
+        .context("cannot store the job's input")?;
+    Ok(spool)
+}
+
 /// Returns the exit status of `run`.
 pub async fn start(
     client: &Client,
     arguments: Vec<OsString>,
-    program: &Program,
+    (spool, resumption): (TempDir, Option<Resumption>),
     hosts: &[Host],
     allocation: &BTreeSet<NodeId>,
     limits: Limits,
@@ -52,29 +73,32 @@ pub async fn start(
         (client.mesh().cluster(), Delegation(rand::random_range(0..Delegation::COUNT)));
     let credentials =
         Credentials::load(&cluster, cluster.home(), Role::Operator)?.delegate(delegation)?;
-    let spool = Path::new(&program.directory).join(tenure::new_store_name());
-    let made = DirBuilder::new().mode(0o700).create(&spool);
-    made.with_context(|| format!("cannot make {}, for the job's output", spool.display()))?;
     let duty = Duty {
         arguments,
         hosts: hosts.into(),
         limits,
         credentials,
         sponsor: client.mesh().id(),
-        spool: spool.clone().into(),
+        spool: spool.path().into(),
         job: None,
         node: None,
         served: None,
+        resumption,
     };
     let listener = client.mesh().listen(sponsor::SERVICE);
     let started = tokio::select! {
         started = start_console(client, &duty, allocation) => started,
         never = sponsor::serve(client, listener, delegation) => match never {},
     };
-    let id = started.inspect_err(|_| drop(std::fs::remove_dir_all(&spool)))?;
+    let id = started?;
+    let _ = spool.keep();
 
     let mut versions = client.watch(client.job_by_id(id).await?);
-    let job = versions.borrow().clone();
+    let is_settled = |job: &Arc<Job>| job.is_past_resuming() || job.is_closed();
+    let job = versions.wait_for(is_settled).await.ok().context(JOB_FORGOTTEN)?.clone();
+    if !job.is_past_resuming() {
+        return Ok(super::supervise::conclude(&job));
+    }
     let ending =
         async { versions.wait_for(|job| job.ending().is_some()).await.map(|job| job.clone()) };
     let ended = tokio::select! {
@@ -102,7 +126,6 @@ async fn start_console(
     allocation: &BTreeSet<NodeId>,
 ) -> anyhow::Result<JobId> {
     let spool = Path::new(&duty.spool);
-    save_input(&spool::input_path(spool)).context("cannot store the job's input")?;
     let mut refusal = "home has no node".to_owned();
     for node in home_nodes(client, None, allocation).await?.iter().rev().take(NODES_TRIED_MAX) {
         let outcome = timeout(CONSOLE_START_TIME_MAX, duty.assign(client, node)).await;
@@ -127,8 +150,16 @@ async fn start_console(
 }
 
 /// The job outlives whatever feeds this process, so it gets all of its input now.
-fn save_input(path: &Path) -> io::Result<()> {
+fn save_input(path: &Path, resumed: Option<&KeptJob>) -> io::Result<()> {
     let (mut copy, input) = (File::create_new(path)?, io::stdin());
+    if let Some((mut earlier, saved)) = resumed.map(KeptJob::input).transpose()? {
+        copy.set_len(saved.start)?;
+        copy.seek(SeekFrom::End(0))?;
+        io::copy(&mut earlier, &mut copy)?;
+        if saved.is_whole {
+            return copy.sync_all();
+        }
+    }
     if !input.is_terminal() {
         if poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&INPUT_WAIT))? == 0 {
             eprintln!(

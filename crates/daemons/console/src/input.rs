@@ -3,8 +3,10 @@
 pub mod backlog;
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::mpsc;
@@ -21,10 +23,39 @@ const PIECE_BYTES_MAX: usize = 256 << 10;
 /// What a kept job's directory has of its input.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct SavedInput {
-    start: u64,
+    pub start: u64,
     end: u64,
     /// Otherwise more may follow.
     pub is_whole: bool,
+}
+
+/// The most input that goes into an [`InputSummary`].
+const SUMMARY_BYTES_MAX: u64 = 1 << 20;
+
+/// What can be had of the input once its console has gone.
+#[derive(Serialize, Deserialize)]
+pub enum InputSummary {
+    /// It has ended, and these bytes from this offset on may be needed.
+    Ended(u64, Vec<u8>),
+    /// This file has all of it.
+    Stored(OsString),
+    /// None had come yet.
+    Awaited,
+    Partial,
+}
+
+impl InputSummary {
+    pub fn save(&self, has_been_read: bool, file: &mut File) -> anyhow::Result<SavedInput> {
+        let (start, length) = match self {
+            Self::Ended(start, bytes) => (*start, io::copy(&mut &bytes[..], file)?),
+            Self::Stored(path) => (0, io::copy(&mut File::open(path)?, file)?),
+            Self::Awaited if !has_been_read => return Ok(SavedInput::default()),
+            Self::Awaited | Self::Partial => anyhow::bail!(
+                "the standard input that it was reading went with its `run`; a job that is started with --detach keeps that"
+            ),
+        };
+        Ok(SavedInput { start, end: start + length, is_whole: true })
+    }
 }
 
 pub struct Feeder {
@@ -79,6 +110,10 @@ impl Feeder {
                 }
             }
         });
+        if saved.is_whole {
+            // A rank that had met the end does not ask again, and a summary needs to know of it.
+            wanted.send(saved.start + SUMMARY_BYTES_MAX).expect("the thread waits for it");
+        }
         Self { is_finite, saved_end: saved.end, stored: None, kept, wanted }
     }
 
@@ -134,6 +169,22 @@ impl Feeder {
         outcome.map(|()| saved)
     }
 
+    pub fn summary(&self) -> InputSummary {
+        if let Some(file) = &self.stored {
+            let path = std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()));
+            return path.map_or(InputSummary::Partial, |path| InputSummary::Stored(path.into()));
+        }
+        let kept = self.kept.borrow();
+        let (start, end) = (kept.needed_from(), kept.backlog.end());
+        if !kept.finished {
+            let is_awaited = !self.is_finite && end.max(self.saved_end) == 0;
+            return if is_awaited { InputSummary::Awaited } else { InputSummary::Partial };
+        }
+        let bytes = kept.backlog.read(start, SUMMARY_BYTES_MAX as usize).ok();
+        let whole = bytes.filter(|bytes| start + bytes.len() as u64 == end);
+        whole.map_or(InputSummary::Partial, |bytes| InputSummary::Ended(start, bytes))
+    }
+
     /// Whether the input has come this far and no further, and has not ended.
     pub fn lacks(&self, offset: u64) -> bool {
         let kept = self.kept.borrow();
@@ -171,10 +222,12 @@ impl Feeder {
 }
 
 impl Kept {
+    fn needed_from(&self) -> u64 {
+        self.marks.values().fold(self.consumed_min, |least, &mark| least.min(mark))
+    }
+
     fn trim(&mut self) {
-        let needed_from =
-            self.marks.values().fold(self.consumed_min, |least, &mark| least.min(mark));
-        self.backlog.forget_before(needed_from);
+        self.backlog.forget_before(self.needed_from());
     }
 
     fn add(&mut self, piece: &[u8]) -> io::Result<()> {

@@ -1,20 +1,23 @@
-//! Keeps a job that is suspended or cannot roll back in a directory, and runs it on from there.
+//! Keeps a job that is suspended or cannot go on in a directory, and runs it on from there.
 //! See `journal/keeping-a-job.md`.
 
 mod claim;
 mod directory;
+mod handover;
 mod images;
 mod resuming;
+mod shelved;
 
 use std::ffi::OsString;
+use std::fs::File;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use causeway_membership::messages::ProtectionRequest;
-use causeway_membership::{Job, Keeping, Outcome};
+use causeway_membership::messages::{ConsoleRequest, ProtectionRequest};
+use causeway_membership::{Job, Keeping, Outcome, Snapshot};
 use causeway_membership_driver::{Client, JOB_FORGOTTEN};
 use causeway_mesh::{Listener, Stream};
 use causeway_wire::{Role, SnapshotId};
@@ -22,11 +25,15 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::block_in_place;
 
 use self::claim::Claim;
+use self::directory::Directory;
 pub use self::directory::Invocation;
-use self::directory::{Directory, State};
-pub use self::resuming::{KeptJob, ResumeOptions};
+pub use self::handover::Effects;
+use self::handover::Handover;
+use self::images::Source;
+pub use self::resuming::{KeptJob, ResumeOptions, Resumption};
+pub use self::shelved::ShelvedJob;
 use super::book::Book;
-use super::input::Feeder;
+use super::input::{Feeder, SavedInput};
 
 /// `suspend` sends the console a directory, or none. It hears only why the job runs on: the log tells of success.
 pub const SUSPEND_SERVICE: &str = "suspend";
@@ -50,6 +57,8 @@ pub struct Custodian {
     /// Held from when a directory is written or opened until the ranks run, or this console ends.
     claim: Mutex<Option<Claim>>,
     refusals: mpsc::Sender<Refused>,
+    /// The last version of the job that had snapshots, and the lock on its [`Handover`].
+    handed_over: Mutex<Option<(Arc<Job>, Option<File>)>>,
 }
 
 /// What [`Custodian::serve`] listens to. It is opened before the job exists, since nodes may call at once.
@@ -72,7 +81,16 @@ impl Custodian {
         let (origin, claim) =
             resumed.map(|it| ((it.directory, it.state.snapshot), it.claim)).unzip();
         let (client, origin, claim) = (client.clone(), origin.into(), claim.into());
-        let this = Self { client, book, feeder, invocation, origin, claim, refusals: sender };
+        let this = Self {
+            client,
+            book,
+            feeder,
+            invocation,
+            origin,
+            claim,
+            refusals: sender,
+            handed_over: Mutex::default(),
+        };
         (Arc::new(this), Calls { suspensions, images, refusals })
     }
 
@@ -83,7 +101,7 @@ impl Custodian {
         }
         loop {
             let job = versions.borrow_and_update().clone();
-            block_in_place(|| self.follow(&job));
+            block_in_place(|| (self.hand_over(&job), self.follow(&job)));
             // Its suspension has failed, or an earlier console has died in it.
             if let Some(snapshot) = job.held_snapshot() {
                 self.tell(&job, ProtectionRequest::LetGo(snapshot)).await;
@@ -98,9 +116,80 @@ impl Custodian {
         }
     }
 
+    fn handover(&self, job: &Job) -> Handover {
+        let origin = self.origin.lock().unwrap().as_ref().map(|(it, _)| it.path.clone().into());
+        Handover {
+            job: job.clone(),
+            invocation: self.invocation.clone(),
+            input: self.feeder.summary(),
+            origin,
+        }
+    }
+
+    fn hand_over(&self, job: &Arc<Job>) {
+        let mut last = self.handed_over.lock().unwrap();
+        let outline = |job: &Job| {
+            let steps = job.snapshots().iter().map(|it| (it.id, it.is_safe(), it.home));
+            (Vec::from_iter(steps), job.timeline(), job.spec().allowances.clone())
+        };
+        // The journal exists from the first mark.
+        let is_marked = !job.snapshots().iter().all(Snapshot::is_frozen) && job.is_past_resuming();
+        if let Ok(journal) = self.invocation.journal()
+            && is_marked
+            && last
+                .as_ref()
+                .is_none_or(|(last, _)| !last.is_closed() && outline(last) != outline(job))
+        {
+            // Without it the job only does not outlive this console, and the next snapshot brings another try.
+            *last = Some((job.clone(), self.handover(job).save(journal).ok()));
+        }
+    }
+
+    /// For a closed job: makes a directory of it if it is shelved and enough nodes answer. Gives the snapshot
+    /// from which `resume` would run it, and the job as it then is.
+    pub async fn gather_shelved(&self, job: Arc<Job>) -> (Option<SnapshotId>, Arc<Job>) {
+        let Some(newest) = job.shelved().last().map(|it| it.id) else { return (None, job) };
+        let last_seen = self.handed_over.lock().unwrap().as_ref().map(|(job, _)| job.clone());
+        let check = || Effects::load(self.invocation.journal()?)?.check_reversible(newest);
+        if let Err(error) = check() {
+            self.book.say(format!("the job cannot be kept: {error:#}"));
+            // If the log does not hear of it, `resume` refuses the job for the same cause.
+            let _ = self.client.console(job.id(), ConsoleRequest::Fail(error.to_string())).await;
+            return (None, self.client.job_by_id(job.id()).await.unwrap_or(job));
+        }
+        let domains = self.client.domains(&[]).await.unwrap_or_default();
+        let live = Vec::from_iter(domains.iter().flat_map(|it| &it.nodes).map(|node| node.id));
+        let is_within_reach =
+            job.shelved().last().is_some_and(|it| it.survives(|node| !live.contains(&node)));
+        let gathered = match last_seen.filter(|_| is_within_reach) {
+            Some(seen) => self
+                .gather(&seen, Source::Shelves, job.shelved(), &job.failure().unwrap_or_default())
+                .await
+                .ok(),
+            None => None,
+        };
+        (Some(gathered.map_or(newest, |(snapshot, _)| snapshot)), job)
+    }
+
+    /// For a job that the registrars have lost. Its nodes do not believe them, and still have its images.
+    pub async fn gather_forgotten(&self, job: &Job) -> anyhow::Result<(SnapshotId, PathBuf)> {
+        self.gather(job, Source::Holders, job.snapshots(), JOB_FORGOTTEN).await
+    }
+
+    async fn gather(
+        &self,
+        job: &Job,
+        source: Source,
+        snapshots: &[Snapshot],
+        cause: &str,
+    ) -> anyhow::Result<(SnapshotId, PathBuf)> {
+        let input = async |snapshot, file: &mut File| self.save_input(snapshot, file).await;
+        self.handover(job).gather(self.client.mesh(), source, snapshots, cause, input).await
+    }
+
     /// Ranks that run change the files, so no directory from before can be resumed any more.
     fn follow(&self, job: &Job) {
-        let has_run = job.kept().is_none() && job.is_past_resuming();
+        let has_run = job.keeping_advice().is_none() && job.is_past_resuming();
         if has_run && job.rollback().is_none() && job.held_snapshot().is_none() {
             self.claim.lock().unwrap().take();
             // If this fails, the journal itself still refuses all but the snapshots that it can go back to.
@@ -120,17 +209,20 @@ impl Custodian {
     }
 
     /// For a job that has ended. Says whether a directory still needs its undo journal.
-    pub fn finish(&self, job: &Job) -> bool {
+    pub fn finish(&self, job: &Arc<Job>) -> bool {
         self.follow(job);
         self.claim.lock().unwrap().take();
-        let unused = self.origin.lock().unwrap().take();
+        self.handed_over.lock().unwrap().replace((job.clone(), None));
+        let unused = self.origin.lock().unwrap().take().filter(|_| !job.is_past_resuming());
         if let Some((directory, _)) = &unused {
             self.book.say(format!(
                 "no rank has run, so {} can be resumed again",
                 directory.path.display()
             ));
         }
-        job.kept().is_some() || unused.is_some()
+        let is_needed = job.keeping_advice().is_some() || !job.is_past_resuming();
+        self.invocation.journal().into_iter().filter(|_| !is_needed).for_each(Handover::remove);
+        is_needed
     }
 
     /// Ends a job that cannot roll back to this snapshot, unless another rollback begins meanwhile.
@@ -181,7 +273,7 @@ impl Custodian {
         }
         let job = self.catch_up(versions).await?;
         // This frees the name of the directory that it was resumed from.
-        block_in_place(|| self.follow(&job));
+        block_in_place(|| (self.hand_over(&job), self.follow(&job)));
         let snapshot = job.held_snapshot().context("it has rolled back meanwhile; try again")?;
         self.keep(versions, snapshot, place, None).await
     }
@@ -207,15 +299,14 @@ impl Custodian {
     ) -> anyhow::Result<()> {
         const OVERTAKEN: &str = "it has rolled back or ended meanwhile";
         let (job, journal) = (versions.borrow().clone(), self.invocation.journal()?);
-        let path = place
-            .unwrap_or_else(|| journal.join(format!("kept-{}-{}", job.timeline().0, snapshot.0)));
+        let path = place.unwrap_or_else(|| shelved::default_place(journal, &job));
         let unwritable = || format!("cannot write {}", path.display());
         let directory = Directory::create(path.clone()).with_context(unwritable)?;
         let keeping =
             Keeping { timeline: job.timeline(), snapshot, directory: path.clone().into(), refusal };
         let mut later = versions.clone();
         let written = tokio::select! {
-            written = self.write(&directory, versions, &job, &keeping, journal) => written.with_context(unwritable),
+            written = self.write(&directory, &job, &keeping) => written.with_context(unwritable),
             _ = later.wait_for(|job| !job.awaits(&keeping)) => Err(anyhow::anyhow!(OVERTAKEN)),
         };
         if written.is_ok() {
@@ -232,32 +323,29 @@ impl Custodian {
     async fn write(
         &self,
         directory: &Directory,
-        versions: &watch::Receiver<Arc<Job>>,
         job: &Job,
         keeping: &Keeping,
-        journal: &Path,
     ) -> anyhow::Result<()> {
         let snapshot = job.snapshot(keeping.snapshot).context("its snapshot has gone")?;
-        let origin = self.origin.lock().unwrap().as_ref().map(|(origin, _)| origin.images());
-        images::collect(self.client.mesh(), versions, snapshot, origin, &directory.images())
-            .await?;
-        let input = self.feeder.save(snapshot.id, &mut directory.create_input()?).await?;
+        let input = self.save_input(snapshot.id, &mut directory.create_input()?).await?;
+        let (holders, cause) = ((self.client.mesh(), Source::Holders), keeping.refusal.as_deref());
+        let claim = self.handover(job).write(directory, holders, snapshot, input, cause).await?;
+        *self.claim.lock().unwrap() = Some(claim);
+        Ok(())
+    }
+
+    async fn save_input(
+        &self,
+        snapshot: SnapshotId,
+        file: &mut File,
+    ) -> anyhow::Result<SavedInput> {
+        let input = self.feeder.save(snapshot, file).await?;
         if !input.is_whole {
             self.book.say(
                 "its standard input has not ended, so it will go on with that of `resume`".into(),
             );
         }
-        block_in_place(|| {
-            self.claim.lock().unwrap().take();
-            let claim = Claim::make(journal)?;
-            let (invocation, ticket) = (self.invocation.clone(), claim.ticket);
-            *self.claim.lock().unwrap() = Some(claim);
-            directory.complete(
-                job,
-                keeping,
-                &State { invocation, snapshot: snapshot.id, input, ticket },
-            )
-        })
+        Ok(input)
     }
 
     async fn tell(&self, job: &Job, request: ProtectionRequest) {

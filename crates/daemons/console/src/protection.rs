@@ -14,7 +14,7 @@ use causeway_membership::{Job, Outcome, RollbackStep, Snapshot, SnapshotStep};
 use causeway_membership_driver::Client;
 use causeway_mesh::Listener;
 use causeway_resize::OBSTACLE_SERVICE;
-use causeway_undo::{ChangedInput, Journal, Obstacle, Places};
+use causeway_undo::{Journal, Obstacle, Places};
 use causeway_wire::{Change, Role, SnapshotId, Timeline};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -60,13 +60,14 @@ struct Progress {
     marked: Option<SnapshotId>,
     covered: Option<SnapshotId>,
     undone: Timeline,
-    /// The snapshot of a rollback that only `--feed` would have let run.
-    refused_for_input: Option<SnapshotId>,
+    /// The snapshot of a rollback that an option, or mending the job's files, could let run if it is refused.
+    keepable: Option<SnapshotId>,
     kept: Vec<SnapshotId>,
     announced: Timeline,
     rolling_back_since: Option<Instant>,
     last_safe: Option<SnapshotId>,
     has_told_trouble: bool,
+    is_stranded: bool,
     /// The last snapshot that was begun, and how many have been since one was safe.
     last_begun: Option<SnapshotId>,
     tries: u32,
@@ -82,6 +83,13 @@ impl Protector {
         match tenure.inherited.as_ref().is_some_and(|job| has_lost_files(&book, job)) {
             true => files.fence(),
             false => files.open_timeline(timeline, &places),
+        }
+        if tenure
+            .inherited
+            .as_ref()
+            .is_some_and(|job| !job.snapshots().iter().all(Snapshot::is_frozen))
+        {
+            journal.directories().take(1).for_each(|store| book.save_effects_in(store));
         }
         Arc::new(Self {
             book,
@@ -138,7 +146,7 @@ impl Protector {
             if let Some(ProtectionRequest::Undone(timeline, outcome @ Ok(()))) = &mut report {
                 *outcome = self.outwait_locks(*timeline, &versions).await;
             }
-            if let Some(snapshot) = progress.refused_for_input.take()
+            if let Some(snapshot) = progress.keepable.take()
                 && let Some(ProtectionRequest::Undone(_, Err(cause))) = &mut report
             {
                 match custodian.keep_refused(snapshot, cause.clone()).await {
@@ -168,7 +176,7 @@ impl Protector {
         {
             self.book.enter(Entry::Safe(safe));
         }
-        let needed = job.snapshots().iter().map(|snapshot| snapshot.id);
+        let needed = job.snapshots().iter().chain(job.shelved()).map(|snapshot| snapshot.id);
         let needed = Vec::from_iter(needed.chain(job.kept().map(|kept| kept.snapshot)));
         if progress.kept != needed {
             self.feeder.retain_marks(&needed);
@@ -200,6 +208,17 @@ impl Protector {
     }
 
     fn announce(&self, job: &Job, progress: &mut Progress) {
+        let was_stranded =
+            std::mem::replace(&mut progress.is_stranded, job.stranded_by().is_some());
+        match job.stranded_by() {
+            Some(cause) if !was_stranded => {
+                self.book.say(format!("{cause}, so the job waits for them"))
+            }
+            None if was_stranded && !job.is_doomed() => {
+                self.book.say("enough of its nodes are back".into())
+            }
+            _ => {}
+        }
         for recovery in
             job.recoveries().iter().filter(|recovery| recovery.timeline > progress.announced)
         {
@@ -424,6 +443,7 @@ impl Protector {
     pub fn mark_streams(&self, snapshot: SnapshotId) {
         let store = self.journal.directories().next();
         let spare = store.map_or_else(std::env::temp_dir, Into::into);
+        store.into_iter().for_each(|store| self.book.save_effects_in(store));
         self.book.open().printer.spill_to(&spare);
         self.feeder.mark(snapshot, spare);
         self.book.enter(Entry::Mark(snapshot));
@@ -445,6 +465,8 @@ impl Protector {
         if !transcript.printer.has_mark(snapshot) {
             return Err("the console has no record of its output at that snapshot".into());
         }
+        progress.keepable =
+            transcript.lasting_effects().check_reversible(snapshot).is_ok().then_some(snapshot);
         if let Some(cause) = transcript.obstacles(snapshot, &job.spec().allowances).next() {
             return Err(cause);
         }
@@ -458,9 +480,6 @@ impl Protector {
             .then(|| self.journal_of(job).roll_back(timeline, snapshot))
             .ok_or("it has ended")?;
         drop(is_closed);
-        let inner = undone.as_ref().err().and_then(std::io::Error::get_ref);
-        progress.refused_for_input =
-            inner.is_some_and(|it| it.is::<ChangedInput>()).then_some(snapshot);
         let undone = undone.map_err(|error| format!("its files cannot be taken back: {error}"))?;
         undone.warnings.iter().for_each(|text| self.book.say(format!("warning: {text}")));
         for doubt in undone.doubts {
@@ -476,11 +495,9 @@ impl Protector {
         self.take_streams_back(timeline, snapshot)
     }
 
-    /// For a job that is kept since it could not roll back. `resume` prints what followed the snapshot again.
-    pub fn leave_streams_at_snapshot(&self, job: &Job) {
-        if let Some(kept) = job.kept().filter(|kept| kept.refusal.is_some())
-            && let Err(cause) = self.take_streams_back(kept.timeline, kept.snapshot)
-        {
+    /// For a job that is kept since it could not go on. `resume` prints what followed the snapshot again.
+    pub fn leave_streams_at(&self, timeline: Timeline, snapshot: SnapshotId) {
+        if let Err(cause) = self.take_streams_back(timeline, snapshot) {
             self.book.say(format!("warning: {cause}"));
         }
     }

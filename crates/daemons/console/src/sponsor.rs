@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use causeway_membership::{ConsoleSite, Job};
+use causeway_membership::{ConsoleSite, Job, Origin};
 use causeway_membership_driver::Client;
 use causeway_mesh::{Listener, Stream};
 use causeway_wire::{Delegation, HostId, JobSpec, Lane, Seat};
@@ -17,7 +17,7 @@ pub const SERVICE: &str = "create-job";
 /// The registrars answer far sooner, so `run` has gone.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(120);
 
-type Creation = (JobSpec, Vec<Seat>, Option<ConsoleSite>);
+type Creation = (JobSpec, Vec<Seat>, ConsoleSite, Option<Arc<Origin>>);
 
 pub async fn ask(client: &Client, sponsor: HostId, creation: Creation) -> anyhow::Result<Arc<Job>> {
     let (mut reader, mut writer) =
@@ -45,6 +45,10 @@ pub async fn serve(client: &Client, mut listener: Listener, delegation: Delegati
 
 async fn create(client: &Client, stream: Stream) -> std::io::Result<()> {
     let (mut reader, mut writer) = stream.messages();
-    let (spec, seats, site): Creation = reader.expect().await?;
-    writer.send(&client.create(spec, seats, site).await.map_err(|error| format!("{error:#}"))).await
+    let (spec, seats, site, origin): Creation = reader.expect().await?;
+    let created = match origin {
+        Some(origin) => client.resume(spec, seats, origin).await,
+        None => client.create(spec, seats, Some(site)).await,
+    };
+    writer.send(&created.map_err(|error| format!("{error:#}"))).await
 }

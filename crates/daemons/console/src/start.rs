@@ -47,6 +47,11 @@ impl<'a> Launch<'a> {
         duty: Option<Duty>,
     ) -> anyhow::Result<Self> {
         let limits = duty.as_ref().map_or_else(Limits::current, |duty| duty.limits.clone());
+        let first = duty.as_ref().filter(|duty| duty.job.is_none());
+        if let Some(resumption) = first.and_then(|duty| duty.resumption.as_ref()) {
+            let resumed = Self::resume(options, parts, resumption.open()?);
+            return Ok(Self { duty, ..resumed });
+        }
         let to_find =
             if duty.as_ref().is_some_and(|duty| duty.job.is_some()) { &[] } else { &parts[..] };
         let programs = (0..).zip(to_find).map(|(number, part)| programs::find(part, number));
@@ -78,13 +83,20 @@ impl<'a> Launch<'a> {
         let tenure = match self.duty.take() {
             None if options.detach => {
                 let waiting = &mut Waiting::begin(options.placement.wait);
-                let sizes = sizes(options, &self.parts)?;
-                let (_, allocation) = place(client, cluster, options, &sizes, waiting).await?;
+                let sizes = match &self.resumed {
+                    Some(kept) => vec![kept.ranks()],
+                    None => sizes(options, &self.parts)?,
+                };
+                let places = place(client, cluster, options, &sizes, waiting).await?;
+                let spool = detach::make_spool(&self.programs[0], self.resumed.as_ref())?;
+                let allocation = places.1.clone();
+                let resumption = self.resumed.map(|it| it.pass_on(&cluster.file, options, places));
+                let (hosts, basis) = (&options.placement.hosts, (spool, resumption));
                 return detach::start(
                     client,
                     arguments,
-                    &self.programs[0],
-                    &options.placement.hosts,
+                    basis,
+                    hosts,
                     &allocation,
                     self.limits,
                     json,
@@ -122,6 +134,9 @@ async fn run(
     let (parts, waiting) = (&parts[..], &mut Waiting::begin(options.placement.wait));
     let (seats, allocation) = match (&tenure.inherited, &resumed) {
         (Some(_), _) => Default::default(),
+        _ if let Some(resumption) = tenure.daemon.as_ref().and_then(|it| it.resumption()) => {
+            resumption.places.clone()
+        }
         (None, Some(kept)) => place(client, cluster, options, &[kept.ranks()], waiting).await?,
         (None, None) => place(client, cluster, options, &sizes(options, parts)?, waiting).await?,
     };
@@ -312,9 +327,9 @@ async fn create(
     let attempt = async || loop {
         let named = JobSpec { name: name.clone(), ..spec.clone() };
         let created = match (daemon, &origin) {
-            (_, Some(origin)) => client.resume(named, seats.clone(), origin.clone()).await,
-            (Some(daemon), None) => {
-                let creation = (named, seats.clone(), Some(daemon.site()));
+            (None, Some(origin)) => client.resume(named, seats.clone(), origin.clone()).await,
+            (Some(daemon), _) => {
+                let creation = (named, seats.clone(), daemon.site(), origin.clone());
                 sponsor::ask(client, daemon.sponsor(), creation).await
             }
             (None, None) => client.create(named, seats.clone(), None).await,

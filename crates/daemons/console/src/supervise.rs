@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use causeway_membership::Job;
+use causeway_membership::{Job, KEPT_STATUS};
 use causeway_membership_driver::{Client, JOB_FORGOTTEN};
 use causeway_wire::JobId;
 
@@ -50,7 +50,9 @@ pub async fn until_closed(
             break job;
         }
         tokio::select! {
-            changed = versions.changed() => changed.ok().context(JOB_FORGOTTEN)?,
+            changed = versions.changed() => if changed.is_err() {
+                return keep_forgotten(&job, console, protector, custodian).await;
+            },
             () = tokio::time::sleep(ENDING_TIME_USUAL), if job.is_doomed() && !delay_told => {
                 delay_told = true;
                 let cause = job.failure().unwrap_or_default();
@@ -62,7 +64,11 @@ pub async fn until_closed(
     if job.failure().is_none() {
         tokio::task::block_in_place(|| protector.check_replay(&job));
     }
-    protector.leave_streams_at_snapshot(&job);
+    let (shelved, job) = custodian.gather_shelved(job).await;
+    let refused = job.kept().filter(|kept| kept.refusal.is_some()).map(|kept| kept.snapshot);
+    if let Some(snapshot) = shelved.or(refused) {
+        protector.leave_streams_at(job.timeline(), snapshot);
+    }
     console.book.enter(Entry::Closed(Vec::new()));
     let have_files_failed = console.book.open().have_files_failed;
     protector.close(|| custodian.finish(&job));
@@ -75,6 +81,27 @@ pub async fn until_closed(
     Ok(conclude(&job).max((have_files_failed || is_spoilt).into()))
 }
 
+async fn keep_forgotten(
+    job: &Job,
+    console: &Console,
+    protector: &Protector,
+    custodian: &Custodian,
+) -> anyhow::Result<u8> {
+    anyhow::ensure!(job.safe_snapshot().is_some(), JOB_FORGOTTEN);
+    let name = &job.spec().name;
+    let (snapshot, directory) = custodian.gather_forgotten(job).await.with_context(|| {
+        format!("{JOB_FORGOTTEN}. Once its agents have restarted, try `causeway resume {name}`. It cannot be copied now")
+    })?;
+    console.book.stop_printing();
+    protector.leave_streams_at(job.timeline(), snapshot);
+    eprintln!("causeway: job {name} failed: {JOB_FORGOTTEN}");
+    eprintln!(
+        "causeway: job {name} is kept; to run it on: causeway resume {}",
+        directory.display()
+    );
+    Ok(KEPT_STATUS)
+}
+
 /// Says why a closed job has failed, and returns its exit status.
 pub fn conclude(job: &Job) -> u8 {
     let name = &job.spec().name;
@@ -83,13 +110,8 @@ pub fn conclude(job: &Job) -> u8 {
     {
         eprintln!("causeway: job {name} failed: {failure}");
     }
-    if let Some(kept) = job.kept() {
-        let (state, option) =
-            if kept.refusal.is_some() { ("kept", " --feed PATH") } else { ("suspended", "") };
-        eprintln!(
-            "causeway: job {name} is {state}; to run it on: causeway resume {}{option}",
-            kept.directory.display()
-        );
+    if let Some(advice) = job.keeping_advice() {
+        eprintln!("causeway: job {name} is {advice}");
     }
     job.exit_code()
 }

@@ -12,6 +12,7 @@ use causeway_wire::{Allowances, MemberId, NodeId, SnapshotId, Timeline};
 use serde::{Deserialize, Serialize};
 
 use super::contacts::Contacts;
+use super::kept::Effects;
 use super::output::Printer;
 
 /// Of each kind, this many effects are kept for each snapshot, and named by a rollback.
@@ -64,6 +65,7 @@ pub struct Transcript {
     pub timeline: Timeline,
     pub served: BTreeSet<NodeId>,
     pub have_files_failed: bool,
+    pub has_read_input: bool,
     pub is_closed: bool,
     pub exit_status: Option<u8>,
 }
@@ -78,6 +80,7 @@ impl Transcript {
             timeline: Timeline::default(),
             served: BTreeSet::new(),
             have_files_failed: false,
+            has_read_input: false,
             is_closed: false,
             exit_status: None,
         }
@@ -161,6 +164,15 @@ impl Transcript {
         let effects = self.effects_since(snapshot, Channel::Irreversible);
         let effects = effects.map(|effect| format!("something cannot be undone ({effect})"));
         effects.chain(self.contacts.obstacles(snapshot, &allowances.may_repeat))
+    }
+
+    pub fn lasting_effects(&self) -> Effects {
+        let irreversible = self.effects.iter().filter(|it| it.channel == Channel::Irreversible);
+        Effects {
+            irreversible: irreversible.map(|it| (it.after, it.text.clone())).collect(),
+            contacts: self.contacts.clone(),
+            has_read_input: self.has_read_input,
+        }
     }
 
     /// The first few, if there are many.

@@ -29,6 +29,7 @@ const COUNT_PERIOD: Duration = Duration::from_secs(1);
 pub struct Timeouts {
     pub node: Duration,
     pub console: Duration,
+    pub node_return: Duration,
 }
 
 /// Runs a registrar that keeps its log under `state`. It waits for its disk, so give it a thread
@@ -49,6 +50,7 @@ pub async fn serve(
             domain_names: domain_names(&mesh),
             node_timeout: timeouts.node,
             console_timeout: timeouts.console,
+            return_timeout: timeouts.node_return,
             redundancy,
             clock_origin: WallTime(std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64),
         },

@@ -59,8 +59,11 @@ impl Site {
                 .join(Role::Registrar, "home", &format!("home-registrar-{index}"))
                 .await;
             let (own, disk) = (mesh.clone(), self.disk(index));
-            let timeouts =
-                Timeouts { node: Duration::from_secs(600), console: Duration::from_secs(600) };
+            let timeouts = Timeouts {
+                node: Duration::from_secs(600),
+                console: Duration::from_secs(600),
+                node_return: Duration::ZERO,
+            };
             let gauges = tokio::sync::watch::Sender::new(Gauges::default());
             let task = tokio::spawn(async move {
                 match serve(own, &disk, timeouts, Default::default(), gauges).await.unwrap() {}

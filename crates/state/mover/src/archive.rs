@@ -124,6 +124,16 @@ impl Archive {
         Ok(())
     }
 
+    pub fn link_into(&self, images: impl Iterator<Item = Passage>, other: &Self) -> io::Result<()> {
+        fs::create_dir_all(&other.directory)?;
+        for (image, kind) in images.flat_map(|image| [(image, "image"), (image, "label")]) {
+            if !other.path(image, kind).exists() {
+                fs::hard_link(self.path(image, kind), other.path(image, kind))?;
+            }
+        }
+        other.sync_names()
+    }
+
     pub fn sync_names(&self) -> io::Result<()> {
         self.directory
             .ancestors()

@@ -27,6 +27,7 @@ mod platform;
 mod protocol;
 mod saving;
 mod scan;
+mod shelving;
 mod shuffle;
 mod source;
 mod target;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use causeway_membership::Redundancy;
-use causeway_membership::timing::{CONSOLE_TIMEOUT, NODE_TIMEOUT};
+use causeway_membership::timing::{CONSOLE_TIMEOUT, NODE_TIMEOUT, RETURN_TIMEOUT};
 use causeway_mesh::{Cluster, Mesh};
 use causeway_registrar::{Gauges, Timeouts};
 use causeway_wire::Role;
@@ -39,6 +39,10 @@ pub enum Command {
         #[arg(long, value_name = "SECONDS", default_value_t = CONSOLE_TIMEOUT.as_secs())]
         #[arg(value_parser = value_parser!(u64).range(5..=86_400))]
         run_timeout: u64,
+        /// A job that has lost too many nodes to roll back waits this long for them, and is then kept for `resume`
+        #[arg(long, value_name = "SECONDS", default_value_t = RETURN_TIMEOUT.as_secs())]
+        #[arg(env = "CAUSEWAY_RETURN_TIMEOUT", value_parser = value_parser!(u64).range(..=604_800))]
+        return_timeout: u64,
         /// Keep snapshots as whole replicas, which cost more than parity groups and outlive more mass losses
         #[arg(long, env = "CAUSEWAY_SNAPSHOT_REPLICAS")]
         snapshot_replicas: bool,
@@ -54,6 +58,7 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
         state,
         node_timeout,
         run_timeout,
+        return_timeout,
         snapshot_replicas,
         metrics,
     } = command;
@@ -64,7 +69,8 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
         "registrars run in the home domain, {:?}",
         home.name
     );
-    let [node, console] = [node_timeout, run_timeout].map(Duration::from_secs);
+    let [node, console, node_return] =
+        [node_timeout, run_timeout, return_timeout].map(Duration::from_secs);
     let redundancy = if snapshot_replicas { Redundancy::Replicas } else { Redundancy::Parity };
     crate::raise_descriptor_limit()?;
     // Whoever can open it can lock the registrar out.
@@ -80,7 +86,7 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
         let own = mesh.clone();
         metrics.serve(&mesh, &state, move || std::future::ready(gauges.borrow().metrics(&own.cluster()))).await?;
         tokio::select! {
-            Err(error) = causeway_registrar::serve(mesh, &state, Timeouts { node, console }, redundancy, publisher) => Err(error),
+            Err(error) = causeway_registrar::serve(mesh, &state, Timeouts { node, console, node_return }, redundancy, publisher) => Err(error),
             _ = terminate.recv() => Ok(ExitCode::SUCCESS),
         }
     })

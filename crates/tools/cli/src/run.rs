@@ -2,6 +2,7 @@
 
 mod hydra;
 
+use std::os::unix::process::CommandExt;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -43,6 +44,15 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
         Command::Resume(mut resuming) => {
             resuming.placement.read_host_file()?;
             let cluster = Cluster::load(&std::path::absolute(globals.cluster_file()?)?)?;
+            if let Some(shelved) = resuming.find_shelved()? {
+                with_client(&cluster, None, async |client| {
+                    shelved.gather(client).await.map(|()| 0)
+                })?;
+                // Only a process with one thread may take on the job's environment.
+                let (mut again, mut words) =
+                    (std::process::Command::new("/proc/self/exe"), std::env::args_os());
+                return Err(again.arg0(words.next().unwrap_or_default()).args(words).exec().into());
+            }
             let kept = KeptJob::open(&resuming)?;
             let (_, mut options) = parse_run(kept.assume()?)?;
             kept.adapt(&mut options, *resuming);
@@ -60,6 +70,7 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
             let duty = Duty::assume()?;
             let (globals, mut options) = parse_run(&duty.arguments)?;
             options.placement.hosts.clone_from(&duty.hosts);
+            duty.resumption.iter().for_each(|resumption| resumption.adapt(&mut options));
             start(&options, &globals, Some(duty))
         }
     }
@@ -76,7 +87,10 @@ fn parse_run(arguments: &[std::ffi::OsString]) -> anyhow::Result<(Globals, Box<O
 
 fn start(options: &Options, globals: &Globals, duty: Option<Duty>) -> anyhow::Result<ExitCode> {
     let parts = options.parts().unwrap_or_else(|error| error.exit());
-    let cluster = Cluster::load(globals.cluster_file()?)?;
+    let cluster = match duty.as_ref().and_then(|duty| duty.resumption.as_ref()) {
+        Some(resumption) => Cluster::load(std::path::Path::new(&resumption.cluster_file))?,
+        None => Cluster::load(globals.cluster_file()?)?,
+    };
     let delegated = duty.as_ref().map(|duty| duty.credentials.clone());
     let launch = Launch::prepare(options, parts, duty)?;
     let arguments = as_mpiexec(std::env::args_os().collect());

@@ -10,6 +10,7 @@ use super::ballot::Ballot;
 use super::domains::Cut;
 use super::rollbacks::{self, next_of_rollback};
 use super::snapshots::{Schedule, is_needed_by_resize, why_not_frozen};
+use super::stranding::Stranding;
 use crate::planted::{Bug, planted};
 use crate::timing::{BEAT, SHUTDOWN_TIME_MAX};
 use crate::{Attempt, Cause, Ending, Event, Exit, Finding, Job, Life, Phase, Protect};
@@ -37,6 +38,7 @@ pub(super) struct Timers {
     terminated: Option<Duration>,
     /// Whether a rollback is due, and waits to hear a node that could take the ranks.
     lacks_nodes: bool,
+    stranding: Stranding,
     /// Since when spawns have found the job with a drained node and no rank at home.
     homebound_since: Option<Duration>,
     /// The epoch in which each node had done all its part. That goes into the log a batch at a time.
@@ -67,6 +69,7 @@ impl Timers {
             snapshots: Schedule::new(now),
             terminated: None,
             lacks_nodes: false,
+            stranding: Stranding::default(),
             homebound_since: None,
             finished: BTreeMap::new(),
             next_batch: now,
@@ -234,14 +237,13 @@ impl Coordinator {
             return Some(Event::LostFinished(finished.into_iter().collect()));
         }
         let console_lost = self.vigil.watched(timers.console_heard) > self.settings.console_timeout;
-        let plan =
-            rollbacks::loss(job, ballot, &lost, dead).map(|loss| self.plan_rollback(job, loss));
+        let plan = rollbacks::loss(job, ballot, &lost, dead)
+            .map(|loss| self.recover(job, loss, dead, &mut timers.stranding));
         timers.lacks_nodes = plan == Some(None);
         if timers.lacks_nodes {
             return console_lost.then_some(Event::End(Ending::ConsoleLost));
         }
-        let recovery =
-            plan.flatten().map(|plan| plan.map_or_else(Protect::GiveUp, Protect::RollBack));
+        let recovery = plan.flatten().or_else(|| self.end_stranding(job, &mut timers.stranding));
         let may_be_shutdown = recovery.is_none() && rollbacks::may_be_shutdown(job, dead);
         // A node that does not answer may take longer than the wait to be found lost.
         let mut seats = dead.iter().filter_map(|&(member, _)| job.seat_or_joiners(member));
@@ -251,7 +253,6 @@ impl Coordinator {
         let is_awaited =
             timers.terminated.is_some_and(|at| self.vigil.watched(at) < SHUTDOWN_TIME_MAX);
         recovery
-            .map(Event::Protect)
             .or(deaths.filter(|_| !is_awaited))
             .or((!lost.is_empty()).then_some(Event::Lost(lost)))
             .or((console_lost && !job.is_doomed()).then_some(Event::End(Ending::ConsoleLost)))

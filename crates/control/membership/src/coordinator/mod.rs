@@ -20,6 +20,7 @@ mod rights;
 mod rollbacks;
 mod snapshots;
 mod spawn;
+mod stranding;
 mod switching;
 mod views;
 
@@ -34,7 +35,7 @@ use self::domains::Domains;
 use self::requests::Held;
 use crate::messages::{FromAggregator, FromCommand, Link, Reply, ToAggregator, ToCommand};
 use crate::planted::{Bug, planted};
-use crate::timing::{CONSOLE_TIMEOUT, NODE_TIMEOUT, Vigil};
+use crate::timing::{CONSOLE_TIMEOUT, NODE_TIMEOUT, RETURN_TIMEOUT, Vigil};
 use crate::{Event, Item, Job, Record, Redundancy, Registry, WallTime};
 
 /// The most jobs that a cluster holds at once, ended ones apart.
@@ -45,6 +46,7 @@ pub struct Settings {
     pub domain_names: BTreeMap<DomainId, String>,
     pub node_timeout: Duration,
     pub console_timeout: Duration,
+    pub return_timeout: Duration,
     pub redundancy: Redundancy,
     /// The time of day at which the clock that the coordinator is given read zero.
     pub clock_origin: WallTime,
@@ -56,6 +58,7 @@ impl Settings {
             domain_names,
             node_timeout: NODE_TIMEOUT,
             console_timeout: CONSOLE_TIMEOUT,
+            return_timeout: RETURN_TIMEOUT,
             redundancy: Redundancy::default(),
             clock_origin: WallTime(1),
         }

@@ -23,6 +23,7 @@ impl Coordinator {
             name: job.spec().name.clone(),
             exit_code: job.exit_code(),
             failure: job.failure(),
+            kept: job.keeping_advice(),
         });
         Overview {
             leader: self.own,
@@ -74,6 +75,7 @@ impl Coordinator {
     pub(super) fn waits(&self, job: &Job) -> Vec<String> {
         let ballot = self.ballot(job, &job.domains());
         let (holdouts, step): (Vec<_>, _) = match job.attempt() {
+            _ if let Some(cause) = job.stranded_by() => return vec![cause.into()],
             _ if let Some(rollback) = job.rollback() => match rollback.step {
                 RollbackStep::Stopping => (
                     ballot.holdouts(|at| *at == Finding::Residue).collect(),

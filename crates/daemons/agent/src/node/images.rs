@@ -3,7 +3,7 @@
 //! They belong to the node and not to a job's state here, which lasts one timeline.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -60,6 +60,10 @@ fn takes_part(job: &Job, peer: NodeId) -> bool {
 }
 
 impl Images {
+    pub fn jobs(&self) -> BTreeSet<JobId> {
+        self.held.borrow().keys().copied().collect()
+    }
+
     pub fn of(&self, job: JobId) -> BTreeMap<ImageId, Progress> {
         let held = self.held.borrow();
         let images = held.get(&job).into_iter().flatten();
@@ -128,6 +132,18 @@ impl Node {
         self.images.held.borrow_mut().get_mut(&job).map(|images| images.remove(&image));
         self.mover.discard_image(passage(job, image));
         self.images.changed.notify_waiters();
+    }
+
+    /// Comes before a job's images are discarded.
+    pub fn shelve_images(&self, job: JobId) {
+        let mut images = self.images.of(job);
+        images.retain(|_, progress| *progress == Progress::Done);
+        if !images.is_empty()
+            && let Err(error) =
+                self.shelf.put(&self.mover, job, &Vec::from_iter(images.into_keys()))
+        {
+            tracing::warn!("cannot keep the images of {job}: {error}");
+        }
     }
 
     /// Discards the images of every job but those that are `wanted`.

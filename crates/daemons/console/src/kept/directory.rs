@@ -21,7 +21,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use causeway_keeper::Limits;
-use causeway_membership::{Job, Keeping};
+use causeway_membership::Job;
 use causeway_mover::Mover;
 use causeway_program_store::Content;
 use causeway_wire::{PROTOCOL_VERSION, SnapshotId, codec};
@@ -86,6 +86,8 @@ pub struct State {
     pub input: SavedInput,
     /// That of its [`Claim`](super::claim::Claim).
     pub ticket: u64,
+    /// Whether its ranks ran past the snapshot, and so may have had [effects](super::handover::Effects).
+    pub has_run_on: bool,
 }
 
 pub struct Directory {
@@ -107,6 +109,10 @@ impl Directory {
         Ok(Self { path })
     }
 
+    pub fn is_complete(path: &Path) -> bool {
+        path.join(MANIFEST).exists()
+    }
+
     pub fn images(&self) -> Mover {
         Mover::for_images(&self.path)
     }
@@ -120,7 +126,7 @@ impl Directory {
     }
 
     /// Comes after the images and the input. All is on the disk when it returns.
-    pub fn complete(&self, job: &Job, keeping: &Keeping, state: &State) -> anyhow::Result<()> {
+    pub fn complete(&self, job: &Job, cause: &str, state: &State) -> anyhow::Result<()> {
         let ranks = self.check_images(job, state.snapshot)?;
         fs::copy("/proc/self/exe", self.path.join(PROGRAM))?;
         fs::write(self.path.join(RECORD), codec::encode(job))?;
@@ -139,7 +145,7 @@ impl Directory {
             heading: Heading { format: FORMAT, release, protocol: PROTOCOL_VERSION },
             name: job.spec().name.clone(),
             ranks,
-            cause: keeping.refusal.clone().unwrap_or_else(|| "it was suspended".into()),
+            cause: cause.into(),
             files: names.into_iter().map(seal).collect::<io::Result<_>>()?,
         };
         File::open(&self.path)?.sync_all()?;

@@ -1,9 +1,11 @@
 //! Brings a snapshot's images from their holders into a directory, and from there to a resumed job's nodes.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail};
-use causeway_agent::{IMAGE_SERVICE, ImageOrder};
+use anyhow::{Context, anyhow};
+use causeway_agent::{IMAGE_SERVICE, ImageOrder, SHELF_SERVICE, ShelfOrder};
 use causeway_membership::{ImageId, Job, Snapshot};
 use causeway_mesh::{Listener, Mesh, Stream};
 use causeway_mover::{Fetch, Mover, Passage, read_message, write_message};
@@ -16,6 +18,17 @@ const IMAGES_AT_ONCE: usize = 8;
 
 const PIPE_BYTES: usize = 1 << 20;
 
+/// A node that has been silent for this long is passed over.
+const SILENCE_MAX: Duration = Duration::from_secs(6);
+const POLL_PERIOD: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy)]
+pub enum Source {
+    /// The nodes still follow the job.
+    Holders,
+    Shelves,
+}
+
 /// A resumed job has a new id, so none is part of an image's name.
 fn name_of(ImageId { snapshot, member }: ImageId) -> Passage {
     Passage { job: JobId(0), attempt: snapshot.attempt(), member }
@@ -27,13 +40,14 @@ fn images_of(snapshot: &Snapshot) -> Vec<ImageId> {
 
 /// `origin` has the images of the snapshot that the job was resumed from.
 pub async fn collect(
-    mesh: &Mesh,
-    versions: &watch::Receiver<Arc<Job>>,
+    (mesh, source): (&Mesh, Source),
+    job: &Job,
     snapshot: &Snapshot,
     origin: Option<Mover>,
     kept: &Mover,
 ) -> anyhow::Result<()> {
     let origin = &origin.filter(|_| snapshot.is_with_console);
+    let failed = &Mutex::new(BTreeSet::new());
     let collect_one = |image: ImageId| async move {
         let mut fetch = kept.begin_fetch(name_of(image), None).expect("the directory is new");
         if let Some(origin) = origin {
@@ -44,12 +58,17 @@ pub async fn collect(
             return Ok(());
         }
         let mut cause = anyhow!("too few nodes have it");
-        for supplier in snapshot.suppliers(image.member, NodeId(mesh.id())) {
-            match fetch_from(mesh, versions.clone(), supplier.node, image, (kept, &mut fetch)).await
-            {
+        let mut suppliers = snapshot.suppliers(image.member, NodeId(mesh.id()));
+        // Otherwise each image would wait for the same dead node.
+        suppliers.sort_by_cached_key(|it| failed.lock().unwrap().contains(&it.node));
+        for supplier in suppliers {
+            match fetch_from((mesh, source), job, supplier.node, image, (kept, &mut fetch)).await {
                 Ok(true) => return Ok(()),
                 Ok(false) => {}
-                Err(error) => cause = error,
+                Err(error) => {
+                    failed.lock().unwrap().insert(supplier.node);
+                    cause = error;
+                }
             }
         }
         Err(cause.context(format!("cannot get the image of {}", image.member)))
@@ -63,26 +82,65 @@ pub async fn collect(
 
 /// Says whether the fetch is then complete.
 async fn fetch_from(
-    mesh: &Mesh,
-    mut versions: watch::Receiver<Arc<Job>>,
+    (mesh, source): (&Mesh, Source),
+    job: &Job,
     node: NodeId,
     image: ImageId,
     (kept, fetch): (&Mover, &mut Fetch),
 ) -> anyhow::Result<bool> {
-    let job = versions.borrow().clone();
-    let mut stream = mesh.connect(node.0, IMAGE_SERVICE, Lane::Bulk).for_job(job.id());
-    let order =
-        ImageOrder { job: job.id(), version: job.version(), image, shard: None, is_awaited: false };
-    let fetching = async {
-        write_message(&mut stream, &order).await?;
-        kept.fetch_image(fetch, &mut stream).await
+    let service = match source {
+        Source::Holders => IMAGE_SERVICE,
+        Source::Shelves => SHELF_SERVICE,
     };
-    let name = job.node_name(node);
-    // A stream to a dead node waits for ever.
+    let mut stream = mesh.connect(node.0, service, Lane::Bulk).for_job(job.id());
+    let fetching = unless_silent(stream.clone(), async {
+        let order = ImageOrder {
+            job: job.id(),
+            version: job.version(),
+            image,
+            shard: None,
+            is_awaited: false,
+        };
+        match source {
+            Source::Holders => write_message(&mut stream, &order).await?,
+            Source::Shelves => write_message(&mut stream, &shelf_order(job, Some(image))).await?,
+        }
+        Ok(kept.fetch_image(fetch, &mut stream).await?)
+    });
+    fetching.await.with_context(|| format!("from {}", job.node_name(node)))
+}
+
+fn shelf_order(job: &Job, image: Option<ImageId>) -> ShelfOrder {
+    ShelfOrder { job: job.id(), first_console: job.spec().console, image }
+}
+
+async fn unless_silent<T>(
+    stream: Stream,
+    work: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    let silence = async {
+        while stream.silence() < SILENCE_MAX {
+            tokio::time::sleep(POLL_PERIOD).await;
+        }
+    };
     tokio::select! {
-        fetched = fetching => fetched.with_context(|| format!("from {name}")),
-        _ = versions.wait_for(|job| !job.hosts().contains(&node)) => bail!("{name} stopped answering"),
+        done = work => done,
+        () = silence => Err(anyhow!("it does not answer")),
     }
+}
+
+/// A node that is not reached clears its shelf in time by itself.
+pub async fn clear_shelves(mesh: &Mesh, job: &Job, snapshots: &[Snapshot]) {
+    let clear = async |node: NodeId| {
+        let mut stream = mesh.connect(node.0, SHELF_SERVICE, Lane::Control);
+        let exchange = unless_silent(stream.clone(), async {
+            write_message(&mut stream, &shelf_order(job, None)).await?;
+            Ok(read_message::<bool>(&mut stream).await?)
+        });
+        exchange.await
+    };
+    let holders = BTreeSet::from_iter(snapshots.iter().flat_map(Snapshot::holders));
+    futures::future::join_all(holders.into_iter().map(clear)).await;
 }
 
 pub fn check(kept: &Mover, snapshot: &Snapshot) -> anyhow::Result<()> {

@@ -10,10 +10,12 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use causeway_membership::{Job, Origin};
 use causeway_undo::Journal;
-use causeway_wire::{Allowances, SnapshotId};
+use causeway_wire::{Allowances, NodeId, Seat, SnapshotId};
+use serde::{Deserialize, Serialize};
 
 use super::claim::Claim;
 use super::directory::{Directory, Invocation, State};
+use super::{Effects, ShelvedJob};
 use crate::allowed::Allowed;
 use crate::input::SavedInput;
 use crate::options::{Options, Placement};
@@ -21,7 +23,7 @@ use crate::output::OutputMode;
 
 #[derive(clap::Args)]
 pub struct ResumeOptions {
-    /// What `suspend` or `run` printed
+    /// What `suspend` or `run` printed: a directory, or the name of a job that ran in this one
     #[arg(value_name = "DIR")]
     directory: PathBuf,
     /// The job's name [default: the one that it had]
@@ -34,6 +36,39 @@ pub struct ResumeOptions {
     /// When standard output gets its lines, as for `run`
     #[arg(long, env = "CAUSEWAY_OUTPUT", value_enum, default_value_t = OutputMode::Safe)]
     output: OutputMode,
+    /// Leave the job to a console on a home node, and print its name, as for `run`
+    #[arg(long)]
+    detach: bool,
+}
+
+/// What `resume --detach` tells the job's consoles, whose command line is the first `run`'s.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Resumption {
+    pub cluster_file: OsString,
+    directory: OsString,
+    allowances: Allowances,
+    name: Option<String>,
+    is_output_live: bool,
+    pub(crate) places: (Vec<Seat>, BTreeSet<NodeId>),
+}
+
+impl Resumption {
+    pub fn adapt(&self, options: &mut Options) {
+        options.name.clone_from(&self.name);
+        options.output = if self.is_output_live { OutputMode::Live } else { OutputMode::Safe };
+    }
+
+    pub(crate) fn open(&self) -> anyhow::Result<KeptJob> {
+        KeptJob::open_at(self.directory.clone().into(), &self.allowances)
+    }
+}
+
+impl ResumeOptions {
+    /// The job, if it has to be gathered before it can be [opened](KeptJob::open).
+    pub fn find_shelved(&mut self) -> anyhow::Result<Option<ShelvedJob>> {
+        let named = refusal(&self.directory);
+        ShelvedJob::find(&mut self.directory).context(named)
+    }
 }
 
 /// No other command can resume it while this exists.
@@ -48,11 +83,17 @@ pub struct KeptJob {
 impl KeptJob {
     /// Changes nothing.
     pub fn open(options: &ResumeOptions) -> anyhow::Result<Self> {
-        let (path, more) = (std::path::absolute(&options.directory)?, options.allowed.resolve()?);
+        Self::open_at(std::path::absolute(&options.directory)?, &options.allowed.resolve()?)
+    }
+
+    fn open_at(path: PathBuf, more: &Allowances) -> anyhow::Result<Self> {
         let open = || {
             let (directory, job, state) = Directory::open(path.clone())?;
             let claim = Claim::take(state.invocation.journal()?, state.ticket)?;
-            let allowances = job.spec().allowances.and(&more);
+            let allowances = job.spec().allowances.and(more);
+            if state.has_run_on {
+                Effects::load(state.invocation.journal()?)?.check(state.snapshot, &allowances)?;
+            }
             anyhow::Ok(Self { directory, state, claim, job, allowances })
         };
         open().with_context(|| refusal(&path))
@@ -81,7 +122,24 @@ impl KeptJob {
     pub fn adapt(&self, options: &mut Options, resuming: ResumeOptions) {
         options.name = resuming.name.or_else(|| Some(self.job.spec().name.clone()));
         (options.placement, options.output) = (resuming.placement, resuming.output);
-        options.detach = false;
+        options.detach = resuming.detach;
+    }
+
+    /// Lets go of the directory, for a detached console to open.
+    pub(crate) fn pass_on(
+        self,
+        cluster_file: &Path,
+        options: &Options,
+        places: (Vec<Seat>, BTreeSet<NodeId>),
+    ) -> Resumption {
+        Resumption {
+            cluster_file: cluster_file.into(),
+            directory: self.directory.path.into(),
+            allowances: self.allowances,
+            name: options.name.clone(),
+            is_output_live: options.output == OutputMode::Live,
+            places,
+        }
     }
 
     pub(crate) fn invocation(&self) -> &Invocation {
@@ -139,6 +197,6 @@ impl KeptJob {
     }
 }
 
-fn refusal(directory: &Path) -> String {
+pub(super) fn refusal(directory: &Path) -> String {
     format!("cannot resume {}", directory.display())
 }

@@ -152,7 +152,8 @@ impl Status {
                 let is_reachable = |id| domains.iter().any(|at| at.id == id && at.is_reachable());
                 status.rank_waits = waits::ask(mesh, &view.job, is_reachable).await;
             }
-            (shown, ended) = (vec![status], Vec::new());
+            shown = vec![status];
+            ended.retain(|it| it.id == view.job.id() && it.kept.is_some());
         }
         let host = |&(id, up): &(HostId, bool)| Host { name: host_name(&cluster, id), up };
         Ok(Self {

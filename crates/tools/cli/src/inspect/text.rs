@@ -27,6 +27,10 @@ pub fn render(status: &Status) -> String {
     ];
     parts.extend(status.jobs.iter().flat_map(|job| [news(job), rank_waits(job)]));
     parts.push(table("ENDED|ID|EXIT|CAUSE", ended));
+    let kept = |job: &causeway_membership::EndedJob| {
+        Some(format!("{} ({}) was {}\n", job.name, job.id, plain(job.kept.as_ref()?)))
+    };
+    parts.push(status.ended.iter().filter_map(kept).collect());
     parts.retain(|part| !part.is_empty());
     parts.join("\n")
 }

@@ -1,0 +1,70 @@
+//! A job that has lost too many nodes to roll back waits for them, and is shelved if they stay away.
+//! See `journal/keeping-a-job.md`.
+
+use std::time::Duration;
+
+use causeway_wire::MemberId;
+
+use super::Coordinator;
+use super::rollbacks::Loss;
+use crate::{Cause, Event, Exit, Finding, Job, Protect};
+
+/// When the leader first and last found that a job could not roll back.
+#[derive(Debug, Default)]
+pub(super) struct Stranding(Option<(Duration, Duration)>);
+
+impl Coordinator {
+    /// Nothing, while the job waits for nodes.
+    pub(super) fn recover(
+        &self,
+        job: &Job,
+        loss: Loss,
+        deaths: &[(MemberId, Cause)],
+        Stranding(times): &mut Stranding,
+    ) -> Option<Event> {
+        let (now, may_return, cause) =
+            (self.vigil.now(), !loss.lost.is_empty(), loss.cause.clone());
+        let impasse = match self.plan_rollback(job, loss)? {
+            Ok(plan) => {
+                // Nodes that went together return within moments of each other.
+                let is_fresh = |(_, last)| now < last + self.settings.node_timeout;
+                let waits = may_return && times.is_some_and(is_fresh);
+                return (!waits).then_some(Event::Protect(Protect::RollBack(plan)));
+            }
+            Err(impasse) => impasse,
+        };
+        let (since, _) = *times.insert((times.map_or(now, |(since, _)| since), now));
+        // Ranks may have saved their work at a signal, and only their user may have that undone.
+        let were_signalled = deaths.iter().any(|it| !matches!(it.1, Cause::Exited(Exit::Vanished)));
+        let shortage = format!("{cause}, and too few nodes are left for a rollback");
+        Some(Event::Protect(if !may_return {
+            if self.lacks_image(job) { Protect::GiveUp(impasse) } else { Protect::Shelve(cause) }
+        } else if were_signalled || now - since >= self.settings.return_timeout {
+            Protect::Shelve(shortage)
+        } else if job.undecided().is_some_and(|attempt| attempt.spawn.is_none()) {
+            return Some(Event::Abort(cause));
+        } else if job.unsafe_snapshot().is_some() {
+            Protect::Spoil(cause)
+        } else if job.stranded_by().is_none() {
+            Protect::Strand(Some(shortage))
+        } else {
+            return None;
+        }))
+    }
+
+    /// For a job with no loss: ends its wait once all its nodes answer.
+    pub(super) fn end_stranding(&self, job: &Job, stranding: &mut Stranding) -> Option<Event> {
+        if job.stranded_by().is_none() {
+            *stranding = Stranding::default();
+            return None;
+        }
+        let answers = |&node| self.domains.node(node, self.vigil.now()).is_some();
+        job.hosts().iter().all(answers).then_some(Event::Protect(Protect::Strand(None)))
+    }
+
+    fn lacks_image(&self, job: &Job) -> bool {
+        let ballot = self.ballot(job, &job.domains());
+        let mut findings = ballot.findings().map(|(_, finding)| finding);
+        findings.any(|it| matches!(it, Finding::Unrestorable { lacks_image: true, .. }))
+    }
+}
