@@ -2,7 +2,7 @@
 
     metadata.py PORT NOTICE_FILE
 
-The machine is being evicted once NOTICE_FILE exists. Each request is printed with its status.
+The machine is being evicted while NOTICE_FILE exists, unless that says "freeze" or "rebalance". Each request is printed with its status.
 """
 
 import json
@@ -15,8 +15,15 @@ PORT, NOTICE = int(sys.argv[1]), Path(sys.argv[2])
 OWN_NAME = "burst_3"
 
 
-def azure_event(kind: str, machine: str) -> dict[str, object]:
-    return {"EventId": "1", "EventType": kind, "ResourceType": "VirtualMachine", "Resources": [machine]}
+def notice() -> str:
+    try:
+        return next((kind for kind in ("freeze", "rebalance") if kind in NOTICE.read_text()), "eviction")
+    except FileNotFoundError:
+        return "none"
+
+
+def azure_event(kind: str, machine: str, seconds: int = -1) -> dict[str, object]:
+    return {"EventId": "1", "EventType": kind, "Resources": [machine], "DurationInSeconds": seconds}
 
 
 class Service(BaseHTTPRequestHandler):
@@ -32,7 +39,7 @@ class Service(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         url = urlsplit(self.path)
-        if url.path == "/latest/meta-data/spot/instance-action":
+        if url.path.startswith("/latest/meta-data/"):
             self.answer_as_amazon()
         elif url.path == "/computeMetadata/v1/instance/preempted":
             is_proper = self.headers.get("Metadata-Flavor") == "Google"
@@ -42,18 +49,21 @@ class Service(BaseHTTPRequestHandler):
         elif url.path == "/metadata/instance/compute/name" and parse_qs(url.query).get("format") == ["text"]:
             self.answer(200, OWN_NAME)
         elif url.path == "/metadata/scheduledevents":
-            events = [azure_event("Preempt", "burst_30"), azure_event("Freeze", OWN_NAME)]
-            events += [azure_event("Preempt", OWN_NAME)] * NOTICE.exists()
+            events = [azure_event("Preempt", "burst_30"), azure_event("Freeze", OWN_NAME, 0)]
+            events += [azure_event("Preempt", OWN_NAME)] * (notice() == "eviction")
+            events += [azure_event("Freeze", OWN_NAME, 30)] * (notice() == "freeze")
             self.answer(200, json.dumps({"DocumentIncarnation": 1, "Events": events}))
         else:
             self.answer(404)
 
     def answer_as_amazon(self) -> None:
-        """A token lasts for one request here, so that a test sees one expire."""
+        """A token lasts for two requests here, so that a test sees one expire."""
         Service.token_uses += 1
-        if self.headers.get("X-aws-ec2-metadata-token") != f"token-{Service.tokens_issued}" or Service.token_uses > 1:
+        if self.headers.get("X-aws-ec2-metadata-token") != f"token-{Service.tokens_issued}" or Service.token_uses > 2:
             self.answer(401)
-        elif NOTICE.exists():
+        elif self.path.endswith("/events/recommendations/rebalance") and notice() == "rebalance":
+            self.answer(200, json.dumps({"noticeTime": "2030-01-01T00:00:00Z"}))
+        elif self.path.endswith("/spot/instance-action") and notice() == "eviction":
             self.answer(200, json.dumps({"action": "terminate", "time": "2030-01-01T00:02:00Z"}))
         else:
             self.answer(404)

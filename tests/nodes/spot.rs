@@ -51,5 +51,24 @@ fn each_clouds_notice_drains_its_machine_and_nothing_else_does() {
         lab.kill(node);
     }
     assert_eq!(nodes(&lab, "j"), ["east-3"; 4]);
+
+    // The whole file appears at once, lest the mock take an empty one for an eviction.
+    let announce = |kind| {
+        std::fs::write(outside(&lab, "draft"), kind).unwrap();
+        std::fs::rename(outside(&lab, "draft"), outside(&lab, "east-3")).unwrap();
+    };
+    let (_mock, watcher) = (start_mock(&lab, "east-3"), watch("east-3", "azure"));
+    announce("freeze");
+    watcher.wait_for("free to switch off");
+    assert_eq!(nodes(&lab, "j"), ["home-0"; 4]);
+    std::fs::remove_file(outside(&lab, "east-3")).unwrap();
+    watcher.wait_until("the node is open again", || {
+        !lab.causeway("status").stdout.contains("drained: east-3")
+    });
+    lab.resize("move j 0:east-3").done();
+
+    announce("rebalance");
+    watch("east-3", "aws").wait().succeeded().said("notice: rebalance");
+    assert_eq!(nodes(&lab, "j"), ["home-0"; 4]);
     finish(&lab, &job);
 }

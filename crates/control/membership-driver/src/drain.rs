@@ -23,6 +23,8 @@ const SOCKET_PURPOSE: &str = "drain";
 /// with [`EMPTY`] once no job holds the node.
 const DRAIN: u8 = b'd';
 const EMPTY: u8 = b'e';
+/// Ends the node's own drain. The agent sends it back once it has.
+const UNDRAIN: u8 = b'u';
 const ANSWER_BYTES_MAX: u64 = 4096;
 
 /// Outlasts a shortage of descriptors.
@@ -58,7 +60,12 @@ async fn serve(
         may_drain(user, rustix::process::geteuid().as_raw()),
         "user {user} may not drain this node"
     );
-    ensure!(stream.read_u8().await? == DRAIN, "a request to drain was not understood");
+    let request = stream.read_u8().await?;
+    if request == UNDRAIN {
+        follower.set_drained(false)?;
+        return Ok(stream.write_u8(UNDRAIN).await?);
+    }
+    ensure!(request == DRAIN, "a request to drain was not understood");
     if let Err(error) = follower.set_drained(true) {
         tracing::warn!("{node_name} is drained only until its agent restarts: {error:#}");
     }
@@ -95,6 +102,12 @@ impl Visit {
         let mut answer = String::new();
         (&mut self.stream).take(ANSWER_BYTES_MAX).read_line(&mut answer).await.ok()?;
         Some(answer.strip_suffix('\n')?.replace(char::is_control, " "))
+    }
+
+    /// `None` means that the agent has failed, or ended first.
+    pub async fn undrain(mut self) -> Option<()> {
+        self.stream.write_u8(UNDRAIN).await.ok()?;
+        (self.stream.read_u8().await.ok()? == UNDRAIN).then_some(())
     }
 
     /// Returns once no job holds the node, or with `None` if the agent ends first.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use causeway_membership_driver::drain::{Visit, agents};
 use causeway_resize::PENDING;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout};
 
@@ -69,6 +70,17 @@ pub fn drain(deadline: Option<Duration>, json: bool) -> anyhow::Result<ExitCode>
         println!("free to switch off: {}", list(released));
     }
     Ok(ExitCode::from(status))
+}
+
+/// Lets this machine's nodes take ranks again.
+pub fn undrain() -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let undrain = async |socket: String| {
+        timeout(AGENT_WAIT, Visit::begin(&socket).await?.undrain()).await.ok().flatten()
+    };
+    let answers = runtime.block_on(join_all(agents()?.into_iter().map(undrain)));
+    anyhow::ensure!(answers.contains(&Some(())), "no agent of this user answers on this machine");
+    Ok(())
 }
 
 /// No visit waits for another, and an agent that restarts meanwhile is asked again.
