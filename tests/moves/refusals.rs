@@ -62,16 +62,17 @@ fn a_lesser_cpu_is_refused_unless_the_job_keeps_to_a_baseline() {
 }
 
 #[test]
-fn a_wrapper_script_must_exec() {
+fn a_wrapper_may_exec_or_wait() {
     let lab = Lab::up("--domain home:1 --domain east:1 --rtt-ms 10");
     let holder = program("holder");
     lab.write("replaces", &format!("exec {holder} > output"));
-    lab.write("waits", &format!("{holder}; exit"));
+    lab.write("waits", &format!("{holder}; echo $? $$ >> after"));
     let job = lab.run("--name j -n 1 sh waits : -n 1 sh replaces : -n 2 bash replaces");
     job.wait_for("ready");
-    lab.resize("move j 0:east").refused().said("wrapper");
-    lab.resize("move j 1-3:east").done();
+    lab.resize("move j 0-3:east").done();
     finish(&lab, &job);
+    let after = std::fs::read_to_string(lab.path("after")).unwrap();
+    assert!(after.starts_with("0 ") && after.lines().count() == 1, "{after}");
 }
 
 #[test]

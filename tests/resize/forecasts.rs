@@ -65,9 +65,9 @@ fn grow_tells_what_buffered_sends_would_gain_and_then_takes_that_plan() {
 #[test]
 fn grow_tells_what_held_ranks_cost_it() {
     let lab = Lab::up(TWO_NODES);
-    lab.write("waits", r#""$@"; exit"#);
+    lab.write("waits", r#"exec 7</proc/uptime; ("$@" 7<&-); exit"#);
     let job = start(&lab, "--name j -n 2 sh waits", "none");
     let refusal = lab.resize("grow j east").refused();
-    refusal.said("if 2 ranks were not held where they are").said("end the wrapper with `exec`");
+    refusal.said("if 2 ranks were not held where they are").said("descriptor 7 is /proc/uptime");
     finish(&lab, &job);
 }

@@ -20,7 +20,9 @@ int main(int count, char **arguments) {
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     const char *thing = rank + 1 < count ? arguments[rank + 1] : "nothing", *mapped = NULL;
     if (!strcmp(thing, "socket")) CHECK((held = socket(AF_UNIX, SOCK_STREAM, 0)) >= 0);
-    if (!strcmp(thing, "child") && fork() == 0) _exit(0);
+    /* With no environment it lacks the library, and so cannot be copied. */
+    int child = strcmp(thing, "child") ? -1 : fork();
+    if (child == 0) execve("/bin/sleep", (char *[]){"sleep", "infinity", NULL}, NULL), _exit(1);
     if (!strncmp(thing, "write:", 6)) CHECK((held = open(thing + 6, O_WRONLY | O_CREAT, 0666)) >= 0);
     if (!strncmp(thing, "map:", 4)) {
         int file = open(thing + 4, O_RDONLY);
@@ -57,7 +59,7 @@ int main(int count, char **arguments) {
         close(held);
         if (shared) check_noise(shared), shared = NULL, MPI_Win_free(&window), MPI_Comm_free(&sharers);
         if (!strcmp(thing, "late-socket")) CHECK(socket(AF_UNIX, SOCK_STREAM, 0) >= 0);
-        wait(NULL);
+        if (child > 0) kill(child, SIGKILL), wait(NULL);
         printf("dropped %s\n", thing);
         fflush(stdout);
     }

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{AtFlags, Mode, OFlags};
 
 /// A keeper's name in the process table.
-pub const PROCESS_NAME: &std::ffi::CStr = c"causeway-keeper";
+pub const PROCESS_NAME: &std::ffi::CStr = causeway_checkpoint::carrier::KEEPER_NAME;
 
 const TITLE_START: &str = "causeway: ";
 

@@ -8,6 +8,9 @@ use std::os::fd::OwnedFd;
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, RecvFlags, SocketFlags, SocketType, recv, socketpair};
 
+const _: () =
+    assert!(causeway_wire::environment::PMI_DESCRIPTOR == causeway_checkpoint::PMI_DESCRIPTOR);
+
 pub const CAUSE: &str = "it has loaded another MPI library than Causeway's; link it against the \
     shared MPICH library, and let its wrapper or container pass on LD_PRELOAD and LD_LIBRARY_PATH";
 

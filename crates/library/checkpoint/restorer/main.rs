@@ -4,7 +4,7 @@
 //!     restorer namespaces|plain GREETING_VARIABLE AGE_NANOSECONDS [PATH REPLACEMENT]...
 //!
 //! It reads an image from descriptor 3, unmaps everything but itself, rebuilds the image's memory
-//! and jumps into it. It has no C library, so there is no heap, TLS or rseq area to undo.
+//! and jumps into it, having forked once for each relative of the rank. It has no C library, so there is no heap, TLS or rseq area to undo.
 #![no_std]
 #![no_main]
 
@@ -15,13 +15,14 @@ mod openings;
 mod runtime;
 #[path = "../src/shared/mod.rs"]
 mod shared;
+mod tree;
 mod vdso;
 
 use core::convert::Infallible;
 
 use runtime::Arguments;
 use shared::image::{
-    ABANDONED, ACCEPTED, Handoff, Header, OPENINGS_MAX, ROLLBACK_VARIABLE, Record,
+    ABANDONED, ACCEPTED, Handoff, Header, OPENINGS_MAX, PROCESSES_MAX, ROLLBACK_VARIABLE, Record,
     STREAM_DESCRIPTOR, frame_layout,
 };
 use shared::sys::{self, MONOTONIC};
@@ -42,19 +43,9 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
     let age_nanoseconds = age.ok_or_else(|| failure!("the restorer was given no age"))? as i64;
 
     let mut stream = memory::Stream::default();
-    let mut header = Header::zeroed();
-    stream.read(header.bytes_mut())?;
-    header.check()?;
+    let mut header = read_header(&mut stream)?;
     header.monotonic_nanoseconds += age_nanoseconds;
     header.boottime_nanoseconds += age_nanoseconds;
-    // SAFETY: every supported processor has XSAVE.
-    if header.vector_state & !unsafe { core::arch::x86_64::_xgetbv(0) } != 0 {
-        return Err(failure!("it holds data in vector registers that the target's CPU lacks"));
-    }
-    let in_handler = header.handler_layout != 0;
-    if in_handler && header.handler_layout != frame_layout() {
-        return Err(failure!("a thread stays in a signal handler, and the target's CPU differs"));
-    }
 
     let mut handoff = Handoff {
         keeps_ids,
@@ -64,6 +55,7 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
         age_nanoseconds,
         executable: -1,
         opened: [-1; OPENINGS_MAX],
+        channels: [-1; PROCESSES_MAX],
         greeting: Text::from_bytes(greeting),
     };
     if keeps_ids {
@@ -73,6 +65,12 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
             header.monotonic_nanoseconds - sys::clock_nanoseconds(MONOTONIC);
     }
 
+    let part = tree::grow(&header)?;
+    part.await_turn();
+    if matches!(part, tree::Part::Relative(_)) {
+        stream = memory::Stream::default();
+        header = read_header(&mut stream)?;
+    }
     let openings = openings::start(&mut stream)?;
     let own_vdso = vdso::park()?;
     memory::unmap_all_but_the_restorer()?;
@@ -80,18 +78,34 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
     handoff.executable =
         memory::map(&mut stream, header.executable, |path| arguments.replacement(4, path), is_replaced)?;
     memory::fill(&mut stream)?;
+    handoff.channels = part.end_turn()?;
     // Nothing of the image is trusted until the agent has checked all of it.
     let mut verdict = [0];
     stream.read(&mut verdict)?;
     if verdict != [ACCEPTED] {
         return Err(failure!("the image goes on past its end"));
     }
+    tree::accept(&handoff.channels);
     handoff.opened = openings.finish()?;
-    vdso::place(own_vdso, &header.vdso, in_handler)?;
+    vdso::place(own_vdso, &header.vdso, header.handler_layout != 0)?;
 
     // SAFETY: the image's memory is in place, and its header names this function.
     let entry: extern "C" fn(&Handoff) -> ! = unsafe { core::mem::transmute(header.entry) };
     entry(&handoff)
+}
+
+fn read_header(stream: &mut memory::Stream) -> Result<Header, Failure> {
+    let mut header = Header::zeroed();
+    stream.read(header.bytes_mut())?;
+    header.check()?;
+    // SAFETY: every supported processor has XSAVE.
+    if header.vector_state & !unsafe { core::arch::x86_64::_xgetbv(0) } != 0 {
+        return Err(failure!("it holds data in vector registers that the target's CPU lacks"));
+    }
+    if header.handler_layout != 0 && header.handler_layout != frame_layout() {
+        return Err(failure!("a thread stays in a signal handler, and the target's CPU differs"));
+    }
+    Ok(header)
 }
 
 fn fail(failure: &Failure) -> ! {

@@ -5,7 +5,7 @@
 //! host name and pid, so it keeps both, in a UTS namespace:
 //!
 //!     keeper ─ warden ─┬─ init     pid 1; its exit kills the rest, so it outlasts the warden and every orphan
-//!                      └─ process  with its old pid, as the leader of a process group
+//!                      └─ process  with its old pid, as the leader of a process group; the rank or its wrapper
 //!
 //! The warden is the process that the keeper started. It passes signals in and the exit status out. The keeper
 //! decides how long the commands of an ended process may go on, and then kills init.
@@ -56,8 +56,9 @@ pub fn enter(header: &Header) -> Result<bool, Failure> {
         be_init(&watch);
     }
     drop((watch, numbers));
-    let process = fork(Some(header.pid as i32))
-        .or_cannot(format_args!("take pid {} on the target (see kernel.pid_max)", header.pid))?;
+    let first = header.tree().first().map_or(header.pid as u32, |process| process.pid);
+    let process = fork(Some(first as i32))
+        .or_cannot(format_args!("take pid {first} on the target (see kernel.pid_max)"))?;
     // Both sides do this, so that the group is there before either goes on.
     // SAFETY: the call takes no pointer.
     unsafe { syscall!(linux::SETPGID, process, 0) }.or_cannot("make a process group")?;
@@ -171,7 +172,7 @@ fn write(path: &CStr, content: fmt::Arguments) -> Result<(), Failure> {
     written.or_cannot(format_args!("write {path:?}")).map(drop)
 }
 
-fn fork(pid: Option<i32>) -> Result<usize, Errno> {
+pub fn fork(pid: Option<i32>) -> Result<usize, Errno> {
     const EXIT_SIGNAL: usize = 4;
     const SET_TID: usize = 8;
     let mut arguments = [0usize; 10];
@@ -229,11 +230,18 @@ fn be_warden(process: usize, lifeline: File) -> ! {
                 (signal, _) => syscall!(linux::KILL, process.wrapping_neg(), signal, 0, 0, 0, PASS),
             };
         }
-        drop(lifeline);
+    }
+    drop(lifeline);
+    end_with(status)
+}
 
-        let signal = status & 0x7f;
+/// Ends so that `wait` gives this status.
+pub fn end_with(status: i32) -> ! {
+    let signal = status & 0x7f;
+    // SAFETY: none of these calls takes a pointer.
+    unsafe {
         if signal != 0 {
-            // A core of the warden would replace the process's.
+            // A core would replace that of the process whose status this is.
             let _ = syscall!(linux::PRCTL, linux::PR_SET_DUMPABLE, 0);
             set_action(signal, linux::SIG_DFL);
             let _ = syscall!(linux::KILL, syscall!(linux::GETPID).unwrap_or(0), signal, 0, 0, 0, PASS);

@@ -8,8 +8,8 @@ use crate::identity::is_in_job;
 use crate::mappings::original_path;
 use crate::procfs;
 use crate::scheduling::ProcessSettings;
-use crate::shared::sys::{Attempt, Errno, File, each_line, syscall};
-use crate::shared::text::{Failure, PathText, failure, number, words};
+use crate::shared::sys::{Attempt, Errno, File, syscall};
+use crate::shared::text::{Failure, PathText, failure};
 
 const LIMITS: usize = 16;
 
@@ -47,16 +47,9 @@ pub struct Attributes {
 
 impl Attributes {
     pub fn save() -> Result<Attributes, Failure> {
-        let mut bounds = Bounds::default();
-        each_line(format_args!("/proc/self/stat"), |line| {
-            // The second field is the name, in brackets, and may hold anything.
-            let after_name = line.rsplit(|&byte| byte == b')').next().unwrap_or_default();
-            for (address, field) in bounds.addresses.iter_mut().zip(STAT_FIELDS) {
-                let word = field.checked_sub(3).and_then(|at| words(after_name).nth(at));
-                *address = word.and_then(|word| number(word, 10)).unwrap_or(0);
-            }
-            Ok(())
-        })?;
+        let addresses = procfs::stat(std::process::id(), STAT_FIELDS);
+        let addresses = addresses.ok_or_else(|| failure!("cannot read its memory's bounds"))?;
+        let mut bounds = Bounds { addresses, ..Bounds::default() };
         // SAFETY: with zero the call only reports the break.
         bounds.addresses[BREAK] = unsafe { syscall!(libc::SYS_brk, 0) }.unwrap_or(0) as u64;
         let mut auxiliary_vector = [0; 512];

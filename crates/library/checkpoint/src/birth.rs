@@ -2,6 +2,7 @@
 
 pub(crate) mod loader;
 
+use std::collections::BTreeMap;
 use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, OnceLock};
@@ -50,6 +51,7 @@ static BASELINE: Mutex<Option<Cpu>> = Mutex::new(None);
 static RELIANCE: Mutex<Option<Reliance>> = Mutex::new(None);
 /// How many the launcher had installed.
 static SECCOMP_FILTERS: AtomicU64 = AtomicU64::new(0);
+static HAS_LAUNCHER: AtomicBool = AtomicBool::new(false);
 static ALLOWS_NEW_IDS: AtomicBool = AtomicBool::new(false);
 
 #[used]
@@ -59,6 +61,7 @@ static AT_LOAD: extern "C" fn() = at_load;
 extern "C" fn at_load() {
     note_launcher();
     if let Ok(text) = std::env::var(STREAMS_VARIABLE) {
+        HAS_LAUNCHER.store(true, Ordering::Relaxed);
         let mut numbers = text.split(' ').map(|number| number.parse().ok());
         *STREAMS.lock().unwrap() = std::array::from_fn(|_| numbers.next()?.zip(numbers.next()?));
     }
@@ -76,6 +79,10 @@ pub fn streams_variable(streams: [BorrowedFd; 3]) -> (&'static str, String) {
     let numbers =
         streams.map(|stream| identify(stream).map(|(inode, _)| inode).unwrap_or_default());
     (STREAMS_VARIABLE, numbers.map(|(device, inode)| format!("{device} {inode}")).join(" "))
+}
+
+pub fn has_launcher() -> bool {
+    HAS_LAUNCHER.load(Ordering::Relaxed)
 }
 
 /// Whether the process began after this time of a file's.
@@ -124,8 +131,15 @@ pub fn stream(descriptor: i32, inode: Inode) -> Option<usize> {
     [own, 1, 2, 0].into_iter().find(|&stream| streams.get(stream) == Some(&Some(inode)))
 }
 
-pub fn needs() -> Needs {
-    Needs { cpu: cpu(), same_ids: !ALLOWS_NEW_IDS.load(Ordering::Relaxed) }
+/// What the process and the relatives with these pids ask together. Each may rely on the node where it was first found.
+pub fn needs(relatives: &[u32]) -> Needs {
+    static KNOWN: Mutex<BTreeMap<u32, Cpu>> = Mutex::new(BTreeMap::new());
+    let (mut known, baseline) = (KNOWN.lock().unwrap(), *BASELINE.lock().unwrap());
+    let here = || baseline.map_or(Cpu::detect(), |baseline| Cpu::detect().held_to(baseline));
+    known.retain(|pid, _| relatives.contains(pid));
+    let theirs = relatives.iter().map(|&pid| known.entry(pid).or_insert_with(here).0);
+    let cpu = Cpu(theirs.fold(cpu().0, |all, one| all | one));
+    Needs { cpu, same_ids: !relatives.is_empty() || !ALLOWS_NEW_IDS.load(Ordering::Relaxed) }
 }
 
 /// The features that the process may rely on. Call this before each move.

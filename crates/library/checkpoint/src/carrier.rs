@@ -11,11 +11,11 @@ pub use crate::replaced::is_on_overlay;
 pub use crate::segments::exchange::{ASK, OFFER, receive_descriptor, send_descriptor};
 pub use crate::segments::holdings::is_segment;
 pub use crate::shared::image::{
-    ABANDONED, ACCEPTED, HOLDINGS, INVENTORY, READY, REFUSAL, ROLLBACK_VARIABLE,
+    ABANDONED, ACCEPTED, HOLDINGS, INVENTORY, KEEPER_NAME, READY, REFUSAL, ROLLBACK_VARIABLE,
 };
 pub use crate::shared::provisional::provisional_number;
 pub use crate::shared::sys::PAGE;
-pub use crate::verdict::{children, release};
+pub use crate::verdict::{LIBRARY_THREAD_NAME, children, rank_pid, release};
 
 /// A static executable that reads an image from descriptor 3 and becomes that process.
 pub static RESTORER: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/restorer"));

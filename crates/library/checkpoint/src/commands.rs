@@ -1,70 +1,84 @@
-//! A process with a child cannot be copied. But most children are short commands, so a copy waits for those.
+//! Lets a rank's short commands end before it is copied, and holds new ones meanwhile.
 //!
-//! Nothing here needs the heap.
+//! A command that is under way could be copied too. But it may have what cannot be, and the target would not yet have
+//! its program. Nothing here needs the heap.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::Mutex;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use rustix::process::{WaitId, WaitIdOptions, waitid};
 
-use crate::shared::text::{Failure, failure};
+use crate::list::List;
+use crate::shared::image::PROCESSES_MAX;
 use crate::{clock, procfs};
 
 /// Other ranks may stand still meanwhile, and a planner waits 3 s for a survey.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// A held thread may have a lock that the holder needs.
+const HOLD_MAX: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(1);
 
-/// The child for which a wait last ran out. It is not waited for again.
-static LASTING: AtomicU64 = AtomicU64::new(0);
+/// The children for which a wait last ran out. They are not waited for again.
+static LASTING: Mutex<[u32; PROCESSES_MAX]> = Mutex::new([0; _]);
+
+/// The process whose commands are held, which a forked child is not, or zero.
+static HELD: AtomicU32 = AtomicU32::new(0);
+static HELD_UNTIL_MILLISECONDS: AtomicU64 = AtomicU64::new(0);
+
+/// Returns once the calling thread may start a process. This keeps `errno`.
+pub extern "C" fn before_command() {
+    while HELD.load(SeqCst) != 0
+        && HELD.load(SeqCst) == std::process::id()
+        && clock::now() < Duration::from_millis(HELD_UNTIL_MILLISECONDS.load(SeqCst))
+    {
+        let _ = rustix::thread::nanosleep(&POLL.try_into().expect("it is short"));
+    }
+}
 
 /// One that has ended counts until it has been waited for.
-fn has_child() -> bool {
+fn children() -> List<u32> {
     let any = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-    waitid(WaitId::All, any).is_ok()
+    let listed =
+        waitid(WaitId::All, any).ok().and_then(|_| procfs::children(std::process::id()).ok());
+    listed.unwrap_or(List::new())
 }
 
-fn first_child() -> Option<u64> {
-    let first = |id| procfs::field(format_args!("/proc/self/task/{id}/children"), "", 10);
-    procfs::threads().ok()?.iter().copied().find_map(first)
-}
-
-pub fn check() -> Result<(), Failure> {
-    if !has_child() {
-        return Ok(());
-    }
-    let name = first_child().and_then(|child| procfs::word(format_args!("/proc/{child}/comm"), ""));
-    Err(name.map_or(failure!("it has a child process"), |name| {
-        failure!("it has a child process ({name})")
-    }))
-}
-
-/// One wait for a moment with no child. The program may start another command before that is used.
-pub struct Wait {
+/// The program starts no command while this lasts.
+pub struct Hold {
     deadline: Duration,
 }
 
-impl Wait {
+impl Hold {
     pub fn begin() -> Self {
-        Self { deadline: clock::now() + PATIENCE }
+        let now = clock::now();
+        HELD_UNTIL_MILLISECONDS.store((now + HOLD_MAX).as_millis() as u64, SeqCst);
+        HELD.store(std::process::id(), SeqCst);
+        Self { deadline: now + PATIENCE }
     }
 
     /// Whether there is a child that is still worth waiting for.
     pub fn is_due(&self) -> bool {
-        has_child() && clock::now() < self.deadline && first_child() != Some(LASTING.load(Relaxed))
+        let lasting = *LASTING.lock().unwrap();
+        children().iter().any(|child| !lasting.contains(child)) && clock::now() < self.deadline
     }
 
-    /// Fails if no such moment came. The program's threads must run meanwhile.
-    pub fn pass(&self) -> Result<(), Failure> {
-        let mut awaited = None;
-        while has_child() {
-            let child = first_child();
-            if clock::now() >= self.deadline || child == Some(LASTING.load(Relaxed)) {
-                child.filter(|_| child == awaited).inspect(|&child| LASTING.store(child, Relaxed));
-                return check();
-            }
-            awaited = awaited.or(child);
+    /// The program's threads must run meanwhile.
+    pub fn await_commands(&self) {
+        while self.is_due() {
             std::thread::sleep(POLL);
         }
-        Ok(())
+        if clock::now() >= self.deadline {
+            let children = children();
+            *LASTING.lock().unwrap() =
+                std::array::from_fn(|at| children.get(at).copied().unwrap_or(0));
+        }
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        HELD.store(0, SeqCst);
     }
 }

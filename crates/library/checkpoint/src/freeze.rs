@@ -4,39 +4,29 @@
 //! stopped thread may hold it.
 
 use std::os::fd::{AsFd, AsRawFd, IntoRawFd, OwnedFd, RawFd};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use rustix::fs::OFlags;
 use rustix::net::Shutdown;
 
-use crate::attributes::Attributes;
 use crate::descriptors::{self, Descriptors, Lock};
 use crate::directory::Directory;
 use crate::identity::Identities;
 use crate::inventory::Inventory;
 use crate::parking::{self, Parking};
+use crate::process::ProcessState;
 use crate::segments::Segments;
-use crate::shared::address::RESTORER;
-use crate::shared::image::{self, Handoff, Header, STREAM_DESCRIPTOR, Span};
-use crate::shared::sys::{self, Attempt, BOOTTIME, MONOTONIC};
-use crate::shared::text::{Failure, PathText, Text, failure};
-use crate::signals::Actions;
+use crate::shared::image::{self, Handoff, STREAM_DESCRIPTOR, Span};
+use crate::shared::sys::{self, Attempt};
+use crate::shared::text::{Failure, PathText, Text};
 use crate::temporary::TemporaryFiles;
-use crate::timers::Timers;
-use crate::usage::{Account, Spent};
+use crate::tree::Tree;
 use crate::views::Views;
-use crate::{birth, clock, dump, handlers, mappings, survey, thread, vectors, verdict};
+use crate::{birth, clock, dump, handlers, mappings, thread, verdict};
 
 /// How often, and how far apart, a thread is given the chance to return from a signal handler or close a file.
 const STOPS_MAX: u32 = 20;
 const STOP_PAUSE: Duration = Duration::from_millis(1);
-
-static MOVED: AtomicBool = AtomicBool::new(false);
-
-pub fn has_moved() -> bool {
-    MOVED.load(Ordering::Relaxed)
-}
 
 /// Why a process is stopped. Its agent puts this on the stream, as one byte, before it asks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,17 +69,13 @@ pub fn freeze(token: u32, stream: OwnedFd) -> Outcome {
 
 /// The kernel's state, copied into the process's memory so that it travels with the rest.
 struct Carried {
-    attributes: Attributes,
+    process: ProcessState,
     directory: Directory,
     descriptors: Descriptors,
     views: Views,
     segments: Segments,
     identities: Identities,
     temporary: TemporaryFiles,
-    timers: Timers,
-    actions: Actions,
-    raw_clock_lead: i64,
-    spent: [(Account, Spent); 2],
 }
 
 impl Carried {
@@ -121,16 +107,9 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     let purpose =
         if asked == [Purpose::Snapshot as u8] { Purpose::Snapshot } else { Purpose::Move };
     let vdso = mappings::vdso()?;
-    let (parking, in_handler) = stop_at_a_good_moment(vdso.code, stream.as_raw_fd())?;
+    let (parking, tree, in_handler) = stop_at_a_good_moment(vdso.code, stream.as_raw_fd())?;
 
-    crate::commands::check()?;
-    survey::check_process()?;
-    mappings::each(|region| region.classify().map(drop))?;
-    let vector_state =
-        parking.threads().fold(0, |state, thread| state | thread.stopped.vector_state);
-    if !vectors::can_move(vector_state) {
-        return Err(failure!("a thread holds data in AMX or APX registers"));
-    }
+    ProcessState::check(&parking)?;
     let directory = Directory::save()?;
     crate::temporary::await_neighbours()?;
     let mut temporary = TemporaryFiles::list()?;
@@ -141,34 +120,19 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     temporary.read_contents()?;
     let views = Views::save(&descriptors, &temporary)?;
     segments.load(&temporary)?;
-    // Pending signals are noted after this, so a timer that fires in between is not lost.
-    let mut timers = Timers::save()?;
-    timers.note_pending(parking.seal()?)?;
+    tree.each_relative().try_for_each(|it| it.add_to(&mut inventory, &temporary))?;
+    tree.seal()?;
     let carried = Carried {
-        attributes: Attributes::save()?,
+        process: ProcessState::save(&parking)?,
         directory,
         views,
         segments,
         descriptors,
         identities: Identities::save(stream.as_raw_fd(), &temporary)?,
         temporary,
-        timers,
-        actions: Actions::save(),
-        raw_clock_lead: clock::raw_lead(),
-        spent: [Account::Process, Account::Children].map(|account| (account, account.total())),
     };
-    let header = Header {
-        magic: image::MAGIC,
-        entry: parking::entry as extern "C" fn(&Handoff) -> ! as usize,
-        pid: std::process::id() as usize,
-        monotonic_nanoseconds: sys::clock_nanoseconds(MONOTONIC),
-        boottime_nanoseconds: sys::clock_nanoseconds(BOOTTIME),
-        vector_state,
-        vdso,
-        executable: carried.attributes.code_address(),
-        handler_layout: if in_handler { image::frame_layout() } else { 0 },
-        host_name: birth::host_name(),
-    };
+    let mut header = carried.process.header(&parking, vdso, in_handler);
+    tree.add_to(&mut header);
 
     let listed = [&image::INVENTORY, &inventory.bytes().len().to_le_bytes(), inventory.bytes()];
     listed
@@ -186,14 +150,14 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
         );
         let openings = [directory].into_iter().chain(carried.descriptors.openings());
         let shared = (&carried.views, &carried.segments);
-        written = dump::write(stream.as_raw_fd(), &header, shared, openings);
+        written = dump::write(stream.as_raw_fd(), &header, shared, openings)
+            .and_then(|()| tree.write(stream.as_fd()));
     });
     if let Some(handoff) = &handoff {
-        finish_new_copy(&carried, &parking, handoff);
+        finish_new_copy(&carried, &parking, &tree, handoff);
         verdict::wait(token);
         locks.take_over().unwrap_or_else(|failure| end(&failure));
-        carried.timers.start().unwrap_or_else(|failure| end(&failure));
-        carried.spent.into_iter().for_each(|(account, total)| account.resume(total));
+        carried.process.start().unwrap_or_else(|failure| end(&failure));
     } else {
         if written.is_ok() && is_accepted(stream) {
             verdict::wait(token);
@@ -205,14 +169,14 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     written.map(|()| handoff)
 }
 
-/// Stops every thread, and says whether one would not leave a signal handler. Libraries read /proc and list
+/// Stops every thread and relative, and says whether a thread would not leave a signal handler. Libraries read /proc and list
 /// directories now and then, which is an obstacle for a moment only. So are an HDF5 file that is being created,
 /// and a short command.
-fn stop_at_a_good_moment(vdso: Span, stream: RawFd) -> Result<(Parking, bool), Failure> {
+fn stop_at_a_good_moment(vdso: Span, stream: RawFd) -> Result<(Parking, Tree, bool), Failure> {
     let (mut tries, deadline) = (1, clock::now() + descriptors::CREATION_PATIENCE);
-    let commands = crate::commands::Wait::begin();
+    let commands = crate::commands::Hold::begin();
     loop {
-        commands.pass()?;
+        commands.await_commands();
         let parking = Parking::stop_all(vdso)?;
         let in_handler = handlers::any_is_running(parking.threads())?;
         let new_file = descriptors::in_creation();
@@ -220,8 +184,13 @@ fn stop_at_a_good_moment(vdso: Span, stream: RawFd) -> Result<(Parking, bool), F
             || new_file.is_some()
             || crate::temporary::is_locating()
             || commands.is_due();
-        if tries == STOPS_MAX || !is_busy && descriptors::check(stream).is_ok() {
-            return Ok((parking, in_handler));
+        let is_last = tries == STOPS_MAX;
+        match (is_last || !is_busy).then(Tree::stop) {
+            Some(Ok(tree)) if is_last || descriptors::check(stream).is_ok() => {
+                return Ok((parking, tree, in_handler));
+            }
+            Some(Err(failure)) if is_last || clock::now() >= deadline => return Err(failure),
+            _ => {}
         }
         drop(parking);
         std::thread::sleep(STOP_PAUSE);
@@ -247,32 +216,22 @@ fn is_accepted(stream: &OwnedFd) -> bool {
         && sys::fill(stream.as_raw_fd(), &mut answer) == Ok(1)
 }
 
-fn finish_new_copy(carried: &Carried, parking: &Parking, handoff: &Handoff) {
-    MOVED.store(true, Ordering::Relaxed);
-    clock::resume(handoff);
-    clock::keep_raw_lead(carried.raw_clock_lead);
-    // SAFETY: every thread has left the restorer's code and stack.
-    let _ = unsafe { rustix::mm::munmap(RESTORER.start as *mut _, RESTORER.len()) };
+fn finish_new_copy(carried: &Carried, parking: &Parking, tree: &Tree, handoff: &Handoff) {
     let stream: RawFd = carried
-        .attributes
-        .restore()
+        .process
+        .arrive(handoff)
         .and_then(|()| carried.descriptors.set_aside(STREAM_DESCRIPTOR))
         .unwrap_or_else(|failure| parking::abandon(STREAM_DESCRIPTOR, &failure))
         .into_raw_fd();
     let executable =
         (handoff.executable >= 0).then(|| carried.descriptors.set_aside(handoff.executable));
 
-    let new_id = |old| {
-        let thread = parking.threads().find(|thread| thread.id == old);
-        thread.map_or(old, |thread| thread.new_id.load(Ordering::Acquire))
-    };
-    let ready = carried
-        .actions
-        .restore()
+    let ready = tree
+        .reconnect(handoff, |number| carried.descriptors.set_aside(number))
         .and_then(|()| carried.restore_files(handoff, stream))
+        .and_then(|()| tree.restore())
         .and_then(|()| carried.descriptors.locks.claim(stream))
-        .and_then(|()| carried.timers.restore(new_id))
-        .and_then(|()| parking.queue_signals())
+        .and_then(|()| carried.process.restore_signals(parking))
         .and_then(|()| sys::send(stream, &[image::READY]).or_cannot("reach the agent"));
     if let Err(failure) = ready {
         parking::abandon(stream, &failure);
@@ -280,7 +239,7 @@ fn finish_new_copy(carried: &Carried, parking: &Parking, handoff: &Handoff) {
     drop(sys::File(stream));
     // The verdict is on its way meanwhile.
     if let Some(Ok(executable)) = executable {
-        carried.attributes.name_executable(executable.as_fd());
+        carried.process.name_executable(executable.as_fd());
     }
     thread::return_capabilities(handoff);
 }

@@ -18,6 +18,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicPtr, AtomicUsize};
 
 pub(crate) use self::loader::check as check_loader;
+pub use self::rules::is_among_moved;
 use self::rules::{DeviceRule, Rules};
 pub(crate) use self::saved::Identities;
 use crate::list::List;
@@ -111,10 +112,15 @@ pub struct Place(pub RawFd, pub *const libc::c_char, pub libc::c_int);
 impl Place {
     /// This is no look of the program's: a listing gives names that it may never use.
     fn birth(self) -> Birth {
-        // SAFETY: `status` gives valid arguments.
-        let call = |it| unsafe { causeway_watch::unwatched(libc::SYS_statx, it) }.is_ok();
-        let status = self.status(call).filter(|status| status.stx_mask & libc::STATX_BTIME != 0)?;
+        let status =
+            self.unwatched_status().filter(|status| status.stx_mask & libc::STATX_BTIME != 0)?;
         Some((status.stx_btime.tv_sec, status.stx_btime.tv_nsec))
+    }
+
+    /// This asks no file server either.
+    pub(crate) fn unwatched_status(self) -> Option<libc::statx> {
+        // SAFETY: `status` gives valid arguments.
+        self.status(|it| unsafe { causeway_watch::unwatched(libc::SYS_statx, it) }.is_ok())
     }
 
     /// Only the watcher knows which links are the undo journal's.

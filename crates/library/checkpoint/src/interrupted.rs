@@ -12,6 +12,8 @@ use rustix::fs::FileType;
 
 use self::continuation::Continuation;
 use crate::clock;
+use crate::identity::Place;
+use crate::shared::text::Text;
 use crate::tracer::{Tracee, WORD_BYTES};
 
 const SYSCALL_BYTES: u64 = 2;
@@ -112,10 +114,8 @@ pub fn mend(thread: Tracee, given: user_regs_struct) -> Option<user_regs_struct>
 fn rest_of_transfer(thread: Tracee, call: Call, done: u64) -> Option<Rest> {
     let [first, second, third, fourth] = call.arguments;
     let fills_its_buffer = || {
-        // SAFETY: the number is only asked about.
-        let file = unsafe { std::os::fd::BorrowedFd::borrow_raw((first as i32).max(0)) };
-        let how = rustix::fs::AtFlags::EMPTY_PATH | rustix::fs::AtFlags::STATX_DONT_SYNC;
-        rustix::fs::statx(file, c"", how, rustix::fs::StatxFlags::TYPE).is_ok_and(|file| {
+        let link = Text::<48>::format(format_args!("/proc/{}/fd/{}", thread.id, first as i32));
+        Place(libc::AT_FDCWD, link.as_c_str().as_ptr(), 0).unwatched_status().is_some_and(|file| {
             let kind = FileType::from_raw_mode(file.stx_mode.into());
             kind.is_file() || kind.is_char_device() && file.stx_rdev_major == MEMORY_DEVICES
         })

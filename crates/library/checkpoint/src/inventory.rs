@@ -84,19 +84,27 @@ impl Inventory {
         if !temporary.carries(directory) {
             this.add(DIRECTORY, 0, directory)?;
         }
-        mappings::each(|region| match region.classify() {
+        this.add_mappings(std::process::id(), ours, temporary).map(|()| this)
+    }
+
+    pub fn add_mappings(
+        &mut self,
+        pid: u32,
+        ours: &[Range<usize>],
+        temporary: &TemporaryFiles,
+    ) -> Result<(), Failure> {
+        mappings::each_of(pid, |region| match region.classify() {
             _ if ours.iter().any(|range| range.contains(&region.span.start)) => Ok(()),
             Ok(Kind::File { shared }) if !(shared && temporary.carries(region.name)) => {
                 let code = if region.protection & EXECUTE != 0 { CODE } else { 0 };
-                this.add(
+                self.add(
                     MAPPED | code | if shared { SHARED } else { 0 },
                     region.inode.1,
                     region.name,
                 )
             }
             _ => Ok(()),
-        })?;
-        Ok(this)
+        })
     }
 
     pub fn add_open(

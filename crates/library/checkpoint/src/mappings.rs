@@ -45,6 +45,13 @@ pub fn each(mut visit: impl FnMut(&Region) -> Result<(), Failure>) -> Result<(),
     each_line(format_args!("/proc/self/maps"), |line| visit(&Region::parse(line)?))
 }
 
+pub fn each_of(
+    pid: u32,
+    mut visit: impl FnMut(&Region) -> Result<(), Failure>,
+) -> Result<(), Failure> {
+    each_line(format_args!("/proc/{pid}/maps"), |line| visit(&Region::parse(line)?))
+}
+
 /// Slower, since the kernel counts each mapping's pages for this.
 pub fn each_with_advice(
     mut visit: impl FnMut(&Region) -> Result<(), Failure>,

@@ -93,6 +93,31 @@ pub struct Parking(());
 
 impl Parking {
     pub fn stop_all(vdso: Span) -> Result<Parking, Failure> {
+        let parking = Parking::begin(vdso)?;
+        parking.stop_others(0).map(|()| parking)
+    }
+
+    /// For a process whose main thread a tracer holds, and has made ready for the signal that this sends it.
+    pub fn begin_with_leader(vdso: Span) -> Result<Parking, Failure> {
+        let (parking, pid) = (Parking::begin(vdso)?, std::process::id());
+        let info = SignalInfo::ours(STOP_SIGNAL, 0);
+        // SAFETY: `info` is a whole siginfo.
+        unsafe {
+            sys::syscall!(libc::SYS_rt_tgsigqueueinfo, pid, pid, STOP_SIGNAL, &raw const info)
+        }
+        .or_cannot("signal a thread")
+        .map(|_| parking)
+    }
+
+    fn begin(vdso: Span) -> Result<Parking, Failure> {
+        // In a relative, the thread that served the last stop may not have ended yet. A child that was forked
+        // meanwhile has that stop's records, and none of its threads.
+        if facts().pid == std::process::id() as i32 {
+            wait_until(&PARKED, None, |count| count == 0);
+        } else {
+            [&PARKED, &INSIDE].into_iter().for_each(|count| count.store(0, SeqCst));
+            LAST.store(ptr::null_mut(), SeqCst);
+        }
         let (rseq, source) = (birth::rseq(), Layout::detect());
         let pid = std::process::id() as i32;
         *FACTS.lock().unwrap() = Facts { vdso, rseq, pid, source, target: source, handoff: None };
@@ -100,22 +125,26 @@ impl Parking {
         install_handler()?;
         ANSWERED.store(0, SeqCst);
         GATE.store(CLOSED, SeqCst);
-        let parking = Parking(());
+        Ok(Parking(()))
+    }
 
+    /// Stops the threads that run, once those that have been `signalled` have answered.
+    pub fn stop_others(&self, mut signalled: u32) -> Result<(), Failure> {
         let own = rustix::thread::gettid().as_raw_nonzero().get();
         let deadline = clock::now() + PATIENCE;
-        let (mut pause, mut signalled) = (Duration::ZERO, 0);
+        let mut pause = Duration::ZERO;
         loop {
+            wait_until(&ANSWERED, Some(PATIENCE), |count| count >= signalled);
             // A parked thread starts no other, so this order cannot miss one.
             let parked = PARKED.load(SeqCst);
             if procfs::status("Threads:", 10) == Some(u64::from(parked) + 1) {
                 // SAFETY: the count shows that every other thread is parked.
                 unsafe { stacks::free_used() };
-                return Ok(parking);
+                return Ok(());
             }
             let mut running = List::new();
             for &id in procfs::threads()?.iter() {
-                if id != own && parking.threads().all(|thread| thread.id != id) {
+                if id != own && self.threads().all(|thread| thread.id != id) {
                     running.push(id)?;
                 }
             }
@@ -126,7 +155,6 @@ impl Parking {
             std::thread::sleep(pause);
             pause = (pause + pause / 4).clamp(Duration::from_micros(50), Duration::from_millis(10));
             signalled += tracer::signal(&running, deadline)?;
-            wait_until(&ANSWERED, Some(PATIENCE), |count| count >= signalled);
         }
     }
 
@@ -191,6 +219,7 @@ impl Drop for Parking {
         wait_until(&INSIDE, None, |count| count == 0);
         LAST.store(ptr::null_mut(), SeqCst);
         PARKED.store(0, SeqCst);
+        wake(&PARKED);
     }
 }
 

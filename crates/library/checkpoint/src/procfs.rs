@@ -8,7 +8,7 @@ use std::os::fd::AsRawFd;
 use rustix::fs::{Mode, OFlags, RawDir};
 
 use crate::list::List;
-use crate::shared::sys::{Attempt, Errno, PAGE, each_line_in};
+use crate::shared::sys::{Attempt, Errno, PAGE, each_line, each_line_in};
 use crate::shared::text::{Failure, PathText, Text, number, words};
 
 /// What the kernel appends to the path of a file that has none any more.
@@ -30,17 +30,50 @@ pub fn descriptors() -> Result<List<i32>, Failure> {
     numbered_entries(c"/proc/self/fd", true)
 }
 
+pub fn descriptors_of(pid: u32) -> Result<List<i32>, Failure> {
+    numbered_entries(Text::<32>::format(format_args!("/proc/{pid}/fd")).as_c_str(), false)
+}
+
+/// Those of all its threads. A process that has gone has none.
+pub fn children(pid: u32) -> Result<List<u32>, Failure> {
+    let (tasks, mut found) = (Text::<32>::format(format_args!("/proc/{pid}/task")), List::new());
+    for thread in numbered_entries(tasks.as_c_str(), false).unwrap_or(List::new()).iter() {
+        let mut listed = Ok(());
+        let _ = each_line(format_args!("{tasks}/{thread}/children"), |line| {
+            listed = words(line)
+                .filter_map(|it| number(it, 10))
+                .try_for_each(|it| found.push(it as u32));
+            listed
+        });
+        listed?;
+    }
+    Ok(found)
+}
+
+/// Fields of a process's `stat` file, by their numbers in proc(5). Any that is no number gives zero.
+pub fn stat<const N: usize>(pid: u32, fields: [usize; N]) -> Option<[u64; N]> {
+    let mut found = None;
+    let read = each_line(format_args!("/proc/{pid}/stat"), |line| {
+        // The second field is the name, in brackets, and may hold anything.
+        let after_name = line.rsplit(|&byte| byte == b')').next().unwrap_or_default();
+        let value = |field: usize| number(words(after_name).nth(field.checked_sub(3)?)?, 10);
+        found = Some(fields.map(|field| value(field).unwrap_or(0)));
+        Ok(())
+    });
+    read.ok().and(found)
+}
+
 fn numbered_entries(path: &CStr, lists_itself: bool) -> Result<List<i32>, Failure> {
     let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
     let directory = rustix::fs::open(path, flags, Mode::empty()).or_cannot("list /proc/self")?;
-    let itself = lists_itself.then(|| directory.as_raw_fd());
+    let is_ours = |it| lists_itself && (it == directory.as_raw_fd() || crate::tree::is_channel(it));
     let mut buffer = [MaybeUninit::uninit(); PAGE];
     let mut entries = RawDir::new(&directory, &mut buffer);
     let mut numbers = List::new();
     while let Some(entry) = entries.next() {
         let entry = entry.or_cannot("list /proc/self")?;
         match number(entry.file_name().to_bytes(), 10) {
-            Some(number) if Some(number as i32) != itself => numbers.push(number as i32)?,
+            Some(number) if !is_ours(number as i32) => numbers.push(number as i32)?,
             _ => {}
         }
     }

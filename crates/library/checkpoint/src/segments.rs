@@ -68,6 +68,10 @@ pub struct Segments(List<Segment>);
 pub struct Opened(List<(Inode, Option<OwnedFd>)>);
 
 impl Segments {
+    pub fn none() -> Segments {
+        Segments(List::new())
+    }
+
     /// Agrees with the process's company on who carries what.
     pub fn divide(stream: RawFd, temporary: &mut TemporaryFiles) -> Result<Segments, Failure> {
         let holdings = holdings::list(&[stream], &[], temporary)?;

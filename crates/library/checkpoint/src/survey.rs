@@ -14,6 +14,7 @@ use crate::shared::sys::{Errno, PAGE, syscall};
 use crate::shared::text::{Failure, failure};
 use crate::temporary::TemporaryFiles;
 use crate::timers::Timers;
+use crate::tree::{self, Relative};
 use crate::{
     Needs, birth, clock, commands, descriptors, mappings, procfs, replaced, stacks, tracer, usage,
 };
@@ -31,7 +32,7 @@ pub struct Survey {
     pub needs: Needs,
     /// Why the process cannot move, each as a clause such as "descriptor 7 is a socket".
     pub obstacles: Vec<String>,
-    /// Its pid, unless it has moved before. A restorer passes everything on to the process.
+    /// The pid at the top of its tree, unless it has moved before. A restorer passes everything on to that process.
     pub first_pid: Option<u32>,
     pub files: Files,
     /// Its agent adds their bytes, and looks who else has them.
@@ -46,8 +47,7 @@ pub struct Survey {
 /// The slow part of a survey, which comes just before the rest.
 pub struct Review {
     files: Result<(), Failure>,
-    /// A command that begins later is waited for in its turn.
-    commands: Result<(), Failure>,
+    _commands: commands::Hold,
 }
 
 /// Looks up the names of the mapped files, and of the view's open ones, and waits for a short command. That may take
@@ -55,21 +55,25 @@ pub struct Review {
 pub fn review() -> Review {
     let looked_up = replaced::review().and_then(|()| descriptors::look_up_viewed());
     let files = looked_up.and_then(|()| descriptors::check_mapped_locks());
-    Review { files, commands: commands::Wait::begin().pass() }
+    let commands = commands::Hold::begin();
+    commands.await_commands();
+    Review { files, _commands: commands }
 }
 
 /// Looks at the calling process, which runs on. The descriptors and address ranges given are the
 /// caller's own, which it will have dropped before a [`freeze`](crate::freeze).
 pub fn survey(review: Review, our_descriptors: &[RawFd], our_ranges: &[Range<usize>]) -> Survey {
-    let kilobytes = ["RssAnon:", "VmSwap:"].map(|name| procfs::status(name, 10).unwrap_or(0));
+    let found = tree::relatives();
+    let relatives = found.as_deref().unwrap_or_default();
     let mut survey = Survey {
-        bytes: kilobytes.iter().sum::<u64>() * 1024,
-        needs: birth::needs(),
-        first_pid: (!crate::freeze::has_moved()).then(std::process::id),
+        bytes: private_bytes(std::process::id()),
+        needs: birth::needs(&Vec::from_iter(relatives.iter().map(|relative| relative.0))),
+        first_pid: (!crate::has_moved()).then(tree::root),
         ..Survey::default()
     };
     let outcomes = [
-        review.commands,
+        found.as_ref().map(drop).map_err(|failure| *failure),
+        survey.add_relatives(relatives),
         check_process(),
         tracer::check(),
         stacks::check(),
@@ -78,12 +82,28 @@ pub fn survey(review: Review, our_descriptors: &[RawFd], our_ranges: &[Range<usi
         Timers::save().map(drop),
         review.files,
         survey.add_mappings(our_ranges),
-        survey.add_files(our_descriptors, our_ranges),
+        survey.add_files(our_descriptors, our_ranges, relatives),
     ];
     for failure in outcomes.into_iter().filter_map(Result::err) {
         survey.add_obstacle(&failure);
     }
     survey
+}
+
+fn private_bytes(pid: u32) -> u64 {
+    let kilobytes = |name| procfs::field(format_args!("/proc/{pid}/status"), name, 10);
+    ["RssAnon:", "VmSwap:"].into_iter().filter_map(kilobytes).sum::<u64>() * 1024
+}
+
+/// Looks at each relative, and passes over one that has ended meanwhile.
+fn each_living(
+    relatives: &[Relative],
+    mut look: impl FnMut(Relative) -> Result<(), Failure>,
+) -> Result<(), Failure> {
+    relatives.iter().try_for_each(|&relative| match look(relative) {
+        Err(cause) if private_bytes(relative.0) > 0 => Err(relative.blame(cause)),
+        _ => Ok(()),
+    })
 }
 
 /// Looks for the obstacles that are not descriptors, mappings or children. It needs no heap.
@@ -120,10 +140,9 @@ fn has_protection_key() -> bool {
 }
 
 impl Survey {
-    /// The obstacle, if this is not the process that its keeper has `started`.
+    /// The obstacle, if its tree does not reach up to the process that its keeper has `started`.
     pub fn waiting_wrapper(&self, started: u32) -> Option<String> {
-        let cause =
-            "it was started by a wrapper that still waits for it; end the wrapper with `exec`";
+        let cause = "it has lost sight of its wrapper, as in a container or in the background; start it with `exec`";
         self.first_pid.filter(|&pid| pid != started).map(|_| cause.into())
     }
 
@@ -134,14 +153,23 @@ impl Survey {
         }
     }
 
+    fn add_relatives(&mut self, relatives: &[Relative]) -> Result<(), Failure> {
+        self.bytes += relatives.iter().map(|relative| private_bytes(relative.0)).sum::<u64>();
+        each_living(relatives, Relative::check)
+    }
+
     fn add_files(
         &mut self,
         our_descriptors: &[RawFd],
         our_ranges: &[Range<usize>],
+        relatives: &[Relative],
     ) -> Result<(), Failure> {
-        let (all, mut named) = (descriptors::list(our_descriptors)?, Vec::new());
+        let (mut all, mut named) = (descriptors::list(our_descriptors)?, Vec::new());
+        let own_count = all.len();
+        each_living(relatives, |relative| relative.add_ends(&mut all))?;
+        each_living(relatives, |relative| relative.check_sockets(&all))?;
         let deadline = clock::now() + descriptors::CREATION_PATIENCE;
-        for descriptor in all.iter() {
+        for descriptor in &all[..own_count] {
             let Some(path) = descriptor.path() else { continue };
             let lock = || Lock::once_created(descriptor.number, &path, deadline);
             let noted = descriptor.classify(&path, &all).and_then(|kind| match kind {
@@ -177,6 +205,10 @@ impl Survey {
                 descriptor.add_to(&mut inventory, path, *lock)?;
             }
         }
+        each_living(relatives, |relative| {
+            relative.add_to(&mut inventory, &temporary)?;
+            relative.add_open_files(&mut inventory, &temporary)
+        })?;
         self.files = Files::decode(inventory.bytes()).expect("it has just been written");
         Ok(())
     }

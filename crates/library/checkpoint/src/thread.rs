@@ -150,7 +150,8 @@ impl Thread {
                 .and(syscall!(libc::SYS_prctl, libc::PR_SET_NAME, self.name.as_ptr()))
                 .and(syscall!(libc::SYS_sigaltstack, &raw const signal_stack, 0))
                 .or_cannot("set a thread up on the target")?;
-            if let Some(Rseq { offset, length }) = rseq {
+            // The thread that serves a relative's stop is not the C library's, and has the main thread's area.
+            if let Some(Rseq { offset, length }) = rseq.filter(|_| self.robust_list[0] != 0) {
                 let area = self.tls.wrapping_add_signed(offset);
                 syscall!(libc::SYS_rseq, area, length, 0, RSEQ_SIGNATURE)
                     .or_cannot("use restartable sequences on the target")?;

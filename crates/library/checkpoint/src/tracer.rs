@@ -4,12 +4,15 @@
 //! both, and can mend the call before the frame is built. A process cannot trace its own threads, so the tracer is
 //! a child that shares its memory and lasts until the signals have been taken.
 
+mod injection;
+
 use std::ffi::{c_int, c_uint, c_void};
 use std::time::Duration;
 
 use libc::user_regs_struct;
 use rustix::process::{PTracer, Signal};
 
+pub use self::injection::{Injection, inject};
 use crate::list::List;
 use crate::parking::STOP_SIGNAL;
 use crate::shared::sys::{self, Attempt, Errno, SignalInfo, signal_bit, syscall};
@@ -23,14 +26,32 @@ pub const WORD_BYTES: u64 = 8;
 /// Short, so as to fall between two calls for which the keeper traces a thread.
 const SEIZE_RETRY_DELAY: [i64; 2] = [0, 20_000];
 
-/// A thread of this process, as its tracer reaches it.
+/// A thread of this process or of a relative, as its tracer reaches it.
 #[derive(Clone, Copy)]
-pub struct Tracee(i32);
+pub struct Tracee {
+    pub id: i32,
+    /// How much higher than here this library lies in its memory.
+    pub library_shift: u64,
+}
 
 impl Tracee {
+    fn own(id: i32) -> Self {
+        Self { id, library_shift: 0 }
+    }
+
+    fn registers(self) -> Result<user_regs_struct, Errno> {
+        // SAFETY: registers are plain numbers.
+        let mut registers: user_regs_struct = unsafe { std::mem::zeroed() };
+        self.request(libc::PTRACE_GETREGS, 0, &raw mut registers as usize).map(|()| registers)
+    }
+
+    fn set_registers(self, registers: &user_regs_struct) -> Result<(), Errno> {
+        self.request(libc::PTRACE_SETREGS, 0, &raw const *registers as usize)
+    }
+
     fn request(self, request: c_uint, address: usize, data: usize) -> Result<(), Errno> {
         // SAFETY: each caller below passes a pointer of the type that its request takes, or a number.
-        unsafe { syscall!(libc::SYS_ptrace, request, self.0, address, data) }.map(drop)
+        unsafe { syscall!(libc::SYS_ptrace, request, self.id, address, data) }.map(drop)
     }
 
     /// Nothing, if the thread could not read there either.
@@ -53,7 +74,7 @@ impl Tracee {
     /// Says whether the thread is still there. Before Linux 5.19 the rank's keeper traces a thread while it makes a
     /// call in its place, so this tries until the deadline.
     fn seize(self, pid: u32, deadline: Duration) -> Result<bool, Failure> {
-        let status = format_args!("/proc/{pid}/task/{}/status", self.0);
+        let status = format_args!("/proc/{pid}/task/{}/status", self.id);
         let error = loop {
             let Err(error) = self.request(libc::PTRACE_SEIZE, 0, 0) else { return Ok(true) };
             let state = procfs::word(status, "State:");
@@ -82,13 +103,8 @@ impl Tracee {
 
     /// Lets the thread go. Says whether it takes the signal with it, which it does if its call could be mended.
     fn release(self) -> Result<bool, Errno> {
-        // SAFETY: registers are plain numbers.
-        let mut registers: user_regs_struct = unsafe { std::mem::zeroed() };
-        self.request(libc::PTRACE_GETREGS, 0, &raw mut registers as usize)?;
-        let mended = interrupted::mend(self, registers);
-        if let Some(registers) = &mended {
-            self.request(libc::PTRACE_SETREGS, 0, &raw const *registers as usize)?;
-        }
+        let mended = interrupted::mend(self, self.registers()?);
+        mended.iter().try_for_each(|registers| self.set_registers(registers))?;
         let signal = if mended.is_some() { STOP_SIGNAL } else { 0 };
         self.request(libc::PTRACE_DETACH, 0, signal as usize).map(|()| mended.is_some())
     }
@@ -120,11 +136,12 @@ pub fn signal(threads: &[i32], deadline: Duration) -> Result<u32, Failure> {
             let send = || unsafe {
                 syscall!(libc::SYS_rt_tgsigqueueinfo, pid, id, STOP_SIGNAL, &raw const info)
             };
-            let sent =
-                Tracee(id).seize(pid, deadline).and_then(|is_there| match is_there.then(send) {
+            let sent = Tracee::own(id).seize(pid, deadline).and_then(|is_there| {
+                match is_there.then(send) {
                     None | Some(Err(Errno(libc::ESRCH))) => Ok(0),
                     Some(sent) => sent.map(|_| 1).or_cannot("signal a thread"),
-                });
+                }
+            });
             // The signals that are on their way must still be seen to.
             match sent {
                 Ok(count) => awaited += count,
@@ -151,7 +168,7 @@ fn next_event(deadline: Duration) -> Option<(Tracee, c_int)> {
         // SAFETY: the call writes one integer.
         match unsafe { syscall!(libc::SYS_wait4, -1_isize, &raw mut status, how) }.ok()? {
             0 => {}
-            id => return Some((Tracee(id as i32), status)),
+            id => return Some((Tracee::own(id as i32), status)),
         }
         let left = deadline.checked_sub(clock::now())?;
         let patience = [left.as_secs() as i64, left.subsec_nanos().into()];
@@ -163,7 +180,7 @@ fn next_event(deadline: Duration) -> Option<(Tracee, c_int)> {
 pub fn check() -> Result<(), Failure> {
     let (pid, own) = (std::process::id(), rustix::thread::gettid().as_raw_nonzero().get());
     let mask = sys::set_signal_mask(!0);
-    let seized = as_tracer(|| Tracee(own).seize(pid, Duration::ZERO));
+    let seized = as_tracer(|| Tracee::own(own).seize(pid, Duration::ZERO));
     sys::set_signal_mask(mask);
     seized.map(drop)
 }
@@ -198,6 +215,6 @@ fn as_tracer<T>(mut work: impl FnMut() -> Result<T, Failure>) -> Result<T, Failu
             child => Ok(syscall!(libc::SYS_wait4, child, 0, libc::__WALL)),
         }
     };
-    let _ = rustix::process::set_ptracer(PTracer::None);
+    crate::tree::admit_tracers();
     waited.or_cannot("start a tracer").and(outcome)
 }

@@ -6,6 +6,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicI32, AtomicI64, AtomicU32, AtomicUsize};
 
+use crate::shared::image::{PROCESSES_MAX, Record};
 use crate::shared::sys::{self, syscall};
 
 pub(crate) const THREADS_MAX: usize = 16_384;
@@ -26,6 +27,11 @@ static COUNT: AtomicUsize = AtomicUsize::new(0);
 /// of them may be parked in the middle of reading it.
 static ENTRIES: [Entry; THREADS_MAX + 2] = [const { Entry::empty() }; THREADS_MAX + 2];
 
+/// What each child had spent at the last stop, with all that was below it.
+static STOPPED_CHILDREN: [Entry; PROCESSES_MAX] = [const { Entry::empty() }; _];
+/// The same at the stop that this copy comes from, so this kernel has not seen it.
+static MOVED_CHILDREN: [Entry; PROCESSES_MAX] = [const { Entry::empty() }; _];
+
 struct Entry {
     who: AtomicI32,
     /// That of the process or the thread. A child of `fork` has others, and so starts at zero.
@@ -38,6 +44,37 @@ impl Entry {
         let missing = [const { AtomicI64::new(0) }; 18];
         Entry { who: AtomicI32::new(0), id: AtomicI32::new(0), missing }
     }
+
+    fn load(&self) -> Spent {
+        Spent(self.missing.each_ref().map(|at| at.load(SeqCst)))
+    }
+
+    fn store(&self, id: i32, missing: Spent) {
+        self.id.store(id, SeqCst);
+        self.missing.iter().zip(missing.0).for_each(|(place, value)| place.store(value, SeqCst));
+    }
+}
+
+pub(crate) fn note_children(children: impl Iterator<Item = (u32, Spent)>) {
+    let all = children.chain(std::iter::repeat(Default::default()));
+    STOPPED_CHILDREN
+        .iter()
+        .zip(all)
+        .for_each(|(entry, (pid, spent))| entry.store(pid as i32, spent));
+}
+
+/// The process has waited for the end of this child. Gives what the kernel has not counted of it.
+pub fn note_collected(child: i32) -> Spent {
+    let is_taken = |entry: &&Entry| entry.id.compare_exchange(child, 0, SeqCst, SeqCst).is_ok();
+    let Some(sum) = Account::Children.entry() else { return Spent::default() };
+    let missing = MOVED_CHILDREN.iter().find(is_taken).map(Entry::load).unwrap_or_default();
+    for (at, (place, value)) in sum.missing.iter().zip(missing.0).enumerate() {
+        match at {
+            PEAK_MEMORY => place.fetch_max(value, SeqCst),
+            _ => place.fetch_add(value, SeqCst),
+        };
+    }
+    missing
 }
 
 /// Whose usage is meant.
@@ -78,8 +115,7 @@ impl Account {
     pub fn with_missing<T>(self, mut read: impl FnMut() -> T) -> (T, Spent) {
         loop {
             let generation = GENERATION.load(SeqCst);
-            let load = |entry: &Entry| Spent(entry.missing.each_ref().map(|at| at.load(SeqCst)));
-            let both = (read(), self.entry().map(load).unwrap_or_default());
+            let both = (read(), self.entry().map(Entry::load).unwrap_or_default());
             if generation == GENERATION.load(SeqCst) {
                 return both;
             }
@@ -110,10 +146,7 @@ impl Account {
     pub(crate) fn resume(self, total: Spent) {
         let entry = &ENTRIES[COUNT.fetch_add(1, SeqCst)];
         entry.who.store(self.who(), SeqCst);
-        entry.id.store(self.id(), SeqCst);
-        for (place, value) in entry.missing.iter().zip(total.combine(self.here(), -1).0) {
-            place.store(value, SeqCst);
-        }
+        entry.store(self.id(), total.combine(self.here(), -1));
     }
 }
 
@@ -129,13 +162,38 @@ pub fn start_thread_at_zero() {
 pub(crate) fn clear() {
     GENERATION.fetch_add(1, SeqCst);
     COUNT.store(0, SeqCst);
+    for (moved, stopped) in MOVED_CHILDREN.iter().zip(&STOPPED_CHILDREN) {
+        moved.store(stopped.id.load(SeqCst), stopped.load());
+    }
 }
 
 /// The fields of a `rusage`, and the CPU-time clock.
 #[derive(Clone, Copy, Debug, Default)]
+#[repr(transparent)]
 pub struct Spent(Words);
 
+// SAFETY: eight-byte integers only.
+unsafe impl Record for Spent {}
+
 impl Spent {
+    /// What a parent would count for this process, which is the caller or has ended.
+    pub(crate) fn of_self_or_zombie(pid: u32) -> Spent {
+        const TICK_MICROSECONDS: u64 = 10_000;
+        if pid == std::process::id() {
+            return Account::Process.total().plus(Account::Children.total());
+        }
+        let [user, system, childrens_user, childrens_system] =
+            crate::procfs::stat(pid, [14, 15, 16, 17]).unwrap_or_default();
+        let (mut spent, ticks) =
+            (Spent::default(), [user + childrens_user, system + childrens_system]);
+        spent.0[..2].copy_from_slice(&ticks.map(|ticks| (ticks * TICK_MICROSECONDS) as i64));
+        spent
+    }
+
+    pub(crate) fn plus(self, other: Spent) -> Spent {
+        self.combine(other, 1)
+    }
+
     fn from_words(mut words: Words) -> Spent {
         let times = [0, 2].map(|at| words[at] * MICROSECONDS + words[at + 1]);
         words[..TIME_WORDS].copy_from_slice(&[times[0], times[1], 0, 0]);

@@ -15,6 +15,8 @@ const SIGNAL: i32 = libc::SIGURG;
 
 const _: () = assert!(sys::PASS == causeway_watch::PASS);
 const THREAD_NAME: &CStr = c"causeway-frozen";
+/// What the same thread is called at other times.
+pub const LIBRARY_THREAD_NAME: &CStr = c"causeway";
 
 /// While this lasts, the calling thread can be sent a verdict.
 pub struct Mailbox {
@@ -53,19 +55,21 @@ pub fn wait(token: u32) {
 }
 
 /// Lets a copy run, if it waits in [`freeze`](crate::freeze) with this token. `pid` is that of the
-/// process or of its restorer. At any other time this does nothing.
+/// process, or of its wrapper or restorer. At any other time this does nothing.
 pub fn release(pid: u32, token: u32) -> io::Result<()> {
     let info = SignalInfo::ours(SIGNAL, token.into());
-    for process in [pid].into_iter().chain(children(pid)) {
-        if let Some(thread) = waiting_thread(process) {
-            // SAFETY: `info` is a whole siginfo.
-            let sent = unsafe {
-                syscall!(libc::SYS_rt_tgsigqueueinfo, process, thread, SIGNAL, &raw const info)
-            };
-            return sent.map(drop).map_err(|error| io::Error::from_raw_os_error(error.0));
-        }
-    }
-    Ok(())
+    let Some((process, thread)) = find_thread(pid, &[THREAD_NAME]) else { return Ok(()) };
+    // SAFETY: `info` is a whole siginfo.
+    let sent =
+        unsafe { syscall!(libc::SYS_rt_tgsigqueueinfo, process, thread, SIGNAL, &raw const info) };
+    sent.map(drop).map_err(|error| io::Error::from_raw_os_error(error.0))
+}
+
+/// The rank itself, given the process that its keeper started, which may be its wrapper or its restorer.
+pub fn rank_pid(started: u32) -> u32 {
+    let Some(last) = children(started).pop() else { return started };
+    // Without the library's thread it is taken to be a restorer's last child.
+    find_thread(started, &[LIBRARY_THREAD_NAME, THREAD_NAME]).map_or(last, |(process, _)| process)
 }
 
 /// The children of a process's main thread, oldest first.
@@ -74,11 +78,14 @@ pub fn children(pid: u32) -> Vec<u32> {
     all.split_whitespace().filter_map(|child| child.parse().ok()).collect()
 }
 
-fn waiting_thread(pid: u32) -> Option<u32> {
-    let mut threads = fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten();
-    let is_waiting = |thread: &fs::DirEntry| {
-        let name = fs::read(thread.path().join("comm"));
-        name.is_ok_and(|name| name.trim_ascii_end() == THREAD_NAME.to_bytes())
+/// A process from `top` down that has a thread with one of these names, besides its main one, and that thread.
+fn find_thread(top: u32, names: &[&CStr]) -> Option<(u32, u32)> {
+    let threads = fs::read_dir(format!("/proc/{top}/task")).ok()?.flatten();
+    let is_named = |thread: &u32| {
+        let name = fs::read(format!("/proc/{top}/task/{thread}/comm")).unwrap_or_default();
+        names.iter().any(|wanted| wanted.to_bytes() == name.trim_ascii_end())
     };
-    threads.find(is_waiting)?.file_name().to_str()?.parse().ok()
+    let ids = threads.filter_map(|thread| thread.file_name().to_str()?.parse().ok());
+    let own = ids.filter(|&id| id != top).find(is_named).map(|thread| (top, thread));
+    own.or_else(|| children(top).into_iter().find_map(|child| find_thread(child, names)))
 }

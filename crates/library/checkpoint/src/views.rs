@@ -33,6 +33,8 @@ enum Source {
 pub struct Views(List<View>);
 
 impl Views {
+    pub const NONE: Views = Views(List::new());
+
     pub fn save(descriptors: &Descriptors, temporary: &TemporaryFiles) -> Result<Views, Failure> {
         let source = |region: &Region| match region.is_shared {
             true if matches!(region.classify(), Ok(Kind::Segment)) => {

@@ -7,6 +7,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
+use causeway_checkpoint::carrier::LIBRARY_THREAD_NAME;
 use causeway_cores::Team;
 use causeway_delivery::TICK;
 use causeway_shared_memory::Sleeper;
@@ -35,7 +36,7 @@ pub fn start<L: Layer>(
     }
     let mask = blocked.thread_swap_mask(SigmaskHow::SIG_SETMASK)?;
     let mut background = Background { runtime, conversation, tick_at: None, calls: 0 };
-    let builder = std::thread::Builder::new().name("causeway".to_owned());
+    let builder = std::thread::Builder::new().name(LIBRARY_THREAD_NAME.to_string_lossy().into());
     let thread = builder.stack_size(stack::bytes()).spawn(move || {
         if catch_unwind(AssertUnwindSafe(|| background.run())).is_err() {
             // Without this thread the rank would hang its peers.

@@ -49,7 +49,14 @@ pub(crate) fn survey(review: Review, descriptors: &[RawFd], ranges: &[Range<usiz
 /// The answer to `Question::Watch`.
 pub(crate) fn watch(watcher: u64) -> Vec<u8> {
     causeway_watch::shield_from_signals();
-    let verdict = causeway_watch::submit(watcher, causeway_checkpoint::note_own_filter);
+    let submit = || causeway_watch::submit(watcher, causeway_checkpoint::note_own_filter);
+    let verdict = submit().or_else(|_| {
+        // The second verdict names any that is left.
+        causeway_checkpoint::watch_relatives(|pid, install| {
+            _ = causeway_watch::Watcher::submit_other(watcher, pid, install)
+        });
+        submit()
+    });
     codec::encode(&verdict.map_err(|error| error.to_string()))
 }
 

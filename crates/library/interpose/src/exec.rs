@@ -143,6 +143,7 @@ macro_rules! spawns {
             words: Strings,
             given: Strings,
         ) -> c_int {
+            causeway_checkpoint::before_command();
             // SAFETY: these are the caller's arguments.
             unsafe {
                 with_environment(given, |environment| {

@@ -5,6 +5,7 @@
 #![allow(unsafe_code)]
 
 mod clocks;
+mod commands;
 mod deadlines;
 mod exec;
 mod host;
@@ -47,4 +48,6 @@ extern "C" fn at_load() {
     signal_stacks::equip();
     exec::prepare();
     restarts::prepare();
+    commands::prepare();
+    causeway_checkpoint::note_loaded();
 }

@@ -33,6 +33,8 @@ pub fn tie(shared: Shared) -> TieAnswer {
         match ticket() {
             _ if causeway_checkpoint::has_moved() => break TieAnswer::Parted,
             None => break TieAnswer::Alone,
+            // A wrapper that has moved still passes its first ticket on to its commands.
+            _ if causeway_checkpoint::is_among_moved() => break TieAnswer::Alone,
             Some(ticket) => match ask(ticket, shared) {
                 None | Some(TieAnswer::Undecided) => std::thread::sleep(PAUSE),
                 Some(answer) => break answer,

@@ -10,6 +10,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 
 use causeway_checkpoint::Outcome;
+use causeway_checkpoint::carrier::LIBRARY_THREAD_NAME;
 use causeway_interpose as _;
 use causeway_wire::codec;
 use causeway_wire::local::{TICKET_VARIABLE, ToRank};
@@ -27,7 +28,8 @@ extern "C" fn at_load() {
         std::env::remove_var("LD_PRELOAD");
         libc::sigfillset(all.as_mut_ptr());
         libc::pthread_sigmask(libc::SIG_SETMASK, all.as_ptr(), old.as_mut_ptr());
-        std::thread::spawn(move || while obey(&mut socket).is_ok() {});
+        let thread = std::thread::Builder::new().name(LIBRARY_THREAD_NAME.to_string_lossy().into());
+        thread.spawn(move || while obey(&mut socket).is_ok() {}).expect("a thread can be started");
         libc::pthread_sigmask(libc::SIG_SETMASK, old.as_ptr(), std::ptr::null_mut());
     }
 }

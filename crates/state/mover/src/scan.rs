@@ -9,6 +9,7 @@ use std::io::{self, Read};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+pub use causeway_checkpoint::carrier::rank_pid;
 use causeway_checkpoint::carrier::{self, PAGE};
 
 use crate::Baggage;
@@ -137,10 +138,4 @@ impl<I: Iterator<Item = Page>> Read for Supply<I> {
         }
         self.page.read(buffer)
     }
-}
-
-/// The rank itself, given the process that its keeper started, which after a move may be its parent.
-pub fn rank_pid(started: u32) -> u32 {
-    // A rank that can move has no children, and a restorer's last is the rank.
-    carrier::children(started).pop().unwrap_or(started)
 }

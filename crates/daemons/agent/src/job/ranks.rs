@@ -11,6 +11,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use causeway_membership::{CopyId, Job};
 use causeway_mesh::MessageReader;
+use causeway_watch::ProcessStatus;
 use causeway_wire::codec;
 use causeway_wire::local::{RankState, Stage, Ticket, ToAgent, ToRank, Welcome};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
@@ -94,7 +95,10 @@ impl Ranks {
             Identity::Orphan => return turn_away(ToRank::Orphaned).await,
         };
         let holder = self.processes.with(copy, |process| process.tag().holder).flatten();
-        self.processes.with(copy, |process| process.retag(|tag| tag.holder = caller));
+        let rank_pid =
+            caller.and_then(|pid| ProcessStatus::read(pid as u32).ok()?.inner_id("NStgid"));
+        self.processes
+            .with(copy, |it| it.retag(|tag| (tag.holder, tag.rank_pid) = (caller, rank_pid)));
         if holder.is_none() {
             self.processes.watch_wrapped_rank(copy);
         }

@@ -15,6 +15,8 @@ use rustix::fs::{FileType, OFlags, StatFs, Timespec};
 
 pub use self::locks::{CREATION_PATIENCE, Lock, WAITING, check_mapped_locks, in_creation};
 use self::objects::ObjectKind;
+pub use self::objects::may_be_pair;
+pub use self::probing::are_duplicates;
 pub use self::reopening::{Metadata, open_as_owner, reopen, unnamed_file, write_all};
 pub use self::room::Room;
 pub use self::saved::{Descriptors, check};
@@ -35,8 +37,8 @@ const PLAIN_DEVICES: [&[u8]; 5] =
 pub struct Descriptor {
     pub number: RawFd,
     pub inode: Inode,
-    file_type: FileType,
-    flags: OFlags,
+    pub file_type: FileType,
+    pub flags: OFlags,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,6 +70,15 @@ pub fn list(ours: &[RawFd]) -> Result<List<Descriptor>, Failure> {
         }
     }
     Ok(descriptors)
+}
+
+/// Whether the path alone shows that no other node has such a file.
+pub fn is_nodes_own(path: &[u8]) -> bool {
+    let is_plain = path.starts_with(b"/dev/shm/") || PLAIN_DEVICES.contains(&path);
+    let is_known =
+        path.starts_with(b"/") || path.starts_with(b"pipe:") || ObjectKind::of(path).is_some();
+    !is_known
+        || [&b"/proc/"[..], b"/sys/", b"/dev/"].iter().any(|top| path.starts_with(top)) && !is_plain
 }
 
 /// Whether a deleted file has another name. On served files, home leaves the undo journal's out.
@@ -138,6 +149,12 @@ impl Descriptor {
             Some(_) => Usage::Locks,
         };
         inventory.add_open(path.bytes(), usage, lock == Some(Lock::Exclusive))
+    }
+
+    /// Fails if it holds a lock that cannot move.
+    pub fn check_locks(&self) -> Result<(), Failure> {
+        let path = self.path().filter(|_| self.file_type == FileType::RegularFile);
+        path.map_or(Ok(()), |path| Lock::of(self.number, &path).map(drop))
     }
 
     pub fn is_segment(&self, path: &PathText) -> bool {

@@ -8,6 +8,7 @@ mod timer;
 
 use std::os::fd::{OwnedFd, RawFd};
 
+pub use self::pair::may_be_pair;
 use super::Descriptor;
 use crate::list::List;
 use crate::shared::text::Failure;

@@ -79,7 +79,9 @@ impl Rules {
 
     /// Leaves a copy for the commands that a moved process starts. Without namespaces there is no place for one.
     pub fn bequeath(&self) -> Result<(), Failure> {
-        let Some(file) = open_bequest(OFlags::WRONLY) else { return Ok(()) };
+        // The rank comes before its relatives, and knows their files too.
+        let is_empty = |file: &OwnedFd| rustix::fs::fstat(file).is_ok_and(|it| it.st_size == 0);
+        let Some(file) = open_bequest(OFlags::WRONLY).filter(is_empty) else { return Ok(()) };
         let file = file.as_fd();
         (self.devices.write(file).and(self.renumbered.write(file)).and(self.files.write(file)))
             .and(self.taken.write(file).and(self.retired.write(file)))
@@ -163,6 +165,11 @@ impl Rules {
 
 pub fn find(pairs: &[(Inode, Renumbering)], key: Inode) -> Option<Renumbering> {
     pairs.binary_search_by_key(&key, |pair| pair.0).ok().map(|at| pairs[at].1)
+}
+
+/// Whether this process is in the pid namespace of a moved rank.
+pub fn is_among_moved() -> bool {
+    open_bequest(OFlags::RDONLY).is_some()
 }
 
 /// The memfd that the first process of a moved process's pid namespace holds.

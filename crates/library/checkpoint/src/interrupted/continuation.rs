@@ -71,7 +71,7 @@ impl Continuation {
         let words = unsafe { std::mem::transmute::<Continuation, [u64; WORDS]>(record) };
         thread.write(address, &words)?;
         Call { arguments, ..call }.load(registers);
-        (registers.rsp, registers.rip) = (address, start());
+        (registers.rsp, registers.rip) = (address, start(thread));
         Some(())
     }
 
@@ -80,7 +80,7 @@ impl Continuation {
         thread: Tracee,
         registers: &mut user_regs_struct,
     ) -> Option<(Call, Progress)> {
-        if registers.rip != start() + SYSCALL_BYTES {
+        if registers.rip != start(thread) + SYSCALL_BYTES {
             return None;
         }
         let words = thread.read(registers.rsp)?;
@@ -94,8 +94,8 @@ impl Continuation {
     }
 }
 
-fn start() -> u64 {
-    finish as unsafe extern "C" fn() as usize as u64
+fn start(thread: Tracee) -> u64 {
+    (finish as unsafe extern "C" fn() as usize as u64).wrapping_add(thread.library_shift)
 }
 
 /// Like the `syscall` instruction that it stands for, this changes only rax, rcx and r11. A thread that is

@@ -8,6 +8,8 @@
 //! 2. batches, each an [`Index`] followed by the pages of its runs;
 //! 3. an empty index.
 //!
+//! The images of a rank's living relatives follow its own, in the order of its header's [`Process`]es.
+//!
 //! Ahead of it a process writes two lists, each after its mark and its length in eight bytes: [`HOLDINGS`], for which it
 //! reads its roles, and [`INVENTORY`]. One that cannot be copied writes [`REFUSAL`] and its reason in place of either.
 
@@ -18,7 +20,7 @@ use super::address::RESTORER;
 use super::sys::{Errno, File, PAGE, syscall};
 use super::text::{Failure, Text, failure};
 
-pub const MAGIC: [u8; 8] = *b"cwimage3";
+pub const MAGIC: [u8; 8] = *b"cwimage4";
 pub const HOLDINGS: [u8; 8] = *b"cwshares";
 pub const INVENTORY: [u8; 8] = *b"cwlisted";
 pub const REFUSAL: [u8; 8] = *b"cwrefuse";
@@ -35,6 +37,9 @@ pub const STREAM_DESCRIPTOR: i32 = 3;
 /// tells its commands how to number files.
 pub const NUMBERS_DESCRIPTOR: i32 = 100;
 pub const NUMBERS_NAME: &CStr = c"causeway-numbers";
+
+/// The name of a keeper's process.
+pub const KEEPER_NAME: &CStr = c"causeway-keeper";
 
 /// Set in a restorer's environment if the process ran on after its image was made. Its temporary
 /// files then replace whatever has their names. For its value, see [`Handoff::is_replaced`].
@@ -75,6 +80,11 @@ pub unsafe trait Record: Copy {
         unsafe { core::slice::from_raw_parts_mut((&raw mut *self).cast(), size_of::<Self>()) }
     }
 }
+
+// SAFETY: an integer.
+unsafe impl Record for u64 {}
+// SAFETY: the same.
+unsafe impl Record for [u64; 2] {}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[repr(C)]
@@ -145,6 +155,29 @@ pub struct Header {
     pub handler_layout: u64,
     /// Padded with zeros. If it is empty, the process takes its target's.
     pub host_name: [u8; HOST_NAME_BYTES],
+    /// A rank's tree, with each process after its parent. Zeros follow.
+    pub processes: [Process; PROCESSES_MAX],
+}
+
+pub const PROCESSES_MAX: usize = 64;
+
+/// A rank, or one of its relatives.
+#[derive(Clone, Copy, Debug)]
+#[repr(C)]
+pub struct Process {
+    pub pid: u32,
+    /// Zero for the first.
+    pub parent: u32,
+    /// [`Process::GROUP`], [`Process::SESSION`], or zero if it has its parent's.
+    pub leads: u32,
+    /// What `wait` will give its parent, or [`Process::ALIVE`].
+    pub status: i32,
+}
+
+impl Process {
+    pub const GROUP: u32 = 1;
+    pub const SESSION: u32 = 2;
+    pub const ALIVE: i32 = -1;
 }
 
 /// The kernel's limit.
@@ -157,10 +190,14 @@ pub fn frame_layout() -> u64 {
     u64::from(__cpuid_count(0xd, 0).ebx) << 32 ^ unsafe { _xgetbv(0) }
 }
 
-// SAFETY: eight-byte integers, and bytes in multiples of eight.
+// SAFETY: integers, which fill multiples of eight bytes.
 unsafe impl Record for Header {}
 
 impl Header {
+    pub fn tree(&self) -> &[Process] {
+        &self.processes[..self.processes.iter().take_while(|process| process.pid != 0).count()]
+    }
+
     pub fn check(&self) -> Result<(), Failure> {
         let clocks = [self.monotonic_nanoseconds, self.boottime_nanoseconds];
         let valid = self.magic == MAGIC
@@ -341,6 +378,8 @@ pub struct Handoff {
     pub executable: i32,
     /// The same for each [`Opening`] of a file.
     pub opened: [i32; OPENINGS_MAX],
+    /// For a rank, the socket to each relative, by that one's place in the tree.
+    pub channels: [i32; PROCESSES_MAX],
     pub greeting: Text<512>,
 }
 

@@ -206,9 +206,11 @@ fn compact(file: &OwnedFd) -> Result<(), Failure> {
 pub struct Records(List<u8>);
 
 impl Records {
+    pub const NONE: Records = Records(List::new());
+
     pub fn read() -> Result<Records, Failure> {
         if !super::roots::are_known() {
-            return Ok(Records(List::new()));
+            return Ok(Records::NONE);
         }
         let file = open()?;
         let _ = fs::flock(&file, FlockOperation::LockShared);

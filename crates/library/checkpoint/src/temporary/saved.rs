@@ -74,13 +74,17 @@ pub struct TemporaryFiles {
 }
 
 impl TemporaryFiles {
-    pub fn list() -> Result<TemporaryFiles, Failure> {
-        let mut this = TemporaryFiles {
+    pub fn none() -> TemporaryFiles {
+        TemporaryFiles {
             names: List::new(),
             bytes: List::new(),
-            records: Records::read()?,
+            records: Records::NONE,
             is_rolled_back: Cell::new(false),
-        };
+        }
+    }
+
+    pub fn list() -> Result<TemporaryFiles, Failure> {
+        let mut this = TemporaryFiles { records: Records::read()?, ..TemporaryFiles::none() };
         if !roots::are_known() {
             return Ok(this);
         }

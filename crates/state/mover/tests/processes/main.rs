@@ -227,7 +227,7 @@ async fn pages_that_lasted_a_whole_stay_go_ahead_and_no_others() {
 async fn what_cannot_move_is_named_and_runs_on() {
     for (obstacle, cause) in [
         ("socket", "is a socket"),
-        ("child", "it has a child process"),
+        ("child", "without Causeway's LD_PRELOAD"),
         ("pipe", "is a pipe to another process"),
         ("feed", "is a pipe to another process"),
         ("async", "is set to send signals"),

@@ -23,6 +23,8 @@ pub struct Tag {
     pub holder: Option<i32>,
     /// The pid that the rank was born with, and keeps when it moves.
     pub own_pid: Option<u32>,
+    /// The same for the process that has called `MPI_Init`, which differs behind a wrapper that waits.
+    pub rank_pid: Option<u32>,
     pub state: Option<RankState>,
     pub stopped_for: Option<AttemptId>,
     /// Whether it arrived by a move, so that its keeper's child is the restorer.

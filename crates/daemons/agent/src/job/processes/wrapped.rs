@@ -27,7 +27,7 @@ impl Processes {
     pub fn watch_wrapped_rank(self: &Rc<Self>, copy: CopyId) {
         let wrapped = |process: &mut Process| {
             let tag = process.tag();
-            tag.holder.filter(|&pid| !tag.restored && process.pid != Some(pid as u32))
+            tag.holder.filter(|&pid| process.pid != Some(pid as u32) && tag.rank_pid != tag.own_pid)
         };
         let Some(pid) = self.with(copy, wrapped).flatten().and_then(Pid::from_raw) else {
             return;

@@ -78,7 +78,9 @@ impl Temporary {
         let (mut pids, began) =
             earlier.map_or_else(|| (Default::default(), births()), |it| (it.pids, it.began));
         for &(copy, _) in &natives {
-            pids.extend(self.processes.own_pid(copy).map(|pid| (pid, copy.member.0)));
+            let rank = self.processes.table().get(&copy).and_then(|it| it.tag().rank_pid);
+            let known = self.processes.own_pid(copy).into_iter().chain(rank);
+            pids.extend(known.map(|pid| (pid, copy.member.0)));
         }
         Ok(Origin {
             node: self.scope.node.follower.node(),

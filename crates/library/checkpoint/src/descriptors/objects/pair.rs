@@ -212,6 +212,14 @@ fn other_end<'a>(
     other.ok_or_else(|| failure!("descriptor {} is a socket", own.number))
 }
 
+/// The same question about another process's socket, as far as it can be answered from outside.
+pub fn may_be_pair(socket: &Descriptor, all: &[Descriptor]) -> bool {
+    let is_there =
+        |inode: u32| all.iter().any(|other| other.inode == (socket.inode.0, inode.into()));
+    Facts::of(socket)
+        .is_ok_and(|facts| facts.other_inode == 0 && facts.shut != 0 || is_there(facts.other_inode))
+}
+
 /// What only the kernel's `unix_diag` tells of a socket.
 struct Facts {
     other_inode: u32,

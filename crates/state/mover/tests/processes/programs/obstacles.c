@@ -60,7 +60,7 @@ int main(int count, char **arguments) {
     char name[32];
     sprintf(name, "/causeway-test-%d", getpid());
     if (!strcmp(obstacle, "socket")) CHECK(socket(AF_UNIX, SOCK_STREAM, 0) >= 0);
-    if (!strcmp(obstacle, "child") && fork() == 0) _exit(0);
+    if (!strcmp(obstacle, "child")) CHECK(popen("exec cat", "w"));
     if (!strcmp(obstacle, "pipe")) CHECK(pipe(ends) == 0 && close(ends[0]) == 0);
     if (!strcmp(obstacle, "feed")) start_writer();
     if (!strcmp(obstacle, "async")) CHECK(pipe(ends) == 0 && fcntl(ends[0], F_SETFL, O_ASYNC) == 0);

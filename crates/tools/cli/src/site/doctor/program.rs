@@ -6,8 +6,7 @@ use std::path::{Path, PathBuf};
 use super::{Findings, Verdict};
 
 /// What stops a move while a rank has it, and the imports that can make it.
-const OBSTACLES: [(&str, &[&str]); 4] = [
-    ("a child process", &["fork", "vfork", "popen", "posix_spawn", "posix_spawnp", "system"]),
+const OBSTACLES: [(&str, &[&str]); 3] = [
     ("a socket", &["socket", "accept", "accept4"]),
     ("System V memory", &["shmat"]),
     ("a device", &["cuInit", "cudaMalloc", "hipMalloc", "clCreateContext", "ibv_open_device"]),
