@@ -8,20 +8,27 @@ const LAB: &str = "--domain home:2 --domain east:2 --rtt-ms 10 --private-files .
 const ADVICE: &str = "--ranks-per-host 1";
 
 /// Each way of `sharers.c` that keeps its ranks where they are, and what the refusal says.
-const TIES: [(&str, &str); 9] = [
+const TIES: [(&str, &str); 5] = [
     ("mutex", "inherits priorities"),
     ("queue", "System V objects or queues"),
     ("shmget", "System V objects or queues"),
     ("semget", "System V objects or queues"),
+    ("peek", "process_vm_readv"),
+];
+
+/// The same for the ways whose ranks move together, and the refusal to part them.
+const GROUPS: [(&str, &str); 7] = [
+    ("window", "shares memory with rank"),
+    ("segment", "shares memory with rank"),
+    ("semaphore", "shares memory with rank"),
     ("kill", "signals with rank"),
     ("sigqueue", "signals with rank"),
     ("raw", "signals with rank"),
     ("command", "signals with rank"),
-    ("peek", "signals with rank"),
 ];
 
 fn ways() -> impl Iterator<Item = &'static str> {
-    TIES.into_iter().map(|(way, _)| way).chain(["window", "file", "segment", "semaphore"])
+    TIES.into_iter().chain(GROUPS).map(|(way, _)| way).chain(["file"])
 }
 
 fn start(lab: &Lab, way: &str, options: &str) -> Stepper {
@@ -33,10 +40,6 @@ fn tied_ranks_are_refused_and_run_on() {
     let lab = Lab::up(LAB);
     for (way, cause) in TIES {
         let mut job = start(&lab, way, "-n 2");
-        // Only a keeper sees these, and it watches a rank at home from its first snapshot.
-        if ["raw", "command"].contains(&way) {
-            lab.causeway(&format!("snapshot {way}")).succeeded();
-        }
         job.step();
         for ranks in ["0", "1", "0-1"] {
             lab.resize(&format!("move {way} {ranks}:east-0")).refused().said(cause).said(ADVICE);
@@ -49,15 +52,19 @@ fn tied_ranks_are_refused_and_run_on() {
 }
 
 #[test]
-fn ranks_that_share_memory_move_together_and_only_so() {
+fn ranks_that_share_memory_or_signals_move_together_and_only_so() {
     let lab = Lab::up(LAB);
-    for way in ["window", "segment", "semaphore"] {
+    for (way, cause) in GROUPS {
         let mut job = start(&lab, way, "-n 2");
+        // Only a keeper sees these, and it watches a rank at home from its first snapshot.
+        if ["raw", "command"].contains(&way) {
+            lab.causeway(&format!("snapshot {way}")).succeeded();
+        }
         for place in ["east-0", "home-1"] {
             job.step();
             for rank in 0..2 {
                 let refusal = lab.resize(&format!("move {way} {rank}:{place}")).refused();
-                refusal.said("shares memory with rank").said(ADVICE);
+                refusal.said(cause).said(ADVICE);
             }
             lab.resize(&format!("move {way} 0-1:{place}")).done();
             lab.causeway(&format!("snapshot {way}")).succeeded();

@@ -6,6 +6,15 @@ use crate::{finish, program};
 
 const HOSTS: &str = "--hosts home-0:4,home-1:2 -n 6";
 
+/// Starts each rank in another way, which its place and the seed choose.
+const WRAPPER: &str = r#"case $(((MPI_LOCALRANKID + $2) % 5)) in
+  0) exec "$@" ;;
+  1) "$@"; exit ;;
+  2) set -o pipefail; "$@" | tee /dev/null ;;
+  3) exec "$@" > >(cat) ;;
+  4) exec timeout 3000 sh -c '"$@"; exit' sh "$@" ;;
+esac"#;
+
 fn next_phase(job: &Process, phase: usize) {
     job.write_input("\n");
     job.wait_for(&format!("phase {phase}"));
@@ -17,7 +26,9 @@ fn random_groups_see_what_an_undisturbed_run_sees() {
     let lab = Lab::up_for_faults(
         "--domain home:2 --domain east:3 --relays 1 --registrars 1 --rtt-ms 4 --private-files .",
     );
-    let (groups, seeds) = (program("groups"), std::env::var("GROUP_SEEDS"));
+    lab.write("wrapper", WRAPPER);
+    let (groups, seeds) =
+        (format!("bash wrapper {}", program("groups")), std::env::var("GROUP_SEEDS"));
     for seed in seeds.as_deref().unwrap_or("1,2,3").split(',') {
         let job = lab.run(&format!("--name j{seed} --snapshots 3600 {HOSTS} {groups} {seed}"));
         job.wait_for("phase 0");

@@ -1,12 +1,14 @@
 /* groups SEED [STEPS...]
  *
- * Random groups of a host's ranks share random objects, and fold all that they see of them into one digest. Each phase
+ * Random groups of a host's ranks share random objects, have random children, and fold all that they see of them into one digest. Each phase
  * replaces some objects, and then steps until a line comes on standard input, or for as many steps as an argument says.
  * The digest depends only on the seed and the steps. */
 #include "check.h"
 #include <fcntl.h>
 #include <poll.h>
 #include <semaphore.h>
+#include <spawn.h>
+#include <signal.h>
 #include <stdatomic.h>
 #include <stdint.h>
 #include <sys/epoll.h>
@@ -14,9 +16,11 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
 
-enum { PHASES = 4, OBJECTS = 16, PAGE = 4096, WORDS = PAGE / 8, PAGES_MAX = 300, ADDITIONS = 3000 };
-enum kind { WINDOW, POSIX, SEMAPHORE, ANONYMOUS, MEMFD, PAIR, EVENT, KINDS };
+enum { PHASES = 4, OBJECTS = 16, PAGE = 4096, WORDS = PAGE / 8, PAGES_MAX = 300, BLOCK_WORDS = 10000, TAPE = 9, ADDITIONS = 3000, SIGNALS = 24, HOST_MAX = 64 };
+enum kind { WINDOW, POSIX, SEMAPHORE, ANONYMOUS, MEMFD, PAIR, EVENT, HELPER, ENDED_CHILD, KINDS };
 
 struct object {
     enum kind kind;
@@ -31,10 +35,13 @@ struct object {
     int descriptor, may_write;
     /* Where a pair or an event is written to and read from, and an epoll that watches the second. */
     int ends[2], poll;
+    /* A helper has the other ends of two pipes, and shares the offset of the `tape`. */
+    int child, tape, unanswered;
 };
 
 static struct object objects[OBJECTS];
 static int rank, host_rank;
+static char *program;
 static MPI_Comm host;
 /* All of a host's ranks draw the same from the first, and each its own from the second. */
 static uint64_t common, own, digest;
@@ -60,6 +67,61 @@ static void hold(struct object *object, int file) {
     }
     if (keeps) CHECK(lseek(object->descriptor = file, draw(&own, 1000), SEEK_SET) >= 0);
     else close(file);
+}
+
+/* Answers each word with a block that depends on all so far, in one write that is longer than a pipe. */
+static int be_helper(void) {
+    static uint64_t block[BLOCK_WORDS];
+    int parent = getppid(), group = getpgrp(), leads_session = getsid(0) == getpid();
+    for (uint64_t word; read(0, &word, 8) == 8;) {
+        see(word);
+        for (int at = 0; at < BLOCK_WORDS; at++) block[at] = digest + at;
+        CHECK(write(TAPE, &word, 1) == 1 && write(1, block, sizeof block) == sizeof block);
+        CHECK(getppid() == parent && getpgrp() == group && (getsid(0) == getpid()) == leads_session);
+    }
+    return digest % 100;
+}
+
+static int start(const char *script, posix_spawn_file_actions_t *actions) {
+    int child;
+    char *words[] = {draw(&own, 2) ? "bash" : "sh", "-c", (char *)script, program, NULL};
+    CHECK(posix_spawnp(&child, words[0], actions, NULL, words, environ) == 0);
+    return child;
+}
+
+static void start_helper(struct object *object) {
+    const char *scripts[] = {"exec $0 helper", "$0 helper; exit $(($? + 1))", "cat | $0 helper | cat", "exec setsid $0 helper",
+                             "(timeout 3000 $0 helper; exit $?); exit $?"};
+    int to[2], from[2];
+    posix_spawn_file_actions_t actions;
+    CHECK(!pipe2(to, O_CLOEXEC) && !pipe2(from, O_CLOEXEC) && !posix_spawn_file_actions_init(&actions));
+    CHECK((object->tape = open("/tmp", O_TMPFILE | O_RDWR | O_CLOEXEC, 0600)) >= 0);
+    posix_spawn_file_actions_adddup2(&actions, to[0], 0);
+    posix_spawn_file_actions_adddup2(&actions, from[1], 1);
+    posix_spawn_file_actions_adddup2(&actions, object->tape, TAPE);
+    object->child = start(scripts[draw(&own, 5)], &actions);
+    CHECK(!close(to[0]) && !close(from[1]) && !posix_spawn_file_actions_destroy(&actions));
+    object->ends[0] = to[1], object->ends[1] = from[0];
+}
+
+/* The answer waits for a whole step, so that each stop finds helpers in the middle of a write. */
+static void take_answer(struct object *object) {
+    static uint64_t block[BLOCK_WORDS];
+    for (long done = 0, count; object->unanswered && done < (long)sizeof block; done += count)
+        CHECK((count = read(object->ends[1], (char *)block + done, sizeof block - done)) > 0);
+    for (int at = 0; object->unanswered && at < BLOCK_WORDS; at++) see(block[at]);
+    see(lseek(object->tape, 1, SEEK_CUR));
+    object->unanswered = 0;
+}
+
+static void end_child(struct object *object) {
+    int status;
+    if (object->kind == HELPER) {
+        take_answer(object);
+        CHECK(!close(object->ends[0]) && read(object->ends[1], &status, 1) == 0 && !close(object->ends[1]) && !close(object->tape));
+    }
+    CHECK(waitpid(object->child, &status, 0) == object->child);
+    see(status);
 }
 
 static void make(struct object *object, int number) {
@@ -106,7 +168,13 @@ static void make(struct object *object, int number) {
         if (object->kind == PAIR) CHECK(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, object->ends) == 0);
         else object->ends[1] = dup(object->ends[0] = eventfd(0, EFD_NONBLOCK | (draw(&own, 2) ? EFD_SEMAPHORE : 0)));
         struct epoll_event event = {EPOLLIN, {.u64 = draw(&own, UINT64_MAX)}};
-        CHECK(epoll_ctl(object->poll = epoll_create1(0), EPOLL_CTL_ADD, object->ends[1], &event) == 0);
+        CHECK(epoll_ctl(object->poll = epoll_create1(EPOLL_CLOEXEC), EPOLL_CTL_ADD, object->ends[1], &event) == 0);
+        object->pages = 0;
+        break;
+    case HELPER:
+    case ENDED_CHILD:
+        if (object->kind == HELPER) start_helper(object);
+        else object->child = start(draw(&own, 2) ? "exit 7" : "kill -USR1 $$", NULL);
         object->pages = 0;
         break;
     default:
@@ -133,6 +201,7 @@ static void use_name_and_unlink(struct object *object) {
 }
 
 static void unmake(struct object *object) {
+    if (object->child) end_child(object);
     if (*object->name) use_name_and_unlink(object);
     if (object->kind == WINDOW) MPI_Win_free(&object->window);
     else if (object->kind == SEMAPHORE) CHECK(sem_close(object->semaphore) == 0);
@@ -147,6 +216,9 @@ static void change(struct object *object) {
     int place, size;
     MPI_Comm_rank(object->group, &place);
     MPI_Comm_size(object->group, &size);
+    if (object->kind == HELPER) take_answer(object);
+    if (object->kind == HELPER && (object->unanswered = draw(&own, 3) > 0))
+        CHECK(write(object->ends[0], &(uint64_t){draw(&own, UINT64_MAX)}, 8) == 8);
     if (object->semaphore && place == 0)
         for (int posts = 0; posts < size; posts++) CHECK(!usleep(200) && !sem_post(object->semaphore));
     if (object->semaphore && place > 0) CHECK(sem_wait(object->semaphore) == 0);
@@ -182,12 +254,52 @@ static void look(struct object *object, int at_all) {
     }
 }
 
+/* Random pairs signal each other in random ways. Real-time signals are counted, so one that is lost hangs its receiver,
+ * and one that comes twice is left over. They stay pending for a whole step, so that each stop meets some. */
+static int awaited;
+
+static void send_signals(void) {
+    int size, pids[HOST_MAX], own_pid = getpid();
+    MPI_Comm_size(host, &size);
+    MPI_Allgather(&own_pid, 1, MPI_INT, pids, 1, MPI_INT, host);
+    for (int count = 0; count < SIGNALS; count++) {
+        int from = draw(&common, size), to = draw(&common, size), way = draw(&common, 4), pid = pids[to];
+        awaited += to == host_rank;
+        if (from != host_rank) continue;
+        CHECK(!(way == 0 ? kill(pid, SIGRTMIN) : way == 1 ? syscall(SYS_kill, pid, SIGRTMIN)
+              : way == 2 ? syscall(SYS_tgkill, pid, pid, SIGRTMIN) : sigqueue(pid, SIGRTMIN, (union sigval){count})));
+    }
+}
+
+static void take_signals(void) {
+    int size, pids[HOST_MAX], own_pid = getpid();
+    MPI_Comm_size(host, &size);
+    MPI_Allgather(&own_pid, 1, MPI_INT, pids, 1, MPI_INT, host);
+    sigset_t wanted;
+    siginfo_t info;
+    sigemptyset(&wanted), sigaddset(&wanted, SIGRTMIN);
+    uint64_t sum = 0;
+    for (; awaited > 0; awaited--) {
+        CHECK(sigwaitinfo(&wanted, &info) == SIGRTMIN && info.si_uid == getuid());
+        uint64_t from = 0;
+        while (pids[from] != info.si_pid) CHECK(++from < (uint64_t)size);
+        uint64_t facts = from << 32 | (uint8_t)info.si_code << 16 | (info.si_code == SI_QUEUE ? info.si_value.sival_int : 0);
+        sum += draw(&facts, UINT64_MAX);
+    }
+    see(sum);
+    CHECK(sigtimedwait(&wanted, &info, &(struct timespec){0}) < 0);
+}
+
 static int has_line(void) {
     char byte;
     return poll(&(struct pollfd){0, POLLIN}, 1, 5) == 1 && read(0, &byte, 1) == 1;
 }
 
 int main(int count, char **arguments) {
+    if (!strcmp(arguments[1], "helper")) return be_helper();
+    program = arguments[0];
+    sigset_t blocked;
+    sigemptyset(&blocked), sigaddset(&blocked, SIGRTMIN), sigprocmask(SIG_BLOCK, &blocked, NULL);
     MPI_Init(NULL, NULL);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &host);
@@ -201,6 +313,8 @@ int main(int count, char **arguments) {
             make(&objects[at], phase * OBJECTS + at);
         }
         for (int has_ended = 0; !has_ended;) {
+            take_signals();
+            send_signals();
             MPI_Barrier(host);
             for (int at = 0; at < OBJECTS; at++) change(&objects[at]);
             MPI_Barrier(host);

@@ -86,6 +86,8 @@ pub enum Shared {
     SystemV,
     /// A POSIX segment or semaphore that another process has made, with all of its host.
     Segment,
+    /// The memory of the process that has this pid, or a pidfd for it.
+    Process(u32),
 }
 
 /// The answer to [`ToAgent::Tie`]. It takes one byte.
@@ -93,11 +95,11 @@ pub enum Shared {
 pub enum TieAnswer {
     /// No other rank is concerned.
     Alone,
-    /// No move or snapshot will take any of them from now on.
+    /// No move or rollback will part them from now on.
     Tied,
     /// One of them is being copied. Ask again.
     Undecided,
-    /// One of them has been moved or rolled back.
+    /// A move or a rollback has put them out of each other's reach.
     Parted,
 }
 

@@ -12,7 +12,7 @@ use causeway_files::{GuardPlan, LeaseGuard, UNCOVERED};
 use causeway_temporary::{AgentPlan, Covered, Guard, Objection, OpenCopies};
 use causeway_undo::{Caller, Claims, Places, Recorder, Refusal, Snag};
 use causeway_watch::mounted::Mounts;
-use causeway_watch::{Call, Intent, Naming, Peer, Receiver, Signal, Watched, Watcher};
+use causeway_watch::{Call, Intent, Naming, Peer, Receiver, Signal, SignalCall, Watched, Watcher};
 use causeway_wire::Timeline;
 use rustix::event::EventfdFlags;
 use serde::{Deserialize, Serialize};
@@ -274,6 +274,14 @@ impl causeway_watch::Observer for Observer {
         }
     }
 
+    fn forwards_to(&mut self, pid: u32, receiver: Receiver) -> bool {
+        self.temporary.forwards_to(pid, receiver).map_err(|it| self.heed(Err(it))) == Ok(true)
+    }
+
+    fn forward(&mut self, call: SignalCall) -> io::Result<()> {
+        self.temporary.forward(call)
+    }
+
     fn enter(&mut self, thread: u32) {
         self.shared.recorder.lock().unwrap().iter().for_each(|it| it.after(Caller::Thread(thread)));
         self.shared.claims.lock().unwrap().iter().for_each(|it| it.after(Caller::Thread(thread)));
@@ -356,10 +364,10 @@ impl Observer {
     }
 
     fn before_signal(&mut self, signal: Signal) {
-        if signal == (Signal { number: libc::SIGTERM, receiver: Receiver::Sender }) {
+        if (signal.number, signal.receiver) == (libc::SIGTERM, Receiver::Sender) {
             self.shared.has_raised_sigterm.store(true, Ordering::Relaxed);
         }
-        let verdict = self.temporary.before_signal(signal.receiver);
+        let verdict = self.temporary.before_signal(signal);
         self.heed(verdict);
     }
 

@@ -14,8 +14,10 @@ use crate::{next, ties};
 /// The kernel's limit for `kernel.pid_max`.
 const PIDS: usize = 1 << 22;
 
-/// A bit for each pid that this rank is tied to. Pages that stay untouched take no memory.
-static TIED: [AtomicU64; PIDS / 64] = [const { AtomicU64::new(0) }; PIDS / 64];
+/// A bit for each pid that this rank is tied to in one way. Pages that stay untouched take no memory.
+type Tied = [AtomicU64; PIDS / 64];
+static SIGNALLED: Tied = [const { AtomicU64::new(0) }; _];
+static REACHED: Tied = [const { AtomicU64::new(0) }; _];
 
 /// Whether this is the calling process or its child, of which the agent need not hear.
 fn is_own(pid: u32) -> bool {
@@ -30,12 +32,12 @@ fn is_own(pid: u32) -> bool {
     }
 }
 
-fn tie_to(pid: u32) {
-    let Some(word) = TIED.get(pid as usize / 64).filter(|_| pid > 1) else { return };
+fn tie_to(pid: u32, tied: &Tied, shared: Shared) {
+    let Some(word) = tied.get(pid as usize / 64).filter(|_| pid > 1) else { return };
     let bit = 1 << (pid % 64);
     if word.load(Ordering::Relaxed) & bit == 0
         && !is_own(pid)
-        && ties::tie(Shared::Signals(pid)) == TieAnswer::Tied
+        && ties::tie(shared) == TieAnswer::Tied
     {
         word.fetch_or(bit, Ordering::Relaxed);
     }
@@ -45,8 +47,20 @@ fn tie_to(pid: u32) {
 fn send(target: pid_t, signal: c_int, call: impl FnOnce() -> c_long) -> c_int {
     let pid = target.unsigned_abs();
     if signal != 0 {
-        tie_to(pid);
+        tie_to(pid, &SIGNALLED, Shared::Signals(pid));
     }
+    seek(pid, signal, call)
+}
+
+/// Makes a call for which the process must be in the caller's pid namespace.
+fn reach(target: pid_t, call: impl FnOnce() -> c_long) -> c_int {
+    let pid = target.unsigned_abs();
+    tie_to(pid, &REACHED, Shared::Process(pid));
+    seek(pid, libc::SIGKILL, call)
+}
+
+/// Makes the call, and asks the keeper about a pid that it does not find.
+fn seek(pid: u32, signal: c_int, call: impl FnOnce() -> c_long) -> c_int {
     let result = call() as c_int;
     let is_unseen =
         result < 0 && std::io::Error::last_os_error().raw_os_error() == Some(libc::ESRCH);
@@ -81,20 +95,19 @@ extern "C" fn sigqueue(pid: pid_t, signal: c_int, value: libc::sigval) -> c_int 
     send(pid, signal, || unsafe { next::sigqueue()(pid, signal, value).into() })
 }
 
-/// The descriptor is for signals, so to ask for one counts as sending one.
 #[unsafe(no_mangle)]
 extern "C" fn pidfd_open(pid: pid_t, flags: c_uint) -> c_int {
     // SAFETY: the call takes no pointer.
-    send(pid, libc::SIGKILL, || unsafe { libc::syscall(libc::SYS_pidfd_open, pid, flags) })
+    reach(pid, || unsafe { libc::syscall(libc::SYS_pidfd_open, pid, flags) })
 }
 
-/// Makes a call on another process's memory, which counts as a signal does.
+/// Makes a call on another process's memory.
 ///
 /// # Safety
 /// The vectors must suit the call.
 unsafe fn reach_into(call: c_long, pid: pid_t, vectors: [usize; 4], flags: c_ulong) -> isize {
     let ([ours, our_count, theirs, their_count], mut bytes) = (vectors, 0);
-    send(pid, libc::SIGKILL, || {
+    reach(pid, || {
         // SAFETY: the caller vouches for the vectors.
         bytes = unsafe { libc::syscall(call, pid, ours, our_count, theirs, their_count, flags) };
         bytes.min(0)

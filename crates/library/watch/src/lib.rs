@@ -29,7 +29,7 @@ mod unwatched;
 
 pub use call::contact::Peer;
 pub use call::payload::Payload;
-pub use call::signalling::{Receiver, Signal};
+pub use call::signalling::{Receiver, Signal, SignalCall};
 pub use call::{Call, Edit, Found, handle_of, is_dead_end, is_local, is_unwritable, reads};
 pub use disk::{Disk, SHARED_DISKS, is_shared_disk};
 pub use filter::{Watched, kernel_holds_callers};

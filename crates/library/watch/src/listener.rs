@@ -10,6 +10,8 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
 use crate::call::Call;
+use crate::call::contact::Peer;
+use crate::call::signalling::{Receiver, SignalCall};
 use crate::caller::{Caller, Callers, Notice};
 use crate::conceal::{self, Answer};
 use crate::decode::Decoder;
@@ -48,6 +50,29 @@ pub trait Observer: Send + 'static {
 
     /// The kernel is about to refuse a shared mapping of this served file, which home's would allow.
     fn cannot_share(&mut self, _file: &Path) {}
+
+    /// Whether the caller means a process outside its pid namespace by this pid, which the kernel takes for `receiver`.
+    fn forwards_to(&mut self, _pid: u32, _receiver: Receiver) -> bool {
+        false
+    }
+
+    /// Makes the call that signals such a process.
+    fn forward(&mut self, _call: SignalCall) -> io::Result<()> {
+        Err(Errno::SRCH.into())
+    }
+}
+
+/// Nothing, if the call is left to the kernel.
+fn forward_signal(
+    observer: &mut impl Observer,
+    caller: &Caller,
+    calls: &[Call],
+    data: &libc::seccomp_data,
+) -> Option<Answer> {
+    let [Call::Contact(Peer::Process(signal))] = calls else { return None };
+    let call = SignalCall::of(caller.thread, data)?;
+    observer.forwards_to(call.receiver(), signal.receiver).then(|| caller.hold())??;
+    Some(Answer::of(observer.forward(call).map(|()| 0)))
 }
 
 fn grant_permit(
@@ -131,6 +156,7 @@ pub fn listen(
                 .or_else(|| link_texts.answer(mounts, &caller, data))
         };
         let own = may_differ.then(conceal).flatten();
+        let own = own.or_else(|| forward_signal(observer, &caller, &calls, data));
         let own =
             own.or(decoder.result.take().map(|it| Answer::of(it.map(|()| 0).map_err(Into::into))));
         let own = own.or_else(|| match mounts.prepare(thread, data, observer) {

@@ -26,6 +26,8 @@ pub struct Company {
 #[derive(Default)]
 struct Roll {
     stopped: BTreeMap<u32, Vec<Holding>>,
+    /// The ranks that have noted their pending signals.
+    sealed: BTreeSet<u32>,
     /// The ranks whose images have been read.
     read: BTreeSet<u32>,
     has_failed: bool,
@@ -85,12 +87,18 @@ impl Seat {
         Ok(roles)
     }
 
+    pub fn note_sealed(&self) {
+        self.company.roll.send_modify(|roll| _ = roll.sealed.insert(self.pid));
+    }
+
     pub fn note_read(&self) {
         self.company.roll.send_modify(|roll| _ = roll.read.insert(self.pid));
     }
 
     /// Waits until the rank may run on: until it can change nothing that another's image has yet to take.
     pub async fn await_carriers(&self) -> Result<(), Refusal> {
+        // Any rank may send a signal. If one has failed, no image is used.
+        let _ = self.company.wait_for_all(|roll| roll.sealed.len()).await;
         let done = |roll: &Roll| {
             let is_done =
                 |(pid, held): &(&u32, &Vec<_>)| held.is_empty() || roll.read.contains(pid);
@@ -151,7 +159,7 @@ mod tests {
     use super::*;
 
     /// A carrier and a taker of one segment, and a rank that shares nothing.
-    async fn stopped() -> [Seat; 3] {
+    async fn divided() -> [Seat; 3] {
         let state = tempfile::tempdir().unwrap();
         let (mover, company) =
             (Mover::new(state.path(), true).unwrap(), Company::new(vec![1, 2, 3]));
@@ -166,6 +174,21 @@ mod tests {
         assert_eq!(first, [Role { carries: 1, sharers: 1, ..second[0] }]);
         assert_eq!((second[0].carries, second[0].sharers), (0, 1));
         [carrier, taker, other]
+    }
+
+    async fn stopped() -> [Seat; 3] {
+        let seats = divided().await;
+        seats.iter().for_each(Seat::note_sealed);
+        seats
+    }
+
+    #[tokio::test]
+    async fn no_rank_runs_on_until_all_have_noted_their_signals() {
+        let [first, second, other] = divided().await;
+        [&first, &other].into_iter().for_each(Seat::note_sealed);
+        assert_eq!(may_run(&other), None);
+        second.note_sealed();
+        assert_eq!(may_run(&other), Some(true));
     }
 
     /// Nothing while it must wait.

@@ -266,6 +266,7 @@ impl Mover {
         let segments = Holding::decode_all(&read_list(&socket, HOLDINGS).await?);
         socket.write(Role::encode_all(&seat.divide(self, &segments).await?)).await?;
         let files = Files::decode(&read_list(&socket, INVENTORY).await?).ok_or_else(vanished)?;
+        seat.note_sealed();
         Ok(Halted { image: socket.0.try_clone()?, socket, files, segments, seat })
     }
 

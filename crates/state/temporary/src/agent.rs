@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use causeway_access::{Claimant, Claims, Clash, Grant, Table, TemporaryName};
 use causeway_checkpoint::temporary::ACCESS_LISTS;
-use causeway_watch::NewOwner;
+use causeway_watch::{NewOwner, SignalCall};
+use causeway_wire::local::Shared;
 use causeway_wire::{JobId, codec};
 use rustix::io::Errno;
 use serde::de::DeserializeOwned;
@@ -43,7 +44,9 @@ pub enum Request {
     Owner(OsString, Option<NewOwner>),
     /// The member's copy that this attempt made is about to signal a process. The answer is a
     /// [`TieAnswer`](causeway_wire::local::TieAnswer).
-    Signal { member: u32, made_by: u32, pid: u32 },
+    Signal { member: u32, made_by: u32, shared: Shared },
+    /// It is tied to the receiver, which it cannot see. The answer is the call's error number or zero, in one byte.
+    Forward { member: u32, made_by: u32, call: SignalCall },
     /// The answer says whether a rank's first node has a process with this pid.
     HasProcess(Box<Origin>, u32),
     /// The answer has the [`OriginalState`](crate::OriginalState) of each, unless the first node is switched off.

@@ -166,6 +166,13 @@ impl Source for Original<'_> {
             // A tie may have come since the survey. Any later one waits for the attempt's decision.
             let job = self.copier.scope.replica().await;
             self.copier.processes.entanglement(&job, self.copy).map_or(Ok(()), Err)?;
+            if let Some((target, moves)) = self.departure {
+                let is_parted = |member| !moves.contains(&(member, target));
+                self.copier
+                    .processes
+                    .broken_signals(&job, self.copy, is_parted)
+                    .map_or(Ok(()), Err)?;
+            }
             let stopped = self
                 .copier
                 .processes

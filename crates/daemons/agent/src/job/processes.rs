@@ -5,6 +5,7 @@ mod process;
 pub mod sharing;
 mod shutdown;
 mod signals;
+mod stand_in;
 mod ties;
 mod wrapped;
 

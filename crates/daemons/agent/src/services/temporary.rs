@@ -53,9 +53,13 @@ pub async fn keeper(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> 
             codec::frame(&Answer { ruling: ruling?, report })
         }
         Request::Lives(member) => codec::frame(&job.temporary.lives_anywhere(member).await),
-        Request::Signal { member, made_by, pid } => {
+        Request::Signal { member, made_by, shared } => {
             let sender = CopyId { member: MemberId(member), made_by: AttemptId(made_by) };
-            codec::frame(&job.processes.tie_by_signal(sender, pid).await)
+            codec::frame(&job.processes.tie_by_signal(sender, shared).await)
+        }
+        Request::Forward { member, made_by, call } => {
+            let sender = CopyId { member: MemberId(member), made_by: AttemptId(made_by) };
+            return job.processes.forward_signal(sender, call, writer).await;
         }
         Request::HasProcess(origin, pid) => {
             codec::frame(&job.temporary.origin_has_process(*origin, pid).await)

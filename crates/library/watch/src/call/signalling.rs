@@ -1,7 +1,8 @@
 //! Whom a call sends a signal.
 
 use std::ffi::c_long;
-use std::path::Path;
+
+use serde::{Deserialize, Serialize};
 
 use crate::process::ProcessStatus;
 use crate::thread::Thread;
@@ -23,6 +24,40 @@ pub const UNSHOWN_SIGNALS: [u32; 2] = [0, 33];
 pub struct Signal {
     pub number: i32,
     pub receiver: Receiver,
+    /// It names the receiver by a pidfd, and not by a pid.
+    pub is_by_descriptor: bool,
+}
+
+/// A call that signals a pid, with all that another process needs to make it in the sender's place.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignalCall {
+    pub number: c_long,
+    pub arguments: [u64; 3],
+    /// The `siginfo` to which its last argument points, if it has one.
+    pub details: Vec<u8>,
+    /// The pid that the sender takes for its own.
+    pub sender: u32,
+}
+
+impl SignalCall {
+    /// Nothing, if it names no pid or the kernel will reject it.
+    pub(crate) fn of(thread: Thread, data: &libc::seccomp_data) -> Option<Self> {
+        let (number, [first, second, third, fourth, ..]) = (data.nr.into(), data.args);
+        let read = |address| thread.read(address, size_of::<libc::siginfo_t>()).ok();
+        let details = match number {
+            libc::SYS_kill | libc::SYS_tkill | libc::SYS_tgkill => Vec::new(),
+            libc::SYS_rt_sigqueueinfo => read(third)?,
+            libc::SYS_rt_tgsigqueueinfo => read(fourth)?,
+            _ => return None,
+        };
+        let sender = ProcessStatus::read(thread.0).ok()?.inner_id("NStgid")?;
+        Some(Self { number, arguments: [first, second, third], details, sender })
+    }
+
+    /// A process group counts as its leader.
+    pub fn receiver(&self) -> u32 {
+        (self.arguments[0] as i32).unsigned_abs()
+    }
 }
 
 /// A process group counts as its leader.
@@ -46,24 +81,24 @@ impl Signal {
     /// Nothing, if the sender has gone or its descriptor stands for no process.
     pub(crate) fn of(thread: Thread, call: c_long, arguments: [u64; 6]) -> Option<Self> {
         let &(_, place) = SIGNAL_CALLS.iter().find(|&&(number, _)| number == call)?;
-        let receiver = match call {
-            libc::SYS_pidfd_send_signal => Receiver::on_node(pid_behind(thread, arguments[0])?),
-            _ => Receiver::named(thread, (arguments[0] as i32).unsigned_abs())?,
+        let is_by_descriptor = call == libc::SYS_pidfd_send_signal;
+        let receiver = match is_by_descriptor {
+            true => Receiver::on_node(pid_behind(thread, arguments[0])?),
+            false => Receiver::named(thread, call, (arguments[0] as i32).unsigned_abs())?,
         };
-        Some(Self { number: arguments[place as usize] as i32, receiver })
+        Some(Self { number: arguments[place as usize] as i32, receiver, is_by_descriptor })
     }
 }
 
 impl Receiver {
-    fn named(thread: Thread, pid: u32) -> Option<Self> {
+    fn named(thread: Thread, call: c_long, pid: u32) -> Option<Self> {
         let [senders, watchers] = [thread.0, std::process::id()].map(pids_of);
         let (senders, watchers) = (senders?, watchers?);
         Some(if pid == 0 || senders.last() == Some(&pid) {
             Self::Sender
         } else if senders.len() == watchers.len() {
             Self::on_node(pid)
-        } else if Path::new(&format!("/proc/{}/root/proc/{pid}", thread.0)).exists() {
-            // A moved rank has a pid namespace of its own, which holds only what it has started.
+        } else if is_in_namespace(thread, call, pid) {
             Self::Own
         } else {
             Self::Unseen(pid)
@@ -82,6 +117,15 @@ impl Receiver {
     }
 }
 
+/// Whether a moved rank's pid namespace has what the call names. A neighbour's pid may be in use there too: by a thread,
+/// or by the stand-in that brings a signal of that neighbour's, whose process group is outside.
+fn is_in_namespace(sender: Thread, call: c_long, pid: u32) -> bool {
+    ProcessStatus::as_seen_by(sender.0, pid).is_ok_and(|status| {
+        (call == libc::SYS_tkill || status.number("Tgid") == Some(pid))
+            && (pid == 1 || status.inner_id("NSpgid") != Some(0))
+    })
+}
+
 /// A process's pid in each of its namespaces, from the outermost.
 fn pids_of(thread: u32) -> Option<Vec<u32>> {
     let status = ProcessStatus::read(thread).ok()?;
@@ -98,7 +142,8 @@ fn pid_behind(thread: Thread, descriptor: u64) -> Option<u32> {
             let path = thread.descriptor(descriptor).read_link().ok()?;
             let pid = path.strip_prefix("/proc").ok()?.to_str()?.parse().ok()?;
             // The path has the pid that the sender knows.
-            matches!(Receiver::named(thread, pid)?, Receiver::Other(_)).then_some(pid)
+            matches!(Receiver::named(thread, libc::SYS_kill, pid)?, Receiver::Other(_))
+                .then_some(pid)
         }
     }
 }

@@ -3,11 +3,11 @@
 //! They share its host name, so a lock file may name one as its owner.
 
 use std::collections::HashSet;
-use std::fs;
 use std::path::Path;
+use std::{fs, io};
 
-use causeway_watch::{ProcessStatus, Receiver};
-use causeway_wire::local::TieAnswer;
+use causeway_watch::{ProcessStatus, Receiver, Signal, SignalCall};
+use causeway_wire::local::{Shared, TieAnswer};
 
 use super::{Guard, Objection};
 use crate::agent::{RETRY_DELAY, Request};
@@ -18,8 +18,8 @@ pub struct Pids {
     /// Those that the rank's commands have had since its host was parted. It means the command by such a pid,
     /// also once that has ended.
     commands: HashSet<u32>,
-    /// Those whose ranks it is tied to.
-    tied: HashSet<u32>,
+    /// What it shares with other ranks' processes.
+    ties: Vec<Shared>,
 }
 
 /// Who has a pid that a rank could have reached, had none moved.
@@ -35,10 +35,12 @@ impl Guard {
         self.writer.is_arriving()
     }
 
-    pub fn before_signal(&mut self, receiver: Receiver) -> Result<(), Objection> {
+    pub fn before_signal(&mut self, signal: Signal) -> Result<(), Objection> {
+        let Signal { receiver, is_by_descriptor, .. } = signal;
         let (Receiver::Other(pid) | Receiver::Unseen(pid)) = receiver else { return Ok(()) };
         let is_seen = receiver == Receiver::Other(pid);
-        if is_seen && self.tie_to(pid)? {
+        let shared = if is_by_descriptor { Shared::Process(pid) } else { Shared::Signals(pid) };
+        if self.tie_to(pid, shared)? {
             return Ok(());
         }
         // The pid that a rank has left behind may be another process's by now.
@@ -52,13 +54,33 @@ impl Guard {
         }
     }
 
+    /// Whether a signal to this pid is for a neighbour that has a pid namespace of its own.
+    pub fn forwards_to(&self, pid: u32, receiver: Receiver) -> Result<bool, Objection> {
+        match receiver {
+            _ if !self.pids.ties.contains(&Shared::Signals(pid)) => Ok(false),
+            Receiver::Own => Err(Objection::Stop(format!(
+                "it sent a signal to pid {pid}, which is both another rank's and its own command's"
+            ))),
+            _ => Ok(receiver == Receiver::Unseen(pid)),
+        }
+    }
+
+    pub fn forward(&self, call: SignalCall) -> io::Result<()> {
+        let (member, made_by) = (self.plan.member, self.plan.made_by);
+        match self.plan.agent.ask::<u8>(&Request::Forward { member, made_by, call }) {
+            0 => Ok(()),
+            error => Err(io::Error::from_raw_os_error(error.into())),
+        }
+    }
+
     /// Says whether this is a process of another rank's. Waits while that is being copied.
-    fn tie_to(&mut self, pid: u32) -> Result<bool, Objection> {
-        let request = Request::Signal { member: self.plan.member, made_by: self.plan.made_by, pid };
-        while !self.pids.tied.contains(&pid) {
+    fn tie_to(&mut self, pid: u32, shared: Shared) -> Result<bool, Objection> {
+        let request =
+            Request::Signal { member: self.plan.member, made_by: self.plan.made_by, shared };
+        while !self.pids.ties.contains(&shared) {
             match self.plan.agent.ask(&request) {
                 TieAnswer::Alone => return Ok(false),
-                TieAnswer::Tied => _ = self.pids.tied.insert(pid),
+                TieAnswer::Tied => self.pids.ties.push(shared),
                 TieAnswer::Undecided => std::thread::sleep(RETRY_DELAY),
                 TieAnswer::Parted => return Err(Absentee::Rank.out_of_reach(pid)),
             }
@@ -96,11 +118,7 @@ impl Pids {
     }
 
     pub fn note_command(&mut self, _: &Origin, thread: u32) {
-        let own_pid = || {
-            let status = ProcessStatus::read(thread).ok()?;
-            status.field("NStgid")?.split_whitespace().next_back()?.parse::<u32>().ok()
-        };
-        self.commands.extend(own_pid());
+        self.commands.extend(ProcessStatus::read(thread).ok().and_then(|it| it.inner_id("NStgid")));
     }
 }
 

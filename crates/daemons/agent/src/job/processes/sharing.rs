@@ -1,15 +1,19 @@
-//! The signals and named objects that a rank shares with others, and namespaces of its own, which no image holds.
+//! What a rank shares with others by their pids or by names, and namespaces of its own, which no image holds.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
+use std::os::fd::AsFd;
 
+use anyhow::Context;
 use causeway_membership::{CopyId, Job};
-use causeway_mover::Survey;
-use causeway_watch::ProcessStatus;
-use causeway_wire::MemberId;
+use causeway_mover::{Survey, children};
+use causeway_watch::{ProcessStatus, SignalCall};
 use causeway_wire::local::{Shared, TieAnswer};
+use causeway_wire::{MemberId, codec};
 use serde::{Deserialize, Serialize};
+use tokio::io::AsyncWriteExt;
+use tokio::net::unix::OwnedWriteHalf;
 
 use super::ties::parent;
 use super::{Process, Processes};
@@ -21,6 +25,8 @@ pub const SMALL_HOSTS: &str = "--ranks-per-host 1 avoids that";
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sharing {
     signalled: BTreeSet<MemberId>,
+    /// Those whose memory it has used, or for which it has had a pidfd. That works only within one pid namespace.
+    reached: BTreeSet<MemberId>,
     /// These are shared with its whole host.
     has_system_v: bool,
     has_segments: bool,
@@ -32,9 +38,31 @@ impl Processes {
         self.tie_asker(shared, |_, process| process.tag().secret == secret).await
     }
 
-    /// The same for the keeper of a rank that is about to signal this process, or whose command is.
-    pub async fn tie_by_signal(&self, sender: CopyId, pid: u32) -> TieAnswer {
-        self.tie_asker(Shared::Signals(pid), |copy, _| copy == sender).await
+    /// The same for the keeper of a rank that is about to signal a process, or whose command is.
+    pub async fn tie_by_signal(&self, sender: CopyId, shared: Shared) -> TieAnswer {
+        self.tie_asker(shared, |copy, _| copy == sender).await
+    }
+
+    /// Sends a moved rank's signal to its neighbour, and answers its keeper.
+    pub async fn forward_signal(
+        &self,
+        sender: CopyId,
+        call: SignalCall,
+        mut keeper: OwnedWriteHalf,
+    ) -> anyhow::Result<()> {
+        let Some(inside) = self.signalled_namespace(sender, call.receiver()) else {
+            return Ok(keeper.write_all(&codec::frame(&(libc::ESRCH as u8))).await?);
+        };
+        let send = move || super::stand_in::send(&call, inside, keeper.as_ref().as_fd());
+        tokio::task::spawn_blocking(send).await?.context("cannot forward a signal")
+    }
+
+    /// A process in the pid namespace of the rank that a moved `sender` is tied to, and means by this pid.
+    fn signalled_namespace(&self, sender: CopyId, pid: u32) -> Option<u32> {
+        let table = self.table();
+        let signalled = &table.get(&sender)?.tag().sharing.signalled;
+        let tied = table.iter().filter(|(copy, _)| signalled.contains(&copy.member));
+        find_restored(tied, pid).map(|(_, inside)| inside)
     }
 
     async fn tie_asker(
@@ -48,13 +76,21 @@ impl Processes {
             return TieAnswer::Undecided;
         }
         let asker = table.iter().find(|&(&copy, process)| is_asker(copy, process));
-        let Some((&asker, _)) = asker else { return TieAnswer::Alone };
+        let Some((&asker, process)) = asker else { return TieAnswer::Alone };
+        let (is_restored, stopped_for) = (process.tag().restored, process.tag().stopped_for);
+        let is_signal = matches!(shared, Shared::Signals(_));
         let original = |member| {
             let mut copies = table.iter().filter(|(copy, _)| copy.member == member);
             copies.next_back().map(|(_, process)| process)
         };
         let mut others = match shared {
-            Shared::Signals(pid) => {
+            Shared::Signals(pid) if is_restored => {
+                let host = BTreeSet::from_iter(ranks_of_host(&job, asker.member));
+                let is_neighbour = |member| member != asker.member && host.contains(&member);
+                let neighbours = table.iter().filter(|(copy, _)| is_neighbour(copy.member));
+                Vec::from_iter(find_restored(neighbours, pid).map(|(member, _)| member))
+            }
+            Shared::Signals(pid) | Shared::Process(pid) => {
                 let line = Vec::from_iter(ProcessStatus::ancestors(pid));
                 let found = table.iter().filter(|(_, process)| process.is_native_among(&line));
                 Vec::from_iter(found.map(|(copy, _)| copy.member))
@@ -65,10 +101,14 @@ impl Processes {
         let has_left = |&member: &MemberId| {
             let node = job.seat_or_joiners(member).map(|seat| seat.node);
             node != Some(self.scope.node.follower.node())
-                || original(member).is_some_and(|process| process.tag().restored)
+                || original(member)
+                    .is_some_and(|it| it.tag().restored != (is_signal && is_restored))
         };
+        // Ranks that stop together note their signals only once all stand still. If they are not together, the
+        // sender's image is refused.
+        let is_apart = |attempt| !is_signal || stopped_for != Some(attempt);
         let is_stopped = |&member: &MemberId| {
-            original(member).is_some_and(|process| process.tag().stopped_for.is_some())
+            original(member).is_some_and(|it| it.tag().stopped_for.is_some_and(is_apart))
         };
         let answer = match () {
             () if others.is_empty() => return TieAnswer::Alone,
@@ -79,6 +119,7 @@ impl Processes {
         // Also while the rank waits, since the copy may still be refused.
         table.get_mut(&asker).expect("it has just been found").retag(|tag| match shared {
             Shared::Signals(_) => tag.sharing.signalled.extend(others),
+            Shared::Process(_) => tag.sharing.reached.extend(others),
             Shared::SystemV => tag.sharing.has_system_v = true,
             Shared::Segment => tag.sharing.has_segments = true,
         });
@@ -88,6 +129,9 @@ impl Processes {
     /// Adds to a rank's survey whom it must stay with, and why it cannot be copied at all.
     pub fn add_sharing(&self, job: &Job, copy: CopyId, survey: &mut Survey) {
         survey.obstacles.extend(self.entanglement(job, copy));
+        let signal_partners = self.partners(copy, |sharing| &sharing.signalled);
+        survey.needs.same_ids |= !signal_partners.is_empty();
+        survey.companions.extend(signal_partners.iter().map(|member| member.0));
         let host = |member| job.seat(member).map(|seat| seat.host);
         let ties_it = |(other, process): (&CopyId, &Process)| {
             process.tag().sharing.has_segments && host(other.member) == host(copy.member)
@@ -98,22 +142,45 @@ impl Processes {
         }
     }
 
+    /// The ranks that are among those which a copy has `named`, or that have it among theirs.
+    fn partners(&self, copy: CopyId, named: fn(&Sharing) -> &BTreeSet<MemberId>) -> Vec<MemberId> {
+        let mut partners = Vec::new();
+        for (&other, process) in self.table().iter() {
+            match named(&process.tag().sharing) {
+                own if other == copy => partners.extend(own),
+                theirs => partners.extend(theirs.contains(&copy.member).then_some(other.member)),
+            }
+        }
+        partners
+    }
+
+    /// The obstacle, if a rank has signalled one of those for which `is_parted` holds, or had a signal from it.
+    pub fn broken_signals(
+        &self,
+        job: &Job,
+        copy: CopyId,
+        is_parted: impl Fn(MemberId) -> bool,
+    ) -> Option<String> {
+        let partners = self.partners(copy, |sharing| &sharing.signalled).into_iter();
+        let rank = partners.filter(|&it| is_parted(it)).find_map(|it| job.map().rank(it))?;
+        Some(format!(
+            "it shares signals with rank {rank}, so they move only together; {SMALL_HOSTS}"
+        ))
+    }
+
     /// Why a copy of this rank would not be what it is. This holds for moves and snapshots alike.
     pub fn entanglement(&self, job: &Job, copy: CopyId) -> Option<String> {
         let (table, host) = (self.table(), job.seat(copy.member)?.host);
-        let signals = |member| {
-            let rank = job.map().rank(member)?;
-            Some(format!("it shares signals with rank {rank}; {SMALL_HOSTS}"))
-        };
+        let reached = self.partners(copy, |sharing| &sharing.reached);
+        if let Some(rank) = reached.into_iter().find_map(|member| job.map().rank(member)) {
+            return Some(format!(
+                "it and rank {rank} reach each other by process_vm_readv, process_vm_writev or a pidfd; {SMALL_HOSTS}"
+            ));
+        }
         let tie = |(other, process): (&CopyId, &Process)| {
-            let Sharing { signalled, has_system_v, .. } = &process.tag().sharing;
-            if *has_system_v && job.seat(other.member).is_some_and(|it| it.host == host) {
-                Some(format!("its host's ranks use System V objects or queues; {SMALL_HOSTS}"))
-            } else if *other == copy {
-                signalled.iter().copied().find_map(signals)
-            } else {
-                signals(other.member).filter(|_| signalled.contains(&copy.member))
-            }
+            let is_neighbour = job.seat(other.member).is_some_and(|it| it.host == host);
+            (process.tag().sharing.has_system_v && is_neighbour)
+                .then(|| format!("its host's ranks use System V objects or queues; {SMALL_HOSTS}"))
         };
         let own = || own_namespace(self.rank_pid(copy)?);
         table.iter().find_map(tie).or_else(|| {
@@ -130,6 +197,23 @@ impl Process {
         let has_pid = self.pid.is_some_and(|pid| pids.contains(&pid));
         has_pid && !self.tag().restored && !self.has_ended()
     }
+}
+
+/// The restored copy in whose pid namespace something has this pid, and a process of that namespace. Threads and
+/// commands that began after a move may have got the same number, so a first process comes before them.
+fn find_restored<'a>(
+    copies: impl Iterator<Item = (&'a CopyId, &'a Process)>,
+    pid: u32,
+) -> Option<(MemberId, u32)> {
+    let candidates = copies.filter(|(_, it)| it.tag().restored).filter_map(|(copy, process)| {
+        let inside = children(process.pid?).pop()?;
+        let status = ProcessStatus::as_seen_by(inside, pid).ok()?;
+        let is_stand_in = status.inner_id("NSpgid") == Some(0);
+        let is_rank = process.tag().rank_pid == Some(pid) || process.tag().own_pid == Some(pid);
+        let precedence = (is_rank, status.number("Tgid") == Some(pid));
+        (!is_stand_in).then_some((precedence, copy.member, inside))
+    });
+    candidates.max().map(|(_, member, inside)| (member, inside))
 }
 
 fn ranks_of_host(job: &Job, member: MemberId) -> impl Iterator<Item = MemberId> {

@@ -106,6 +106,9 @@ impl Processes {
         is_parted: impl Fn(MemberId) -> bool,
     ) -> Option<String> {
         let job = self.scope.replica().await;
+        if let Some(obstacle) = self.broken_signals(&job, copy, &is_parted) {
+            return Some(obstacle);
+        }
         let parted = |member| job.map().rank(member).filter(|_| is_parted(member));
         if let Some(rank) = survey.companions.iter().find_map(|&member| parted(MemberId(member))) {
             return Some(format!(
