@@ -73,6 +73,35 @@ The first version also asked the table about each of a mover's own files. Readin
 A served `mkdir` lock took a second a turn. The waiter's node answered `EEXIST` from its cache of names, which only a message or a second ends, and a lock's holder sends no message.
 A node now asks again in the background whenever it answers for a directory that is under 10 s old and that it has never entered.
 
+## What names do not show
+
+Three wrong answers were left, each where a file is reached without the name that was checked.
+
+**Links.** An `open` that truncates was allowed over a file that had stayed behind, since it needs none of the old bytes. But at home the new bytes would show under each hard link, or
+at a symbolic link's target. The census and the first node's report now give the number of links, and a change is stopped unless the rank has brought that many names.
+
+**Open descriptors.** A keeper sees no `read`, and nobody sees a load from a mapping.
+
+| Way | Verdict |
+|---|---|
+| Refuse the move, or the `open` | Models keep staged inputs open, and must need no option |
+| A lease on the original, which holds the script's `open` back | Only for the owner, not on every file system, and the kernel breaks it after 45 s of a cut |
+| Send the new bytes | They can come after the read |
+| **Ask afterwards** | Chosen. One question a second for a rank that has such files, and one that its image and its exit status wait for. That adds a round trip to the stop of such a rank |
+
+Comparing by name would stop a job whose script only removes or replaces the file, which a descriptor never notices. So the first node's agent holds the original open, up to 512 of them.
+The keeper cannot tell whether a change came just before the rank's `close` or just after, and stops the job in both cases.
+One gap is known: a file that is changed and then removed before the agent first holds it, about a second after the move. Stopping for every missing original would stop rollbacks after a lost disk.
+
+**Listings.** A keeper notes the names that the user's other processes have in a listed directory, and a rollback compares them. The job's own names are left out, since the undo takes those back.
+A moved rank's looks had been noted nowhere, though its replay may run at home, where it asks nobody. The first node now notes them as it answers.
+A staged file that the job has used and a script has then removed still comes back with the image, and the replay lists it.
+
+## Who may deliver
+
+A ticket never expires, because a job may run for months, and it cannot be withdrawn, because the first node may have left the job and hear no more of it. Agents may not ask the registrars.
+So before each batch of a delivery the first node asks the console whether the sender has one of its ranks. Questions need only the ticket: they come at every look, and must be answered while a console is being replaced.
+
 ## Not built
 
 A clash stops the job. Reuniting the two ranks would be gentler: `Clash` names the other member, and the call has not run, so the keeper can wait there for a move.

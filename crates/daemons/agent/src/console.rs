@@ -1,5 +1,7 @@
 //! What an agent and a job's console, the `run` command, say to each other.
 
+mod vouching;
+
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 
@@ -12,6 +14,9 @@ use causeway_temporary::Application;
 pub use causeway_temporary::Site;
 use causeway_wire::{JobId, SnapshotId, Timeline};
 use serde::{Deserialize, Serialize};
+
+pub(crate) use self::vouching::is_vouched_for;
+pub use self::vouching::vouch_for_deliveries;
 
 /// The agent sends `()` and gets the [`Context`]. If it sends a second, it gets one whose shares have
 /// markers. Those stay until it closes the stream.

@@ -7,10 +7,12 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use causeway_access::{Claimant, Claims, Table};
-use causeway_agent::console::{Site, TEMPORARY_SERVICE, TemporaryQuestion, ToTable};
+use causeway_agent::console::{
+    Site, TEMPORARY_SERVICE, TemporaryQuestion, ToTable, vouch_for_deliveries,
+};
 use causeway_membership::Job;
 use causeway_mesh::{Mesh, Stream};
-use causeway_wire::{DomainId, Lane, MemberId, NodeId, codec};
+use causeway_wire::{DomainId, Lane, MemberId, NodeId, Seat, codec};
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use tokio::sync::{OnceCell, watch};
@@ -49,14 +51,23 @@ pub async fn ask_node<T: DeserializeOwned>(
     codec::decode(&answer)
 }
 
+/// A leaver's node is held until it has delivered the leaver's files.
+fn held_seats(job: &Option<Arc<Job>>) -> Vec<Seat> {
+    let Some(job) = job else { return Vec::new() };
+    let seats = job.map().seats().iter().chain(job.leavers().map(|leaver| &leaver.seat));
+    seats.filter(|seat| job.hosts().contains(&seat.node)).copied().collect()
+}
+
 impl ClaimsService {
     pub fn new(mesh: &Mesh, tenure: &Tenure) -> Self {
         let spool = tenure.daemon.as_ref().and_then(|daemon| daemon.site().spool);
+        let job = watch::Sender::default();
+        vouch_for_deliveries(mesh, tenure.store.clone(), job.subscribe(), held_seats);
         Self {
             mesh: mesh.clone(),
             book: tenure.book.clone(),
             table: Mutex::default(),
-            job: watch::Sender::default(),
+            job,
             rebuilt: OnceCell::new_with(tenure.inherited.is_none().then_some(())),
             leavers_file: spool.map(|spool| PathBuf::from(spool).join(LEAVERS_FILE)),
             saved: Mutex::default(),

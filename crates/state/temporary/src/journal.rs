@@ -52,6 +52,11 @@ impl Journal {
         Self { ranks_root: pid.map(|pid| format!("/proc/{pid}/root").into()), instances, ..self }
     }
 
+    /// No other job's is the same.
+    pub fn store_name(&self) -> &str {
+        &self.directories.store
+    }
+
     pub(crate) fn root_of(&self, path: &Path) -> Option<&Path> {
         self.directories.root_of(path)
     }

@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 use crate::Directories;
 use crate::counted::hash;
 
-/// Lets its bearer ask a node about these directories, and hand it the job's files, also once the job has left that node.
+/// Lets its bearer ask a node about these directories, also once the job has left that node. To hand it files,
+/// the bearer needs the word of the job's console too.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ticket {
     directories: Directories,

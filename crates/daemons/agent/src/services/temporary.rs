@@ -9,14 +9,14 @@ use causeway_temporary::{
     Answer, Journal, Original, Piece, Request, Sender, Ticket, Topic, serve_owner,
 };
 use causeway_watch::ProcessStatus;
-use causeway_wire::{AttemptId, DomainId, JobId, MemberId, Role, codec};
+use causeway_wire::{AttemptId, DomainId, HostId, JobId, MemberId, NodeId, Role, codec};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::task::spawn_blocking;
 
 use crate::agent::Agent;
-use crate::console::{Sight, TEMPORARY_SERVICE, TemporaryQuestion};
+use crate::console::{Sight, TEMPORARY_SERVICE, TemporaryQuestion, is_vouched_for};
 
 /// An agent sends a job's number and a [`Question`], and gets the bytes of its answer.
 pub const SERVICE: &str = TEMPORARY_SERVICE;
@@ -25,8 +25,8 @@ pub const SERVICE: &str = TEMPORARY_SERVICE;
 pub enum Question {
     /// The answer is a [`Report`](causeway_temporary::Report).
     Name(Ticket, Topic),
-    /// The answer is that of [`Journal::receive`].
-    Deliver(Ticket, Sender, Vec<Piece>),
+    /// The host is the job's console. The answer is that of [`Journal::receive`].
+    Deliver(Ticket, HostId, Sender, Vec<Piece>),
     /// The answer says whether this member has a process on the node.
     Lives(u32),
     /// The answer says whether the node has a process with this pid.
@@ -109,8 +109,14 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
             let may_ask = ticket.redeem(&agent.node.state.ticket_key()?).is_some();
             codec::encode(&(may_ask && has_process(pid)))
         }
-        Question::Deliver(ticket, sender, pieces) => {
-            let journal = redeem(ticket)?;
+        Question::Deliver(ticket, console, sender, pieces) => {
+            let (mesh, node) = (&agent.node.mesh, NodeId(peer));
+            let journal = match redeem(ticket)? {
+                Some(it) => {
+                    is_vouched_for(mesh, console, it.store_name(), node).await?.then_some(it)
+                }
+                None => None,
+            };
             let receive = move || match journal {
                 Some(journal) => journal.receive(sender, pieces),
                 None => pieces.into_iter().map(|piece| piece.path).collect(),

@@ -218,11 +218,13 @@ impl Batch {
             _ if pieces.is_empty() => return,
             _ if self.is_cut_off => None,
             Some(origin) => {
-                let question = Question::Deliver(origin.ticket.clone(), sender, pieces);
-                timeout(ANSWER_TIME_MAX, temporary.ask_while_there(origin.node, question))
-                    .await
-                    .ok()
-                    .flatten()
+                let ask = async |console| {
+                    let question =
+                        Question::Deliver(origin.ticket.clone(), console, sender, pieces.clone());
+                    io::Result::Ok(temporary.ask_while_there(origin.node, question).await)
+                };
+                let answer = timeout(ANSWER_TIME_MAX, temporary.scope.with_console(ask)).await;
+                answer.ok().and_then(|answer| answer.ok()?)
             }
             None => {
                 let journal = temporary.journal(setting, &Instances::default());
