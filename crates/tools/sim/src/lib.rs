@@ -6,6 +6,7 @@
 //! end. The checks in `checks` see only what hosts do, and share no logic with them.
 
 mod agenda;
+pub mod burst;
 mod checks;
 mod director;
 mod disk;

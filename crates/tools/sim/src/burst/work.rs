@@ -1,0 +1,116 @@
+//! What each step of a snapshot or rollback takes on a node, and where the job's time goes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use causeway_membership::{Job, RollbackStep, SnapshotStep};
+use causeway_wire::{SnapshotId, Timeline};
+
+use super::STEP;
+
+/// The slowest node's times.
+#[derive(Clone, Copy, Debug)]
+pub struct Costs {
+    pub staging: Duration,
+    pub pause: Duration,
+    pub copying: Duration,
+    /// The part of its speed that the job loses while images are copied.
+    pub slowdown: f64,
+    pub fetching: Duration,
+    pub restoring: Duration,
+    /// For each rank in a cloud.
+    pub sending_home: Duration,
+}
+
+impl Costs {
+    /// In proportion to the lab's times in `docs/performance/recovery.md`, with 10 Gbit/s to home.
+    pub fn measured(gigabytes: f64) -> Self {
+        let time = |seconds_a_gigabyte| Duration::from_secs_f64(gigabytes * seconds_a_gigabyte);
+        Self {
+            staging: time(0.05),
+            pause: time(0.3),
+            copying: time(4.0),
+            slowdown: 0.25,
+            fetching: time(1.6),
+            restoring: time(1.6),
+            sending_home: time(0.24),
+        }
+    }
+
+    /// Of the step that the job is in.
+    pub(super) fn time(&self, job: &Job) -> Duration {
+        match (job.rollback().map(|it| it.step), job.unsafe_snapshot().map(|it| it.step)) {
+            (Some(RollbackStep::Restoring), _) => self.fetching + self.restoring,
+            (_, Some(SnapshotStep::Staging)) => self.staging,
+            (_, Some(SnapshotStep::Freezing)) => self.pause,
+            (_, Some(SnapshotStep::Copying)) => self.copying,
+            _ => Duration::ZERO,
+        }
+    }
+}
+
+/// The four times are in seconds, and add up to the burst's.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tally {
+    /// Work that stands.
+    pub kept: f64,
+    pub undone: f64,
+    pub in_snapshots: f64,
+    /// From each death until the ranks ran again.
+    pub in_recoveries: f64,
+    pub snapshots: u32,
+    pub nodes_lost: u32,
+    pub rollbacks: u32,
+    /// Those that went past the newest safe snapshot.
+    pub rollbacks_to_home: u32,
+}
+
+impl Tally {
+    /// Of the speed with no losses and no snapshots.
+    pub fn share(&self) -> f64 {
+        self.kept / (self.kept + self.undone + self.in_snapshots + self.in_recoveries)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Work {
+    pub tally: Tally,
+    timeline: Timeline,
+    newest: Option<SnapshotId>,
+    /// The work that stood at each snapshot.
+    marks: BTreeMap<SnapshotId, f64>,
+}
+
+impl Work {
+    pub fn begin_tally(&mut self) {
+        let done = std::mem::take(&mut self.tally).kept;
+        self.marks.values_mut().for_each(|mark| *mark -= done);
+    }
+
+    /// The ranks are coupled, so all wait for one that has died.
+    pub fn step(&mut self, job: &Job, has_all_hosts: bool, costs: Costs) {
+        let (tally, time) = (&mut self.tally, STEP.as_secs_f64());
+        if std::mem::replace(&mut self.timeline, job.timeline()) != job.timeline() {
+            let snapshot = job.recoveries().last().expect("a timeline has a rollback").snapshot;
+            tally.undone += tally.kept - self.marks[&snapshot];
+            tally.kept = self.marks[&snapshot];
+            tally.rollbacks += 1;
+            tally.rollbacks_to_home += u32::from(Some(snapshot) != self.newest);
+        }
+        let newest = job.safe_snapshot().map(|snapshot| snapshot.id);
+        tally.snapshots += u32::from(std::mem::replace(&mut self.newest, newest) < newest);
+        let speed = match job.unsafe_snapshot().map(|snapshot| (snapshot.id, snapshot.step)) {
+            Some((id, SnapshotStep::Freezing | SnapshotStep::Marking)) => {
+                self.marks.insert(id, tally.kept);
+                0.0
+            }
+            Some((_, SnapshotStep::Copying)) => 1.0 - costs.slowdown,
+            _ => 1.0,
+        };
+        if job.rollback().is_some() || !has_all_hosts {
+            return tally.in_recoveries += time;
+        }
+        tally.kept += time * speed;
+        tally.in_snapshots += time * (1.0 - speed);
+    }
+}

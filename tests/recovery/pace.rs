@@ -1,0 +1,44 @@
+//! What the registrar measures of snapshots and losses, and what follows from it.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use causeway_harness::eventually;
+
+use crate::chain::Chain;
+use crate::{SPREAD, lab};
+
+#[test]
+fn nodes_that_go_together_cost_one_rollback_and_shorten_the_period() {
+    let lab = lab();
+    let chain = Chain::start(&lab, SPREAD, 5);
+    chain.is_protected();
+    let period = || chain.status()["snapshots"]["period_seconds"].as_f64().unwrap();
+    let calm = period();
+    assert!(calm >= 15.0);
+    for node in ["east-0", "east-2"] {
+        lab.pause(node);
+        sleep(Duration::from_millis(400));
+    }
+    chain.goes_on_without(&["east-0", "east-2"]);
+    assert_eq!(chain.rollbacks(), 1);
+    eventually("the period has fallen", || period() < calm * 0.8);
+    ["east-0", "east-2"].iter().for_each(|node| lab.kill(node));
+    chain.finish();
+}
+
+#[test]
+fn a_snapshot_that_ran_out_of_time_gets_longer() {
+    let lab = lab();
+    let chain = Chain::start(&lab, "--snapshots 1000 --on home:1,east:2", 3);
+    chain.is_protected();
+    assert!(lab.signal_named("east-1", "chain", "STOP"));
+    lab.causeway("snapshot job").exited(3).said("the next snapshot gets longer");
+    let slow = lab.spawn_causeway("snapshot job");
+    sleep(Duration::from_secs(17));
+    assert!(lab.signal_named("east-1", "chain", "CONT"));
+    slow.wait().succeeded();
+    lab.kill("east-1");
+    chain.goes_on_without(&["east-1"]);
+    chain.finish();
+}
