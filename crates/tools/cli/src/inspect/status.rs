@@ -114,6 +114,8 @@ pub struct Snapshots {
     pub at_home: Option<u32>,
     /// The cloud nodes that the job holds for them, and that have none of its ranks.
     pub held_nodes: Vec<String>,
+    /// From the end of one to the start of the next, if the job takes them unasked.
+    pub period_seconds: Option<f64>,
     /// Why the last one failed.
     pub trouble: Option<String>,
     pub rolling_back: bool,
@@ -282,6 +284,7 @@ impl Snapshots {
             held_nodes: held.names().into_iter().map(String::from).collect(),
             safe: job.safe_snapshot().map(|snapshot| snapshot.id.0),
             at_home: at_home.map(|snapshot| snapshot.id.0),
+            period_seconds: job.takes_snapshots().then(|| job.pace().period.as_secs_f64()),
             trouble: job.snapshot_trouble().map(String::from),
             rolling_back: job.rollback().is_some(),
             rollbacks: job.timeline().0,
