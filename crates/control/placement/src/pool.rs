@@ -125,6 +125,15 @@ impl Pool {
         Self { conditions: self.conditions, ..Self::new(self.domains, self.nodes) }
     }
 
+    /// Of those of `nodes` that are live and not drained.
+    pub fn set_standing(&mut self, nodes: &[NodeId], standing: Standing) {
+        for at in nodes.iter().filter_map(|node| self.positions.get(node)) {
+            if !matches!(self.nodes[*at].standing, Standing::Drained | Standing::Stopped) {
+                self.nodes[*at].standing = standing;
+            }
+        }
+    }
+
     pub fn nodes(&self) -> &[Node] {
         &self.nodes
     }

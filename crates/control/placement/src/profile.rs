@@ -290,20 +290,20 @@ impl Profiler {
         let peers = self.peers.iter().map(|(&member, &(peer, _))| (member, peer));
         let groups = self.groups.iter().map(|(&key, &group)| (key, group));
         Profile {
-            now,
-            worked: self.worked(now),
-            processor,
-            queued,
-            cores: 1,
-            file_turns_per_second: 0.0,
-            calls: self.calls(),
             meetings: self.meetings,
             send_turns: self.send_turns,
             peers: busiest(peers, PEERS_MAX, |peer| {
                 peer.sent.count + peer.received.count + peer.access_turns
             }),
             groups: busiest(groups, GROUPS_MAX, |group| group.calls),
+            ..self.clocks(now, processor, queued)
         }
+    }
+
+    /// A profile with only the clocks and calls. Unlike a whole one, it makes no later event dearer.
+    pub fn clocks(&self, now: Duration, processor: Duration, queued: Duration) -> Profile {
+        let (worked, calls) = (self.worked(now), self.calls());
+        Profile { now, worked, processor, queued, cores: 1, calls, ..Profile::default() }
     }
 
     #[inline]

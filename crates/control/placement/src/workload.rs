@@ -159,7 +159,18 @@ impl Observation {
         Work { core_seconds, seconds_min, threads, file_turns }
     }
 
-    pub(crate) fn speed(&self) -> Speed {
+    /// The share of its time that the rank spent outside MPI's waits.
+    pub fn busy_share(&self) -> f64 {
+        self.share(|profile| profile.worked)
+    }
+
+    /// The time for which its main thread wanted a core, as a multiple of the time that it had one.
+    pub fn starvation(&self) -> f64 {
+        let running = self.share(|at| at.processor) / f64::from(self.after.cores.max(1));
+        1.0 + self.share(|at| at.queued) / running.max(1e-3)
+    }
+
+    pub fn speed(&self) -> Speed {
         let calls = self.after.calls.saturating_sub(self.before.calls) as f64;
         Speed {
             calls_per_second: calls / self.seconds(),

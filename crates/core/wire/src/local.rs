@@ -206,6 +206,8 @@ pub enum Question {
     Watch(u64),
     /// How many sends and collective calls the program has made, as a `u64`.
     Calls,
+    /// As `Profile`, with only the clocks and calls.
+    Clocks,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

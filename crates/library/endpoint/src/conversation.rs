@@ -169,6 +169,10 @@ impl Conversation {
                 file_turns_per_second: crate::file_turns::per_second(now()),
                 ..endpoint.profiler.profile(now(), clock::processor(), clock::queued())
             }),
+            Question::Clocks => codec::encode(&causeway_placement::Profile {
+                cores: self.team.demand().cores,
+                ..endpoint.profiler.clocks(now(), clock::processor(), clock::queued())
+            }),
             Question::Calls => codec::encode(&endpoint.profiler.calls()),
             Question::Waits => {
                 let operations = endpoint.describe_waits(L::is_standing).join(", ");
