@@ -175,7 +175,10 @@ fn a_job_waits_for_all_its_nodes_and_is_kept_when_the_registrars_lose_it() {
     chain.resume(&format!("{directory} --hosts home-0,home-1 --wait 60"));
     chain.progresses();
     chain.finish();
-    assert!(!has_journal(&lab));
+    // The first course may have got further than the replay, and what it wrote there is kept.
+    let left =
+        fs::read_dir(std::path::Path::new(&directory).parent().unwrap()).into_iter().flatten();
+    assert!(left.flatten().all(|it| it.file_name().to_string_lossy().starts_with("undone-")));
 }
 
 #[test]

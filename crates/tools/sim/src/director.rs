@@ -183,6 +183,7 @@ impl World {
             1..=10 => Task::Offer,
             11..=15 => Task::Release,
             16..=19 if is_protected => Task::Abandon,
+            20..=24 if self.context.scenario.return_timeout.is_some() => Task::Suspend,
             20..=39 if is_protected => Task::Snapshot,
             _ if is_protected => Task::Move(size),
             _ => pick(&mut agenda.random, &tasks),
@@ -257,6 +258,7 @@ impl World {
                 Request::Cancel(job.id())
             }
             Task::Snapshot => Request::Protect(job.id(), ProtectionRequest::Snapshot),
+            Task::Suspend => Request::Protect(job.id(), ProtectionRequest::Hold),
             Task::Abandon => {
                 let domain = DomainId(self.context.scenario.domains - 1);
                 let nodes = self.nodes.keys().copied().filter(|node| node.domain() == domain);
@@ -296,7 +298,7 @@ impl World {
             Task::Move(count) => Change::Move(
                 members.iter().map(|seat| seat.member).zip(targets.skip(1)).take(count).collect(),
             ),
-            Task::Cancel | Task::Snapshot | Task::Abandon | Task::Lose => {
+            Task::Cancel | Task::Snapshot | Task::Suspend | Task::Abandon | Task::Lose => {
                 unreachable!("it is no resize")
             }
             Task::Offer | Task::Release => {

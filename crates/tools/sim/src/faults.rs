@@ -30,6 +30,9 @@ pub enum Fault {
 impl World {
     /// Strikes once, at random.
     pub fn strike(&mut self) {
+        if self.context.scenario.return_timeout.is_some() && self.context.agenda.chance(0.1) {
+            return self.strike_all_nodes();
+        }
         let Self { context, .. } = self;
         let (scenario, random) = (&context.scenario, &mut context.agenda.random);
         let longest = pick(random, &[300, 300, 2000, 2000, 2000, 2000, 6000, 6000, 16_000, 50_000]);
@@ -73,6 +76,21 @@ impl World {
             }
         };
         faults.into_iter().for_each(|fault| _ = self.begin(fault, span));
+    }
+
+    /// Restarts or reboots every node, at home or everywhere. They return within seconds of each other.
+    fn strike_all_nodes(&mut self) {
+        let random = &mut self.context.agenda.random;
+        let (is_reboot, is_everywhere): (bool, bool) = random.random();
+        let least = Duration::from_secs(random.random_range(10..25));
+        for node in self.context.scenario.node_ids() {
+            let span = least + self.context.agenda.up_to(3000);
+            match is_reboot {
+                _ if !is_everywhere && node.domain() != DomainId::HOME => {}
+                true => self.cut_power(node, span),
+                false => _ = self.begin(Fault::Crash(node.0), span),
+            }
+        }
     }
 
     /// Counts a moment against each node that has no relay but one that cannot hear it. Others may

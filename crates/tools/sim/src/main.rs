@@ -26,6 +26,9 @@ struct Arguments {
     /// Run fixed-size jobs with snapshots. With --measure, count the cost of a snapshot and of a rollback
     #[arg(long)]
     protected: bool,
+    /// The same, with outages of all nodes, and jobs that are suspended or kept
+    #[arg(long, conflicts_with_all = ["ranks", "protected"])]
+    keeping: bool,
     /// In place of all that, send this many small messages a second from each of 1,000 slow nodes
     #[arg(long, value_name = "RATE", conflicts_with_all = ["ranks", "count", "trace"])]
     load: Option<u32>,
@@ -40,8 +43,18 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, ranks, measure, protected, load, straight, trace, threads } =
-        Arguments::parse();
+    let Arguments {
+        seed,
+        count,
+        ranks,
+        measure,
+        protected,
+        keeping,
+        load,
+        straight,
+        trace,
+        threads,
+    } = Arguments::parse();
     if let Some(rate) = load {
         let load = Load { seed, rate: rate.into(), has_grid: !straight, ..Load::default() };
         load.run().iter().for_each(|period| println!("{period:?}"));
@@ -61,6 +74,7 @@ fn main() -> ExitCode {
         let scenario = match (ranks.map(|ranks| ranks as usize), protected) {
             (Some(ranks), false) => Scenario::large(seed, ranks, script.clone()),
             (Some(ranks), true) => Scenario::large_protected(seed, ranks, script.clone()),
+            (None, false) if keeping => Scenario::keeping(seed),
             (None, false) => Scenario::random(seed),
             (None, true) => Scenario::protected(seed),
         };

@@ -24,6 +24,8 @@ pub struct Scenario {
     pub snapshots: SnapshotPolicy,
     /// How many standbys each job's console has. With any, the job is detached.
     pub standbys: usize,
+    /// With this, whole domains lose their nodes, a job waits so long for them, and jobs are suspended.
+    pub return_timeout: Option<Duration>,
     pub round_trip: Duration,
     /// The share of datagrams that is lost, and likewise repeated, and late. Streams are only late.
     pub loss: f64,
@@ -59,6 +61,7 @@ pub enum Task {
     Release,
     Cancel,
     Snapshot,
+    Suspend,
     /// Gives up the last domain.
     Abandon,
     /// For a measured run, and no command: a node outside home loses its power.
@@ -79,6 +82,7 @@ impl Scenario {
             seed,
             snapshots: SnapshotPolicy::Off,
             standbys: 0,
+            return_timeout: None,
             domains: pick(random, &[2, 3, 3, 4]),
             spares_each: 0,
             nodes_each: random.random_range(1..=3),
@@ -117,6 +121,12 @@ impl Scenario {
         }
     }
 
+    /// As [`Self::protected`], with losses that no snapshot outlives.
+    pub fn keeping(seed: u64) -> Self {
+        let seconds = [0, 5, 900][seed as usize % 3];
+        Self { return_timeout: Some(Duration::from_secs(seconds)), ..Self::protected(seed) }
+    }
+
     /// As [`Self::large`], with a fixed-size job that takes a snapshot only when something calls for it.
     pub fn large_protected(seed: u64, ranks: usize, script: Script) -> Self {
         Self {
@@ -142,6 +152,7 @@ impl Scenario {
             jobs: vec![(ranks, RankSettings { elastic: true, ..RankSettings::default() })],
             snapshots: SnapshotPolicy::Off,
             standbys: 0,
+            return_timeout: None,
             round_trip: Duration::from_millis(60),
             loss: if matches!(script, Script::Measure(_)) { 0.0 } else { 0.001 },
             has_links: true,

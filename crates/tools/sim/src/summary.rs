@@ -42,6 +42,10 @@ pub struct Summary {
     pub rollbacks_over_spawns: u64,
     pub second_losses: u64,
     pub consoles_replaced: u64,
+    /// Jobs that waited for their nodes and then went on, that were shelved, and that were suspended.
+    pub revived: u64,
+    pub shelved: u64,
+    pub suspended: u64,
     pub delivered: u64,
     pub returned: u64,
     /// Frames that a real link carried.
@@ -58,6 +62,7 @@ impl Summary {
         }
         add!(runs events time faults done refused pending spawns deaths delivered returned linked finished ended_early);
         add!(snapshots rollbacks rollbacks_over_spawns second_losses consoles_replaced);
+        add!(revived shelved suspended);
         self.costs.extend(other.costs);
     }
 }

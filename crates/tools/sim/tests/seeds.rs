@@ -28,6 +28,18 @@ fn two_thousand_seeds_keep_every_promise_through_rollbacks() {
 }
 
 #[test]
+fn jobs_outlast_the_loss_of_all_their_nodes_or_are_kept() {
+    let (summary, failures) = sweep(0..1500, 2, Scenario::keeping);
+    assert_eq!(
+        failures,
+        [],
+        "replay with `cargo run -p causeway-sim -- --keeping --seed N --trace`"
+    );
+    let reached = [summary.revived, summary.shelved, summary.suspended, summary.finished];
+    assert!(reached.iter().all(|&count| count > 20), "{summary:?}");
+}
+
+#[test]
 fn two_thousand_ranks_keep_every_promise() {
     let script = Script::Faults { span: Duration::from_secs(5), size: 500 };
     // In two seeds of five the job finishes before any resize, and each new message changes which.

@@ -3,6 +3,7 @@
 mod copies;
 mod epochs;
 mod fates;
+mod keeping;
 mod messages;
 mod timelines;
 

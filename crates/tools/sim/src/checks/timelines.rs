@@ -181,6 +181,7 @@ impl Checks {
             self.judge_rollback_step(job, rollback.step, now);
         }
         self.judge_exposure(before, job);
+        self.judge_keeping(before, job);
         if job.console() != before.console() {
             self.summary.consoles_replaced += 1;
             let has_cause = self.summary.faults > 0;
@@ -262,7 +263,7 @@ impl Checks {
     /// A job loses its last snapshot, or its life with one, only for cause.
     fn judge_exposure(&mut self, before: &Job, job: &Job) {
         let (id, Some(snapshot)) = (job.id(), before.safe_snapshot()) else { return };
-        if job.safe_snapshot().is_some() || job.is_closed() {
+        if job.safe_snapshot().is_some() || job.is_closed() || job.kept().is_some() {
             return;
         }
         let course = &self.timelines.0[&id];

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use causeway_membership::messages::{ConsoleRequest, ProtectionRequest, Request};
-use causeway_membership::{ConsoleSite, CopyId, Job, RollbackStep, SnapshotStep};
+use causeway_membership::{ConsoleSite, CopyId, Job, Keeping, RollbackStep, SnapshotStep};
 use causeway_wire::{DomainId, HostId, MemberId, SnapshotId, Timeline};
 
 /// What a job's consoles keep on home's disk. Each rank appends numbered lines to a file of its own.
@@ -95,6 +95,23 @@ impl Console {
                 spool.mark(snapshot.id);
                 ProtectionRequest::Marked(snapshot.id, Ok(()))
             }
+            // Every other directory cannot be written.
+            (_, None) if let Some(snapshot) = job.held_snapshot() => match snapshot.0 % 2 {
+                0 => ProtectionRequest::LetGo(snapshot),
+                _ => {
+                    assert_eq!(
+                        spool.lines, spool.marks[&snapshot],
+                        "a suspended job needs no undoing"
+                    );
+                    let (timeline, directory) = (job.timeline(), "/kept".into());
+                    ProtectionRequest::Keep(Keeping {
+                        timeline,
+                        snapshot,
+                        directory,
+                        refusal: None,
+                    })
+                }
+            },
             _ => return None,
         };
         Some(Request::Protect(job.id(), report))

@@ -71,7 +71,13 @@ impl Host for Registrar {
         let config = Config {
             own: self.id,
             registrars: context.scenario.registrar_ids(),
-            settings: Settings::new(names.collect()),
+            settings: Settings {
+                return_timeout: context
+                    .scenario
+                    .return_timeout
+                    .unwrap_or(causeway_membership::timing::RETURN_TIMEOUT),
+                ..Settings::new(names.collect())
+            },
             entries_max: pick(&mut context.agenda.random, &[3, 16, 1024]),
             seed: context.agenda.random.random(),
         };
