@@ -56,8 +56,8 @@ pub struct ImageSet {
     pub holders: Vec<NodeId>,
     /// For a set with no holder at home. The first takes the images across the link, and passes them on.
     pub home_holders: Vec<NodeId>,
-    /// For a parity group, the holders that the set began with, in the order of their shards. The owner keeps
-    /// the whole images in place of the first. Without a group every holder has them whole.
+    /// For a parity group, the holders that the set began with: the owner with its whole images, and then
+    /// the others in the order of their shards. Without a group every holder has them whole.
     #[serde(deserialize_with = "stored::since_5")]
     pub group: Vec<NodeId>,
 }
@@ -96,9 +96,9 @@ impl ImageSet {
 
     /// The part of each image that a node holds, unless it holds them whole.
     fn shard(&self, node: NodeId) -> Option<Shard> {
-        let position =
-            self.group.iter().position(|&at| at == node).filter(|_| node != self.owner)?;
-        Some(Shard { position, data_shards: self.group.len() - Shard::CHECKS })
+        let position = self.group.iter().skip(1).position(|&at| at == node)?;
+        let check_shards = 1;
+        Some(Shard { position, data_shards: self.group.len() - 1 - check_shards, check_shards })
     }
 
     /// How many of these holders must be lost before the images are.
@@ -147,6 +147,13 @@ impl Snapshot {
         let left = |set| self.confirmed(set).filter(|&node| !gone(node));
         self.is_with_console
             || self.is_safe() && self.sets.iter().all(|set| set.fatal_losses(left(set)) > 0)
+    }
+
+    /// Whether `node` is to hold a member's image, or a shard of it.
+    pub fn is_held_by(&self, member: MemberId, node: NodeId) -> bool {
+        self.sets
+            .iter()
+            .any(|set| set.members.contains(&member) && set.nodes().any(|at| at == node))
     }
 
     /// The part of a member's image that `node` is to hold, unless it needs the whole.

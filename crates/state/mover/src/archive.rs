@@ -109,12 +109,17 @@ impl Archive {
 
     /// Puts an image and its label on the disk.
     pub fn sync(&self, file: NamedTempFile, label: &Label) -> io::Result<[NamedTempFile; 2]> {
+        let files = self.label(file, label)?;
+        files.iter().try_for_each(|file| file.as_file().sync_all()).map(|()| files)
+    }
+
+    /// As [`Archive::sync`], but a loss of power may tear them. [`Archive::recover`] then removes both.
+    pub fn label(&self, file: NamedTempFile, label: &Label) -> io::Result<[NamedTempFile; 2]> {
         // This gives back the room that the image did not need.
         file.as_file().set_len(file.as_file().metadata()?.len())?;
         let mut labelled = NamedTempFile::new_in(&self.directory)?;
         labelled.write_all(&codec::encode(label))?;
-        let files = [file, labelled];
-        files.iter().try_for_each(|file| file.as_file().sync_all()).map(|()| files)
+        Ok([file, labelled])
     }
 
     /// Names what [`Archive::sync`] gave.

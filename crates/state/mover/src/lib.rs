@@ -4,6 +4,7 @@
 //! What lasts from one phase to the next is in the agents' hands: a [`Staged`] for each rank that
 //! leaves, and the [`Arrivals`] of each node. A snapshot's image is the same transfer, kept in a file (`saving.rs`).
 
+mod ahead;
 mod archive;
 mod arrivals;
 mod baggage;
@@ -36,7 +37,7 @@ mod transfer;
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, RwLock};
 
 pub use arrivals::Arrivals;
 pub use baggage::Baggage;
@@ -46,7 +47,7 @@ pub use causeway_checkpoint::carrier::{ABANDONED, ROLLBACK_VARIABLE, children, r
 pub use causeway_checkpoint::carrier::{SHIPPED_DIRECTORY, allows_tracing};
 pub use causeway_checkpoint::{Cpu, DIRECTORIES_VARIABLE, Survey, Usage};
 use causeway_program_store::Store;
-use causeway_wire::AttemptId;
+use causeway_wire::{AttemptId, JobId, MemberId};
 pub use company::Company;
 pub use environment::{disks_variable, launch_environment};
 pub use fetching::Fetch;
@@ -93,6 +94,11 @@ struct Shared {
     store: Arc<Store>,
     archive: archive::Archive,
     last_look: holders::LastLook,
+    /// The check shards of each image that is being supplied.
+    checks: ahead::WeakMap<(Passage, parity::Layout), tokio::sync::OnceCell<std::fs::File>>,
+    /// The pages of each rank whose move is staged, at its source and at its target.
+    sent_ahead: ahead::WeakMap<(JobId, MemberId), pages::Known>,
+    came_ahead: ahead::WeakMap<(JobId, MemberId), RwLock<pages::Pool>>,
 }
 
 impl Mover {
@@ -111,6 +117,9 @@ impl Mover {
             allows_tracing,
             restorer,
             last_look: Default::default(),
+            checks: Default::default(),
+            sent_ahead: Default::default(),
+            came_ahead: Default::default(),
             archive: archive::Archive::new(state.join("images")),
             store: Arc::new(Store::new(state.join(carrier::SHIPPED_DIRECTORY))),
         })))
@@ -123,6 +132,9 @@ impl Mover {
             allows_tracing: false,
             restorer: PathBuf::new(),
             last_look: Default::default(),
+            checks: Default::default(),
+            sent_ahead: Default::default(),
+            came_ahead: Default::default(),
             archive: archive::Archive::new(directory.join("images")),
             store: Arc::new(Store::new(directory.join(carrier::SHIPPED_DIRECTORY))),
         }))

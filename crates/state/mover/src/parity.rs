@@ -1,144 +1,197 @@
 //! Cuts an image into the shards of a parity group, and joins any sufficient few of them again.
 //!
 //! The image is read in stripes, each of one block for every data shard, and the last is padded with zeros.
-//! A shard is its block of every stripe.
+//! A shard is its block of every stripe. The checks are coded together, into a file with stripes of its own.
 
 use std::collections::BTreeMap;
-use std::io::{self, Cursor, Read, Write};
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::os::unix::fs::FileExt;
 
 use causeway_wire::Shard;
 use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
 
-/// A stripe of these stays in a core's own cache, and decoding's fixed cost for each stripe is small.
-const BLOCK_BYTES: usize = 256 << 10;
+/// A stripe stays in a core's own cache, and decoding's fixed cost for each is small.
+const STRIPE_BYTES_MAX: u64 = 1 << 20;
+/// The coder works on this many bytes at a time.
+const BLOCK_ALIGNMENT: u64 = 64;
 
-/// Far more than a group has. It bounds what another node can make this one allocate.
-const DATA_SHARDS_MAX: usize = 64;
+/// More than a group has of either kind. It bounds what another node can make this one allocate.
+const SHARDS_MAX: usize = 64;
 
-fn check(shard: Shard) -> io::Result<()> {
-    let is_valid = (1..=DATA_SHARDS_MAX).contains(&shard.data_shards)
-        && shard.position < shard.data_shards + Shard::CHECKS;
-    if is_valid { Ok(()) } else { Err(io::Error::other("no parity group has such a shard")) }
-}
-
-/// The size of each shard of an image.
-pub fn shard_bytes(image_bytes: u64, shard: Shard) -> io::Result<u64> {
-    check(shard)?;
-    Ok(image_bytes.div_ceil((shard.data_shards * BLOCK_BYTES) as u64) * BLOCK_BYTES as u64)
-}
-
-/// Reads as one shard of an image.
-pub struct Cutter<R> {
-    image: R,
-    shard: Shard,
-    encoder: ReedSolomonEncoder,
-    stripe: Vec<u8>,
-    block: Cursor<Vec<u8>>,
-}
-
-impl<R: Read> Cutter<R> {
-    pub fn new(image: R, shard: Shard) -> io::Result<Self> {
-        check(shard)?;
-        let encoder = ReedSolomonEncoder::new(shard.data_shards, Shard::CHECKS, BLOCK_BYTES);
-        let encoder = encoder.map_err(io::Error::other)?;
-        Ok(Self { image, shard, encoder, stripe: Vec::new(), block: Cursor::default() })
-    }
-
-    /// Empty at the image's end.
-    fn next_block(&mut self) -> io::Result<Vec<u8>> {
-        let stripe_bytes = self.shard.data_shards * BLOCK_BYTES;
-        self.stripe.clear();
-        if (&mut self.image).take(stripe_bytes as u64).read_to_end(&mut self.stripe)? == 0 {
-            return Ok(Vec::new());
-        }
-        self.stripe.resize(stripe_bytes, 0);
-        let Some(check) = self.shard.position.checked_sub(self.shard.data_shards) else {
-            return Ok(self.stripe[self.shard.position * BLOCK_BYTES..][..BLOCK_BYTES].to_vec());
-        };
-        for block in self.stripe.chunks(BLOCK_BYTES) {
-            self.encoder.add_original_shard(block).map_err(io::Error::other)?;
-        }
-        let checks = self.encoder.encode().map_err(io::Error::other)?;
-        Ok(checks.recovery(check).expect("the position has been checked").to_vec())
-    }
-}
-
-impl<R: Read> Read for Cutter<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.block.position() == self.block.get_ref().len() as u64 {
-            self.block = Cursor::new(self.next_block()?);
-        }
-        self.block.read(buffer)
-    }
-}
-
-/// Writes an image of `image_bytes`, given as many of its shards as hold data, by position.
-pub fn join(
-    mut shards: BTreeMap<usize, impl Read>,
+/// How one image is cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Layout {
     image_bytes: u64,
-    output: &mut impl Write,
-) -> io::Result<()> {
-    let data_shards = shards.len();
-    let decoder = ReedSolomonDecoder::new(data_shards, Shard::CHECKS, BLOCK_BYTES);
-    let mut decoder = decoder.map_err(io::Error::other)?;
-    let mut blocks = BTreeMap::from_iter(shards.keys().map(|&at| (at, vec![0; BLOCK_BYTES])));
-    let mut left = image_bytes as usize;
-    while left > 0 {
-        for ((&position, shard), block) in shards.iter_mut().zip(blocks.values_mut()) {
-            shard.read_exact(block)?;
-            let added = match position.checked_sub(data_shards) {
-                Some(check) => decoder.add_recovery_shard(check, block),
-                None => decoder.add_original_shard(position, block),
-            };
-            added.map_err(io::Error::other)?;
+    data_shards: usize,
+    check_shards: usize,
+    stripes: u64,
+    block_bytes: usize,
+}
+
+impl Layout {
+    pub fn of(image_bytes: u64, shard: Shard) -> io::Result<Self> {
+        let Shard { position, data_shards, check_shards } = shard;
+        let counts_fit = [data_shards, check_shards].iter().all(|it| (1..=SHARDS_MAX).contains(it));
+        if !counts_fit || position >= data_shards + check_shards {
+            return Err(io::Error::other("no parity group has such a shard"));
         }
-        let decoded = decoder.decode().map_err(io::Error::other)?;
-        for position in 0..data_shards {
-            let block = decoded.restored_original(position).unwrap_or_else(|| &blocks[&position]);
-            let count = left.min(BLOCK_BYTES);
-            output.write_all(&block[..count])?;
-            left -= count;
-        }
+        let stripes = image_bytes.div_ceil(STRIPE_BYTES_MAX).max(1);
+        let block_bytes = image_bytes.div_ceil(stripes * data_shards as u64).max(1);
+        let block_bytes = block_bytes.next_multiple_of(BLOCK_ALIGNMENT) as usize;
+        Ok(Self { image_bytes, data_shards, check_shards, stripes, block_bytes })
     }
-    Ok(())
+
+    pub fn shard_bytes(self) -> u64 {
+        self.stripes.saturating_mul(self.block_bytes as u64)
+    }
+
+    pub fn checks_bytes(self) -> u64 {
+        self.shard_bytes() * self.check_shards as u64
+    }
+
+    pub fn data_shard(self, image: File, position: usize) -> impl Read + Send + 'static {
+        Strided { file: image, layout: self, width: self.data_shards, position, done: 0 }
+    }
+
+    /// `checks` is what [`Self::encode`] wrote.
+    pub fn check_shard(self, checks: File, position: usize) -> impl Read + Send + 'static {
+        Strided { file: checks, layout: self, width: self.check_shards, position, done: 0 }
+    }
+
+    pub fn encode(self, mut image: impl Read, checks: &mut impl Write) -> io::Result<()> {
+        let encoder =
+            ReedSolomonEncoder::new(self.data_shards, self.check_shards, self.block_bytes);
+        let mut encoder = encoder.map_err(io::Error::other)?;
+        let (mut stripe, mut left) =
+            (vec![0; self.data_shards * self.block_bytes], self.image_bytes);
+        for _ in 0..self.stripes {
+            let count = left.min(stripe.len() as u64);
+            let (bytes, padding) = stripe.split_at_mut(count as usize);
+            image.read_exact(bytes)?;
+            padding.fill(0);
+            left -= count;
+            for block in stripe.chunks(self.block_bytes) {
+                encoder.add_original_shard(block).map_err(io::Error::other)?;
+            }
+            let coded = encoder.encode().map_err(io::Error::other)?;
+            coded.recovery_iter().try_for_each(|block| checks.write_all(block))?;
+        }
+        Ok(())
+    }
+
+    /// Writes the image, given at least as many of its shards as hold data, by position.
+    pub fn join(
+        self,
+        mut shards: BTreeMap<usize, impl Read>,
+        output: &mut impl Write,
+    ) -> io::Result<()> {
+        let decoder =
+            ReedSolomonDecoder::new(self.data_shards, self.check_shards, self.block_bytes);
+        let mut decoder = decoder.map_err(io::Error::other)?;
+        let mut blocks =
+            BTreeMap::from_iter(shards.keys().map(|&at| (at, vec![0; self.block_bytes])));
+        let mut left = self.image_bytes as usize;
+        while left > 0 {
+            for ((&position, shard), block) in shards.iter_mut().zip(blocks.values_mut()) {
+                shard.read_exact(block)?;
+                let added = match position.checked_sub(self.data_shards) {
+                    Some(check) => decoder.add_recovery_shard(check, block),
+                    None => decoder.add_original_shard(position, block),
+                };
+                added.map_err(io::Error::other)?;
+            }
+            let decoded = decoder.decode().map_err(io::Error::other)?;
+            for position in 0..self.data_shards {
+                let block =
+                    decoded.restored_original(position).unwrap_or_else(|| &blocks[&position]);
+                let count = left.min(self.block_bytes);
+                output.write_all(&block[..count])?;
+                left -= count;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Reads the block at one position of each stripe. Past the file's end there are zeros.
+struct Strided {
+    file: File,
+    layout: Layout,
+    /// The blocks in a stripe.
+    width: usize,
+    position: usize,
+    done: usize,
+}
+
+impl Read for Strided {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let block_bytes = self.layout.block_bytes;
+        let (stripe, within) = (self.done / block_bytes, self.done % block_bytes);
+        if stripe as u64 == self.layout.stripes {
+            return Ok(0);
+        }
+        let wanted = buffer.len().min(block_bytes - within);
+        let offset = (stripe * self.width + self.position) * block_bytes + within;
+        let mut count = self.file.read_at(&mut buffer[..wanted], offset as u64)?;
+        if count == 0 {
+            buffer[..wanted].fill(0);
+            count = wanted;
+        }
+        self.done += count;
+        Ok(count)
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use rand::rngs::StdRng;
-    use rand::{RngCore, SeedableRng};
+    use rand::{Rng, RngCore, SeedableRng};
 
     use super::*;
 
     #[test]
-    fn an_image_outlives_any_two_of_its_shards() {
-        for (data_shards, length) in [(2, 1), (3, 3 * BLOCK_BYTES), (4, 5 * BLOCK_BYTES + 7)] {
+    fn any_sufficient_shards_give_the_image_back() {
+        let mut random = StdRng::seed_from_u64(1);
+        let codes = [(2, 1), (3, 1), (4, 1), (1, 5), (9, 4), (13, 18)];
+        let lengths = [1, 3 << 18, (5 << 18) + 7, 4097, 2 << 20, (2 << 20) + 1];
+        for ((data_shards, check_shards), length) in codes.into_iter().zip(lengths) {
             let mut image = vec![0; length];
-            StdRng::seed_from_u64(1).fill_bytes(&mut image);
+            random.fill_bytes(&mut image);
+            let shard = Shard { position: 0, data_shards, check_shards };
+            let layout = Layout::of(length as u64, shard).unwrap();
+            let [mut whole, mut checks] = [(); 2].map(|()| tempfile::tempfile().unwrap());
+            whole.write_all(&image).unwrap();
+            layout.encode(&image[..], &mut checks).unwrap();
             let cut = |position| {
-                let (shard, mut bytes) = (Shard { position, data_shards }, Vec::new());
-                Cutter::new(&image[..], shard).unwrap().read_to_end(&mut bytes).unwrap();
-                assert_eq!(bytes.len() as u64, shard_bytes(length as u64, shard).unwrap());
+                let (mut bytes, [whole, checks]) =
+                    (Vec::new(), [&whole, &checks].map(|file| file.try_clone().unwrap()));
+                let read = match (Shard { position, ..shard }).check() {
+                    Some(check) => layout.check_shard(checks, check).read_to_end(&mut bytes),
+                    None => layout.data_shard(whole, position).read_to_end(&mut bytes),
+                };
+                assert_eq!(read.unwrap() as u64, layout.shard_bytes());
                 bytes
             };
-            let shards = Vec::from_iter((0..data_shards + Shard::CHECKS).map(cut));
-            for second in 0..shards.len() {
-                for first in 0..second {
-                    let mut left =
-                        BTreeMap::from_iter(shards.iter().map(Vec::as_slice).enumerate());
-                    left.retain(|position, _| ![first, second].contains(position));
-                    let mut joined = Vec::new();
-                    join(left, length as u64, &mut joined).unwrap();
-                    assert!(joined == image, "without {first} and {second}");
+            let shards = Vec::from_iter((0..data_shards + check_shards).map(cut));
+            for first in 0..shards.len() {
+                let mut left = BTreeMap::from_iter(shards.iter().map(Vec::as_slice).enumerate());
+                left.remove(&first);
+                while left.len() > data_shards {
+                    left.remove(&random.random_range(0..shards.len()));
                 }
+                let mut joined = Vec::new();
+                layout.join(left.clone(), &mut joined).unwrap();
+                assert!(joined == image, "{layout:?} from {:?}", left.keys());
             }
         }
     }
 
     #[test]
     fn a_shard_that_no_group_has_is_refused() {
-        for (position, data_shards) in [(0, 0), (6, 4), (0, usize::MAX)] {
-            assert!(Cutter::new(io::empty(), Shard { position, data_shards }).is_err());
+        let shards = [(0, 0, 1), (5, 4, 1), (0, usize::MAX, 1), (0, 4, 0), (0, 4, usize::MAX)];
+        for (position, data_shards, check_shards) in shards {
+            assert!(Layout::of(1, Shard { position, data_shards, check_shards }).is_err());
         }
     }
 }

@@ -165,6 +165,15 @@ fn unpack(
     map_in_order(HELPERS_MAX, source, new_worker, drain).map(drop)
 }
 
+pub fn read_stored_chunk(input: &mut impl Read) -> io::Result<(Head, Vec<u8>)> {
+    let mut head = [0; HEAD_BYTES];
+    input.read_exact(&mut head)?;
+    let head = Head::decode(head)?;
+    let mut body = vec![0; head.body_bytes];
+    input.read_exact(&mut body)?;
+    Ok((head, body))
+}
+
 /// Writes the plain bytes of a transfer that was kept.
 pub fn unpack_stored(
     mut input: impl Read + Send,
@@ -175,11 +184,7 @@ pub fn unpack_stored(
         if has_ended {
             return Ok(None);
         }
-        let mut head = [0; HEAD_BYTES];
-        input.read_exact(&mut head)?;
-        let head = Head::decode(head)?;
-        let mut body = vec![0; head.body_bytes];
-        input.read_exact(&mut body)?;
+        let (head, body) = read_stored_chunk(&mut input)?;
         has_ended = head.is_last();
         Ok(Some((head, body)))
     };

@@ -12,6 +12,8 @@ use causeway_membership::{ImageId, Job, Jobs, Progress, Supplier};
 use causeway_mesh::Stream;
 use causeway_mover::{Fetch, Passage, read_message, write_message};
 use causeway_wire::{JobId, Lane, NodeId, Shard, SnapshotId};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
@@ -24,6 +26,9 @@ pub const SERVICE: &str = "image";
 /// Every supplier is asked this often, and this far apart, since its agent may be restarting.
 const ROUNDS: u32 = 3;
 const ROUND_PAUSE: Duration = Duration::from_millis(300);
+
+/// Data shards need no decoding, so their holders get this start over the others of a parity group.
+const CHECKS_DELAY: Duration = Duration::from_millis(30);
 
 #[derive(Default)]
 pub struct Images {
@@ -186,11 +191,25 @@ impl Node {
             let suppliers = snapshot.map(|at| at.suppliers(image.member, self.follower.node()));
             let console = Supplier { node: NodeId(replica.console()), is_awaited: false };
             let console = snapshot.is_some_and(|at| at.is_with_console).then_some(console);
-            for supplier in suppliers.into_iter().flatten().chain(console) {
-                match self.fetch_from(&replica, image, &mut fetch, supplier).await {
-                    Ok(true) => return Ok(()),
-                    Ok(false) => {}
-                    Err(why) => cause = format!("from {}: {why}", replica.node_name(supplier.node)),
+            let suppliers = Vec::from_iter(suppliers.into_iter().flatten().chain(console));
+            let own = self.follower.node();
+            fetch.is_durable = snapshot.is_some_and(|at| at.is_held_by(image.member, own));
+            let part = |supplier: &Supplier| snapshot?.shard(image.member, supplier.node);
+            let ask = async |&supplier: &Supplier| {
+                if part(&supplier).and_then(Shard::check).is_some() {
+                    tokio::time::sleep(CHECKS_DELAY).await;
+                }
+                let fetched = self.fetch_from(&replica, image, &fetch, supplier).await;
+                fetched.map_err(|why| format!("from {}: {why}", replica.node_name(supplier.node)))
+            };
+            for together in suppliers.chunk_by(|one, next| part(one).and(part(next)).is_some()) {
+                let mut answers = FuturesUnordered::from_iter(together.iter().map(&ask));
+                while let Some(answer) = answers.next().await {
+                    match answer {
+                        Ok(true) => return Ok(()),
+                        Ok(false) => {}
+                        Err(why) => cause = why,
+                    }
                 }
             }
         }
@@ -203,7 +222,7 @@ impl Node {
         &self,
         job: &Job,
         image: ImageId,
-        fetch: &mut Fetch,
+        fetch: &Fetch,
         supplier: Supplier,
     ) -> Result<bool, String> {
         let Supplier { node, is_awaited } = supplier;

@@ -49,12 +49,12 @@ pub async fn collect(
     let origin = &origin.filter(|_| snapshot.is_with_console);
     let failed = &Mutex::new(BTreeSet::new());
     let collect_one = |image: ImageId| async move {
-        let mut fetch = kept.begin_fetch(name_of(image), None).expect("the directory is new");
+        let fetch = kept.begin_fetch(name_of(image), None).expect("the directory is new");
         if let Some(origin) = origin {
             let (mut near, mut far) = tokio::io::duplex(PIPE_BYTES);
             let supply =
                 async { Ok(origin.supply_image(Ok(name_of(image)), None, &mut far).await?) };
-            tokio::try_join!(kept.fetch_image(&mut fetch, &mut near), supply)?;
+            tokio::try_join!(kept.fetch_image(&fetch, &mut near), supply)?;
             return Ok(());
         }
         let mut cause = anyhow!("too few nodes have it");
@@ -62,7 +62,7 @@ pub async fn collect(
         // Otherwise each image would wait for the same dead node.
         suppliers.sort_by_cached_key(|it| failed.lock().unwrap().contains(&it.node));
         for supplier in suppliers {
-            match fetch_from((mesh, source), job, supplier.node, image, (kept, &mut fetch)).await {
+            match fetch_from((mesh, source), job, supplier.node, image, (kept, &fetch)).await {
                 Ok(true) => return Ok(()),
                 Ok(false) => {}
                 Err(error) => {
@@ -86,7 +86,7 @@ async fn fetch_from(
     job: &Job,
     node: NodeId,
     image: ImageId,
-    (kept, fetch): (&Mover, &mut Fetch),
+    (kept, fetch): (&Mover, &Fetch),
 ) -> anyhow::Result<bool> {
     let service = match source {
         Source::Holders => IMAGE_SERVICE,
