@@ -39,6 +39,8 @@ pub struct Options {
     pub library_directory: PathBuf,
     /// The cores to offer, if not all that the agent may use.
     pub cores: Option<u32>,
+    /// Where its domain's nodes reach it, if not where its relays do.
+    pub address: Option<std::net::IpAddr>,
     /// Whether a rank here may trace its own threads.
     pub allows_tracing: bool,
 }
@@ -85,8 +87,14 @@ impl Node {
         // It is of use only to ranks that still run.
         let memory = (!recalled.is_empty()).then(|| Memory::load(&state.memory()));
         let Memory { jobs, addresses } = memory.flatten().unwrap_or_default();
-        let mesh =
-            Mesh::agent(&options.cluster, &options.credentials, &options.name, addresses).await?;
+        let mesh = Mesh::agent(
+            &options.cluster,
+            &options.credentials,
+            &options.name,
+            addresses,
+            options.address,
+        )
+        .await?;
         let follower = Follower::start(&mesh, capacity, state.directory(), recalled, jobs)?;
         tokio::spawn(Memory::keep(state.memory(), mesh.clone(), follower.jobs()));
         Ok(Self {

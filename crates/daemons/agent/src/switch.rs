@@ -193,9 +193,12 @@ fn port_number(job: &Job) -> u64 {
     u64::from(job.timeline().0) << 32 | u64::from(job.id().0)
 }
 
-/// The address from which this node reaches its relays, which is the one that they give other agents.
+/// The address that relays give other agents: the chosen one, or that from which this node reaches them.
 /// Connecting a datagram socket sends nothing.
 async fn own_address(mesh: &Mesh) -> Option<IpAddr> {
+    if let Some(chosen) = mesh.chosen_address() {
+        return Some(chosen);
+    }
     for relay in &mesh.cluster().domain(mesh.id().domain())?.relays {
         if let Some(address) = address_toward(&relay.address).await {
             return Some(address);

@@ -57,7 +57,7 @@ pub struct Options {
     bind_to: Option<causeway_wire::cores::Binding>,
     /// Send ranks' datagrams over this interface, such as ib0, on each node that has it [default: the agent's]
     #[arg(long, value_name = "NAME")]
-    interface: Option<String>,
+    pub interface: Option<String>,
     /// Set a variable for all programs
     #[arg(long, value_name = "NAME=VALUE", value_parser = variable())]
     pub genv: Vec<(OsString, OsString)>,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -81,8 +81,10 @@ pub struct Counters {
 #[derive(PartialEq, Eq)]
 enum Manner {
     Usual,
-    /// An agent that goes on from an earlier life.
-    Returning(AddressBook),
+    Agent {
+        book: AddressBook,
+        address: Option<IpAddr>,
+    },
     TcpOnly,
     /// Takes no connections.
     Visitor,
@@ -108,13 +110,15 @@ impl Mesh {
     }
 
     /// Joins as an agent, with the [`Mesh::address_book`] of its last life, or an empty one.
+    /// Other agents call it at `address`, or else where its relays see it.
     pub async fn agent(
         cluster: &Cluster,
         credentials: &Credentials,
         name: &str,
         book: AddressBook,
+        address: Option<IpAddr>,
     ) -> anyhow::Result<Mesh> {
-        Mesh::start(cluster, credentials, name, Manner::Returning(book), Policy::NODE).await
+        Mesh::start(cluster, credentials, name, Manner::Agent { book, address }, Policy::NODE).await
     }
 
     /// Joins as a relay with a policy of its own. `tcp_only` leaves UDP unused, for a network that
@@ -144,7 +148,7 @@ impl Mesh {
         let listeners = match &manner {
             Manner::Visitor => Vec::new(),
             // Another process may have taken the port since.
-            Manner::Returning(book)
+            Manner::Agent { book, .. }
                 if let Ok(listeners) = listen(entry, id, name, book.own_port).await =>
             {
                 listeners
@@ -157,12 +161,13 @@ impl Mesh {
             domain_name: entry.name.clone(),
             incarnation: rand::random(),
             port: port.map_or(0, |address| address.port()),
+            address: if let Manner::Agent { address, .. } = manner { address } else { None },
             session: 0,
             purpose: Purpose::Hop,
         };
         let host = Host::new((id, greeting), tls, (policy, tcp_only), cluster)?;
         connect::loop_back(&host);
-        if let Manner::Returning(book) = manner {
+        if let Manner::Agent { book, .. } = manner {
             host.learn_addresses(book.neighbours);
         }
         if host.is_relay() {
@@ -187,6 +192,11 @@ impl Mesh {
         host.spawn(roster::follow_file(host.clone()));
         host.spawn(dial::dial_relays(host.clone()));
         Ok(Mesh { host })
+    }
+
+    /// The address that was given to [`Mesh::agent`].
+    pub fn chosen_address(&self) -> Option<IpAddr> {
+        self.host.greeting.address
     }
 
     /// Joins as a command, under a fresh name, and waits for a home relay. The error says why

@@ -67,7 +67,10 @@ impl Directory {
 fn listening_address(hop: &HopIo) -> Option<(HostId, SocketAddr)> {
     let peer =
         hop.peer.get().filter(|peer| peer.id.role() == Role::Agent && peer.greeting.port != 0)?;
-    Some((peer.id, SocketAddr::new(peer.address.ip(), peer.greeting.port)))
+    Some((
+        peer.id,
+        SocketAddr::new(peer.greeting.address.unwrap_or(peer.address.ip()), peer.greeting.port),
+    ))
 }
 
 fn tell(host: &Host, hop: &HopIo, notices: impl Iterator<Item = Notice>) {

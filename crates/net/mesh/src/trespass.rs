@@ -40,6 +40,7 @@ fn greeting(name: &str) -> Greeting {
         domain_name: "east".into(),
         incarnation: 1,
         port: 0,
+        address: None,
         session: 1,
         purpose: Purpose::Hop,
     }

@@ -33,6 +33,8 @@ pub struct Greeting {
     pub incarnation: u64,
     /// Where it listens, or zero.
     pub port: u16,
+    /// Where its domain's agents should call it, if not at the address that it calls from.
+    pub address: Option<std::net::IpAddr>,
     /// Random for each hop, chosen by the host that dials.
     pub session: u64,
     pub purpose: Purpose,

@@ -2,11 +2,13 @@
 
 mod account;
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use causeway_files::MountPlan;
 use causeway_mesh::{Cluster, Credentials};
+use causeway_wire::interface;
 
 use crate::Globals;
 use crate::site::MetricsOption;
@@ -43,6 +45,9 @@ pub struct Agent {
     /// The cores to offer [default: all that the agent may use]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     cores: Option<u32>,
+    /// Take the other nodes' traffic on this interface, such as ib0 [default: the one that leads to the relays]
+    #[arg(long, env = interface::INTERFACE_VARIABLE, value_name = "NAME", value_parser = interface::address_of)]
+    interface: Option<IpAddr>,
     /// As root, read the key and then become this user, so that ranks cannot read it
     #[arg(long, value_name = "NAME")]
     user: Option<String>,
@@ -88,6 +93,7 @@ impl Agent {
                 .library
                 .unwrap_or_else(causeway_agent::default_library_directory),
             cores: self.cores,
+            address: self.interface,
             cluster,
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

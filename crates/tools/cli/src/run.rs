@@ -39,6 +39,8 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
     match command {
         Command::Run(mut options) => {
             options.placement.read_host_file()?;
+            // Nodes pass over an interface that they lack, so a misspelt one must be caught here.
+            options.interface.as_deref().map(causeway_wire::interface::address_of).transpose()?;
             start(&options, globals, None)
         }
         Command::Resume(mut resuming) => {
