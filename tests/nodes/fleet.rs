@@ -23,7 +23,7 @@ done
 }
 
 /// East has six nodes, all switched off.
-fn lab_with_fleet(wait_seconds: u32) -> Lab {
+pub fn lab_with_fleet(wait_seconds: u32) -> Lab {
     let lab = Lab::up("--domain home:1 --domain east:6 --rtt-ms 10");
     let cloud = outside(&lab, "cloud");
     write_script(&cloud, &cloud_script(&lab));
@@ -42,7 +42,7 @@ fn set(lab: &Lab, file: &str, text: &str) {
     std::fs::write(outside(lab, file), text).unwrap();
 }
 
-fn calls(lab: &Lab) -> Vec<String> {
+pub fn calls(lab: &Lab) -> Vec<String> {
     let calls = std::fs::read_to_string(outside(lab, "calls")).unwrap_or_default();
     calls.lines().map(String::from).collect()
 }

@@ -5,6 +5,7 @@ mod doctor;
 mod drain;
 mod fleet;
 mod messages;
+mod offers;
 mod report;
 mod spot;
 

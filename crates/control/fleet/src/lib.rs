@@ -13,6 +13,7 @@ mod node_list;
 mod pool;
 mod power;
 pub mod reach;
+mod supplier;
 pub mod watchdog;
 
 pub use file::{Fleet, Fleets};
@@ -20,3 +21,4 @@ pub use names::Directory;
 pub use node_list::NodeList;
 pub use pool::{pool, pool_of_names};
 pub use power::{Starts, Stopped, stop};
+pub use supplier::Supplier;

@@ -18,6 +18,13 @@ impl NodeList {
         Self(nodes.into_iter().collect())
     }
 
+    /// Every node that answers.
+    pub fn live(domains: &[DomainView]) -> Self {
+        Self::new(
+            domains.iter().flat_map(|domain| &domain.nodes).map(|at| (at.id, at.name.clone())),
+        )
+    }
+
     pub fn len(&self) -> usize {
         self.0.len()
     }

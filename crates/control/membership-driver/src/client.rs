@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{anyhow, bail};
 use causeway_membership::messages::{ConsoleRequest, ProtectionRequest, Reply, Request};
 use causeway_membership::timing::{LEADER_WAIT, TICK};
 use causeway_membership::{
-    Account, ConsoleSite, DomainView, History, Job, Measure, Origin, Outcome, Overview, PidClaim,
-    PidGrant, Requester, Resize, Switch, Switched, Token, Unanswered,
+    Account, ConsoleSite, DomainView, History, Job, Measure, OfferEvent, OfferView, Origin,
+    Outcome, Overview, PidClaim, PidGrant, Requester, Resize, Switch, Switched, Token, Unanswered,
 };
 use causeway_mesh::{Cluster, Mesh};
 use causeway_wire::{Allowances, DomainId, Epoch, JobId, JobSpec, NodeId, Seat, SendMode};
@@ -244,6 +245,28 @@ impl Client {
             Reply::Account(account) => Ok(account),
             other => Err(unexpected(other)),
         }
+    }
+
+    /// The job's standing offer, if it has ever had one, once the log has `event`.
+    pub async fn offer(
+        &self,
+        job: JobId,
+        event: Option<OfferEvent>,
+    ) -> anyhow::Result<Option<OfferView>> {
+        match self.ask(Request::Offer(job, event)).await? {
+            Reply::Offer(view) => Ok(view.map(|view| *view)),
+            other => Err(unexpected(other)),
+        }
+    }
+
+    /// For [`Request::Reserve`].
+    pub async fn reserve(
+        &self,
+        job: JobId,
+        nodes: Vec<NodeId>,
+        age: Duration,
+    ) -> anyhow::Result<Vec<NodeId>> {
+        self.ask_for_nodes(Request::Reserve(job, nodes, age)).await
     }
 
     /// Adds to a job's account, unless the leader changes just then.

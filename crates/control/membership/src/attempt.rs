@@ -29,6 +29,8 @@ pub struct Resize {
     pub release: Vec<NodeId>,
     /// The attempt is refused if it is not decided within this time.
     pub deadline: Duration,
+    #[serde(deserialize_with = "causeway_wire::stored::since_7")]
+    pub amendment: Option<crate::Amendment>,
 }
 
 /// What a join into a new world needs beyond its seats.

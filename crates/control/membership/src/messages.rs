@@ -194,6 +194,11 @@ pub enum Request {
         seats: Vec<Seat>,
         origin: Arc<crate::Origin>,
     },
+    /// The job's standing offer, once the log has this change to it.
+    Offer(JobId, Option<crate::OfferEvent>),
+    /// Keeps other jobs' plans off these nodes while this job moves there. It does nothing if others have
+    /// reserved any since its own plan began, so long ago, and the reply has those.
+    Reserve(JobId, Vec<NodeId>, Duration),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -249,4 +254,5 @@ pub enum Reply {
     Nodes(Vec<NodeId>),
     Logged,
     Error(String),
+    Offer(Option<Box<crate::OfferView>>),
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::power::Power;
 use crate::{
     Account, ConsoleSite, Event, History, Job, Jobs, Life, Measure, Misfit, NodeEntry, NodeUse,
-    Origin, Switched, Switching, Token, WallTime,
+    Offer, OfferEvent, Origin, Switched, Switching, Token, WallTime,
 };
 
 const ENDED_JOBS_MAX: usize = 256;
@@ -59,6 +59,7 @@ pub enum Record {
     /// The job holds its console's node from its first version on.
     CreateDetached(Creation, ConsoleSite),
     Resume(Creation, Arc<Origin>),
+    Offer(JobId, OfferEvent, WallTime),
 }
 
 /// A new job.
@@ -104,6 +105,9 @@ pub struct Registry {
     /// The nodes at home that each live job has released, until they are offered or undrained.
     #[serde(deserialize_with = "stored::since_6")]
     released: BTreeMap<JobId, BTreeSet<NodeId>>,
+    /// For each job that has had a standing offer.
+    #[serde(deserialize_with = "stored::since_7")]
+    offers: BTreeMap<JobId, Offer>,
 }
 
 impl Registry {
@@ -150,6 +154,11 @@ impl Registry {
                 self.accounts.get_mut(job)?.measure(*epoch, measure);
                 return None;
             }
+            Record::Offer(id, event, time) => {
+                let job = self.job(*id)?.clone();
+                self.offers.get_mut(id)?.apply(event, &job, *time);
+                return None;
+            }
             Record::Create(creation) => self.create(creation, None, None)?,
             Record::CreateDetached(creation, site) => self.create(creation, Some(site), None)?,
             Record::Resume(creation, origin) => self.create(creation, None, Some(origin))?,
@@ -174,7 +183,9 @@ impl Registry {
                 }
                 if **event == Event::Commit {
                     self.note_releases(&job);
+                    job.proposed_terms().inspect(|_| _ = self.offers.entry(job.id()).or_default());
                 }
+                self.offers.entry(job.id()).and_modify(|offer| offer.follow(event, &job, *time));
                 job
             }
         };
@@ -229,6 +240,7 @@ impl Registry {
             bytes -= oldest.kept_bytes;
             self.pasts.remove(&oldest.id());
             self.accounts.remove(&oldest.id());
+            self.offers.remove(&oldest.id());
         }
     }
 
@@ -262,6 +274,10 @@ impl Registry {
 
     pub fn drained(&self) -> &BTreeMap<NodeId, String> {
         &self.drained
+    }
+
+    pub fn offers(&self) -> &BTreeMap<JobId, Offer> {
+        &self.offers
     }
 
     pub(crate) fn power(&self) -> &Power {

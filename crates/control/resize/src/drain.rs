@@ -34,7 +34,8 @@ pub async fn drain(
     report: &mut Report,
 ) -> anyhow::Result<Option<Outcome>> {
     let attempt = async |job| {
-        let scene = Scene::look(client, job, options, &[]).await?;
+        let mut scene = Scene::look(client, job, options, &[]).await?;
+        scene.take_spares(nodes).await?;
         turn::around_faulty_targets(scene, async |scene| {
             let plan = evacuate(scene, nodes.to_vec(), Extent::WhatCanMove).await?;
             submit(plan, scene, client, began, report).await

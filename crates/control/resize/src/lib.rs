@@ -19,7 +19,11 @@ mod request;
 mod reunion;
 pub mod review;
 mod scene;
+mod sharing;
+mod standing;
 mod start;
+mod straggling;
+mod tending;
 mod turn;
 
 pub use drain::{drain, heed_warnings};
@@ -34,3 +38,6 @@ pub use request::{Command, Grow, Options, seconds};
 pub use reunion::reunite_on_request;
 use scene::Scene;
 pub use scene::{ask_agent, inquire, profiles};
+pub use sharing::divide;
+pub use straggling::leave_slow_nodes;
+pub use tending::tend_offer;

@@ -12,7 +12,7 @@ use causeway_wire::WorldId;
 
 use crate::plan::Plan;
 use crate::review::Review;
-use crate::{Command, Grow, Report, Scene, progress, recovery, refuse, start, turn};
+use crate::{Command, Grow, Report, Scene, progress, recovery, refuse, standing, start, turn};
 
 /// There is no outcome in a dry run.
 pub async fn perform(
@@ -25,15 +25,16 @@ pub async fn perform(
     let options = command.options();
     let mut first = client.job(&options.job).await?;
     anyhow::ensure!(!first.is_closed(), "job {:?} has ended", options.job);
+    report.job = Some(first.id());
     if let Command::Shrink { nodes, abandon: true, .. } = command {
         return recovery::abandon(client, &first, nodes, options.dry_run, report).await;
     }
     let (mut command, mut turn_began, grown) = (command, began, std::cell::OnceCell::new());
     if let Command::Grow(grow) = command {
-        let Some(nodes) = start::gather(client, fleets, &first, grow, report).await? else {
+        let Some(gathered) = start::gather(client, fleets, &first, grow, report).await? else {
             return Ok(None);
         };
-        command = grown.get_or_init(|| Command::Grow(Grow { nodes, ..grow.clone() }));
+        command = grown.get_or_init(|| Command::Grow(Grow { gathered, ..grow.clone() }));
         if grow.wait.is_some() || fleets.can_start() {
             first = client.job_by_id(first.id()).await?;
             turn_began = if options.deadline.is_some() { began } else { Instant::now() };
@@ -64,7 +65,8 @@ async fn carry_out(
     began: Instant,
     report: &mut Report,
 ) -> anyhow::Result<Option<Outcome>> {
-    let plan = Plan::make(command, scene).await?;
+    let mut plan = Plan::make(command, scene).await?;
+    plan.amendment = standing::amendment(command, &plan, scene);
     let may_go_back = matches!(command, Command::Grow(Grow { stay: false, .. }));
     let way_back = if may_go_back { plan.way_back(scene.job.map()) } else { Vec::new() };
     let expectation = plan.expectation;
@@ -96,8 +98,8 @@ pub async fn submit(
             .with_context(|| format!("cannot add to the job's history in {}", directory.display()))
     });
     let history = history.transpose()?;
-    let Plan { change, offer, release, .. } = plan;
-    let request = Resize { base: map.epoch(), change, offer, release, deadline };
+    let Plan { change, offer, release, amendment, .. } = plan;
+    let request = Resize { base: map.epoch(), change, offer, release, amendment, deadline };
     let outcome = tokio::select! {
         outcome = client.resize(scene.job.id(), request) => outcome,
         never = async { progress::show(mesh, &scene.links().await, plan.transfer.wide_area_bytes).await } => match never {},

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use causeway_membership::Amendment;
 use causeway_placement::{
     Expectation, Forecast, GAIN_MIN, Place, PlacementError, Relocation, Share, Transfer,
 };
@@ -36,6 +37,7 @@ pub struct Plan {
     pub forecast: Option<Forecast>,
     /// For a `grow` that the planner chose, what the console is to check afterwards.
     pub expectation: Option<Expectation>,
+    pub amendment: Option<Amendment>,
 }
 
 impl Plan {
@@ -45,7 +47,7 @@ impl Plan {
             return refuse(scene.silence(node));
         }
         match command {
-            Command::Grow(grow) => Self::grow(scene, &grow.nodes, grow).await,
+            Command::Grow(grow) => Box::pin(crate::sharing::plan_apart(scene, grow)).await,
             Command::Shrink { nodes, .. } => shrink(scene, nodes).await,
             Command::Move { moves, .. } => ordered(scene, moves).await,
             Command::Join { ranks, .. } => {
@@ -60,7 +62,8 @@ impl Plan {
     }
 
     pub async fn grow(scene: &Scene<'_>, shares: &[Share], request: &Grow) -> anyhow::Result<Self> {
-        let offered = fits(scene.pool.offered(scene.job.map(), shares))?;
+        let mut offered = fits(scene.pool.offered(scene.job.map(), shares))?;
+        crate::standing::set_spares_aside(&mut offered, request.spares.unwrap_or(0), scene);
         if request.spread {
             spread(scene, offered).await
         } else {
@@ -72,7 +75,18 @@ impl Plan {
         let map = scene.job.map().apply(&change)?;
         let (offer, release, unused, transfer, stall_min, forecast, expectation) =
             Default::default();
-        Ok(Self { change, map, offer, release, unused, transfer, stall_min, forecast, expectation })
+        Ok(Self {
+            change,
+            map,
+            offer,
+            release,
+            unused,
+            transfer,
+            stall_min,
+            forecast,
+            expectation,
+            amendment: None,
+        })
     }
 
     /// Keeps the offer of the nodes that get a rank, and drops the rest.

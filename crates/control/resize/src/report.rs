@@ -8,7 +8,7 @@ use anyhow::bail;
 use causeway_fleet::{NodeList, Starts, Stopped};
 use causeway_membership::Outcome;
 use causeway_placement::Standing;
-use causeway_wire::{Change, NodeId, Seat};
+use causeway_wire::{Change, JobId, NodeId, Seat};
 use serde::Serialize;
 
 use super::plan::Plan;
@@ -29,6 +29,8 @@ pub struct Report {
     json: bool,
     #[serde(skip)]
     began: Instant,
+    #[serde(skip)]
+    pub job: Option<JobId>,
     outcome: &'static str,
     epoch: Option<u32>,
     seconds: Option<f64>,
@@ -40,6 +42,9 @@ pub struct Report {
     /// The nodes that a start command was given, and those of them that did not come in time.
     pub started_nodes: NodeList,
     pub missing_nodes: NodeList,
+    /// After a `grow` whose offer stands.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub spare_nodes: Option<NodeList>,
     #[serde(skip)]
     pub starts: Starts,
     #[serde(flatten)]
@@ -79,7 +84,9 @@ impl Report {
         Self {
             json,
             began,
+            job: None,
             outcome: "planned",
+            spare_nodes: None,
             epoch,
             seconds,
             stall_seconds,
@@ -224,13 +231,22 @@ impl Report {
     pub fn close(mut self, status: u8) -> anyhow::Result<ExitCode> {
         if self.json {
             println!("{}", serde_json::to_string(&self)?);
+        } else if let Some(spares) = &self.spare_nodes {
+            // The job may yet take the nodes that it has no use for now.
+            self.stopped.print(&NodeList::default());
+            let spares =
+                if spares.is_empty() { "none yet".into() } else { spares.names().join(" ") };
+            println!("the offer stands until `causeway shrink`; spares: {spares}");
         } else if self.outcome != "planned" {
             let mut free = NodeList::default();
             self.vacancies().for_each(|nodes| free.append(nodes.clone()));
             self.stopped.print(&free);
         }
-        let is_unstopped = status == 0 && !self.stopped.unstopped_nodes.is_empty();
-        Ok(ExitCode::from(if is_unstopped { UNSTOPPED } else { status }))
+        Ok(ExitCode::from(self.status_after_stops(status)))
+    }
+
+    pub fn status_after_stops(&self, status: u8) -> u8 {
+        if status == 0 && !self.stopped.unstopped_nodes.is_empty() { UNSTOPPED } else { status }
     }
 }
 

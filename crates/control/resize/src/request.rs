@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use causeway_placement::{Leaver, Relocation, Share};
+use causeway_placement::{Leaver, RANKS_MAX, Relocation, Share};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Offer nodes to a job, and move ranks there as far as that helps
+    /// Offer nodes to a job, or to several (a,b,c), until `shrink`, and move ranks there as far as that helps
     Grow(Grow),
     /// Move a job's ranks off nodes, and release those nodes
     Shrink {
@@ -69,6 +69,19 @@ pub struct Grow {
     /// Keep the new placement even if the job turns out slower there [default: it goes back by itself]
     #[arg(long)]
     pub(crate) stay: bool,
+    /// Keep this many of each domain's nodes idle, for the ranks of nodes that go [default: 1 for up to 16
+    /// nodes and 7 for 750, of those that the ranks leave over]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(..=i64::from(RANKS_MAX)))]
+    pub(crate) spares: Option<u32>,
+    /// Let the offer end with this command [default: it stands until `shrink`, and the job takes late and
+    /// replacement nodes by itself]
+    #[arg(long, conflicts_with = "spares")]
+    pub(crate) once: bool,
+    /// Whether it is one job's part of a `grow` of several, which leaves other jobs' nodes alone.
+    #[arg(skip)]
+    pub(crate) is_part: bool,
+    #[arg(skip)]
+    pub(crate) gathered: crate::start::Gathered,
 }
 
 #[derive(Clone, Default, clap::Args)]
@@ -90,6 +103,12 @@ pub struct Options {
     pub(crate) link_mbit: Option<u32>,
 }
 
+impl Grow {
+    pub fn may_name_several_jobs(&self) -> bool {
+        self.options.job.contains(',')
+    }
+}
+
 impl Options {
     pub fn for_drain(job: &str, deadline: Option<Duration>, dry_run: bool) -> Self {
         Self { job: job.into(), deadline, dry_run, ..Self::default() }
@@ -99,6 +118,10 @@ impl Options {
 impl Command {
     pub fn stops_released_nodes(&self) -> bool {
         matches!(self, Self::Shrink { no_stop: false, options, .. } if !options.dry_run)
+    }
+
+    pub fn makes_standing_offer(&self) -> bool {
+        matches!(self, Self::Grow(Grow { once: false, spares: Some(_), .. }))
     }
 
     pub(crate) fn options(&self) -> &Options {

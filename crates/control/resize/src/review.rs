@@ -146,7 +146,8 @@ impl Review {
         let plan = ranks.plan(moves)?.offering(&offered);
         let mut release = plan.vacated(map);
         release.retain(|node| node.domain() != DomainId::HOME);
-        Ok(Plan { release: release.into_iter().collect(), unused: Vec::new(), ..plan })
+        let amendment = Some(crate::standing::fix_all(scene));
+        Ok(Plan { release: release.into_iter().collect(), amendment, unused: Vec::new(), ..plan })
     }
 }
 

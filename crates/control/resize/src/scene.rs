@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use causeway_checkpoint::Survey;
-use causeway_membership::{DomainView, Job};
+use causeway_fleet::NodeList;
+use causeway_membership::{DomainView, Job, OfferView};
 use causeway_membership_driver::Client;
 use causeway_mesh::{LinkStatistics, Mesh};
 use causeway_mover::Platform;
@@ -73,6 +74,7 @@ pub async fn ask_agent<T: DeserializeOwned>(
     codec::decode(&answer)
 }
 
+#[derive(Clone)]
 pub struct Scene<'a> {
     client: &'a Client,
     mesh: &'a Mesh,
@@ -80,6 +82,8 @@ pub struct Scene<'a> {
     pub job: Arc<Job>,
     pub domains: Vec<DomainView>,
     pub pool: Pool,
+    pub offer: Option<OfferView>,
+    looked: Instant,
     /// As they were when the command began. A dead relay makes them late, so only their users wait.
     links: Shared<BoxFuture<'static, Arc<[LinkStatistics]>>>,
     processors: BTreeMap<NodeId, Platform>,
@@ -97,7 +101,9 @@ impl<'a> Scene<'a> {
         let named = named.iter().filter_map(|name| cluster.domain_named(name).ok());
         let wanted = job.domains().into_iter().chain(named.map(|domain| domain.id));
         let wanted = Vec::from_iter(wanted.collect::<BTreeSet<_>>());
+        let looked = Instant::now();
         let domains = client.domains(&wanted).await?;
+        let offer = client.offer(job.id(), None).await?;
         let asker = mesh.clone();
         let links = async move { Arc::from(asker.all_links(LINKS_WAIT).await) }.boxed().shared();
         tokio::spawn(links.clone());
@@ -107,7 +113,8 @@ impl<'a> Scene<'a> {
             .filter_map(|node| Some((node.id, codec::decode(&node.cpu_features).ok()?)))
             .collect();
         let pool = causeway_fleet::pool(&domains, Some(&job));
-        let scene = Self { client, mesh, options, job, domains, pool, links, processors };
+        let scene =
+            Self { client, mesh, options, job, domains, pool, offer, looked, links, processors };
         let is_cut_off =
             |domain: &&DomainView| wanted.contains(&domain.id) && !domain.is_reachable();
         match scene.domains.iter().find(is_cut_off) {
@@ -150,6 +157,18 @@ impl<'a> Scene<'a> {
         let silent = || self.domains.iter().find_map(|domain| domain.silent.get(&node));
         let name = self.pool.node(node).map(|node| &node.name).or_else(silent);
         name.map_or_else(|| self.job.node_name(node), String::as_str)
+    }
+
+    pub fn named(&self, nodes: impl IntoIterator<Item = NodeId>) -> NodeList {
+        NodeList::new(nodes.into_iter().map(|node| (node, self.node_name(node).to_owned())))
+    }
+
+    /// Keeps other jobs' plans off `nodes`, or else gives those that others have taken since this look.
+    pub async fn reserve(&self, nodes: &[NodeId]) -> anyhow::Result<Vec<NodeId>> {
+        if nodes.is_empty() || self.options.dry_run {
+            return Ok(Vec::new());
+        }
+        self.client.reserve(self.job.id(), nodes.to_vec(), self.looked.elapsed()).await
     }
 
     /// Whether a node has all that a rank needs. The target checks again before a move.
@@ -305,10 +324,19 @@ impl<'a> Scene<'a> {
 
 /// The counters of the ranks on those nodes that answer in time.
 pub async fn profiles(mesh: &Mesh, job: &Job, nodes: &[NodeId]) -> BTreeMap<MemberId, Profile> {
+    answers(mesh, job, nodes, Question::Profile).await
+}
+
+pub async fn answers(
+    mesh: &Mesh,
+    job: &Job,
+    nodes: &[NodeId],
+    question: Question,
+) -> BTreeMap<MemberId, Profile> {
     const PROFILE_WAIT: Duration = Duration::from_secs(5);
-    let asked = nodes.iter().map(|&node| {
-        tokio::time::timeout(PROFILE_WAIT, inquire(mesh, job.id(), node, Question::Profile))
-    });
+    let asked = nodes
+        .iter()
+        .map(|&node| tokio::time::timeout(PROFILE_WAIT, inquire(mesh, job.id(), node, question)));
     let answers = join_all(asked).await.into_iter().flatten().flatten().flatten();
     answers.filter_map(|(member, answer)| Some((member, codec::decode(&answer).ok()?))).collect()
 }

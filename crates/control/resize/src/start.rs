@@ -1,6 +1,6 @@
 //! What `grow` does before it plans for good: it waits for nodes that are starting, and starts others.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,6 +9,7 @@ use causeway_fleet::{Fleet, Fleets, NodeList, pool};
 use causeway_membership::{DomainView, Job};
 use causeway_membership_driver::Client;
 use causeway_placement::{Node, Place, Pool, Share, Standing};
+use causeway_wire::{DomainId, NodeId};
 use futures::future::try_join_all;
 
 use super::plan::Plan;
@@ -20,14 +21,24 @@ const POLL_PERIOD: Duration = Duration::from_millis(500);
 /// no other has for this long.
 const ARRIVALS_QUIET: Duration = Duration::from_secs(10);
 
-/// The shares to grow by: the user's, less the nodes that did not come. `None` is the end of a dry run.
+#[derive(Clone, Default)]
+pub struct Gathered {
+    /// The shares to grow by: the user's, less the nodes that did not come.
+    pub shares: Vec<Share>,
+    /// Those that were started, and came.
+    pub started: BTreeSet<NodeId>,
+    /// If some did not come, how many nodes the job would have had in their domains.
+    pub wanted: BTreeMap<DomainId, usize>,
+}
+
+/// `None` is the end of a dry run.
 pub async fn gather(
     client: &Client,
     fleets: &Fleets,
     job: &Arc<Job>,
     grow: &Grow,
     report: &mut Report,
-) -> anyhow::Result<Option<Vec<Share>>> {
+) -> anyhow::Result<Option<Gathered>> {
     // The deadline must leave time for the resize itself.
     let limited =
         |wait: Duration| grow.options.deadline.map_or(wait, |deadline| wait.min(deadline / 2));
@@ -36,7 +47,7 @@ pub async fn gather(
         shares = await_starting(client, fleets, job, &shares, limited(wait)).await?;
     }
     if !fleets.can_start() {
-        return Ok(Some(shares));
+        return Ok(Some(Gathered { shares, ..Gathered::default() }));
     }
     let domains = client.domains(&[]).await?;
     let with_stopped = pool(&domains, Some(job)).with(stopped_nodes(&domains, fleets));
@@ -49,13 +60,14 @@ pub async fn gather(
     let is_too_many =
         |share: &Share| share.count.is_some() && startable(&with_stopped, fleets, share);
     if stopped.is_empty() && !shares.iter().any(is_too_many) {
-        return Ok(Some(shares));
+        return Ok(Some(Gathered { shares, ..Gathered::default() }));
     }
 
     let named = Vec::from_iter(wanted.iter().map(String::as_str));
     let mut scene =
         Scene::look(client, client.job_by_id(job.id()).await?, &grow.options, &named).await?;
     scene.pool = scene.pool.with(stopped_nodes(&scene.domains, fleets));
+    crate::sharing::keep_to_part(&mut scene, grow);
     let plan = Plan::grow(&scene, &shares, grow).await?;
     let needed = plan.offer.iter().filter(|&&node| is_stopped(&scene.pool, node));
     let needed = NodeList::new(needed.map(|&node| (node, scene.node_name(node).to_owned())));
@@ -87,12 +99,15 @@ pub async fn gather(
     if came.is_empty() {
         return super::refuse("none of the nodes that were started came");
     }
-    Ok(Some(came))
+    let started = report.started_nodes.ids().filter(|&node| !report.missing_nodes.contains(node));
+    let planned = crate::standing::nodes_by_domain(&plan.map);
+    let wanted = report.missing_nodes.ids().map(|at| (at.domain(), planned[&at.domain()].len()));
+    Ok(Some(Gathered { shares: came, started: started.collect(), wanted: wanted.collect() }))
 }
 
 /// The nodes that a start command could add. One that a job holds is only silent, and one that is
 /// drained is not wanted.
-fn stopped_nodes(domains: &[DomainView], fleets: &Fleets) -> Vec<Node> {
+pub fn stopped_nodes(domains: &[DomainView], fleets: &Fleets) -> Vec<Node> {
     let mut nodes = Vec::new();
     let is_known = |fleet: &&Fleet| domains.iter().any(|domain| domain.id == fleet.domain);
     for fleet in fleets.iter().filter(|fleet| fleet.start.is_some()).filter(is_known) {
@@ -135,7 +150,7 @@ fn available(pool: &Pool, job: &Job, shares: &[Share]) -> Vec<Share> {
 }
 
 /// Waits for the nodes that someone else is starting, and for their relays.
-async fn await_starting(
+pub async fn await_starting(
     client: &Client,
     fleets: &Fleets,
     job: &Job,

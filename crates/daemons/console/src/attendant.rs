@@ -1,12 +1,12 @@
 //! What a console does for its job unasked: it measures it, warns of obstacles, checks each `grow`,
-//! reunites tied ranks, and takes it off nodes that drain themselves.
+//! reunites tied ranks, takes it off nodes that drain themselves or stay slow, and onto nodes on offer.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_membership::Job;
 use causeway_membership_driver::Client;
-use causeway_resize::{heed_warnings, reunite_on_request, review};
+use causeway_resize::{heed_warnings, leave_slow_nodes, reunite_on_request, review, tend_offer};
 use tokio::sync::{Notify, oneshot};
 
 use super::{meter, outlook};
@@ -29,12 +29,22 @@ impl Attendant {
             let reviews = review::review_grows(&client, reviews, watch.clone());
             let reunions = reunite_on_request(&client, id, &parted);
             let outlook = outlook::warn_of_obstacles(&client, watch.clone());
+            let offer = tend_offer(&client, watch.clone());
+            let slow_nodes = leave_slow_nodes(&client, watch.clone());
             let measure = async {
                 meter::measure(&client, watch).await;
                 drop(done);
             };
             runtime.block_on(async {
-                tokio::join!(measure, heed_warnings(&client, id), reviews, reunions, outlook)
+                tokio::join!(
+                    measure,
+                    heed_warnings(&client, id),
+                    reviews,
+                    reunions,
+                    outlook,
+                    offer,
+                    slow_nodes
+                )
             });
         })?;
         Ok(Self { has_measured })

@@ -175,6 +175,7 @@ fn life(name: &str, id: JobId) -> Vec<Record> {
             change,
             offer: vec![east],
             release: vec![],
+            amendment: None,
             deadline: Duration::from_secs(9),
         };
         Event::Begin {

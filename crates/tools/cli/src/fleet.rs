@@ -3,6 +3,7 @@
 mod drain;
 mod own;
 mod spot;
+pub mod supply;
 
 use std::process::ExitCode;
 use std::time::Duration;
@@ -28,6 +29,8 @@ pub enum Command {
         #[arg(required = true, value_name = "DOMAIN|NODE")]
         nodes: Vec<String>,
     },
+    /// Start and stop nodes for a job's standing offer, until that ends. `grow` leaves one running
+    Supply(supply::Arguments),
     /// Wait for this cloud machine's notice of eviction, and then drain it
     WatchSpot(spot::Arguments),
     #[command(hide = true)]
@@ -63,6 +66,9 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
         }),
         Command::Undrain { nodes } => as_operator(globals, async |client, fleets| {
             drain::undrain(client, fleets, &nodes, json).await
+        }),
+        Command::Supply(arguments) => as_operator(globals, async |client, fleets| {
+            supply::serve(client, fleets, &arguments).await
         }),
         Command::Stop { nodes } => as_operator(globals, async |client, fleets| {
             drain::stop_named(client, fleets, &nodes, json).await

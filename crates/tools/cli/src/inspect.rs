@@ -1,6 +1,7 @@
 //! The commands that look at jobs and the cluster, and `cancel`.
 
 pub mod epochs;
+mod offer;
 mod report;
 mod status;
 mod table;
@@ -88,7 +89,13 @@ async fn perform(command: Command, client: &Client, globals: &Globals) -> anyhow
             let account =
                 account.context("an earlier release started the job, and kept no times")?;
             let fleets = Fleets::load(&Cluster::load(globals.cluster_file()?)?)?;
-            let report = report::Report::new(&job, &account, &cluster, &fleets);
+            let report = report::Report::new(
+                &job,
+                &account,
+                &client.offer(job.id(), None).await?.map(|view| view.offer).unwrap_or_default(),
+                &cluster,
+                &fleets,
+            );
             print(globals, &report, || report.render())?;
         }
         Command::Cancel { job, force } => return cancel(client, &job, force, globals).await,

@@ -6,64 +6,120 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::anyhow;
-use causeway_fleet::{Fleets, Stopped};
+use causeway_fleet::{Fleets, NodeList, Stopped};
 use causeway_membership::Outcome;
 use causeway_membership_driver::Client;
-use causeway_resize::{Command, Report, perform, refusal_as_outcome};
+use causeway_resize::{Command, Report, divide, perform, refusal_as_outcome};
+use causeway_wire::JobId;
 
 use self::interruptions::Interruptions;
 use crate::{Globals, fleet};
 
 pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> {
-    conclude(globals, command.stops_released_nodes(), async |client, fleets, began, report| {
-        perform(&command, client, fleets, began, report).await
+    fleet::as_operator(globals, async |client, fleets| {
+        let mut interruptions = Interruptions::of(fleets)?;
+        let mut resize = async |command: &Command| {
+            let request = async |report: &mut Report, began| {
+                perform(command, client, fleets, began, report).await
+            };
+            conclude(client, fleets, globals, Some(command), &mut interruptions, request).await
+        };
+        let parts = match &command {
+            Command::Grow(grow) if grow.may_name_several_jobs() => {
+                divide(client, fleets, grow).await?
+            }
+            _ => Vec::new(),
+        };
+        if parts.is_empty() {
+            let (report, status) = resize(&command).await?;
+            return report.close(status);
+        }
+        let (mut jobs, mut worst) = (serde_json::Map::new(), 0);
+        for (job, part) in parts {
+            if !globals.json {
+                println!("job {job}:");
+            }
+            let (report, status) = resize(&Command::Grow(part)).await?;
+            worst = worst.max(report.status_after_stops(status));
+            jobs.insert(job, serde_json::to_value(&report)?);
+            if !globals.json {
+                report.close(status)?;
+            }
+        }
+        if globals.json {
+            println!("{}", serde_json::json!({ "jobs": jobs }));
+        }
+        Ok(ExitCode::from(worst))
     })
 }
 
 pub fn snapshot(job: &str, globals: &Globals) -> anyhow::Result<ExitCode> {
-    conclude(globals, false, async |client, _, _, _| {
-        Ok(Some(client.snapshot(client.job(job).await?.id()).await))
+    fleet::as_operator(globals, async |client, fleets| {
+        let request =
+            async |_: &mut Report, _| Ok(Some(client.snapshot(client.job(job).await?.id()).await));
+        let interruptions = &mut Interruptions::of(fleets)?;
+        let (report, status) =
+            conclude(client, fleets, globals, None, interruptions, request).await?;
+        report.close(status)
     })
 }
 
-/// Runs a request that ends in an outcome, and reports that.
-fn conclude(
+/// Runs a request that ends in an outcome, and gives its report and exit status.
+async fn conclude(
+    client: &Client,
+    fleets: &Fleets,
     globals: &Globals,
-    stops_released: bool,
-    request: impl AsyncFnOnce(&Client, &Fleets, Instant, &mut Report) -> anyhow::Result<Option<Outcome>>,
-) -> anyhow::Result<ExitCode> {
+    command: Option<&Command>,
+    interruptions: &mut Interruptions,
+    request: impl AsyncFnOnce(&mut Report, Instant) -> anyhow::Result<Option<Outcome>>,
+) -> anyhow::Result<(Report, u8)> {
     let began = Instant::now();
-    fleet::as_operator(globals, async |client, fleets| {
-        let mut report = Report::new(globals.json, began);
-        let mut interruptions =
-            if fleets.can_start() { Interruptions::catch()? } else { Interruptions::default() };
-        let performed = tokio::select! {
-            performed = request(client, fleets, began, &mut report) => performed,
-            () = interruptions.next() => {
-                Err(anyhow!("interrupted; `causeway status` tells whether the resize had begun"))
-            }
-        };
-        report.ended();
-        let outcome = refusal_as_outcome(performed);
-        let is_done = matches!(outcome, Ok(Some(Outcome::Done { .. })));
-        // Whatever became of the resize, no node that it started may be left running in vain.
-        let mut idle = report.started_nodes.clone();
-        if stops_released && is_done {
-            idle.append(report.released());
+    let mut report = Report::new(globals.json, began);
+    let performed = tokio::select! {
+        performed = request(&mut report, began) => performed,
+        () = interruptions.next() => {
+            Err(anyhow!("interrupted; `causeway status` tells whether the resize had begun"))
         }
-        if !matches!(outcome, Ok(None)) {
-            confirm_vacancies(client, &mut report, is_done).await;
+    };
+    report.ended();
+    let outcome = refusal_as_outcome(performed);
+    let is_done = matches!(outcome, Ok(Some(Outcome::Done { .. })));
+    // Whatever became of the resize, no node that it started may be left running in vain.
+    let mut idle = report.started_nodes.clone();
+    if command.is_some_and(Command::stops_released_nodes) && is_done {
+        idle.append(report.released());
+    }
+    let offered_to = report.job.filter(|_| command.is_some_and(Command::makes_standing_offer));
+    let is_committed =
+        is_done || matches!(outcome, Ok(Some(Outcome::Pending { epoch: Some(_), .. })));
+    if let Some(job) = offered_to.filter(|_| is_done) {
+        report.spare_nodes = Some(spares(client, job).await.unwrap_or_default());
+    }
+    if !matches!(outcome, Ok(None)) {
+        confirm_vacancies(client, &mut report, is_done).await;
+    }
+    let status = outcome.and_then(|outcome| report.conclude(outcome));
+    let has_started_nodes = !report.started_nodes.is_empty();
+    report.stopped = tokio::select! {
+        stopped = std::mem::take(&mut report.starts).finish(client, fleets, &idle) => stopped,
+        () = interruptions.during_stop(has_started_nodes) => {
+            Stopped::interrupted(client, fleets, &idle).await
         }
-        let status = outcome.and_then(|outcome| report.conclude(outcome));
-        let has_started_nodes = !report.started_nodes.is_empty();
-        report.stopped = tokio::select! {
-            stopped = std::mem::take(&mut report.starts).finish(client, fleets, &idle) => stopped,
-            () = interruptions.during_stop(has_started_nodes) => {
-                Stopped::interrupted(client, fleets, &idle).await
-            }
-        };
-        report.close(status?)
-    })
+    };
+    if let Some(job) = offered_to.filter(|_| is_committed && fleets.can_start())
+        && let Err(error) =
+            fleet::supply::leave_running(client, fleets, job, &report.stopped.stopped_nodes).await
+    {
+        eprintln!(
+            "causeway: no nodes will be started or stopped for the offer, since `causeway supply` cannot be left running: {error:#}"
+        );
+    }
+    Ok((report, status?))
+}
+
+async fn spares(client: &Client, job: JobId) -> anyhow::Result<NodeList> {
+    let spares = client.offer(job, None).await?.map(|view| view.offer.spares).unwrap_or_default();
+    Ok(NodeList::live(&client.domains(&[]).await?).only(|node| spares.contains(&node)))
 }
 
 /// Another job may have taken a node since the plan was made, and a resize that is not done frees none.

@@ -46,6 +46,7 @@ impl World {
     pub fn direct(&mut self) {
         let now = self.context.agenda.now;
         let (act, since) = self.act;
+        self.run_cloud();
         let next = match (act, self.context.scenario.script.clone()) {
             (Act::Booting, _) if now < JOBS_START => act,
             (Act::Booting, script) => {
@@ -82,6 +83,7 @@ impl World {
                 self.measure(&tasks, count, last)
             }
             (Act::Losing(count), _) => self.measure_rollback(count),
+            (Act::Proving(None), _) if !self.are_offers_met(since) => act,
             (Act::Proving(command), _) => self.prove(command),
             _ => {
                 self.context.is_winding_down = true;
@@ -119,6 +121,7 @@ impl World {
         job.or(node.map(|(id, _)| format!("{id:?} has a process")))
             .or((!self.context.archives.is_empty()).then(|| "a node has an image".into()))
             .or(command.map(|id| format!("{id:?} runs")))
+            .or(self.cloud_leftover())
     }
 
     fn launch(&mut self, request: impl FnOnce(HostId) -> Request) -> HostId {
@@ -307,7 +310,7 @@ impl World {
                 Change::Move(Vec::new())
             }
         };
-        Resize { base: job.epoch(), change, offer, release, deadline }
+        Resize { base: job.epoch(), change, offer, release, amendment: None, deadline }
     }
 }
 

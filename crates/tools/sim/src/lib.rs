@@ -8,6 +8,7 @@
 mod agenda;
 pub mod burst;
 mod checks;
+mod cloud;
 mod director;
 mod disk;
 mod faults;

@@ -26,6 +26,9 @@ struct Arguments {
     /// Run fixed-size jobs with snapshots. With --measure, count the cost of a snapshot and of a rollback
     #[arg(long)]
     protected: bool,
+    /// As --protected, with standing offers and a cloud whose machines are started and stopped
+    #[arg(long, conflicts_with = "ranks")]
+    offers: bool,
     /// The same, with outages of all nodes, and jobs that are suspended or kept
     #[arg(long, conflicts_with_all = ["ranks", "protected"])]
     keeping: bool,
@@ -49,6 +52,7 @@ fn main() -> ExitCode {
         ranks,
         measure,
         protected,
+        offers,
         keeping,
         load,
         straight,
@@ -75,6 +79,7 @@ fn main() -> ExitCode {
             (Some(ranks), false) => Scenario::large(seed, ranks, script.clone()),
             (Some(ranks), true) => Scenario::large_protected(seed, ranks, script.clone()),
             (None, false) if keeping => Scenario::keeping(seed),
+            (None, _) if offers => Scenario::offered(seed),
             (None, false) => Scenario::random(seed),
             (None, true) => Scenario::protected(seed),
         };

@@ -16,6 +16,8 @@ pub struct Scenario {
     pub nodes_each: usize,
     /// Further nodes in each domain, on which no job starts.
     pub spares_each: usize,
+    /// Each job gets a standing offer of so many nodes in the first cloud, whose spares must be started.
+    pub nodes_on_offer: Option<u32>,
     pub relays_each: usize,
     pub registrars: usize,
     /// The founders and the settings of each job.
@@ -85,6 +87,7 @@ impl Scenario {
             return_timeout: None,
             domains: pick(random, &[2, 3, 3, 4]),
             spares_each: 0,
+            nodes_on_offer: None,
             nodes_each: random.random_range(1..=3),
             relays_each: random.random_range(1..=3),
             registrars: pick(random, &[1, 3, 3, 3, 3, 5]),
@@ -127,6 +130,13 @@ impl Scenario {
         Self { return_timeout: Some(Duration::from_secs(seconds)), ..Self::protected(seed) }
     }
 
+    /// As [`Self::protected`], with standing offers.
+    pub fn offered(seed: u64) -> Self {
+        let random = &mut SmallRng::seed_from_u64(seed.rotate_left(32));
+        let (spares_each, limit) = (random.random_range(1..=6), random.random_range(2..=6));
+        Self { spares_each, nodes_on_offer: Some(limit), ..Self::protected(seed) }
+    }
+
     /// As [`Self::large`], with a fixed-size job that takes a snapshot only when something calls for it.
     pub fn large_protected(seed: u64, ranks: usize, script: Script) -> Self {
         Self {
@@ -147,6 +157,7 @@ impl Scenario {
             domains: 8,
             nodes_each: ranks.div_ceil(8 * 4),
             spares_each: if matches!(script, Script::Measure(_)) { 32 } else { 0 },
+            nodes_on_offer: None,
             relays_each: 3,
             registrars: 3,
             jobs: vec![(ranks, RankSettings { elastic: true, ..RankSettings::default() })],

@@ -46,6 +46,9 @@ pub struct Summary {
     pub revived: u64,
     pub shelved: u64,
     pub suspended: u64,
+    /// Machines that were started for standing offers, and moves that took nodes from those offers.
+    pub starts: u64,
+    pub widenings: u64,
     pub delivered: u64,
     pub returned: u64,
     /// Frames that a real link carried.
@@ -63,6 +66,7 @@ impl Summary {
         add!(runs events time faults done refused pending spawns deaths delivered returned linked finished ended_early);
         add!(snapshots rollbacks rollbacks_over_spawns second_losses consoles_replaced);
         add!(revived shelved suspended);
+        add!(starts widenings);
         self.costs.extend(other.costs);
     }
 }

@@ -10,9 +10,12 @@ use causeway_wire::{Epoch, HostId, JobId, MemberId, NodeId, Role, Timeline};
 
 use crate::agenda::{Agenda, Event};
 use crate::checks::Checks;
+use crate::cloud::Cloud;
 use crate::director::{self, Act};
 use crate::faults::Fault;
-use crate::hosts::{Archives, Command, Host, Node, NodeEvent, Rank, Registrar, Relay, Spool};
+use crate::hosts::{
+    Archives, Command, Controller, Host, Node, NodeEvent, Rank, Registrar, Relay, Spool,
+};
 use crate::network::Network;
 use crate::wide_area::Links;
 use crate::{Failure, Scenario, Summary};
@@ -27,6 +30,7 @@ pub struct Context {
     /// Each member's memory on each timeline. The two copies of a mover share it, since only one of them may run.
     pub ranks: BTreeMap<(JobId, Timeline, MemberId), Rank>,
     pub archives: Archives,
+    pub cloud: Cloud,
     pub spools: BTreeMap<JobId, Spool>,
     /// The chance that a founder spawns, each second.
     pub spawn_chance: f64,
@@ -73,6 +77,7 @@ pub struct World {
     pub relays: BTreeMap<HostId, Relay>,
     pub nodes: BTreeMap<NodeId, Node>,
     pub commands: BTreeMap<HostId, Command>,
+    pub controllers: BTreeMap<HostId, Controller>,
     pub with_standbys: BTreeSet<JobId>,
     pub faults: BTreeSet<Fault>,
     /// Where the run stands, and since when.
@@ -111,6 +116,7 @@ impl World {
             relays: relays.map(|id| (id, Relay::new(id))).collect(),
             nodes: scenario.node_ids().into_iter().map(|id| (id, Node::new(id))).collect(),
             commands: BTreeMap::new(),
+            controllers: BTreeMap::new(),
             with_standbys: BTreeSet::new(),
             faults: BTreeSet::new(),
             act: (Act::Booting, Duration::ZERO),
@@ -121,6 +127,7 @@ impl World {
                 checks: Checks::default(),
                 ranks: BTreeMap::new(),
                 archives: Archives::default(),
+                cloud: Cloud::new(&scenario),
                 spools: BTreeMap::new(),
                 spawn_chance: if agenda.chance(0.4) {
                     0.2 / scenario.jobs[0].0 as f64
@@ -146,6 +153,9 @@ impl World {
     }
 
     pub fn start(&mut self, id: HostId) {
+        if self.context.cloud.off.contains(&NodeId(id)) {
+            return;
+        }
         self.context.network.down.remove(&id);
         let (host, context, now) = self.host(id);
         for peer in host.start(context, now) {
@@ -165,6 +175,7 @@ impl World {
             Role::Registrar => self.registrars.get_mut(&id).map(|host| host as _),
             Role::Relay => self.relays.get_mut(&id).map(|host| host as _),
             Role::Agent => self.nodes.get_mut(&NodeId(id)).map(|host| host as _),
+            Role::Operator if let Some(host) = self.controllers.get_mut(&id) => Some(host),
             Role::Operator => self.commands.get_mut(&id).map(|host| host as _),
         };
         let now = local_time(id, &self.context);

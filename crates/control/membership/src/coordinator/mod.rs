@@ -13,6 +13,7 @@ mod marks;
 #[cfg(test)]
 mod model;
 mod nodes;
+mod offers;
 pub(crate) mod pids;
 mod protecting;
 mod requests;
@@ -98,6 +99,7 @@ pub struct Coordinator {
     /// Present while a record about nodes is on its way into the log, with the nodes that it closes.
     proposed_drains: Option<BTreeSet<NodeId>>,
     marks: marks::Marks,
+    reservations: offers::Reservations,
     /// When each command that is starting or stopping nodes was last heard.
     switchers_heard: BTreeMap<HostId, Duration>,
     /// The detached jobs whose consoles say that no node of the present version mounts their files.
@@ -133,6 +135,7 @@ impl Coordinator {
             appending: BTreeSet::new(),
             is_creating: false,
             proposed_drains: None,
+            reservations: BTreeMap::new(),
             switchers_heard: BTreeMap::new(),
             unmounted: BTreeSet::new(),
             stale: BTreeSet::new(),
@@ -271,6 +274,7 @@ impl Coordinator {
             | Record::BeginSwitching(..)
             | Record::EndSwitching(..)
             | Record::SelfDrains(..) => (self.proposed_drains, changes_marks) = (None, true),
+            Record::Offer(..) => self.proposed_drains = None,
             Record::Found { .. } | Record::Measure(..) => {}
         }
         let job = self.registry.apply(record);
@@ -313,6 +317,7 @@ impl Coordinator {
         self.domains.tick(&self.vigil);
         self.log_self_drains();
         self.end_orphaned_switchings();
+        self.tend_offers();
         self.locate_consoles();
         self.announce_vacated();
         self.ping();

@@ -48,6 +48,7 @@ impl Coordinator {
                 uses.entry(node).or_default().drain = Some(drain);
             }
         }
+        self.spares().for_each(|(node, job)| uses.entry(node).or_default().held_by.push(job));
         uses
     }
 

@@ -92,6 +92,10 @@ impl Coordinator {
                 self.orders.extend(self.overflow().is_none().then(record));
                 Some(Reply::Logged)
             }
+            Request::Offer(id, event) => {
+                self.with_job(*id, |this, job| this.serve_offer(held.command, job, event.as_ref()))
+            }
+            Request::Reserve(id, nodes, age) => Some(Reply::Nodes(self.reserve(*id, nodes, *age))),
             Request::Drain(nodes) => self.drain(nodes),
             Request::Undrain(nodes) => self.undrain(nodes),
             Request::BeginSwitching(token, switch, nodes) => {

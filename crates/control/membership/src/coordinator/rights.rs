@@ -27,6 +27,8 @@ impl Coordinator {
             | Request::Signal(id, _)
             | Request::AwaitWarning(id)
             | Request::Account(id)
+            | Request::Offer(id, _)
+            | Request::Reserve(id, ..)
             | Request::Measure(id, ..)
             | Request::Protect(id, _)
             | Request::Console(id, _)

@@ -300,7 +300,12 @@ impl Coordinator {
         let mut survivors = job.hosts().difference(&loss.lost);
         let is_any_unheard =
             survivors.any(|&node| self.domains.node(node, self.vigil.now()).is_none());
-        let plan = match plan(job, loss.clone(), |domain| self.usable(job, domain).collect()) {
+        let (seated, gone) = (job.occupied_hosts(), loss.lost.iter().chain(&loss.failed));
+        let usable = |domain| {
+            let gone = gone.clone().filter(|node| node.domain() == domain && seated.contains(node));
+            self.usable_with_spares(job, domain, gone.count())
+        };
+        let plan = match plan(job, loss.clone(), usable) {
             Err(Impasse::NoNode(_)) if is_any_unheard => return None,
             Err(Impasse::NoNode(_)) => plan(job, loss, |domain| self.occupied(job, domain)),
             plan => plan,

@@ -129,6 +129,7 @@ impl Coordinator {
             change: Change::Join(seats),
             offer: Vec::new(),
             release: Vec::new(),
+            amendment: None,
             deadline: SPAWN_DEADLINE,
         };
         job.check(&resize, Some(&spawn)).map_err(|misfit| misfit.to_string())?;

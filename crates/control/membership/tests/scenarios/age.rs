@@ -18,7 +18,14 @@ use crate::bench::{Bench, JOB, seats, spec};
 const RANKS: u32 = 200;
 
 fn resize(base: Epoch, change: Change) -> Resize {
-    Resize { base, change, offer: vec![], release: vec![], deadline: Duration::from_secs(9) }
+    Resize {
+        base,
+        change,
+        offer: vec![],
+        release: vec![],
+        amendment: None,
+        deadline: Duration::from_secs(9),
+    }
 }
 
 fn entry(number: u32) -> NodeEntry {

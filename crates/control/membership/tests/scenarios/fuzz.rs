@@ -39,6 +39,7 @@ fn damaged_messages_are_refused_or_obeyed() {
         change,
         offer: vec![node(1).id],
         release: vec![],
+        amendment: None,
         deadline: Duration::MAX,
     };
     let requests = changes.map(|change| Request::Resize(JOB, resize(change))).into_iter();

@@ -27,7 +27,14 @@ fn move_to_spare() -> Request {
     let (offer, release) = Default::default();
     Request::Resize(
         JOB,
-        Resize { base: Epoch(0), change, offer, release, deadline: Duration::from_secs(10) },
+        Resize {
+            base: Epoch(0),
+            change,
+            offer,
+            release,
+            amendment: None,
+            deadline: Duration::from_secs(10),
+        },
     )
 }
 

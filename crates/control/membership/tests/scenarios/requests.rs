@@ -14,6 +14,7 @@ fn resize(change: Change) -> Resize {
         change,
         offer: vec![],
         release: vec![],
+        amendment: None,
         deadline: Duration::from_secs(10),
     }
 }

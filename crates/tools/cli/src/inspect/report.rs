@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use causeway_fleet::Fleets;
-use causeway_membership::{Account, AccountPhase, Job, PhaseKind, WallTime};
+use causeway_membership::{Account, AccountPhase, Job, Offer, PhaseKind, WallTime};
 use causeway_mesh::Cluster;
 use indicatif::DecimalBytes;
 use serde::Serialize;
 
+use super::offer::Note;
 use super::table::{plain, table};
 
 #[derive(Serialize)]
@@ -21,6 +22,10 @@ pub struct Report {
     began: String,
     ended: Option<String>,
     phases: Vec<Phase>,
+    /// The spares of its standing offer, which are in the total and in no phase.
+    spare_node_hours: f64,
+    /// The latest that was done for that offer.
+    offer_notes: Vec<Note>,
     total: Sums,
 }
 
@@ -81,7 +86,13 @@ fn add_costs(costs: impl IntoIterator<Item = Option<f64>>) -> Option<f64> {
 }
 
 impl Report {
-    pub fn new(job: &Job, account: &Account, cluster: &Cluster, fleets: &Fleets) -> Self {
+    pub fn new(
+        job: &Job,
+        account: &Account,
+        offer: &Offer,
+        cluster: &Cluster,
+        fleets: &Fleets,
+    ) -> Self {
         let ends = account.phases().iter().skip(1).map(|next| next.began).chain([account.until()]);
         let phases = account.phases().iter().zip(ends);
         let mut phases =
@@ -93,6 +104,17 @@ impl Report {
             phase.speed = phase.calls_per_second.zip(first).map(|(rate, first)| rate / first);
             total.add(&phase.sums);
         }
+        let mut spare_node_hours = 0.0;
+        for (&domain, time) in &offer.spare_time {
+            let node_hours = time.as_secs_f64() / 3600.0;
+            let price = fleets.get(domain).and_then(|fleet| fleet.price_per_node_hour);
+            total.add(&Sums {
+                node_hours,
+                cost: price.map(|price| price * node_hours),
+                ..Sums::default()
+            });
+            spare_node_hours += node_hours;
+        }
         Self {
             job: job.spec().name.clone(),
             id: job.id().to_string(),
@@ -102,6 +124,8 @@ impl Report {
             began: phases[0].began.clone(),
             ended: job.is_closed().then(|| timestamp(account.until())),
             phases,
+            spare_node_hours,
+            offer_notes: Note::all(offer),
             total,
         }
     }
@@ -150,7 +174,10 @@ impl Report {
                 format!("Job {} ended with status {code}: {cause}", self.job)
             }
         };
-        recoveries.chain(snapshots).chain([end]).collect()
+        let spares = (self.spare_node_hours > 0.0)
+            .then(|| format!("Spares: {:.3} of the node-hours", self.spare_node_hours));
+        let offer = self.offer_notes.iter().map(Note::line).chain(spares);
+        recoveries.chain(offer).chain(snapshots).chain([end]).collect()
     }
 }
 

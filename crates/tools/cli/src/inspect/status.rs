@@ -9,9 +9,10 @@ use causeway_membership::{
 };
 use causeway_membership_driver::Client;
 use causeway_mesh::{Cluster, LinkStatistics};
-use causeway_wire::{DomainId, HostId};
+use causeway_wire::{DomainId, Epoch, HostId};
 use serde::Serialize;
 
+use super::offer::OfferStatus;
 use super::waits::{self, RankWait};
 
 /// Over three times the longest round trip that Causeway is made for.
@@ -96,6 +97,7 @@ pub struct JobStatus {
     /// How the last resize that is over ended.
     pub last_resize: Option<LastResize>,
     pub snapshots: Snapshots,
+    pub offer: Option<OfferStatus>,
     /// What the resize in progress, or the job's end, waits for.
     pub waits: Vec<String>,
     pub deaths: Vec<String>,
@@ -156,6 +158,13 @@ impl Status {
             }
             shown = vec![status];
             ended.retain(|it| it.id == view.job.id() && it.kept.is_some());
+        }
+        let made_offers = jobs.iter().filter(|view| view.job.epoch() > Epoch(0));
+        for id in made_offers.map(|view| view.job.id()) {
+            if let Some(status) = shown.iter_mut().find(|status| status.id == id.to_string()) {
+                let view = client.offer(id, None).await?;
+                status.offer = view.and_then(|view| OfferStatus::new(&view, &domains));
+            }
         }
         let host = |&(id, up): &(HostId, bool)| Host { name: host_name(&cluster, id), up };
         Ok(Self {
@@ -266,6 +275,7 @@ impl JobStatus {
             pending,
             last_resize: LastResize::of(job),
             snapshots: Snapshots::of(job),
+            offer: None,
             waits: waits.clone(),
             deaths: job.deaths().map(|death| job.describe(death)).collect(),
             exit_code: job.is_closed().then(|| job.exit_code()),

@@ -142,6 +142,7 @@ fn news(job: &JobStatus) -> String {
     let cause = job.cause.iter().map(|cause| format!("the cause of its end: {cause}"));
     let lines = pending
         .chain(protection(&job.snapshots))
+        .chain(job.offer.iter().flat_map(|offer| offer.lines()))
         .chain(waits)
         .chain(last)
         .chain(deaths)

@@ -16,7 +16,12 @@ pub struct Interruptions {
 }
 
 impl Interruptions {
-    pub fn catch() -> io::Result<Self> {
+    /// Only a command that may start nodes has anything to finish.
+    pub fn of(fleets: &causeway_fleet::Fleets) -> anyhow::Result<Self> {
+        Ok(if fleets.can_start() { Self::catch()? } else { Self::default() })
+    }
+
+    fn catch() -> io::Result<Self> {
         let caught = ([libc::SIGINT, libc::SIGTERM, libc::SIGHUP].into_iter())
             .filter(|&number| number != libc::SIGHUP || !causeway_keeper::is_ignored(number))
             .map(|number| signal(SignalKind::from_raw(number)));

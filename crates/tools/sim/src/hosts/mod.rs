@@ -2,6 +2,7 @@
 
 mod command;
 mod console;
+mod controller;
 mod node;
 mod rank;
 mod registrar;
@@ -14,6 +15,7 @@ use causeway_wire::HostId;
 
 pub use self::command::Command;
 pub use self::console::Spool;
+pub use self::controller::Controller;
 pub use self::node::{Archives, Frame, Node, NodeEvent};
 pub use self::rank::Rank;
 pub use self::registrar::Registrar;

@@ -132,6 +132,7 @@ impl State {
             change,
             offer: vec![],
             release: vec![],
+            amendment: None,
             deadline: Duration::MAX,
         };
         let (token, resize) = (Token(self.asked as u64), Arc::new(resize));

@@ -1,0 +1,24 @@
+//! What is done with a standing offer, with no I/O and no clock.
+//!
+//! The leading registrar holds the spares, and gives them a lost node's ranks. The job's console asks
+//! [`Widening`] when to use idle nodes, and [`Stragglers`] which nodes to leave. A command with the operator's
+//! credentials asks [`Supply`] which to start and stop. All that must outlive them is in the registrars' log.
+
+mod stragglers;
+mod supply;
+mod widening;
+
+use std::time::Duration;
+
+use causeway_membership::OfferView;
+pub use stragglers::{Lag, RankTimes, Stragglers};
+pub use supply::{Machine, Orders, Supply};
+pub use widening::{Openings, Widening};
+
+/// A burst that has outlasted its `--for` is taken to last this much longer.
+const HORIZON_MIN: Duration = Duration::from_secs(600);
+
+/// The time in which a move must repay its stall.
+pub fn horizon(view: &OfferView) -> Duration {
+    Some(view.offer.until.since(view.now)).filter(|left| !left.is_zero()).unwrap_or(HORIZON_MIN)
+}

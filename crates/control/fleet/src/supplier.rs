@@ -1,0 +1,184 @@
+//! Starts and stops machines for one job's standing offer, with the operator's commands and credentials.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use causeway_controller::{Machine, Supply};
+use causeway_membership::{DomainView, OfferEvent, OfferView};
+use causeway_membership_driver::{Client, NoLeader};
+use causeway_wire::{DomainId, JobId, NodeId};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tokio::time::sleep;
+
+use crate::reach::Reach;
+use crate::{Fleet, Fleets, NodeList, Starts, stop};
+
+const POLL_PERIOD: Duration = Duration::from_secs(1);
+
+/// With no registrar for this long, the cluster is taken to be gone.
+const LEADERLESS_TIME_MAX: Duration = Duration::from_secs(3600);
+
+/// A start or stop that has ended. Of a start, only the machines that did not come are given.
+enum Ended {
+    Start(DomainId, NodeList),
+    Stop(DomainId, NodeList),
+}
+
+pub struct Supplier<'a> {
+    client: &'a Client,
+    fleets: &'a Fleets,
+    job: JobId,
+}
+
+impl<'a> Supplier<'a> {
+    /// Takes over from any other supplier of the job. There is none if the job has never had an offer.
+    pub async fn take_over(
+        client: &'a Client,
+        fleets: &'a Fleets,
+        job: JobId,
+    ) -> anyhow::Result<Option<Self>> {
+        let view = client.offer(job, Some(OfferEvent::Supply(client.mesh().id()))).await?;
+        Ok(view.map(|_| Self { client, fleets, job }))
+    }
+
+    /// Lasts until the offer has ended and its machines are stopped, or another supplier takes over.
+    pub async fn serve(&self) -> anyhow::Result<()> {
+        let supplies = self.fleets.iter().map(|at| (at.domain, Supply::new(at.domain, at.wait)));
+        let (mut supplies, clock) = (BTreeMap::from_iter(supplies), Instant::now());
+        let (mut switchings, mut answered) = (FuturesUnordered::new(), clock);
+        loop {
+            let look = async {
+                sleep(POLL_PERIOD).await;
+                anyhow::Ok((self.client.domains(&[]).await?, self.log(None).await?))
+            };
+            let seen = tokio::select! {
+                seen = look => seen,
+                Some(ended) = switchings.next() => {
+                    let (Ended::Start(domain, nodes) | Ended::Stop(domain, nodes)) = &ended;
+                    let supply = supplies.get_mut(domain).expect("each fleet has one");
+                    match ended {
+                        Ended::Start(..) => supply.start_failed(nodes.ids(), clock.elapsed()),
+                        Ended::Stop(..) => supply.stop_ended(nodes.ids(), clock.elapsed()),
+                    }
+                    continue;
+                }
+            };
+            let (domains, view) = match seen {
+                Err(error)
+                    if error.is::<NoLeader>() && answered.elapsed() < LEADERLESS_TIME_MAX =>
+                {
+                    continue;
+                }
+                seen => seen?,
+            };
+            answered = Instant::now();
+            let is_replaced = view.offer.supplier != Some(self.client.mesh().id());
+            if is_replaced || !self.fleets.have_work_for(&view.offer) {
+                while switchings.next().await.is_some() {}
+                return Ok(());
+            }
+            for domain in domains.iter().filter(|domain| domain.lists_all_nodes) {
+                let Some((fleet, supply)) =
+                    self.fleets.get(domain.id).zip(supplies.get_mut(&domain.id))
+                else {
+                    continue;
+                };
+                let orders =
+                    supply.poll(&view, &self.machines(fleet, domain, &view), clock.elapsed());
+                if !orders.stop.is_empty() {
+                    switchings.push(self.stop(fleet, named(fleet, &orders.stop)).boxed_local());
+                }
+                let rent = OfferEvent::Rent(self.client.mesh().id(), orders.start.clone());
+                if !orders.start.is_empty()
+                    && let Ok(after) = self.log(Some(rent)).await
+                {
+                    let granted = named(fleet, &(&orders.start & &after.offer.rented));
+                    switchings.push(self.start(fleet, granted).boxed_local());
+                }
+            }
+        }
+    }
+
+    async fn log(&self, event: Option<OfferEvent>) -> anyhow::Result<OfferView> {
+        let view = self.client.offer(self.job, event).await?;
+        view.ok_or_else(|| anyhow::anyhow!("the registrars have forgotten the job's offer"))
+    }
+
+    async fn note(&self, text: String) {
+        self.log(Some(OfferEvent::Note(text))).await.ok();
+    }
+
+    fn machines(
+        &self,
+        fleet: &Fleet,
+        domain: &DomainView,
+        view: &OfferView,
+    ) -> BTreeMap<NodeId, Machine> {
+        let describe = |(id, machine): (NodeId, crate::names::Machine)| {
+            let machine = Machine::of(id, &Vec::from_iter(machine.names.ids()), domain, view);
+            (id, Machine { is_on_offer: machine.is_on_offer && fleet.start.is_some(), ..machine })
+        };
+        fleet.machines(std::slice::from_ref(domain)).into_iter().map(describe).collect()
+    }
+
+    async fn start(&self, fleet: &Fleet, nodes: NodeList) -> Ended {
+        let (client, mut starts) = (self.client, Starts::default());
+        let starting = async {
+            if nodes.is_empty() {
+                return Ok(NodeList::default());
+            }
+            let reach = Reach::of_jobs(client).await?;
+            fleet.start.iter().chain(&fleet.stop).try_for_each(|program| reach.admit(program))?;
+            let claimed = starts.claim(client, &nodes).await?;
+            anyhow::ensure!(claimed.len() == nodes.len(), "another command is stopping some");
+            self.note(format!(
+                "starting {}, since the job lacks nodes or spares",
+                nodes.describe()
+            ))
+            .await;
+            starts.start(client, fleet, &reach, &nodes, fleet.wait).await
+        };
+        let (missing, trouble) = match starting.await {
+            Ok(missing) => {
+                (missing, "the start command failed, or they did not come in time".into())
+            }
+            Err(error) => (nodes, format!("{error:#}")),
+        };
+        starts.finish(client, self.fleets, &NodeList::default()).await;
+        if !missing.is_empty() {
+            self.note(format!("cannot start {}: {trouble}", missing.describe())).await;
+        }
+        Ended::Start(fleet.domain, missing)
+    }
+
+    /// With no stop command, the machines are only struck off.
+    async fn stop(&self, fleet: &Fleet, nodes: NodeList) -> Ended {
+        let stopped = stop(self.client, self.fleets, &nodes).await;
+        if !stopped.stopped_nodes.is_empty() {
+            let names = stopped.stopped_nodes.describe();
+            self.note(format!("stopped {names}, which the job has lost or does not need")).await;
+        }
+        if !stopped.unstopped_nodes.is_empty() {
+            let names = stopped.unstopped_nodes.describe();
+            self.note(format!("NOT STOPPED, AND MAY STILL COST MONEY: {names}")).await;
+        }
+        let returned = if fleet.stop.is_some() { &stopped.stopped_nodes } else { &nodes };
+        self.log(Some(OfferEvent::Return(returned.ids().collect()))).await.ok();
+        Ended::Stop(fleet.domain, nodes)
+    }
+}
+
+fn named(fleet: &Fleet, nodes: &BTreeSet<NodeId>) -> NodeList {
+    NodeList::new(nodes.iter().map(|id| (*id, fleet.names[id].clone())))
+}
+
+impl Fleets {
+    /// Whether they could start a machine for the offer, or have one of its to stop.
+    pub fn have_work_for(&self, offer: &causeway_membership::Offer) -> bool {
+        self.iter().any(|fleet| {
+            fleet.start.is_some() && offer.terms.contains_key(&fleet.domain)
+                || offer.rented.iter().any(|node| fleet.names.contains_key(node))
+        })
+    }
+}

@@ -1,0 +1,117 @@
+//! A cloud whose machines are started and stopped for standing offers, and what must hold of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use causeway_membership::Life;
+use causeway_wire::{DomainId, JobId, NodeId, Role};
+use rand::Rng;
+
+use crate::Scenario;
+use crate::hosts::Controller;
+use crate::scenario::host;
+use crate::world::{Context, World};
+
+pub const CLOUD: DomainId = DomainId(1);
+
+/// A machine boots in half of this, or never.
+pub const BOOT_TIME_MAX: Duration = Duration::from_secs(8);
+
+#[derive(Default)]
+pub struct Cloud {
+    /// The scenario's spares in that domain. All are off at first.
+    pub machines: BTreeSet<NodeId>,
+    /// How many nodes each job is offered.
+    pub limit: u32,
+    /// The machines that are paid for, by which job, and when each is up.
+    rented: BTreeMap<NodeId, (JobId, Duration)>,
+    pub off: BTreeSet<NodeId>,
+}
+
+impl Cloud {
+    pub fn new(scenario: &Scenario) -> Self {
+        let Some(limit) = scenario.nodes_on_offer else { return Self::default() };
+        let spares = scenario.nodes_and_spares().1.into_iter();
+        Self {
+            machines: spares.filter(|at| at.domain() == CLOUD).collect(),
+            limit,
+            ..Self::default()
+        }
+    }
+}
+
+impl Context {
+    pub fn switch_on(&mut self, node: NodeId, job: JobId) {
+        self.trace(|| format!("{node:?} is started for {job}"));
+        self.checks.summary.starts += 1;
+        let boot = BOOT_TIME_MAX.mul_f64(self.agenda.random.random_range(0.05..0.5));
+        let fails = !self.is_calm && self.agenda.chance(0.15);
+        let up = if fails { Duration::MAX } else { self.agenda.now + boot };
+        self.cloud.rented.entry(node).or_insert((job, up));
+        let count = self.cloud.rented.values().filter(|&&(payer, _)| payer == job).count();
+        if count > self.cloud.limit as usize {
+            self.checks
+                .fail(format!("{job} has rented {count} machines, which is more than its offer"));
+        }
+    }
+
+    pub fn switch_off(&mut self, node: NodeId) {
+        self.trace(|| format!("{node:?} is stopped"));
+        self.cloud.rented.remove(&node);
+        if self.checks.jobs().any(|job| job.held_nodes().contains(&node)) {
+            self.checks.fail(format!("{node:?} is stopped while a job holds it"));
+        }
+    }
+}
+
+impl World {
+    /// Switches the machines, and keeps a controller running for each job. One is killed now and then.
+    pub fn run_cloud(&mut self) {
+        if self.context.scenario.nodes_on_offer.is_none() {
+            return;
+        }
+        for id in self.context.cloud.machines.clone() {
+            let context = &mut self.context;
+            let is_up =
+                context.cloud.rented.get(&id).is_some_and(|&(_, up)| context.agenda.now >= up);
+            if is_up && context.cloud.off.remove(&id) {
+                self.faults.remove(&crate::faults::Fault::Crash(id.0));
+                self.start(id.0);
+            } else if !is_up && context.cloud.off.insert(id) {
+                context.checks.see_outage(id, Duration::from_secs(3600));
+                context.network.crash(id.0, &mut context.agenda);
+                self.nodes.entry(id).and_modify(|node| node.lose_power(context));
+            }
+        }
+        for job in Vec::from_iter(self.context.checks.jobs().map(|job| job.id())) {
+            let Context { network, agenda, is_calm, .. } = &mut self.context;
+            match self.controllers.iter().find(|&(&id, it)| it.job == job && network.runs(id)) {
+                Some((&id, _)) if !*is_calm && agenda.chance(0.02) => network.crash(id, agenda),
+                Some(_) => {}
+                None => {
+                    let id =
+                        host(DomainId::HOME, Role::Operator, usize::MAX - self.controllers.len());
+                    self.controllers.insert(id, Controller::new(id, job));
+                    self.boot(id);
+                }
+            }
+        }
+    }
+
+    fn running_controllers(&self) -> impl Iterator<Item = &Controller> {
+        self.controllers.iter().filter(|&(&id, _)| self.context.network.runs(id)).map(|(_, it)| it)
+    }
+
+    /// Whether each running job has had all that its offer can give, at some time after `since`.
+    pub fn are_offers_met(&self, since: Duration) -> bool {
+        let runs =
+            |id| self.context.checks.jobs().any(|it| it.id() == id && it.life() == Life::Running);
+        self.running_controllers().all(|it| it.content_at > Some(since) || !runs(it.job))
+    }
+
+    pub fn cloud_leftover(&self) -> Option<String> {
+        let rented = self.context.cloud.rented.keys().next().map(|id| format!("{id:?} is rented"));
+        let busy = self.running_controllers().find(|it| !it.is_done);
+        rented.or(busy.map(|it| format!("the offer of {} has not ended", it.job)))
+    }
+}
