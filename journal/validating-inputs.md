@@ -45,18 +45,40 @@ compared with what the rollback *would leave*. A record enters the write set bef
 The second plan had the keeper look at each path, as at home, which would double the round trips of a `stat`. So the mount tells home what it has told a rank, once for each answer and snapshot, and nothing waits for that. An answer from the last half round trip before a loss can die with its node. The replay is then one of a job that was a moment slower.
 
 **During the replay.** A check at the rollback is not enough. A script that prepares tomorrow's forcing once the job has read today's may put it in place before the replay has read that again. So the replay's read set begins with the lost course's answers,
-and the console keeps that interval and watches over it. Nothing shows when a replay has caught up, since ranks that poll do not repeat their calls, so the watch lasts three times the lost time. Ranks that come home from a cloud can be slower than that, so the names that have changed by then stay watched up to thirty times. The limit is there since an archived file is never asked for again, and the watch keeps old states on the disk. Only a change that the replay may have *seen* ends the job:
-a second answer, or other bytes in a file that it may hold open. Absent names are left out, or no job could be stopped by a file after a loss. The job fails, and is not kept, since a newer snapshot may have the wrong input in it by then.
+and the console keeps that interval and watches over it. It also begins with the state of each name that the lost course changed. Only a change that the replay may have *seen* counts:
+a second answer, other bytes in a file that it may hold open, or a change that it has built on. The console then asks for a rollback, which the journal refuses, so the job is kept as for any changed input. The kept snapshot
+may hold the early answer, which is what `resume --feed` accepts. A job that has ended meanwhile fails.
+
+**When a replay has caught up.**
+
+| Test | Verdict |
+|---|---|
+| Three times the lost time, and thirty for names that had changed by then. Absent names were left out | The first design. A slower replay, or a flag, gave a silent difference |
+| It has asked each name again | A model that reads one file at every step passes at its first |
+| It has asked each name as often | Ranks that poll do not repeat their calls, and caches hide most of them |
+| It has written the same bytes | Never true of a log with times in it |
+| **It has done as much to each name, and each rank has printed as many lines** | Chosen. Others knew of the lost course by nothing else, so from then on the job is one that was paused |
+
+"As much" is `causeway_access::Progress`: the files put under the name and taken away, and then the bytes written to the last. Both ride in ledger lines that were written anyway. A replay that is lost too hands on what it had left.
+Names that the job made and removed again are left out, since `mkstemp` gives others.
+
+The price is a stop for a `STOP` file that the job sees while it is still behind: no check can tell it from a flag that changes the physics. And a replay that does less is watched until the job ends. That is so if it names a file by
+the time of day, writes a shorter one, or stores through a mapping, where nothing is counted.
+
+**Descriptors.** `fstat` and `fgetxattr` count as a `stat` of the file's present name. The C library calls `fstat` in every `fopen`, so replacing such an input by an equal copy now calls for a snapshot too.
+
+**Moved files.** A file that the job has renamed, alone or with its directory, is still an input. Its answers are noted under the name that the rollback would give it.
 
 **A console's own disk.** A cloud rank's command looks at `/usr` as the console has it, and the next console has another. Such a note carries the kernel's identity, and only that kernel judges it.
 
 ## Wrong guesses
 
-- **That the inode's time of change could simply be compared.** The journal keeps a removed or renamed file by a hard link, so freeing an old interval moves that time, and so does any rollback. It now counts only for a file with one link that the job has not handled. It still finds `touch -r`.
+- **That the inode's time of change could simply be compared.** The journal keeps a removed or renamed file by a hard link, so freeing an old interval moves that time, and so does any rollback. Counting it only for files with one link then missed `cp -p` onto a file with two. It now counts unless the journal has a link, and such a file is hashed whatever its size.
 - **That `stat` of a directory should count as a listing.** `mkdir -p out` and `realpath` would then have made every archived file, and every new file in `/scratch`, a changed input. A directory's times are a limit.
+- **That a replay depends only on what the lost course asked.** The property found an exclusive create, which had asked nothing, failing in the replay on an outsider's file.
 - **That open files could be stamped at leisure.** Nodes report them after the ranks run again. A file on the journal's disk whose times are later than the snapshot's mark now counts as changed.
 
 ## What it is held to
 
-The seeded property in `crates/state/access/tests/one_kernel` replays every call after each rollback that the read set allows, and demands its first answer. It also demands that only an outsider's change can cause a stop. Each of four faults that were put into
-the read set failed it within 58 seeds. `crates/state/undo/tests/rollbacks/inputs.rs` plays shell scripts under a real filter, and `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system` plays 23 stories at home and in a cloud.
+The seeded property in `crates/state/access/tests/one_kernel` replays every call after each rollback that the read set allows, with outsiders' changes among them, and demands its first answer or a stop until the last change is redone. It also demands that only an outsider's change can cause a stop. Each of four faults that were put into
+the read set failed it within 58 seeds. `crates/state/undo/tests/rollbacks/inputs.rs` plays shell scripts under a real filter, and `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system` plays 33 stories at home and in a cloud.

@@ -1,7 +1,7 @@
 # A replay misses changes that leave no trace in its notes
 
-- Status: open
-- Test: `tests/bugs/rollback/a-replay-misses-changes-that-leave-no-trace-in-its-notes`
+- Status: fixed
+- Test: `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system`
 - Kind: wrong answer, status 0
 - Takes: a lost node, after another process has changed one of these since the snapshot: an extended attribute that the job lists; the size of a file that the job has open only for writing, and asks with `fstat`; or the bytes of an input over 1 MiB that has two links, and keeps its size and time, as with `cp -p`
 - Shows: the replay has the later answer from its start, with no warning
@@ -11,3 +11,8 @@
 
 A reviewer (a model) added two rows. The job renames a directory and reads a file in it, which another process then rewrites: every name below counts as the job's own.
 And a home rank asks a small open file's time with `fstat`, where only its bytes count.
+
+## The fix
+
+An answer holds a hash of the owner's rights and the `user` attributes, and calls on descriptors are noted. The journal is asked whether a link is its own. A moved file's answers go under its first name.
+The five rows joined the table of changed inputs, which plays them in a cloud too.

@@ -4,6 +4,7 @@
 //! back. A pipe of its own gets a line only once a safe snapshot covers it. Lines that cannot be taken back stay,
 //! and their replay is skipped until it differs. See `journal/holding-output.md`.
 
+mod arrears;
 pub mod delays;
 mod file;
 mod hold;
@@ -26,6 +27,7 @@ use causeway_membership::CopyId;
 use causeway_wire::SnapshotId;
 use rustix::fs::fstat;
 
+use self::arrears::Arrears;
 use self::lines::Source;
 use self::outlet::{Destination, Outlet};
 
@@ -49,6 +51,7 @@ pub struct Printer<W> {
     next: HashMap<CopyId, u64>,
     /// The offset in standard input at which the rank that reads it waits.
     awaited_input: Option<u64>,
+    arrears: Arrears,
     is_finished: bool,
 }
 
@@ -62,7 +65,13 @@ impl<W: Write> Printer<W> {
     }
 
     fn of(outlets: Vec<Outlet<W>>) -> Self {
-        Self { outlets, next: HashMap::new(), awaited_input: None, is_finished: false }
+        Self {
+            outlets,
+            next: HashMap::new(),
+            awaited_input: None,
+            arrears: Arrears::default(),
+            is_finished: false,
+        }
     }
 
     /// For the writers of these descriptors.
@@ -110,6 +119,9 @@ impl<W: Write> Printer<W> {
         }
         self.next.insert(copy, chunk.number + 1);
         let source = Source { member: copy.member, channel: chunk.channel };
+        if matches!(chunk.channel, Channel::Output | Channel::Error) {
+            self.arrears.count(copy.member, &chunk.bytes);
+        }
         match chunk.channel {
             Channel::Output => self.outlets[0].add(source, &chunk.bytes),
             Channel::Error => self.errors().add(source, &chunk.bytes),
@@ -135,6 +147,11 @@ impl<W: Write> Printer<W> {
         self.outlets[0].is_holding()
     }
 
+    /// Whether each rank has printed as many lines as it had before any rollback.
+    pub fn has_caught_up(&self) -> bool {
+        self.arrears.is_empty()
+    }
+
     pub fn awaited_input(&self) -> Option<u64> {
         self.awaited_input
     }
@@ -158,6 +175,7 @@ impl<W: Write> Printer<W> {
     }
 
     pub fn mark(&mut self, snapshot: SnapshotId) -> io::Result<()> {
+        self.arrears.mark(snapshot);
         self.each(|outlet| outlet.mark(snapshot))
     }
 
@@ -167,6 +185,7 @@ impl<W: Write> Printer<W> {
     }
 
     pub fn retain_marks(&mut self, needed: &[SnapshotId]) -> io::Result<()> {
+        self.arrears.retain_marks(needed);
         self.each(|outlet| outlet.retain_marks(needed))
     }
 
@@ -186,6 +205,7 @@ impl<W: Write> Printer<W> {
 
     pub fn roll_back(&mut self, snapshot: SnapshotId) -> io::Result<()> {
         self.awaited_input = None;
+        self.arrears.roll_back(snapshot);
         self.each(|outlet| outlet.roll_back(snapshot))
     }
 }

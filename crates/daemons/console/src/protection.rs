@@ -129,7 +129,7 @@ impl Protector {
             self.clone().answer_inquiries(client.mesh().listen(OBSTACLE_SERVICE), versions.clone()),
         );
         tokio::spawn(self.clone().audit_safe_snapshot(versions.clone()));
-        tokio::spawn(self.clone().watch_replays(versions.clone()));
+        tokio::spawn(self.clone().watch_replays(client.clone(), versions.clone()));
         tokio::spawn(self.clone().audit_effects(versions.clone()));
         tokio::spawn(self.clone().audit_home_copy(client.clone(), versions.clone()));
         tokio::spawn(self.clone().renew_snapshot(client.clone(), versions.clone()));
@@ -492,7 +492,10 @@ impl Protector {
                  Anything else that they did stands, and they will run again"
             ));
         }
-        self.take_streams_back(timeline, snapshot)
+        self.take_streams_back(timeline, snapshot)?;
+        // If the lost course has left no trace, the watch ends before any rank runs.
+        self.follow_replay(job);
+        Ok(())
     }
 
     /// For a job that is kept since it could not go on. `resume` prints what followed the snapshot again.
@@ -565,8 +568,7 @@ impl Protector {
         self.files.fence();
         self.feeder.close();
         if is_needed() {
-            // If this fails, the resumed job's inputs are only watched for longer.
-            return drop(self.journal.note_end());
+            return;
         }
         match self.journal.close() {
             Ok(staying) => staying.iter().for_each(|aside| {

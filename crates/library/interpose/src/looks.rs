@@ -52,6 +52,10 @@ pub unsafe fn look(
                 let outcome = outcome.as_ref().map_err(|error| error.raw_os_error());
                 !is_shown(permit, (arguments[0] as c_int, path, flags), outcome)
             },
+            Subject::Descriptor(_) if permit.hides_links() => outcome.as_ref().is_ok_and(|seen| {
+                seen.mode & libc::S_IFMT == libc::S_IFREG
+                    && !permit.has_shown((seen.inode, seen.version))
+            }),
             _ => false,
         };
         match outcome {

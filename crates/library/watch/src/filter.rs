@@ -200,6 +200,7 @@ fn program(watched: Watched, has_mounts: bool) -> Vec<sock_filter> {
     for (call, place) in BY_EITHER {
         program.extend(by_flag(call, place, libc::AT_EMPTY_PATH, [on_descriptor, show]));
     }
+    program.extend(each(&[libc::SYS_fgetxattr, libc::SYS_flistxattr], on_descriptor));
     program.extend(each(&BY_DESCRIPTOR, show));
     program.extend(each(&[libc::SYS_flock], show));
     program.extend(each(&WITHHELD, answer(SECCOMP_RET_ERRNO | libc::ENOSYS as u32)));

@@ -43,6 +43,6 @@ pub use process::ProcessStatus;
 pub use shield::{is_shielded, shield_from_signals};
 pub use thread::Progress;
 pub use unwatched::{
-    OWN_SEND, PASS, bind_unwatched, lstat_unwatched, protect_watched, read_link_unwatched,
-    stat_unwatched, unwatched,
+    OWN_SEND, PASS, bind_unwatched, fstat_unwatched, lstat_unwatched, protect_watched,
+    read_link_unwatched, stat_unwatched, unwatched,
 };

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use rustix::fs::{AtFlags, OFlags};
+use rustix::fs::{AtFlags, OFlags, StatxFlags};
 
 use crate::call::contact::socket_path;
 use crate::call::locking::LOCK_COMMANDS;
@@ -14,6 +14,12 @@ const SLEEP_POLL: Duration = Duration::from_micros(100);
 
 /// Before Linux 5.19 a signal can take a thread out of its call.
 const SLEEP_WAIT_MAX: Duration = Duration::from_secs(10);
+
+const IDENTITY: StatxFlags = StatxFlags::TYPE
+    .union(StatxFlags::INO)
+    .union(StatxFlags::BTIME)
+    .union(StatxFlags::NLINK)
+    .union(StatxFlags::UID);
 
 /// A path as a call gives it.
 #[derive(Debug)]
@@ -158,6 +164,9 @@ impl Naming {
             libc::SYS_bind | libc::SYS_connect => {
                 return Self::of_socket(thread, number, [second, third]);
             }
+            libc::SYS_fstat | libc::SYS_fgetxattr | libc::SYS_flistxattr => {
+                ((first, 0), (Intent::Look, true))
+            }
             libc::SYS_getdents64 => ((first, 0), (Intent::List, true)),
             libc::SYS_stat | libc::SYS_access | libc::SYS_chdir | libc::SYS_execve => {
                 (plain, (Intent::Look, true))
@@ -168,6 +177,14 @@ impl Naming {
             libc::SYS_readlinkat => (at, (Intent::Look, false)),
             libc::SYS_faccessat | libc::SYS_execveat => (at, (Intent::Look, true)),
             libc::SYS_newfstatat | libc::SYS_faccessat2 => (at, (Intent::Look, follows(fourth))),
+            // A snapshot asks this of each descriptor. It is told only which file that is.
+            libc::SYS_statx
+                if has(third, AtFlags::EMPTY_PATH)
+                    && fourth as u32 & !IDENTITY.bits() == 0
+                    && path(first, second)? == thread.descriptor(first) =>
+            {
+                return None;
+            }
             libc::SYS_statx => (at, (Intent::Look, follows(third))),
             libc::SYS_truncate
             | libc::SYS_chmod
@@ -209,9 +226,14 @@ impl Naming {
             matches!(number, libc::SYS_mkdir | libc::SYS_mkdirat | libc::SYS_rmdir)
                 || number == libc::SYS_unlinkat && has(third, AtFlags::REMOVEDIR);
         let kind = match (number, flags) {
-            (libc::SYS_stat | libc::SYS_lstat | libc::SYS_newfstatat | libc::SYS_statx, _) => {
-                CallKind::Status
-            }
+            (
+                libc::SYS_stat
+                | libc::SYS_lstat
+                | libc::SYS_fstat
+                | libc::SYS_newfstatat
+                | libc::SYS_statx,
+                _,
+            ) => CallKind::Status,
             (_, Some(flags)) if flags.contains(OFlags::TRUNC) => CallKind::Truncation,
             (_, Some(flags)) if !flags.intersects(OFlags::PATH | OFlags::DIRECTORY) => {
                 CallKind::Open

@@ -81,6 +81,10 @@ pub fn bind_unwatched(socket: BorrowedFd, address: SocketAddr) -> Result<(), Err
         .map(drop)
 }
 
+pub fn fstat_unwatched(file: BorrowedFd) -> Result<Stat, Errno> {
+    stat_unwatched(file.as_raw_fd(), c"", libc::AT_EMPTY_PATH)
+}
+
 pub fn lstat_unwatched(path: &CStr) -> Result<Stat, Errno> {
     stat_unwatched(libc::AT_FDCWD, path, libc::AT_SYMLINK_NOFOLLOW)
 }

@@ -2,12 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The questions differ only for regular files.
+/// The questions differ only for regular files, and for the attributes of directories.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Question {
     /// Whether a file is there, as `unlink` or an exclusive create finds out.
     Kind,
-    /// What `stat` says.
+    /// What `stat`, `fstat` or `getxattr` says.
     Status,
     /// What an `open` for reading leads to.
     Contents,
@@ -18,8 +18,9 @@ pub enum Question {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Answer {
     Absent,
-    /// Its times and size do not count, since they change with every name that the job itself makes.
-    Directory,
+    /// The hash of its attributes, unless the job may have changed them. Its times and size do not count, since
+    /// they change with every name that the job itself makes.
+    Directory(Option<u64>),
     /// The hash of its text.
     Link(u128),
     /// A pipe, socket or device.
@@ -48,8 +49,12 @@ pub struct Version {
     pub modified: i128,
     /// The same, for its inode. There is none for a file that the journal may have linked or restored.
     pub changed: Option<i128>,
-    /// Of its bytes, if they are few.
+    /// The one on which it was seen. A rollback may move the time of change.
+    pub timeline: u32,
+    /// Of its bytes, if they are few or it has no time of change.
     pub hash: Option<u128>,
+    /// The hash of its owner's rights and its extended attributes.
+    pub attributes: Option<u64>,
 }
 
 /// What is known of only one cannot tell them apart.
@@ -60,20 +65,19 @@ fn agree<T: PartialEq>(one: Option<T>, other: Option<T>) -> Option<bool> {
 impl Version {
     pub fn has_stamp_of(&self, other: &Self) -> bool {
         (self.size, self.modified) == (other.size, other.modified)
-            && agree(self.changed, other.changed).unwrap_or(true)
+            && (self.timeline != other.timeline
+                || agree(self.changed, other.changed).unwrap_or(true))
+            && self.has_attributes_of(other)
     }
 
-    fn has_bytes_of(&self, other: &Self) -> bool {
+    fn has_attributes_of(&self, other: &Self) -> bool {
+        agree(self.attributes, other.attributes).unwrap_or(true)
+    }
+
+    /// A descriptor gives a file's bytes and extended attributes with no call that is seen.
+    fn reads_like(&self, other: &Self) -> bool {
         agree(self.hash, other.hash).unwrap_or_else(|| self.has_stamp_of(other))
-    }
-}
-
-impl Answer {
-    pub fn without_time_of_change(self) -> Self {
-        match self {
-            Self::File(version) => Self::File(Version { changed: None, ..version }),
-            other => other,
-        }
+            && self.has_attributes_of(other)
     }
 }
 
@@ -83,12 +87,15 @@ impl Question {
         match (self, then, now) {
             (Self::Kind, Answer::File(_), Answer::File(_)) => true,
             (Self::Status, Answer::File(then), Answer::File(now)) => then.has_stamp_of(now),
-            (Self::Contents, Answer::File(then), Answer::File(now)) => then.has_bytes_of(now),
+            (Self::Contents, Answer::File(then), Answer::File(now)) => then.reads_like(now),
             (Self::Open, Answer::File(then), Answer::File(now)) if then.file == now.file => {
-                then.has_bytes_of(now)
+                then.reads_like(now)
             }
             // A descriptor does not follow the name. The image holds its file, or the rank cannot be restored.
             (Self::Open, ..) => true,
+            (_, &Answer::Directory(then), &Answer::Directory(now)) => {
+                self == Self::Kind || agree(then, now).unwrap_or(true)
+            }
             _ => then == now,
         }
     }

@@ -3,7 +3,7 @@
 
 mod answer;
 mod claims;
-mod classify;
+mod progress;
 mod read_set;
 
 pub use answer::{Answer, FileId, Question, Version};
@@ -11,5 +11,5 @@ pub use claims::{
     Access, Claim, ClaimMode, Claimant, Claims, Clash, DirectoryId, Grant, Request, Table,
     TemporaryName,
 };
-pub use classify::{Class, Classifier};
+pub use progress::{Progress, Work};
 pub use read_set::{Edited, Listing, Original, ReadSet, Records, Replay};

@@ -12,7 +12,7 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use crate::answer::{Answer, FileId, Question};
+use crate::answer::{Answer, FileId, Question, Version};
 
 /// The names in a directory.
 pub type Listing = Arc<BTreeSet<OsString>>;
@@ -42,6 +42,11 @@ pub trait Records {
 
     fn edited(&mut self, file: FileId) -> Result<Option<Edited>, Self::Error>;
 
+    /// The first name that the job has set out to take from a file.
+    fn first_name(&mut self, file: FileId) -> Result<Option<PathBuf>, Self::Error>;
+
+    fn offer_first_name(&mut self, file: FileId, name: &Path) -> Result<(), Self::Error>;
+
     fn listing(&mut self, directory: &Path) -> Result<Option<Listing>, Self::Error>;
 
     /// Returns the one that counts.
@@ -62,15 +67,34 @@ pub trait Records {
         let is_as_it_was = match (self.original(name)?, answer) {
             (None, _) => true,
             (Some(Original::Absent), Answer::Absent) => true,
-            (Some(Original::Directory), Answer::Directory) => true,
+            (Some(Original::Directory), Answer::Directory(_)) => true,
             (Some(Original::File(file)), Answer::File(version)) => file == version.file,
             _ => false,
         };
         let (true, Answer::File(version)) = (is_as_it_was, answer) else {
             return Ok(!is_as_it_was);
         };
-        // Another file may have got the number of one that the job has written and removed.
-        Ok(self.edited(version.file)?.is_some_and(|it| it.has_other_names || it.name == name))
+        let Some(edited) = self.edited(version.file)? else { return Ok(false) };
+        // Another file may have got the number of one that the job has written and removed, unless that is kept.
+        Ok(edited.has_other_names
+            || edited.name == name
+            || self.first_name(version.file)?.is_some())
+    }
+
+    /// The name under which a rollback would leave what has given this answer, unless that is the job's own work.
+    /// A file that the job has only moved is still an input.
+    fn source(&mut self, name: &Path, answer: &Answer) -> Result<Option<PathBuf>, Self::Error> {
+        let mut name = name.to_owned();
+        if let Answer::File(version) = answer
+            && self.original(&name)?.is_some()
+            && let Some(first) = self.first_name(version.file)?
+        {
+            if self.edited(version.file)?.is_some() {
+                return Ok(None);
+            }
+            name = first;
+        }
+        Ok((!self.is_own(&name, answer)?).then_some(name))
     }
 
     /// The job is told `answer`.
@@ -80,11 +104,15 @@ pub trait Records {
         question: Question,
         answer: Answer,
     ) -> Result<(), Self::Error> {
-        if self.is_own(name, &answer)? {
-            return Ok(());
-        }
-        // A rollback between the two may have moved that time. If another process has, it still shows at the end.
-        let first = self.offer_answer(name, question, answer)?.without_time_of_change();
+        let Some(name) = &self.source(name, &answer)? else { return Ok(()) };
+        let answer = match answer {
+            Answer::Directory(_) if self.original(name)?.is_some() => Answer::Directory(None),
+            Answer::File(it) if self.first_name(it.file)?.is_some() => {
+                Answer::File(Version { changed: None, ..it })
+            }
+            other => other,
+        };
+        let first = self.offer_answer(name, question, answer)?;
         if question.is_same(&first, &answer) { Ok(()) } else { self.mark_unsteady(name) }
     }
 
@@ -111,6 +139,11 @@ pub trait Records {
         let (Some(directory), Some(last)) = (name.parent(), name.file_name()) else {
             return Ok(());
         };
+        if let Original::File(file) = original
+            && self.original(name)?.is_none()
+        {
+            self.offer_first_name(file, name)?;
+        }
         let was_listed = self.listing(directory)?.map(|names| names.contains(last));
         if was_listed == Some(original == Original::Absent) && self.original(name)?.is_none() {
             self.mark_unsteady(name)?;
@@ -147,6 +180,7 @@ pub struct ReadSet {
     pub unsteady: BTreeSet<PathBuf>,
     pub originals: BTreeMap<PathBuf, Original>,
     pub edited: BTreeMap<FileId, Edited>,
+    pub first_names: BTreeMap<FileId, PathBuf>,
 }
 
 /// What a replay would find at its start.
@@ -179,7 +213,12 @@ impl ReadSet {
         let counts = |name: &Path| !feeds.iter().any(|feed| name.starts_with(feed));
         let mut changed = self.unsteady.clone();
         for (&(ref name, question), then) in self.answers.iter().filter(|it| counts(&it.0.0)) {
-            if !question.is_same(then, &replay.answer(name, question)) {
+            // Its time of change may be of no use by now, and a later question may have caught that in time.
+            let is_unhashed = question >= Question::Contents
+                && matches!(then, Answer::File(it) if it.hash.is_none());
+            if !question.is_same(then, &replay.answer(name, question))
+                || is_unhashed && self.answers_disagree(name)
+            {
                 changed.insert(name.clone());
             }
         }
@@ -192,14 +231,29 @@ impl ReadSet {
         changed
     }
 
+    /// Whether a name has changed between two different questions, such as a read and the removal that follows it.
+    fn answers_disagree(&self, name: &Path) -> bool {
+        let answers =
+            self.answers.range((name.into(), Question::Kind)..=(name.into(), Question::Open));
+        answers.clone().any(|((_, one), first)| {
+            answers.clone().any(|((_, other), second)| {
+                !one.is_same(first, second) && !other.is_same(first, second)
+            })
+        })
+    }
+
     /// Whether the job may have had another answer about a name than the first, and not only would have now.
-    /// It may still read a file that it has opened.
+    /// It may still read a file that it has opened, and no answer is noted after its own change.
     pub fn may_have_seen_change(&self, name: &Path, replay: &impl Replay) -> bool {
         let has_other_bytes = |question| {
             let then = self.answers.get(&(name.into(), question));
             then.is_some_and(|then| !Question::Open.is_same(then, &replay.answer(name, question)))
         };
-        self.unsteady.contains(name)
+        let has_built_on =
+            self.originals.contains_key(name) || self.edited.values().any(|it| it.name == name);
+        self.answers_disagree(name)
+            || has_built_on
+            || self.unsteady.contains(name)
             || [Question::Contents, Question::Open].into_iter().any(has_other_bytes)
     }
 }
@@ -213,6 +267,15 @@ impl Records for ReadSet {
 
     fn edited(&mut self, file: FileId) -> Result<Option<Edited>, Infallible> {
         Ok(self.edited.get(&file).cloned())
+    }
+
+    fn first_name(&mut self, file: FileId) -> Result<Option<PathBuf>, Infallible> {
+        Ok(self.first_names.get(&file).cloned())
+    }
+
+    fn offer_first_name(&mut self, file: FileId, name: &Path) -> Result<(), Infallible> {
+        self.first_names.entry(file).or_insert_with(|| name.into());
+        Ok(())
     }
 
     fn listing(&mut self, directory: &Path) -> Result<Option<Listing>, Infallible> {

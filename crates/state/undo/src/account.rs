@@ -42,6 +42,8 @@ pub struct History {
     arrived: HashMap<Birth, u32>,
     /// How many more files may have been.
     unseen: u64,
+    /// How many have come and gone, and are forgotten.
+    passed: u64,
     /// The files that were taken away, and whether that is sure.
     left: HashMap<Birth, bool>,
 }
@@ -155,6 +157,7 @@ impl Account {
             for file in passed.iter().filter(|file| was.inode() != Some(file.inode)) {
                 history.arrived.remove(file);
                 history.left.remove(file);
+                history.passed += 1;
             }
         }
     }
@@ -189,7 +192,13 @@ impl History {
             Traffic::Leaving(file) => _ = self.left.entry(file).or_insert(false),
             Traffic::Left(file) => _ = self.left.insert(file, true),
             Traffic::Changed => {}
+            Traffic::Passed(count) => self.passed += count,
         }
+    }
+
+    /// How many files the job has put there, and how many it has taken away.
+    pub fn turns(&self) -> (u64, u64) {
+        (self.passed + self.arrived.len() as u64, self.passed + self.left.len() as u64)
     }
 
     /// The lines that would make it again.
@@ -205,7 +214,8 @@ impl History {
         let more = self.arrived.values().map(|&times| u64::from(times.saturating_sub(2)));
         let unseen =
             Some(self.unseen + more.sum::<u64>()).filter(|&count| count > 0).map(Traffic::Unseen);
-        arrived.chain(left).chain(unseen).chain(is_bare.then_some(Traffic::Changed))
+        let passed = (self.passed > 0).then_some(Traffic::Passed(self.passed));
+        arrived.chain(left).chain(unseen).chain(passed).chain(is_bare.then_some(Traffic::Changed))
     }
 
     /// Drops the handles of files, if they are not all of one kind.

@@ -7,11 +7,13 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use causeway_watch::{Found, real_owner};
+use causeway_wire::codec;
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_OMIT, XattrFlags};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::disk::tolerate;
+use crate::identity;
 
 /// Linux allows no longer value, and no longer list of names.
 const XATTR_BYTES_MAX: usize = 64 << 10;
@@ -44,6 +46,13 @@ impl Attributes {
         let modified = is_special.then(|| (file.mtime(), file.mtime_nsec()));
         let (user, group) = real_owner(path, AtFlags::empty(), (file.uid(), file.gid()));
         Ok(Self { mode: file.mode() & 0o7777, user, group, extended, modified })
+    }
+
+    /// Of its owner's rights and its attributes of the `user` class. Owners and access lists are left out, since
+    /// each user namespace shows other numbers for them.
+    pub fn hash(&self) -> u64 {
+        let extended = self.extended.iter().filter(|(name, _)| name.starts_with(b"user."));
+        identity::hash(&codec::encode(&(self.mode & 0o700, Vec::from_iter(extended)))) as u64
     }
 
     /// A symbolic link has only an owner and a time, and must not be followed.

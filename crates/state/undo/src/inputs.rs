@@ -3,6 +3,7 @@
 
 mod looks;
 mod notes;
+mod progress;
 pub mod replay;
 mod walk;
 
@@ -17,11 +18,12 @@ use rustix::fs::FileType;
 pub use self::looks::Seen;
 pub use self::notes::{Noter, Notes, read};
 pub use self::walk::walk;
+use crate::attributes::Attributes;
 use crate::disk::{self, Entry, in_parallel};
 use crate::identity::Volumes;
 use crate::past::Past;
 use crate::places::Places;
-use crate::record::{NameId, Was};
+use crate::record::{Key, NameId, Was};
 use crate::rollback::Rollback;
 use crate::store::Store;
 
@@ -95,7 +97,7 @@ impl<'a> Restored<'a> {
         let device = Found::at(store.root().into())?.device();
         let asked = past.reads.answers.keys().map(|(name, question)| (name.as_path(), *question));
         let answers = in_parallel(&Vec::from_iter(asked), |&(name, question)| {
-            let answer = restored_answer(past, &mut Volumes::new(device), name, question);
+            let answer = restored_answer(past, store, &mut Volumes::new(device), name, question);
             Ok(((name, question), answer.map_err(disk::explain("look at", name))?))
         })?;
         let listings = in_parallel(&Vec::from_iter(past.reads.listings.keys()), |&name| {
@@ -112,14 +114,18 @@ impl<'a> Restored<'a> {
 
 fn restored_answer(
     past: &Past,
+    store: &Store,
     volumes: &mut Volumes,
     name: &Path,
     question: Question,
 ) -> io::Result<Answer> {
+    let saved = |key| past.attributes.get(&key).map(Attributes::hash);
     let entry;
     let path = match past.names.get(name) {
         Some(Was::Absent) => return Ok(Answer::Absent),
-        Some(Was::Directory { .. }) => return Ok(Answer::Directory),
+        Some(Was::Directory { .. }) => {
+            return Ok(Answer::Directory(saved(Key::DirectoryAttributes(NameId::of(name)))));
+        }
         Some(Was::File(id)) => &past.kept[id],
         // This follows no link, since one that the job has put in a directory's place will be gone.
         None => match Entry::at(name) {
@@ -136,17 +142,30 @@ fn restored_answer(
         Some(&Was::File(id)) => id,
         _ => volumes.identify(&found, name),
     };
-    let answer = looks::answer(&found, file);
+    let then = match past.reads.answers.get(&(name.into(), question)) {
+        Some(Answer::File(then)) => Some(then),
+        _ => None,
+    };
+    let answer = looks::answer(&found, file, store, then.map_or(0, |it| it.timeline));
     let Answer::File(now) = answer else { return Ok(answer) };
     if let Some(old) = past.files.get(&now.file) {
         let modified = old.shape.modified.as_nanos() as i128;
-        return Ok(Answer::File(Version { size: old.shape.size, modified, changed: None, ..now }));
+        let attributes = saved(Key::Attributes(now.file)).or(now.attributes);
+        return Ok(Answer::File(Version {
+            size: old.shape.size,
+            modified,
+            changed: None,
+            attributes,
+            ..now
+        }));
     }
     // The journal's links change a file's inode, and so has any earlier rollback that restored it.
     let is_handled = past.kept.contains_key(&now.file)
         || past.account.files.contains_key(&now.file)
         || past.account.names.contains_key(&NameId::of(name));
-    let (changed, hash) = (now.changed.filter(|_| !is_handled), looks::hash(&found, question));
+    let is_hashed = then.is_some_and(|it| it.hash.is_some() && it.size == now.size);
+    let changed = now.changed.filter(|_| !is_handled);
+    let hash = is_hashed.then(|| looks::hash(&found)).flatten();
     Ok(Answer::File(Version { changed, hash, ..now }))
 }
 

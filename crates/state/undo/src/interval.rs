@@ -58,13 +58,6 @@ impl Interval {
         Ok(stamp_of(&Found::named(self.directory.join(CANARY_FILE))?))
     }
 
-    /// Notes that the ranks have stopped, unless that is known. Returns the stamp of when they did.
-    pub fn mark_ended(&self) -> io::Result<u64> {
-        let mark = self.directory.join("ended");
-        tolerate(io::ErrorKind::AlreadyExists, std::fs::create_dir(&mark))?;
-        Ok(stamp_of(&Found::named(mark)?))
-    }
-
     pub fn mark_damaged(&self) -> io::Result<()> {
         tolerate(io::ErrorKind::NotFound, std::fs::remove_file(self.directory.join(CANARY_FILE)))
     }

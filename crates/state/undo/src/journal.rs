@@ -6,7 +6,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use causeway_access::Question;
 use causeway_watch::{Found, is_local};
@@ -64,11 +64,12 @@ impl std::error::Error for ChangedInput {}
 /// Two are equal only if their file has not changed between them.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Obstacle {
+    /// Such a one is no passing state of a call, so it can be looked for again at once. It sorts after those
+    /// that `--feed` would not remove.
+    pub is_input: bool,
     pub cause: String,
     /// False if a rollback may go ahead all the same, as when an equal copy has an open file's name.
     pub is_certain: bool,
-    /// Such a one is no passing state of a call, so it can be looked for again at once.
-    pub is_input: bool,
     state: [u64; 3],
 }
 
@@ -132,13 +133,6 @@ impl Journal {
             note().map_err(explain("write in", &store.directory))?;
         }
         Ok(())
-    }
-
-    /// The time for which a job is kept is no part of what its replay has to catch up with.
-    pub fn note_end(&self) -> io::Result<()> {
-        self.existing().try_for_each(|store| {
-            store.intervals()?.0.last().map_or(Ok(()), |last| last.mark_ended().map(drop))
-        })
     }
 
     /// The latest that a rollback has begun. Writers of any earlier one are fenced.
@@ -212,9 +206,10 @@ impl Journal {
         // Once a rollback has begun to change the files, the job's own changes can no longer be told.
         if rollbacks.len() == self.stores.len()
             && !rollbacks.iter().any(|rollback| rollback.past.is_disturbed)
-            && let Some(name) = inputs::changed(&rollbacks, &self.feeds)?.first()
+            // The snapshot itself may hold what a replay has seen too soon.
+            && let Some(name) = self.departure()?.or(inputs::changed(&rollbacks, &self.feeds)?.pop_first())
         {
-            return Err(io::Error::other(ChangedInput(name.clone())));
+            return Err(io::Error::other(ChangedInput(name)));
         }
         let asked = rollbacks.iter().flat_map(|rollback| rollback.past.reads.answers.keys());
         let open = asked.filter(|(_, question)| *question == Question::Open);
@@ -235,11 +230,12 @@ impl Journal {
         Ok(Undone { doubts: doubts.into_iter().collect(), warnings })
     }
 
-    /// How long the job ran on the lost courses whose inputs are watched, if any are.
-    pub fn lost_span(&self) -> io::Result<Option<Duration>> {
-        let courses = self.existing().map(Course::all).collect::<io::Result<Vec<_>>>()?;
-        let with_courses = courses.iter().filter(|courses| !courses.is_empty());
-        Ok(with_courses.map(|courses| courses.iter().map(|(_, it)| it.span).sum()).max())
+    /// Whether the inputs of a lost course are watched.
+    pub fn is_replaying(&self) -> bool {
+        let has_course = |store: &Store| {
+            store.intervals().map_or(true, |all| all.0.iter().any(replay::is_replay))
+        };
+        self.existing().any(has_course)
     }
 
     /// An input of a lost course about which its replay may have had another answer.
@@ -264,17 +260,9 @@ impl Journal {
         Ok(None)
     }
 
-    /// For the replays that began on this timeline or before, only the inputs that have changed by now stay watched.
-    pub fn narrow_replay(&self, timeline: Timeline) -> io::Result<()> {
-        for store in self.existing() {
-            let courses = Course::all(store)?;
-            let Some((first, _)) = courses.first() else { continue };
-            let changed =
-                inputs::changed(&[Rollback::survey(store, first.snapshot)?], &self.feeds)?;
-            let mut due = courses.iter().filter(|(interval, _)| interval.timeline <= timeline);
-            due.try_for_each(|(interval, course)| course.narrow(interval, &changed))?;
-        }
-        Ok(())
+    /// Whether the replay has done as much to each file as the lost courses had.
+    pub fn has_caught_up(&self) -> io::Result<bool> {
+        self.existing().try_fold(true, |all, store| Ok(all && Course::left(store)?.is_empty()))
     }
 
     /// The replays that began on this timeline or before have caught up.

@@ -9,6 +9,7 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+use causeway_access::Work;
 use causeway_watch::Found;
 use causeway_wire::codec;
 use serde::{Deserialize, Serialize};
@@ -53,6 +54,8 @@ pub enum Traffic {
     Left(Birth),
     /// It has changed the name in some other way.
     Changed,
+    /// So many files have come and gone.
+    Passed(u64),
 }
 
 /// Bounds on what the job did to one file.
@@ -70,6 +73,8 @@ pub struct Tally {
     pub saw_other: bool,
     /// Between two of the job's calls, a process that is none of its writers did.
     pub saw_stranger: bool,
+    /// The time of birth of the last file that has had its number, and what the job did to that one.
+    pub work: (u64, Work),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,7 +90,20 @@ pub fn stamp_of(file: &Found) -> u64 {
     Shape::of(file).modified.as_nanos().try_into().unwrap_or(u64::MAX)
 }
 
+fn birth_of(file: &Found) -> u64 {
+    let time = file.stat.stx_btime;
+    (time.tv_sec as u64).wrapping_mul(1_000_000_000).wrapping_add(time.tv_nsec.into())
+}
+
 impl Tally {
+    pub fn work_on(&self, file: &Found) -> Work {
+        if self.work.0 == birth_of(file) { self.work.1 } else { Work::default() }
+    }
+
+    pub fn add_work(&mut self, file: &Found, work: Work) {
+        self.work = (birth_of(file), self.work_on(file).and(work));
+    }
+
     /// Vouches for a file as it is.
     pub fn as_found(file: &Found) -> Self {
         let size = file.stat.stx_size;
@@ -97,6 +115,10 @@ impl Tally {
         self.appended = self.appended.saturating_add(other.appended);
         self.size_max = self.size_max.max(other.size_max);
         self.stamp_max = self.stamp_max.max(other.stamp_max);
+        self.work = match self.work.0 == other.work.0 {
+            true => (self.work.0, self.work.1.and(other.work.1)),
+            false => self.work.max(other.work),
+        };
         self.saw_other |= other.saw_other;
         self.saw_stranger |= other.saw_stranger;
         self.authors = match (self.authors, other.authors) {

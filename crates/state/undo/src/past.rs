@@ -30,7 +30,7 @@ pub struct Past {
     pub strays: HashSet<FileId>,
     pub files: BTreeMap<FileId, OldFile>,
     /// The records of attributes, by their keys.
-    attributes: HashMap<Key, Attributes>,
+    pub attributes: HashMap<Key, Attributes>,
     /// The first record of each directory's time.
     directory_times: HashMap<Key, PathBuf>,
     /// What the job has been told about the files.

@@ -49,6 +49,8 @@ pub enum Key {
     Unsteady(NameId),
     /// The first [`Listing`](causeway_access::Listing) of a directory.
     Listing(NameId),
+    /// The first name that the job has taken from a file.
+    FirstName(FileId),
     /// Says that a noted name is on a disk that only this [kernel](crate::identity::own_kernel) has.
     OnDisk(NameId, u64),
     /// One writer's [`Ledger`](crate::ledger::Ledger).
@@ -63,7 +65,7 @@ impl Key {
     }
 
     pub fn is_note(&self) -> bool {
-        matches!(self, Self::Answer(..) | Self::Unsteady(_) | Self::Listing(_))
+        matches!(self, Self::Answer(..) | Self::Unsteady(_) | Self::Listing(_) | Self::FirstName(_))
     }
 
     pub fn parse(text: &str) -> Option<Self> {
@@ -82,6 +84,7 @@ impl Key {
             }
             ("unsteady", &[hash]) => Self::Unsteady(NameId(hash)),
             ("listing", &[hash]) => Self::Listing(NameId(hash)),
+            ("first", &[volume, inode]) => Self::FirstName(id(volume, inode)),
             ("disk", &[hash, kernel]) => Self::OnDisk(NameId(hash), kernel as u64),
             ("ledger", &[writer]) => Self::Ledger(writer as u64),
             ("time", &[hash]) => Self::DirectoryTime(NameId(hash)),
@@ -104,6 +107,7 @@ impl fmt::Display for Key {
             }
             Self::Unsteady(NameId(hash)) => write!(f, "unsteady-{hash:x}"),
             Self::Listing(NameId(hash)) => write!(f, "listing-{hash:x}"),
+            Self::FirstName(file) => write!(f, "first-{file}"),
             Self::OnDisk(NameId(hash), kernel) => write!(f, "disk-{hash:x}-{kernel:x}"),
             Self::Ledger(writer) => write!(f, "ledger-{writer:x}"),
             Self::DirectoryTime(NameId(hash)) => write!(f, "time-{hash:x}"),

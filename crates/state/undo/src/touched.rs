@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use causeway_access::Work;
 use causeway_watch::{Edit, Found};
 
 use crate::checksums::Summer;
@@ -126,6 +127,14 @@ impl Touched {
         if is_local && self.open_calls == 0 {
             self.post_call(interval, file)?;
         }
+        let work = match edit {
+            // A clone has no length, and mostly fails.
+            Edit::Write { length: u64::MAX, .. } => Work::TOUCH,
+            Edit::Write { length, .. } | Edit::Append { length } => Work::writing(length),
+            Edit::Map { .. } => Work::UNCOUNTED,
+            Edit::Resize(_) | Edit::Attributes | Edit::Times => Work::TOUCH,
+        };
+        self.tally.add_work(file, work);
         self.count(edit, stamp_of(file), is_local);
         ledger.set(self.slot, &Line::File(self.id, self.tally))?;
         (self.open_calls, self.idle_ticks) = (self.open_calls + 1, 0);

@@ -46,6 +46,8 @@ DAYS = "mkdir monday friday; echo monday >monday/f; echo friday >friday/f; ln -s
 TURN = "ln -sfn friday latest"
 OPEN, PREAD = 'forcing = os.open("forcing", os.O_RDONLY)', "put(os.pread(forcing, 7, 0).decode())"
 MONDAY, FRIDAY, BOTH = "echo monday >forcing", "echo friday >new; mv new forcing", "monday friday"
+TAG = """python3 -c 'import os; os.setxattr("f", "user.a", b"1")'"""
+OPEN_LOG = 'f = os.open("f", os.O_WRONLY | os.O_APPEND)'
 BUILD = "echo 'int main() {{ puts(\"{}\"); }}' | cc -w -include stdio.h -x c - -o tool"
 NETCDF = f"HDF5_USE_FILE_LOCKING=FALSE /usr/bin/python3 {PROGRAMS}/netcdf_feed.py"
 NETCDF_OPEN = (
@@ -135,6 +137,31 @@ STORIES = {
     ),
     "measured": Story(
         "ln -s me@login .#notes", 'os.system("du -s . >/dev/null"); put(day)', "rm .#notes", "1 2", culprit=".#notes"
+    ),
+    "attribute": Story("touch f", 'put(len(os.listxattr("f")))', TAG, "0 1", culprit="f"),
+    "attribute-of-directory": Story("mkdir f", 'put(len(os.listxattr("f")))', TAG, "0 1", culprit="f"),
+    "attribute-of-open-file": Story("touch f", "put(len(os.listxattr(f)))", TAG, "0 1", OPEN_LOG, "f"),
+    "write-only-size": Story("echo a >f", "put(os.fstat(f).st_size)", "echo b >>f", "2 4", OPEN_LOG, "f"),
+    "time-of-open-file": Story(
+        "touch -d @100 f",
+        'with open("f") as f: put(os.fstat(f.fileno()).st_mtime)',
+        "touch -d @200 f",
+        "100.0 200.0",
+        culprit="f",
+    ),
+    "same-size-and-time": Story(
+        "yes a | head -c 3M >f; ln f $OWN/link; yes b | head -c 3M >$OWN/f; touch -r f $OWN/f",
+        'put(open("f").read(1))',
+        "cp -p $OWN/f f",
+        "a b",
+        culprit="f",
+    ),
+    "renamed-directory": Story(
+        "mkdir in; echo a >in/f",
+        'day == 1 and os.rename("in", "mine"); put(open("mine/f").read())',
+        "echo b >mine/f",
+        "a b",
+        culprit="f",
     ),
     # A new snapshot follows by itself.
     "old-flag": replace(FLAG, takes_snapshot=True),
@@ -238,8 +265,8 @@ class Job:
             self.causeway("move", f"0:{self.node}")
         self.causeway("snapshot")
         first_snapshot = self.safe_snapshot()
-        # No snapshot can be taken while a command runs.
-        self.step("hindrance = " + ("None" if story.takes_snapshot else 'subprocess.Popen(["/bin/sleep", "1000"])'))
+        # No snapshot can be taken while a rank has a file of its node's own open.
+        self.step("hindrance = " + ("None" if story.takes_snapshot else 'open("/proc/version")'))
         self.step("day += 1\n" + story.use)
         self.shell(story.change)
         time.sleep(STALE_SECONDS)
@@ -255,7 +282,7 @@ class Job:
         story = self.story
         if not IS_CONTROL:
             wait_for(f"rollback of {self.name}", lambda: self.has_said("runs again") or self.run.poll() is not None)
-        self.run.communicate("hindrance and (hindrance.kill(), hindrance.wait())\n", timeout=PATIENCE_SECONDS)
+        self.run.communicate("hindrance and hindrance.close()\n", timeout=PATIENCE_SECONDS)
         results = " ".join((self.directory / "results").read_text().split())
         if story.culprit and not story.takes_snapshot and not IS_CONTROL:
             has_ended_well = self.run.returncode != 0 and self.has_said("cannot roll back", f"/{story.culprit} ")

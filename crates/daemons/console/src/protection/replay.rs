@@ -1,23 +1,30 @@
-//! Ends a job whose replay may have had other answers from the file system than the course that it repeats.
+//! Stops a job whose replay may have had other answers from the file system than the course that it repeats.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use causeway_membership::Job;
+use causeway_membership::messages::ConsoleRequest;
+use causeway_membership_driver::Client;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use super::{AUDIT_PERIOD_MIN, PERIOD_PER_AUDIT, Protector};
+use super::{PERIOD_PER_AUDIT, Protector, RETRY_DELAY};
 
-/// Nothing shows when a replay has caught up, and it may have fewer nodes. All inputs are watched for so many times
-/// as long as the lost course took, and a little more. Those that have changed by then are watched for longer.
-const SLOWNESS_USUAL: u32 = 3;
-const SLOWNESS_MAX: u32 = 30;
-const MARGIN: Duration = Duration::from_secs(10);
+pub(super) enum Replay {
+    Behind,
+    CaughtUp,
+    /// It may have seen a change too soon, as these words say.
+    Departed(String),
+}
 
 impl Protector {
-    pub(super) async fn watch_replays(self: Arc<Self>, mut versions: watch::Receiver<Arc<Job>>) {
+    pub(super) async fn watch_replays(
+        self: Arc<Self>,
+        client: Client,
+        mut versions: watch::Receiver<Arc<Job>>,
+    ) {
         let mut watched = causeway_wire::Timeline::default();
         loop {
             let is_replay = |job: &Arc<Job>| job.rollback().is_none() && job.timeline() > watched;
@@ -25,50 +32,66 @@ impl Protector {
                 return;
             };
             watched = timeline;
-            let (began, mut delay, mut slowness) =
-                (Instant::now(), AUDIT_PERIOD_MIN, SLOWNESS_USUAL);
             loop {
-                sleep(delay).await;
-                let (this, job, now) = (self.clone(), versions.borrow().clone(), Instant::now());
+                let (this, job, began) = (self.clone(), versions.borrow().clone(), Instant::now());
                 if job.timeline() != timeline || job.is_doomed() {
                     break;
                 }
-                let next = spawn_blocking(move || {
-                    let span = this.journal.lost_span().ok()??;
-                    let is_over = began.elapsed() > span * slowness + MARGIN;
-                    this.check_replay(&job).then_some(())?;
-                    if !is_over {
-                        return Some(slowness);
+                let id = job.id();
+                let replay = spawn_blocking(move || this.follow_replay(&job)).await;
+                let delay = RETRY_DELAY.max(began.elapsed() * PERIOD_PER_AUDIT);
+                match replay {
+                    Ok(Replay::Behind) => {}
+                    // The journal will refuse that rollback, and so the job is kept.
+                    Ok(Replay::Departed(cause)) => {
+                        _ = client.console(id, ConsoleRequest::LeaveTimeline(timeline, cause)).await
                     }
-                    // If either fails, more is watched and kept than need be.
-                    let _held = this.is_closed.lock().unwrap();
-                    if slowness == SLOWNESS_MAX {
-                        let _ = this.journal.end_replay(timeline);
-                        return None;
-                    }
-                    let _ = this.journal_of(&job).narrow_replay(timeline);
-                    Some(SLOWNESS_MAX)
-                });
-                let Ok(Some(next)) = next.await else { break };
-                slowness = next;
-                delay = AUDIT_PERIOD_MIN.max(now.elapsed() * PERIOD_PER_AUDIT);
+                    Ok(Replay::CaughtUp) | Err(_) => break,
+                }
+                sleep(delay).await;
             }
         }
     }
 
-    /// Fails the job unless this returns true. A journal that cannot be read is the audit's to report.
-    pub fn check_replay(&self, job: &Job) -> bool {
+    /// Ends the watch over a replay that has caught up. A journal that cannot be read is the audit's to report.
+    pub(super) fn follow_replay(&self, job: &Job) -> Replay {
         let is_closed = self.is_closed.lock().unwrap();
-        if *is_closed || job.rollback().is_some() || self.book.open().have_files_failed {
-            return true;
+        let journal = self.journal_of(job);
+        if *is_closed || !journal.is_replaying() {
+            return Replay::CaughtUp;
         }
-        let Ok(Some(name)) = self.journal_of(job).departure() else { return true };
-        self.book.fail_files(format!(
-            "the job's results since its rollback cannot be trusted: another process has changed {} while the \
-             job was repeating the work that used it; if the result may depend on when the job sees that, \
-             give it or its directory to --feed",
-            name.display()
-        ));
-        false
+        // This is asked first, so that no answer from before it came true is missed.
+        let has_reprinted = self.book.open().printer.has_caught_up();
+        let has_caught_up = has_reprinted && journal.has_caught_up().unwrap_or(false);
+        match journal.departure() {
+            Ok(Some(name)) => Replay::Departed(describe(&name)),
+            Ok(None) if has_caught_up && journal.end_replay(job.timeline()).is_ok() => {
+                Replay::CaughtUp
+            }
+            _ => Replay::Behind,
+        }
     }
+
+    /// For a job that has ended or has no snapshot left, and so cannot be kept. Fails it if its replay has departed.
+    pub fn check_replay(&self, job: &Job) {
+        let is_closed = self.is_closed.lock().unwrap();
+        let is_judged = *is_closed || job.rollback().is_some() || job.kept().is_some();
+        if is_judged || self.book.open().have_files_failed {
+            return;
+        }
+        if let Ok(Some(name)) = self.journal_of(job).departure() {
+            self.book.fail_files(format!(
+                "{}; if the result may depend on when the job sees that, give it or its directory to --feed",
+                describe(&name)
+            ));
+        }
+    }
+}
+
+fn describe(name: &std::path::Path) -> String {
+    format!(
+        "the job's results since its rollback cannot be trusted: another process has made or changed {} while the \
+         job was repeating the work that looked for it",
+        name.display()
+    )
 }

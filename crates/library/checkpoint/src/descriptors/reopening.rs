@@ -80,7 +80,7 @@ pub struct Metadata {
 
 impl Metadata {
     pub fn of(file: BorrowedFd, path: &[u8]) -> Result<Metadata, Errno> {
-        let status = fs::fstat(file)?;
+        let status = causeway_watch::fstat_unwatched(file)?;
         let seals =
             if path.starts_with(MEMFD) { fs::fcntl_get_seals(file)? } else { SealFlags::empty() };
         Ok(Metadata {

@@ -187,7 +187,8 @@ impl Descriptors {
         if descriptor.file_type != FileType::RegularFile || !descriptor.reads() {
             return Ok(None);
         }
-        let status = fs::fstat(file).or_cannot(format_args!("examine {path}"))?;
+        let status =
+            causeway_watch::fstat_unwatched(file).or_cannot(format_args!("examine {path}"))?;
         let is_input =
             !descriptor.writes() || birth::is_after(status.st_mtime, status.st_mtime_nsec as i64);
         if !is_input || status.st_size as u64 > SPARE_BYTES_MAX {

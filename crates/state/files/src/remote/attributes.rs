@@ -116,6 +116,9 @@ impl Volume {
         if text == "security.capability" {
             return then(Err(libc::ENODATA));
         }
+        if name.is_none() || text.starts_with("user.") {
+            self.tell_asked(thread, number);
+        }
         let Some(name) = name else { return self.list_attributes(thread, number, then) };
         let name = name_at_home(name);
         let request = move |target| Request::GetAttribute { target, name: Some(name.clone()) };

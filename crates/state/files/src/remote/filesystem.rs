@@ -25,7 +25,7 @@ use super::replies::{
 };
 use super::volume::Volume;
 use super::writing::Closer;
-use crate::protocol::{Handle, Lock, NewMode, Records, Request};
+use crate::protocol::{Answer, Handle, Lock, NewMode, Records, Request};
 
 pub struct Filesystem(pub Arc<Volume>);
 
@@ -73,8 +73,16 @@ impl fuser::Filesystem for Filesystem {
         self.0.state().inodes.forget(ino, lookups);
     }
 
-    fn getattr(&self, caller: &Caller, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        self.0.describe_to(caller.pid(), ino, self.reply(caller, reply, attr));
+    fn getattr(&self, caller: &Caller, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
+        let (volume, thread, then) =
+            (self.0.clone(), caller.pid(), self.reply(caller, reply, attr));
+        self.0.describe_to(thread, ino, move |outcome| {
+            // With a handle, the kernel asks for its own sake, as before a read.
+            if let (Ok(Answer::Stat(stat)), None) = (&outcome, handle) {
+                volume.tell_described(thread, ino, stat);
+            }
+            then(outcome)
+        });
     }
 
     fn setattr(

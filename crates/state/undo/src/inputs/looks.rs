@@ -7,14 +7,15 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use causeway_access::{Answer, FileId, Listing, Question, Version};
-use causeway_watch::{Found, is_dead_end};
+use causeway_watch::{Found, Stores, is_dead_end};
 use rustix::fs::{FileType, StatxTimestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::attributes::Attributes;
 use crate::identity;
-use crate::store::is_store;
+use crate::store::{Store, is_store};
 
-/// A larger file is known only by its size and times.
+/// A larger file is known by its size and times, if its time of change can be used.
 const HASHED_BYTES_MAX: u64 = 1 << 20;
 
 /// What a mount has told a rank about a name, perhaps from its cache.
@@ -56,10 +57,11 @@ pub fn look(name: &Path) -> io::Result<Option<Found>> {
 }
 
 /// It reads no regular file; see [`hash`].
-pub fn answer(found: &Found, file: FileId) -> Answer {
+pub fn answer(found: &Found, file: FileId, store: &Store, timeline: u32) -> Answer {
     let stat = &found.stat;
+    let attributes = || Attributes::of(&found.path).ok().map(|it| it.hash());
     match found.kind() {
-        FileType::Directory => Answer::Directory,
+        FileType::Directory => Answer::Directory(attributes()),
         FileType::Symlink => {
             let text = found.path.read_link().unwrap_or_default();
             Answer::Link(identity::hash(text.as_os_str().as_bytes()))
@@ -68,22 +70,39 @@ pub fn answer(found: &Found, file: FileId) -> Answer {
             file,
             size: stat.stx_size,
             modified: nanoseconds(stat.stx_mtime),
-            // The second name may be the journal's, whose removal will move this time.
-            changed: (stat.stx_nlink == 1).then(|| nanoseconds(stat.stx_ctime)),
+            changed: time_of_change(found, store),
+            timeline,
             hash: None,
+            attributes: attributes(),
         }),
         _ => Answer::Special,
     }
 }
 
-/// Of a small file that the job reads. It shows what times miss: two writes in one step of the disk's clock, and
-/// a store through another process's mapping.
-pub fn hash(file: &Found, question: Question) -> Option<u128> {
-    let is_read = matches!(question, Question::Contents | Question::Open);
-    (is_read && file.stat.stx_size <= HASHED_BYTES_MAX).then_some(())?;
-    let mut bytes = Vec::new();
-    File::open(&file.path).ok()?.take(HASHED_BYTES_MAX + 1).read_to_end(&mut bytes).ok()?;
-    Some(identity::hash(&bytes))
+/// There is none while the journal has a link to the file, whose removal will move this time.
+pub fn time_of_change(file: &Found, store: &Store) -> Option<i128> {
+    let is_kept =
+        file.stat.stx_nlink > 1 && Stores(vec![store.directory.clone()]).own_links(file).is_some();
+    (!is_kept).then(|| nanoseconds(file.stat.stx_ctime))
+}
+
+/// A hash shows what times miss: two writes in one step of the disk's clock, a store through another process's
+/// mapping, and, with no time of change, a time that was set back.
+pub fn needs_hash(version: &Version, question: Question) -> bool {
+    matches!(question, Question::Contents | Question::Open)
+        && (version.size <= HASHED_BYTES_MAX || version.changed.is_none())
+}
+
+pub fn hash(file: &Found) -> Option<u128> {
+    let mut rest = File::open(&file.path).ok()?.take(file.stat.stx_size + 1);
+    let mut sum = 0u128;
+    loop {
+        let mut piece = sum.to_le_bytes().to_vec();
+        if rest.by_ref().take(HASHED_BYTES_MAX).read_to_end(&mut piece).ok()? == 0 {
+            return Some(sum);
+        }
+        sum = identity::hash(&piece);
+    }
 }
 
 /// It leaves out the journal's names, and those under which NFS keeps removed files that are still open.

@@ -50,6 +50,14 @@ impl Records for Notes {
         Ok(self.find::<Shape>(Key::Shape(file))?.map(|(shape, name)| shape.edited(name)))
     }
 
+    fn first_name(&mut self, file: FileId) -> io::Result<Option<PathBuf>> {
+        Ok(self.find(Key::FirstName(file))?.map(|((), name)| name))
+    }
+
+    fn offer_first_name(&mut self, file: FileId, name: &Path) -> io::Result<()> {
+        self.interval.offer(Key::FirstName(file), (), name)
+    }
+
     fn listing(&mut self, directory: &Path) -> io::Result<Option<Listing>> {
         if !self.listings.contains_key(directory)
             && let Some((names, _)) = self.find(Key::Listing(NameId::of(directory)))?
@@ -178,12 +186,26 @@ impl Noter {
         })
     }
 
+    fn answer(&mut self, found: &Found, name: &Path) -> Answer {
+        looks::answer(
+            found,
+            self.volumes.identify(found, name),
+            &self.notes.interval.store(),
+            self.notes.interval.timeline.0,
+        )
+    }
+
+    fn first_version(&self, name: &Path, question: Question) -> io::Result<Option<Version>> {
+        Ok(match self.notes.find(Key::Answer(NameId::of(name), question))? {
+            Some((Answer::File(first), _)) => Some(first),
+            _ => None,
+        })
+    }
+
     /// Asks the disk itself, and holds that against what the job has `seen`.
     pub fn note(&mut self, name: &Path, question: Question, seen: Seen) -> io::Result<()> {
         let found = looks::look(name)?;
-        let answer = found.as_ref().map_or(Answer::Absent, |found| {
-            looks::answer(found, self.volumes.identify(found, name))
-        });
+        let answer = found.as_ref().map_or(Answer::Absent, |found| self.answer(found, name));
         self.refresh()?;
         if !seen.describes(found.as_ref()) {
             return self.notes.note_outdated(name, &answer);
@@ -191,14 +213,12 @@ impl Noter {
         let (Answer::File(version), Some(found)) = (answer, found) else {
             return self.notes.note_answer(name, question, answer);
         };
+        let Some(source) = self.notes.source(name, &answer)? else { return Ok(()) };
         // Of 2,000 ranks that open one file, only the first reads it for its hash.
-        let first = self.notes.find(Key::Answer(NameId::of(name), question))?;
-        let is_noted =
-            matches!(first, Some((Answer::File(first), _)) if first.has_stamp_of(&version));
-        if is_noted || self.notes.is_own(name, &answer)? {
+        if self.first_version(&source, question)?.is_some_and(|it| it.has_stamp_of(&version)) {
             return Ok(());
         }
-        let hash = looks::hash(&found, question);
+        let hash = looks::needs_hash(&version, question).then(|| looks::hash(&found)).flatten();
         self.notes.note_answer(name, question, Answer::File(Version { hash, ..version }))
     }
 
@@ -209,7 +229,7 @@ impl Noter {
         let began = i128::from(self.notes.interval.stamp()?);
         let times = [file.stat.stx_mtime, file.stat.stx_ctime].map(nanoseconds);
         if is_beside_store && times.iter().all(|&time| time > began) {
-            let answer = looks::answer(file, self.volumes.identify(file, &file.path));
+            let answer = self.answer(file, &file.path);
             self.notes.note_outdated(&file.path, &answer)?;
         }
         self.note(&file.path, Question::Open, Seen::Unknown)

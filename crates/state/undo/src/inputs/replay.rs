@@ -1,15 +1,17 @@
 //! An input may also change after a rollback, before the replay has come to it. So the replay's read set begins
-//! with the lost course's answers, and the console watches over those until the replay must have passed them.
+//! with the lost course's answers, and the console watches over those until the replay has caught up.
 
 use std::collections::{BTreeSet, HashSet};
+use std::ffi::OsString;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use causeway_access::{Answer, Listing, ReadSet, Records};
+use causeway_access::{Answer, Listing, Progress, Question, ReadSet, Records, Version};
+use causeway_watch::Found;
 use serde::{Deserialize, Serialize};
 
-use super::{Notes, looks};
+use super::progress::{self, Goals};
+use super::{Noter, Notes, Seen, looks};
 use crate::disk::{in_parallel, tolerate};
 use crate::identity::own_kernel;
 use crate::interval::Interval;
@@ -21,9 +23,9 @@ use crate::store::Store;
 /// Its record lies in the interval that a rollback began, which is not merged away while it does.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Course {
-    /// How long the job ran on it.
-    pub span: Duration,
-    /// Those that it found, and the directories that it listed.
+    /// What it did, and what it had left to do if it was a replay itself.
+    goals: Vec<(OsString, Progress)>,
+    /// Those that it asked about, and the directories that it listed.
     names: HashSet<NameId>,
     listed: HashSet<NameId>,
 }
@@ -39,15 +41,11 @@ impl Course {
         intervals.map(|it| link_record::read(&place(&it)).map(|(course, _)| (it, course))).collect()
     }
 
-    /// From now on it covers only those of its names that are among these.
-    pub fn narrow(&self, interval: &Interval, changed: &BTreeSet<PathBuf>) -> io::Result<()> {
-        let names = changed.iter().filter(|name| self.covers(name)).map(|name| NameId::of(name));
-        let rest = Self { span: self.span, names: names.collect(), listed: HashSet::new() };
-        end(interval)?;
-        if rest.names.is_empty() {
-            return Ok(());
-        }
-        link_record::write(&place(interval), &rest, Path::new("/"))
+    /// What the replay has still to do. The last course has taken over the goals of all before it.
+    pub fn left(store: &Store) -> io::Result<Goals> {
+        let Some((interval, course)) = Self::all(store)?.pop() else { return Ok(Goals::new()) };
+        let goals = course.goals.into_iter().map(|(name, goal)| (name.into(), goal)).collect();
+        progress::left(&Rollback::survey(store, interval.snapshot)?, &goals)
     }
 
     pub fn covers(&self, name: &Path) -> bool {
@@ -66,7 +64,7 @@ pub fn end(interval: &Interval) -> io::Result<()> {
 
 /// What a rollback hands on to its replay.
 pub struct Legacy {
-    span: Duration,
+    goals: Goals,
     reads: ReadSet,
     on_own_disk: HashSet<NameId>,
     restored: BTreeSet<PathBuf>,
@@ -74,20 +72,15 @@ pub struct Legacy {
 
 impl Legacy {
     pub fn of(rollback: &Rollback) -> io::Result<Self> {
-        let (first, mut intervals) = (rollback.first_interval(), rollback.store.intervals()?.0);
-        let end = intervals.pop().map_or(Ok(0), |last| last.mark_ended())?;
-        // A replay that is lost too has handed on the answers of the course before it.
-        let courses = Course::all(rollback.store)?.into_iter().filter(|(at, _)| at >= first);
-        let span = Duration::from_nanos(end.saturating_sub(first.stamp()?))
-            + courses.map(|(_, course)| course.span).sum();
+        let goals = progress::goals(rollback, &Course::left(rollback.store)?)?;
         let (past, mut reads) = (&rollback.past, rollback.past.reads.clone());
         reads.answers.retain(|(name, _), _| !past.on_other_disks.contains(&NameId::of(name)));
         reads.listings.retain(|name, _| !past.on_other_disks.contains(&NameId::of(name)));
         let restored = past.names.keys().cloned().collect();
-        Ok(Self { span, reads, restored, on_own_disk: past.on_own_disk.clone() })
+        Ok(Self { goals, reads, restored, on_own_disk: past.on_own_disk.clone() })
     }
 
-    /// Comes after the rollback. A name that was absent is left out, so that `STOP` may come at any time.
+    /// Comes after the rollback.
     pub fn leave_in(self, interval: &Interval, feeds: &[PathBuf]) -> io::Result<()> {
         let feeds = Vec::from_iter(feeds.iter().flat_map(|feed| super::names_of(feed)));
         let counts = |name: &Path| !feeds.iter().any(|feed| name.starts_with(feed));
@@ -95,13 +88,32 @@ impl Legacy {
         in_parallel(&Vec::from_iter(&self.on_own_disk), |&&name| {
             interval.offer(Key::OnDisk(name, here), (), Path::new("/"))
         })?;
-        let answers = self.reads.answers.iter();
-        let answers = answers.filter(|((name, _), it)| **it != Answer::Absent && counts(name));
-        let names = in_parallel(&Vec::from_iter(answers), |&(&(ref name, question), answer)| {
-            let answer = answer.without_time_of_change();
-            Notes::new(interval.clone()).offer_answer(name, question, answer)?;
+        let answers = self.reads.answers.iter().filter(|((name, _), _)| counts(name));
+        let mut names =
+            in_parallel(&Vec::from_iter(answers), |&(&(ref name, question), &answer)| {
+                // The rollback may have moved a file's time of change.
+                let answer = match answer {
+                    Answer::File(version) => {
+                        let changed = looks::look(name)?
+                            .and_then(|it| looks::time_of_change(&it, &interval.store()));
+                        Answer::File(Version { changed, timeline: interval.timeline.0, ..version })
+                    }
+                    other => other,
+                };
+                Notes::new(interval.clone()).offer_answer(name, question, answer)?;
+                Ok(NameId::of(name))
+            })?;
+        // The lost course has also built on whatever it changed without asking.
+        let (store, changed) = (interval.store(), self.goals.keys().filter(|name| counts(name)));
+        let device = Found::at(store.root().into())?.device();
+        names.extend(in_parallel(&Vec::from_iter(changed), |name| {
+            Noter::new(interval.clone(), device, true).note(
+                name,
+                Question::Status,
+                Seen::Unknown,
+            )?;
             Ok(NameId::of(name))
-        })?;
+        })?);
         let listings = Vec::from_iter(self.reads.listings.iter().filter(|(name, _)| counts(name)));
         let listed = in_parallel(&listings, |&(directory, then)| {
             let now = looks::listing(directory)?.unwrap_or_default();
@@ -111,11 +123,9 @@ impl Legacy {
             Notes::new(interval.clone()).offer_listing(directory, names)?;
             Ok(NameId::of(directory))
         })?;
-        if names.is_empty() && listed.is_empty() {
-            return Ok(());
-        }
         let (names, listed) = (HashSet::from_iter(names), HashSet::from_iter(listed));
-        let course = Course { span: self.span, names, listed };
+        let goals = self.goals.into_iter().map(|(name, goal)| (name.into(), goal)).collect();
+        let course = Course { goals, names, listed };
         link_record::write(&place(interval), &course, Path::new("/"))
     }
 }

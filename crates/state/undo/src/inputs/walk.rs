@@ -22,11 +22,13 @@ pub fn walk(naming: &Naming) -> Vec<Step> {
     let reads = naming.kind == CallKind::Open && naming.access != Some(AccessMode::WriteOnly);
     let question = match naming.intent {
         Intent::Look | Intent::Change | Intent::MakeOrChange if reads => Question::Contents,
-        // The job may read a file under its new name, whose answers count as its own.
-        Intent::Look | Intent::RenameTo(_) | Intent::RenameToFree(_) => Question::Status,
+        // Once a file has lost its name, its time of change no longer shows another process's write.
+        Intent::Look | Intent::Remove | Intent::RenameTo(_) | Intent::RenameToFree(_) => {
+            Question::Status
+        }
         _ => Question::Kind,
     };
-    let mut steps = Vec::new();
+    let mut steps = Vec::from_iter(of_descriptor(naming));
     // A call that makes a file leaves a record that the name was free. One that opens or makes it is not told which.
     let is_told = |last: Option<&Found>| match naming.intent {
         Intent::Make => last.is_some(),
@@ -42,6 +44,16 @@ pub fn walk(naming: &Naming) -> Vec<Step> {
         _ => {}
     }
     steps
+}
+
+/// `fstat` asks about the name that its file has now.
+fn of_descriptor(naming: &Naming) -> Option<Step> {
+    let is_descriptor = naming.path.starts_with("/proc") && naming.path.iter().count() == 5;
+    (naming.intent == Intent::Look && is_descriptor).then_some(())?;
+    let name = start(&naming.path)?.0;
+    let stat =
+        rustix::fs::statx(CWD, &name, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::BASIC_STATS).ok()?;
+    Some(Step { found: Some(Found { path: name.clone(), stat }), name, question: Question::Status })
 }
 
 /// Splits off the link in `/proc` that stands for a working directory or a descriptor.

@@ -71,6 +71,25 @@ fn a_changed_answer_stops_a_rollback_unless_it_is_a_feeds() {
         ("rmdir 1 | !rm 1/f", "1/f", "1"),
         ("mv day d; cat d; mv d day | !echo tuesday > day", "day", "day"),
         ("./tool | !cp /bin/false tool", "tool", "tool"),
+        // `cat` calls `fstat`, and so learns the file's times.
+        ("cat day | !cp day new; mv new day", "day", "day"),
+        ("stat - 0>>day | !echo friday >> day", "day", "day"),
+        ("stat 1 | !chmod 700 1", "1", "1"),
+        ("stat day | !chmod 600 day | echo 1 >> day", "day", "day"),
+        // A large file whose size and time stay, and whose inode has other reasons to change.
+        (
+            "!ln large 2 | head -1 large | !cp -p large old; echo 9 1<> large; touch -r old large",
+            "large",
+            "large",
+        ),
+        (
+            "head -1 large | !cp -p large old; echo 9 1<> large; touch -r old large | rm large",
+            "large",
+            "large",
+        ),
+        ("mv large l | head -1 l | !cp -p l old; echo 9 1<> l; touch -r old l", "large", "large"),
+        // A file that the job has only moved.
+        ("mv 1 3 | cat 3/f | !echo 5 > 3/f", "1/f", "1"),
         // Links, by whatever call they were followed.
         ("cat current/f | !ln -sfT 2 current", "current", "current"),
         ("cat current/../current/f | !rm 1/f", "1/f", "current"),
@@ -112,7 +131,10 @@ fn an_input_that_changes_during_the_replay_shows() {
         ("cat day", "cat day | !gzip day", None),
         ("cat day; echo 1 > day", "cat day; echo 1 > day | cat day | echo 2 > day | cat day", None),
         ("echo 1/*; touch 1/h; echo 1/*", "echo 1/*; touch 1/h | rm 1/f | echo 1/*", None),
-        ("cat day; test -e STOP", "!touch STOP | test -e STOP", None),
+        ("cat day; test -e STOP", "!touch STOP | test -e STOP", Some("STOP")),
+        ("test -e STOP", "test -e STOP | !touch STOP | rm STOP", Some("STOP")),
+        ("head -1 large", "!cp -p large old; echo 9 1<> large; touch -r old large", Some("large")),
+        ("test -e out; echo 1 > out", "test -e out; echo 1 > out | cat out", None),
         ("cat day", "cat 1/f | !echo 3 > 1/f | cat 1/f", None),
     ];
     for (lost, replay, name) in cases {
@@ -124,31 +146,56 @@ fn an_input_that_changes_during_the_replay_shows() {
             job.journal.keep_only(&[SnapshotId(last)].into()).unwrap();
             assert_eq!(job.journal.departure().unwrap(), name.map(|it| job.at(it)), "{replay}");
             assert_eq!(job.journal.with_feeds([job.at(".")]).departure().unwrap(), None);
+            if name.is_some() {
+                assert!(job.roll_back(last).is_err_and(|it| it.contains("--feed")), "{replay}");
+            }
             job.journal.end_replay(job.timeline).unwrap();
-            assert_eq!(job.journal.lost_span().unwrap(), None);
+            assert!(!job.journal.is_replaying());
         }
     }
 }
 
 #[test]
-fn only_the_inputs_that_changed_early_in_a_replay_stay_watched() {
-    let mut job = Job::new(INPUTS);
-    play(&mut job, "cat day 1/f", false);
-    job.roll_back(1).unwrap();
-    job.outside("echo friday > new; mv new day");
-    job.journal.narrow_replay(job.timeline).unwrap();
-    play(&mut job, "!echo 3 > 1/f | cat 1/f", false);
-    assert_eq!(job.journal.departure().unwrap(), None);
-    play(&mut job, "cat day", false);
-    assert_eq!(job.journal.departure().unwrap(), Some(job.at("day")));
+fn a_replay_has_caught_up_with_its_last_step_and_no_sooner() {
+    let courses = [
+        "echo 1 >> day | echo 2 >> day",
+        "echo 1 > status | echo 2 > status | echo 3 > status",
+        "echo 1 1<> large | echo 2 1<> large",
+        "echo 1 > $$; mv $$ restart | echo 2 > $$; mv $$ restart | echo 3 > $$; mv $$ restart",
+        "seq 999 > $$; rm $$; echo 1 > out | touch done",
+        "touch flag | touch flag",
+        "mkdir 3 | mv 1 3 | rm flag",
+    ];
+    for course in courses {
+        let steps = Vec::from_iter(course.split(" | "));
+        // The first replay is lost too, after so many steps, and goes back to the start or to its last snapshot.
+        for (count, goes_to_start) in (0..steps.len()).flat_map(|it| [(it, false), (it, true)]) {
+            let mut job = Job::new(INPUTS);
+            let last = play(&mut job, course, true);
+            job.journal.keep_only(&[SnapshotId(1), SnapshotId(last)].into()).unwrap();
+            job.roll_back(1).unwrap();
+            steps[..count].iter().for_each(|step| _ = play(&mut job, step, false));
+            job.mark(10);
+            job.roll_back(if goes_to_start { 1 } else { 10 }).unwrap();
+            for (snapshot, step) in (11..).zip(&steps[if goes_to_start { 0 } else { count }..]) {
+                assert!(!job.journal.has_caught_up().unwrap(), "{course}: {count}, before {step}");
+                play(&mut job, step, false);
+                job.mark(snapshot);
+                job.journal.keep_only(&[SnapshotId(snapshot)].into()).unwrap();
+            }
+            assert!(job.journal.has_caught_up().unwrap(), "{course}: {count}, {goes_to_start}");
+        }
+    }
 }
 
 #[test]
 fn the_ordinary_day_of_a_model_stops_nothing() {
     let stories = [
-        "cat day large; test -e STOP | !echo note > notes; cp -l day large 2",
-        "cat day | !cp day new; mv new day",
-        "cat day | !echo tuesday > day; echo monday > day",
+        "cat day large; test -e STOP | !echo note > notes; cp day large 2",
+        "read it < day | !ln day 2; cp day new; mv new day",
+        "mv day d | echo 1 >> d | mv d day | cat day",
+        "stat 1 day | chmod 700 1 day | stat 1 day",
+        "read it < day | !echo tuesday > day; echo monday > day",
         "!echo friday > day; touch -d yesterday 3 | cat day 3 | ls",
         "exec 3>>day | !gzip day",
         "test -e out; echo 1 > out; cat out | !gzip out",

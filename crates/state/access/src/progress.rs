@@ -1,0 +1,69 @@
+//! When a replay has caught up. Other processes knew of the lost course only by what it changed and printed, so
+//! once the replay has done all that again, nothing can tell the job from one that was only paused.
+
+use serde::{Deserialize, Serialize};
+
+/// How much the job has done to one name since some snapshot. It grows with each change, and says nothing of the
+/// bytes, which may hold the time of day.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Progress {
+    /// How often it has put a file there, or taken one away.
+    pub turns: u64,
+    /// What it has done to the last of those.
+    pub work: Work,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Work {
+    bytes: u64,
+    /// The other changes of a file that got no bytes. Otherwise they are left out, since a mount makes other calls
+    /// than its rank.
+    touches: u64,
+}
+
+impl Work {
+    pub const TOUCH: Self = Self { bytes: 0, touches: 1 };
+
+    /// Stores through a mapping, which no replay is known to have repeated.
+    pub const UNCOUNTED: Self = Self::writing(u64::MAX);
+
+    /// For a file that another process has taken away, so that nothing more can be done to it.
+    pub const COMPLETE: Self = Self::writing(u64::MAX - 1);
+
+    pub const fn writing(bytes: u64) -> Self {
+        Self { bytes, touches: 0 }
+    }
+
+    pub fn and(self, more: Self) -> Self {
+        match self.bytes.saturating_add(more.bytes) {
+            0 => Self { bytes: 0, touches: self.touches + more.touches },
+            bytes => Self::writing(bytes),
+        }
+    }
+
+    fn short_of(self, goal: Self) -> Self {
+        match goal {
+            Self::UNCOUNTED => goal,
+            _ if self >= goal => Self::default(),
+            _ => Self {
+                bytes: goal.bytes - self.bytes,
+                touches: goal.touches.saturating_sub(self.touches),
+            },
+        }
+    }
+}
+
+impl Progress {
+    /// What is left to do, if anything.
+    pub fn short_of(self, goal: Self) -> Option<Self> {
+        let turns = goal.turns.checked_sub(self.turns)?;
+        let work = if turns > 0 { goal.work } else { self.work.short_of(goal.work) };
+        Some(Self { turns, work }).filter(|rest| *rest != Self::default())
+    }
+
+    /// A replay that is lost too hands on what it has done, followed by what it had left to do.
+    pub fn followed_by(self, rest: Self) -> Self {
+        let work = if rest.turns > 0 { rest.work } else { self.work.and(rest.work) };
+        Self { turns: self.turns + rest.turns, work }
+    }
+}
