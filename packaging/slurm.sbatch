@@ -36,18 +36,18 @@ make_state() {
   for parent in "${TMPDIR:-/tmp}" /tmp; do
     mkdir -p "$parent" || continue
     # Another user could make a directory first whose name can be foreseen.
-    state=$(realpath "$parent")/causeway-$SLURM_JOB_ID-$SLURM_NODEID.XXXXXX
+    state=$(realpath "$parent")/causeway-$SLURM_JOB_ID-$1.XXXXXX
     # It holds Unix sockets, whose paths are short.
     (($(printf %s "$state" | wc -c) <= 80)) && mktemp -d "$state" && return
   done
 }
 
-# Runs on each node, until it reads a line. $1 and $2 are this script's node and process.
+# Runs on each node, until it reads a line. $1 and $2 are this script's node and process, and $3 is that node's number.
 # shellcheck disable=SC2317 # srun calls it.
 keep_agent() {
   # Slurm may signal only this step, and ranks outside the allocation must hear of it through `run`.
   if [[ $SLURMD_NODENAME == "$1" ]]; then forward_signals "$2"; else forward_signals ""; fi
-  state=$(make_state) && [[ $state ]] || return 1
+  state=$(make_state "$3") && [[ $state ]] || return 1
   trap 'exec 2>/dev/null; kill -s KILL $(jobs -p); wait; rm -rf --one-file-system "$state"; exit 0' ALRM
   (trap '' HUP INT QUIT TERM USR1 USR2 && read -r && kill -s ALRM $$) <&0 &
   local reader=$!
@@ -60,15 +60,35 @@ keep_agent() {
   outlast "$reader"
 }
 
-# A node that is lost would keep srun for long.
+# Keeps an agent on each of these nodes, until it reads a line. Each has a step of its own, since srun ends all of a
+# step when one of its nodes comes back from a crash.
+keep_agents() {
+  local node input inputs=() steps=()
+  unset SLURM_CPUS_PER_TASK SRUN_CPUS_PER_TASK SLURM_TRES_PER_TASK
+  forward_signals ""
+  ulimit -Sn hard
+  for node; do
+    # srun answers SIGTERM by killing its step, so it stays out of this script's process group.
+    exec {input}> >(exec setsid srun --export ALL --nodelist "$node" --nodes 1 --ntasks 1 --ntasks-per-node 1 \
+      --cpu-bind none --kill-on-bad-exit=0 --wait=0 bash -c \
+      "$(declare -f forward_signals outlast make_state keep_agent); keep_agent '${SLURMD_NODENAME:-}' $$ ${#steps[@]}")
+    inputs+=("$input") steps+=($!)
+  done
+  trap '' PIPE HUP INT QUIT TERM USR1 USR2 ALRM
+  read -r || true
+  for input in "${inputs[@]}"; do echo >&"$input" || true; done 2>/dev/null
+  # A node that is lost would keep its srun for long.
+  for _ in {1..50}; do
+    kill -0 "${steps[@]}" || return 0
+    sleep 0.1
+  done 2>/dev/null
+  kill "${steps[@]}" 2>/dev/null
+}
+
 # shellcheck disable=SC2317 # A trap calls it.
 end_agents() {
   (echo >&"$to_agents") || true
-  for _ in {1..50}; do
-    kill -0 "$agents" || return 0
-    sleep 0.1 || true
-  done
-  kill "$agents" || true
+  outlast "$agents" || true
 } 2>/dev/null
 
 # Suspends the job, and leaves a link beside its directory for the next allocation.
@@ -91,16 +111,10 @@ if link=$(suspended_job); then
 fi
 trap '(suspend_job) || true' ALRM
 
-mapfile -t hosts < <(scontrol show hostnames | sed "s|^|${CAUSEWAY_DOMAIN:-home}/|")
+mapfile -t nodes < <(scontrol show hostnames)
+hosts=("${nodes[@]/#/${CAUSEWAY_DOMAIN:-home}/}")
 
-# Whatever tasks the allocation was asked for, this step has one on each node, with all of that node.
-# srun answers SIGTERM by killing its step, so it stays out of this script's process group.
-exec {to_agents}> >(
-  unset SLURM_CPUS_PER_TASK SRUN_CPUS_PER_TASK SLURM_TRES_PER_TASK
-  exec setsid srun --nodes ${#hosts[@]} --ntasks ${#hosts[@]} --ntasks-per-node 1 --cpu-bind none \
-    --no-kill --kill-on-bad-exit=0 --wait=0 --input all bash -c \
-    "$(declare -f forward_signals outlast make_state keep_agent); keep_agent '${SLURMD_NODENAME:-}' $$"
-)
+exec {to_agents}> >(keep_agents "${nodes[@]}")
 agents=$!
 trap end_agents EXIT
 
