@@ -20,6 +20,32 @@ The resumed job has the old one's epochs, since the ranks in the images know tho
 
 The undo journal stays where it is, since it holds hard links to the job's files. A directory is therefore good only until ranks run on those files. The journal has a ticket that the directory must match, and which `resume` locks. That refuses a second `resume`, and a stale copy.
 
+## A job that cannot go on
+
+Restarting all agents for 20 s ended a job, though no rank had died. So did a reboot of all nodes, the loss of the login node, and emptied registrars. Each time the agents deleted every image.
+
+| Option | Why not |
+|---|---|
+| Roll back at once, and wait in the rollback | It strikes the lost holders from the snapshot, and kills ranks that were only cut off from their agents |
+| Keep the job in the log until someone resumes it | It holds its nodes for days, and goes with the registrars' disks |
+| Copy every snapshot to the job's directory | All images would pass through one host every minute |
+| Give every `run` standbys | Its streams are pipes of the lost machine, and home's agents need not run as the user |
+| **Decide nothing while nodes may return, and then let the nodes keep the images** | Chosen |
+
+The wait needs no protocol: the leader plans again at each tick, and `Strand` only tells the user. Once a plan exists without some of the nodes, it waits one node time-out more, since otherwise the first two to boot would get all the ranks.
+Ranks that died of a shutdown's signal may have written a last checkpoint, which a rollback would undo. That job is shelved at once, and its user chooses.
+
+A shelf is hard links, so it costs no copy. It is named for the job's first console, since emptied registrars count jobs from one again. A returning agent cannot tell a shelved job from one that ran on without it, and shelves both.
+
+The console leaves two files in the undo journal, each sealed with a hash that covers the protocol's version. With them and the shelves, `resume` writes the same directory as `suspend`, by the same code.
+
+| File | Holds | Written |
+|---|---|---|
+| `handover` | The job's record, the command line and environment, and a small input. Its lock shows that the console lives | When a snapshot begins, is safe or is at home |
+| `effects` | Sends outside the job, and changes that were not recorded | Before the console confirms one |
+
+The log keeps a shelved job's snapshots, since one may become safe after the console has died, and the one before it is then gone.
+
 ## The directory
 
 | Name | Holds |
@@ -36,7 +62,9 @@ at the program in the directory. `crates/daemons/console/src/kept/samples/job-1.
 
 ## What is left
 
-- Only a changed input keeps a job that fails. An effect outside, too few nodes, or a batch system's signal could too.
-- Neither the simulator nor the model check knows of `Keep` and `Resume`.
+- A detached console that returns after `--run-timeout` cannot create a job, and so leaves it for `resume`.
+- The simulator has waiting, shelving and suspending, but not the shelves or `Resume`. The model check has none of them.
 - No stored sample has images, so a change of `record` or `console` without a new protocol version would not fail a test.
-- `status` shows a kept job as one that has ended.
+- A holder with no rank that is cut off, with its agent running, until its job has ended drops its images.
+- `status` gives what the log knew at the job's end, and not what is on the shelves now.
+- A detached console that is lost before its resumed job has a new snapshot takes the only source of the images with it.
