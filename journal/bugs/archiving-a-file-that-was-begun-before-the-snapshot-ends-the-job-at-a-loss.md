@@ -1,6 +1,6 @@
 # Archiving a file that was begun before the snapshot ends the job at a loss
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/archiving-a-file-that-was-begun-before-the-snapshot-ends-the-job-at-a-loss`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
@@ -9,3 +9,7 @@
 - The tester's cause: `in_file` in crates/state/undo/src/clash.rs finds the file gone. Appends save no old bytes, so the journal has nothing to put back.
 - The tester's idea for a fix: keep a descriptor or a link for each older file that the job has appended to, and give the name to a copy of its old part, as for other archived files. A link makes `gzip` refuse the file, as in [rotated restarts](user-cannot-compress-a-restart-file-that-the-job-has-rotated.md).
 - Repeats: 3 of 3 runs at b57c1ef9; the control is right.
+
+## The fix
+
+The rollback [retrieves the file](../archived-output.md), and gives its name to a copy. [Compressing it on NFS](compressing-an-older-file-on-nfs-stops-a-rollback.md) is left.

@@ -1,6 +1,6 @@
 # Compressing output in a new directory ends the job at a loss
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/compressing-output-in-a-new-directory-ends-the-job-at-a-loss`
 - Rank: 3 (model-labelled)
 - Found by: a tester (a model)
@@ -9,3 +9,7 @@
 - The tester's cause: `at_name` in crates/state/undo/src/clash.rs. The directory has to go, so that the replay's `mkdir` succeeds.
 - The tester's idea for a fix: set the directory aside with the other process's files, as [undone bytes](../undone-bytes.md) are, and say where.
 - Repeats: 3 of 3 runs at c8f1c125; the control is right.
+
+## The fix
+
+The other process's files [wait in the store](../archived-output.md) until the replay has made the directory again.

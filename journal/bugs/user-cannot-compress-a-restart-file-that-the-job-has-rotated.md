@@ -19,3 +19,5 @@ A file outlasts another process's removal only through a second link, a copy or 
 | No link for a rename | Built and undone. The script passed. But a job that rotates its restart file, whose user moves that to an archive, then ended at a lost node with "another process has taken the file". With the link it survives |
 | A copy | Not built. Each rename would wait for it and need its room, and a quota is not foreseen, so the next restart file could be cut short with no fault. Copying only small files would leave the bug for real ones |
 | A descriptor in the console | Not built. It keeps nothing against another NFS client, and goes with the console |
+
+The console now holds [descriptors of changed files](../archived-output.md). They do not replace this link, for the reasons in the last row.

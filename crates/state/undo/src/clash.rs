@@ -17,6 +17,7 @@ use crate::ledger::{Authors, Trust, stamp_of};
 use crate::past::{OldFile, Past, Whereabouts};
 use crate::present::{Holder, Present};
 use crate::record::{BLOCK_BYTES, NameId, Shape, Was};
+use crate::retrieval::Retrievals;
 
 pub struct Clash {
     pub name: PathBuf,
@@ -62,8 +63,10 @@ fn clash_in(past: &Past, name: &Path, id: FileId, evidence: &'static str) -> Opt
 }
 
 /// By names, sizes and stamps.
-pub fn find(past: &Past, present: &Present) -> io::Result<Vec<Clash>> {
-    let in_files = in_parallel(&Vec::from_iter(&past.files), |&(&id, old)| in_file(past, id, old))?;
+pub fn find(past: &Past, present: &Present, retrievals: &Retrievals) -> io::Result<Vec<Clash>> {
+    let in_files = in_parallel(&Vec::from_iter(&past.files), |&(&id, old)| {
+        in_file(past, retrievals, id, old)
+    })?;
     let at_names = in_parallel(&Vec::from_iter(&past.names), |&(name, &was)| {
         at_name(past, name, was, present.0.get(name))
     })?;
@@ -181,13 +184,22 @@ pub fn is_others_flag(past: &Past, name: &Path, holder: &Holder) -> bool {
         })
 }
 
-fn in_file(past: &Past, id: FileId, old: &OldFile) -> io::Result<Option<Clash>> {
+fn in_file(
+    past: &Past,
+    retrievals: &Retrievals,
+    id: FileId,
+    old: &OldFile,
+) -> io::Result<Option<Clash>> {
     let whereabouts = past.locate(id)?;
-    if whereabouts.is_gone() {
-        return Ok(clash(past, &old.name, "has been moved, removed or replaced", Trust::Partial));
-    }
-    let Some(path) = whereabouts.path() else { return Ok(None) };
-    let found = Found::named(path.into())?;
+    let found = match (whereabouts.path(), retrievals.source(id)) {
+        (Some(path), _) => Found::named(path.into())?,
+        (None, Some(source)) => Found::at(source)?.afresh()?,
+        (None, None) => {
+            let clash =
+                clash(past, &old.name, "has been moved, removed or replaced", Trust::Partial);
+            return Ok(clash.filter(|_| whereabouts.is_gone()));
+        }
+    };
     let (size, old_size) = (found.stat.stx_size, old.shape.size);
     let mut lost = size / BLOCK_BYTES..old_size.div_ceil(BLOCK_BYTES);
     if size < old_size && old.whole.is_none() && lost.any(|index| !old.blocks.contains_key(&index))
@@ -213,7 +225,13 @@ fn at_name(
     {
         for inner in entry.path.read_dir()? {
             let inner = name.join(inner?.file_name());
-            if !past.names.contains_key(&inner) {
+            // What the job has not asked about can wait in the store, if that is on its disk.
+            let can_wait = || {
+                holder.is_some_and(|it| it.id.volume == 0)
+                    && !past.reads.listings.contains_key(name)
+                    && !past.reads.answers.keys().any(|(asked, _)| asked.starts_with(&inner))
+            };
+            if !past.names.contains_key(&inner) && !can_wait() {
                 let evidence = "has been put into a directory that the job made";
                 return Ok(clash(past, &inner, evidence, Trust::Partial));
             }

@@ -14,6 +14,7 @@ use causeway_wire::{SnapshotId, Timeline};
 use rustix::fs::FileType;
 
 use crate::aside::{Aside, PIECE_INFIX, Pending};
+use crate::deferred;
 use crate::disk::{explain, path_of, tolerate};
 use crate::inputs::replay::{self, Course, Legacy};
 use crate::inputs::{self, Noter};
@@ -25,6 +26,7 @@ use crate::open_files::{self, OpenFile};
 use crate::passage::Passage;
 use crate::past;
 use crate::places::Places;
+use crate::retrieval::Pins;
 use crate::rollback::Rollback;
 use crate::room;
 use crate::store::{NOTICE_AGE_MAX, Notice, Store};
@@ -32,12 +34,13 @@ use crate::store::{NOTICE_AGE_MAX, Notice, Store};
 /// Of a large tree that has changed, this many names are enough to find one of them twice.
 const INPUTS_NAMED_MAX: usize = 16;
 
-/// All that it knows is in the stores, so another process can take its place.
+/// All but its pins is in the stores, so another process can take its place.
 #[derive(Clone)]
 pub struct Journal {
     places: Places,
     stores: Vec<Store>,
     feeds: Vec<PathBuf>,
+    pins: Pins,
 }
 
 /// What a rollback did.
@@ -77,7 +80,12 @@ impl Journal {
     /// Touches no disk.
     pub fn new(places: &Places) -> Self {
         let stores = places.stores().0.into_iter().map(|directory| Store { directory });
-        Self { places: places.clone(), stores: stores.collect(), feeds: Vec::new() }
+        Self {
+            places: places.clone(),
+            stores: stores.collect(),
+            feeds: Vec::new(),
+            pins: Pins::default(),
+        }
     }
 
     /// One that rolls back whatever others have done to these absolute paths, or below them.
@@ -112,6 +120,7 @@ impl Journal {
         readable: BTreeSet<OsString>,
     ) -> io::Result<()> {
         let Some(first) = self.stores.first() else { return Ok(()) };
+        named.iter().for_each(|(name, _)| self.pins.add(name.as_ref(), snapshot));
         open_files::note(&first.interval(timeline, snapshot), &self.places, named)
             .map_err(explain("write in", &first.directory))?;
         let devices = self.stores.iter().map(|store| Ok(Found::at(store.root().into())?.device()));
@@ -152,6 +161,7 @@ impl Journal {
     /// Frees what only a rollback to some other snapshot would need. All of `needed` must have been
     /// taken in full: only that shows that no writer is left in an earlier interval.
     pub fn keep_only(&self, needed: &BTreeSet<SnapshotId>) -> io::Result<()> {
+        needed.last().inspect(|&&latest| self.pins.release_before(latest));
         for store in self.existing() {
             let (mut intervals, undone) = store.intervals()?;
             undone.iter().try_for_each(|interval| store.discard(interval))?;
@@ -195,19 +205,19 @@ impl Journal {
                 wait();
                 rollback = Rollback::survey(store, snapshot)?;
             }
-            doubts.extend(rollback.check(&self.places.stores(), &roots)?);
+            doubts.extend(rollback.check(&self.places.stores(), &self.pins, &roots)?);
             rollbacks.push(rollback);
             passages.push(passage);
         }
         let legacies = rollbacks.iter().map(|rollback| Ok((rollback.store, Legacy::of(rollback)?)));
         let legacies = legacies.collect::<io::Result<Vec<_>>>()?;
-        let rotations = rollbacks.iter().flat_map(Rollback::rotations);
-        let warnings = Vec::from_iter(rotations.map(|rotation| rotation.to_string()));
+        let warnings = Vec::from_iter(rollbacks.iter().flat_map(Rollback::warnings));
+        let stays_changed = |name: &PathBuf| !rollbacks.iter().any(|it| it.retrieves(name));
         // Once a rollback has begun to change the files, the job's own changes can no longer be told.
         if rollbacks.len() == self.stores.len()
             && !rollbacks.iter().any(|rollback| rollback.past.is_disturbed)
             // The snapshot itself may hold what a replay has seen too soon.
-            && let Some(name) = self.departure()?.or(inputs::changed(&rollbacks, &self.feeds)?.pop_first())
+            && let Some(name) = self.departure()?.or(inputs::changed(&rollbacks, &self.feeds)?.into_iter().find(stays_changed))
         {
             return Err(io::Error::other(ChangedInput(name)));
         }
@@ -308,6 +318,7 @@ impl Journal {
                 found.insert(Obstacle { is_input: true, ..lasting(inputs::explain(name)) });
             }
             for rollback in &rollbacks {
+                self.pins.add_changed(&rollback.past, snapshot);
                 let certain = rollback.clashes()?.into_iter().filter(|clash| clash.is_certain);
                 found.extend(
                     certain.map(|it| Obstacle { state: it.state, ..lasting(it.to_string()) }),
@@ -329,9 +340,11 @@ impl Journal {
         find().unwrap_or_else(|error| [lasting(error.to_string())].into())
     }
 
-    /// Frees what rollbacks have set aside, as far as the job has written the same bytes again.
+    /// Frees what rollbacks have set aside, as far as the job has written the same bytes again, and returns
+    /// other processes' files to the directories that it has made again.
     pub fn drop_replayed(&self) -> io::Result<()> {
         self.existing().try_for_each(|store| {
+            deferred::return_due(store)?;
             store.asides()?.iter().try_for_each(|aside| room::drop_replayed(aside, store.root()))
         })
     }
@@ -360,6 +373,7 @@ impl Journal {
                     room::drop_replayed(&aside, store.root()).is_ok() && room::is_empty(&aside);
                 if is_replayed { room::remove(&aside)? } else { staying.push(aside) }
             }
+            staying.extend(deferred::return_all(store)?);
             store.clear()?;
             tolerate(io::ErrorKind::DirectoryNotEmpty, std::fs::remove_dir(&store.directory))?;
         }

@@ -58,8 +58,10 @@ pub fn plan(
         let mut names = Vec::from_iter(is_in_place.then(|| old.name.clone()));
         let wanted = unrecorded.min(untouched_max);
         if names.len() < wanted && !is_archived {
-            names = names_of(&found, roots);
-            names.retain(|name| !past.names.contains_key(name));
+            names = names_of(|inode| inode == id.inode, roots);
+            let is_beside =
+                |name: &Path| name.symlink_metadata().is_ok_and(|it| it.dev() == found.device());
+            names.retain(|name| is_beside(name) && !past.names.contains_key(name));
         }
         let name = old.name.display();
         match names.len() < wanted {
@@ -72,16 +74,14 @@ pub fn plan(
     Ok(in_parallel(&Vec::from_iter(&past.files), plan)?.into_iter().flatten().collect())
 }
 
-/// Goes through whole trees, and so is only for a file that is known to have more names.
-fn names_of(file: &Found, roots: &[PathBuf]) -> Vec<PathBuf> {
+/// Goes through whole trees, and so is only for files that are known to have other names.
+pub fn names_of(is_sought: impl Fn(u64) -> bool, roots: &[PathBuf]) -> Vec<PathBuf> {
     let (mut directories, mut names) = (roots.to_vec(), HashSet::new());
     while let Some(directory) = directories.pop() {
         for entry in directory.read_dir().into_iter().flatten().flatten() {
             if entry.file_type().is_ok_and(|kind| kind.is_dir()) && !is_store(&entry.file_name()) {
                 directories.push(entry.path());
-            } else if entry.ino() == file.stat.stx_ino
-                && entry.metadata().is_ok_and(|it| it.dev() == file.device())
-            {
+            } else if is_sought(entry.ino()) {
                 names.insert(entry.path());
             }
         }
@@ -117,16 +117,21 @@ pub fn prepare(
     Ok(in_parallel(renewals, copy)?.into_iter().collect())
 }
 
-/// The copy is named as a kept file is, so that this name is left out of its link count.
-fn copy_beside(kept: &Path) -> io::Result<PathBuf> {
-    let copy = Draft::of(kept, 0..u64::MAX, disk::parent(kept))?;
-    let path = disk::path_of(copy.file());
-    Attributes::of(kept)?.restore(&path)?;
-    let (old, new) = (kept.metadata()?, copy.file().metadata()?);
+/// With its owner and attributes.
+pub fn copy_into(file: &Path, directory: &Path) -> io::Result<Draft> {
+    let copy = Draft::of(file, 0..u64::MAX, directory)?;
+    Attributes::of(file)?.restore(&disk::path_of(copy.file()))?;
+    let (old, new) = (file.metadata()?, copy.file().metadata()?);
     if (old.uid(), old.gid()) != (new.uid(), new.gid()) {
         return Err(io::Error::other("the copy would have another owner or group"));
     }
+    Ok(copy)
+}
+
+/// The copy is named as a kept file is, so that this name is left out of its link count.
+fn copy_beside(kept: &Path) -> io::Result<PathBuf> {
+    let copy = copy_into(kept, disk::parent(kept))?;
     copy.file().sync_all()?;
-    let name = kept.with_file_name(kept_name(new.ino()));
+    let name = kept.with_file_name(kept_name(copy.file().metadata()?.ino()));
     copy.publish(&name).map(|()| name)
 }

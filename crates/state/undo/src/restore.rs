@@ -12,12 +12,14 @@ use causeway_watch::Found;
 use rustix::fs::FileType;
 
 use crate::aside::{Aside, PIECE_INFIX, Pending};
+use crate::deferred::defer;
 use crate::disk::{self, Entry, explain, in_parallel, open_as_owner, tolerate};
 use crate::identity::FileId;
 use crate::passage::Passage;
 use crate::past::{OldFile, Past, Whereabouts};
 use crate::present::Present;
 use crate::record::{BLOCK_BYTES, Key, NameId, Shape, Was};
+use crate::store::Store;
 
 /// A file is set aside whole if that takes at most this many times the bytes that are undone in it.
 /// Otherwise a rollback would take time for all that the job has ever written.
@@ -27,6 +29,7 @@ const WHOLE_COPY_RATIO_MAX: u64 = 4;
 const FILES_AT_ONCE: usize = 256;
 
 pub struct Restorer<'a> {
+    pub store: &'a Store,
     pub past: &'a Past,
     pub present: &'a Present,
     /// The copy that takes the place of each file that is renewed.
@@ -87,7 +90,7 @@ impl Restorer<'_> {
             in_parallel(&copies, |copy| copy.draft.file().sync_data())?;
             copies.into_iter().try_for_each(|copy| copy.draft.publish(&copy.place))?;
             in_parallel(files, |&(&id, old)| {
-                self.restore_file(id, old).map_err(explain("restore", &old.name))
+                self.restore_file(id).map_err(explain("restore", &old.name))
             })?;
         }
         Ok(())
@@ -127,22 +130,14 @@ impl Restorer<'_> {
         Ok(None)
     }
 
-    fn restore_file(&self, id: FileId, old: &OldFile) -> io::Result<()> {
+    fn restore_file(&self, id: FileId) -> io::Result<()> {
         let whereabouts = self.past.locate(id)?;
         let path = self.successors.get(&id).map(PathBuf::as_path).or(whereabouts.path());
-        let Some((path, size)) = regular(path)? else { return Ok(()) };
+        let Some((path, _)) = regular(path)? else { return Ok(()) };
         // Once another console has given the name to a copy, this one must not find that.
         let file = disk::pin(path)?;
         (self.confirm)()?;
-        let path = &disk::path_of(&file);
-        if old.has_bytes() || size != old.shape.size {
-            put_bytes_back(path, old)?;
-        }
-        // Only a file's owner can set its time.
-        let modified = SystemTime::UNIX_EPOCH + old.shape.modified;
-        let _ = open_as_owner(path, File::options().read(true))
-            .and_then(|it| it.set_modified(modified));
-        self.past.restore_attributes(Key::Attributes(id), path)
+        put_back(self.past, id, &disk::path_of(&file))
     }
 
     /// Lets the user change the names in each directory that has recorded ones, or may have to move.
@@ -232,8 +227,10 @@ impl Restorer<'_> {
     fn clear_directory(&self, name: &Path, wanted: &HashSet<u64>) -> io::Result<()> {
         let Some((entry, found)) = Entry::taken(name)? else { return Ok(()) };
         let inode = found.stat.stx_ino;
-        if entry.path.read_dir().is_ok_and(|mut inner| inner.next().is_some()) {
-            return Err(io::ErrorKind::DirectoryNotEmpty.into());
+        for inner in Vec::from_iter(entry.path.read_dir().into_iter().flatten()) {
+            let last = inner?.file_name();
+            (self.confirm)()?;
+            defer(self.store, &entry.path.join(&last), &name.join(&last))?;
         }
         let path = self.passage.take(&entry.path)?;
         let is_parked =
@@ -283,6 +280,19 @@ fn regular(path: Option<&Path>) -> io::Result<Option<(&Path, u64)>> {
     let Some(path) = path else { return Ok(None) };
     let found = Found::named(path.into())?;
     Ok((found.kind() == FileType::RegularFile).then_some((path, found.stat.stx_size)))
+}
+
+/// Gives a file, or a copy of it, its old bytes, time and attributes.
+pub fn put_back(past: &Past, id: FileId, path: &Path) -> io::Result<()> {
+    let (old, size) = (&past.files[&id], Found::at(path.into())?.afresh()?.stat.stx_size);
+    if old.has_bytes() || size != old.shape.size {
+        put_bytes_back(path, old)?;
+    }
+    // Only a file's owner can set its time.
+    let modified = SystemTime::UNIX_EPOCH + old.shape.modified;
+    let _ =
+        open_as_owner(path, File::options().read(true)).and_then(|it| it.set_modified(modified));
+    past.restore_attributes(Key::Attributes(id), path)
 }
 
 fn put_bytes_back(path: &Path, old: &OldFile) -> io::Result<()> {

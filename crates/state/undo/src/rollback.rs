@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use causeway_watch::{Found, Stores, is_local};
 use causeway_wire::{SnapshotId, Timeline};
@@ -22,6 +22,7 @@ use crate::present::Present;
 use crate::record::{NameId, Was};
 use crate::renewal::{self, Renewal};
 use crate::restore::{Restorer, in_transit};
+use crate::retrieval::{Pins, Retrievals};
 use crate::store::{Notice, Store};
 
 pub struct Rollback<'a> {
@@ -31,6 +32,7 @@ pub struct Rollback<'a> {
     pub past: Past,
     present: Present,
     renewals: Vec<Renewal>,
+    retrievals: Retrievals,
 }
 
 impl<'a> Rollback<'a> {
@@ -56,7 +58,15 @@ impl<'a> Rollback<'a> {
                 .map(|aside| in_transit(aside, id))
                 .find(|path| path.symlink_metadata().is_ok())
         })?;
-        Ok(Self { store, earlier, undone, past, present, renewals: Vec::new() })
+        Ok(Self {
+            store,
+            earlier,
+            undone,
+            past,
+            present,
+            renewals: Vec::new(),
+            retrievals: Retrievals::default(),
+        })
     }
 
     /// The one that began with the snapshot.
@@ -66,7 +76,7 @@ impl<'a> Rollback<'a> {
 
     /// Those that show without a look at any file's bytes.
     pub fn clashes(&self) -> io::Result<Vec<Clash>> {
-        clash::find(&self.past, &self.present)
+        clash::find(&self.past, &self.present, &self.retrievals)
     }
 
     /// None show after a rollback that stopped half-way, which has taken files away itself.
@@ -77,8 +87,28 @@ impl<'a> Rollback<'a> {
         }
     }
 
+    /// What the replay may repeat, in words.
+    pub fn warnings(&self) -> impl Iterator<Item = String> {
+        let retrieved = self.retrievals.files().map(|id| {
+            let name = self.past.files[&id].name.display();
+            format!("another process has moved or removed {name}, so the replay goes on with a copy under that name")
+        });
+        self.rotations().into_iter().map(|rotation| rotation.to_string()).chain(retrieved)
+    }
+
+    /// Whether a name that another process has freed will give the job's answers again.
+    pub fn retrieves(&self, name: &Path) -> bool {
+        self.retrievals.answer_for(&self.past, name)
+    }
+
     /// Changes nothing. Returns the files that may have held another writer's bytes too.
-    pub fn check(&mut self, stores: &Stores, roots: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
+    pub fn check(
+        &mut self,
+        stores: &Stores,
+        pins: &Pins,
+        roots: &[PathBuf],
+    ) -> io::Result<Vec<PathBuf>> {
+        self.retrievals = Retrievals::find(&self.past, self.store, pins, roots)?;
         let mut clashes = Vec::new();
         // After a rollback that stopped half-way, the files no longer match the ledgers.
         if !self.past.is_disturbed {
@@ -111,6 +141,7 @@ impl<'a> Rollback<'a> {
         let aside = &Aside { directory: self.store.aside(timeline), root: self.store.root() };
         let (past, parking) = (&self.past, &self.first_interval().directory);
         Restorer {
+            store: self.store,
             past,
             present: &self.present,
             successors,
@@ -120,6 +151,7 @@ impl<'a> Rollback<'a> {
             confirm: &confirm,
         }
         .run()?;
+        self.retrievals.run(past, self.store, confirm)?;
         self.earlier.last().map_or(Ok(()), |earlier| self.account_to(earlier, successors))
     }
 
@@ -143,6 +175,15 @@ impl<'a> Rollback<'a> {
                 unsummed.push(FileId { inode: Found::named(copy.clone())?.stat.stx_ino, ..id });
             }
             amendments.extend(unsummed.iter().map(|&id| Line::Extent(id, Extent::all_unknown())));
+        }
+        for id in self.retrievals.files() {
+            let name = &self.past.files[&id].name;
+            for copy in Present::of([name].into_iter(), self.store.root())?.0.values() {
+                let history = [Traffic::Leaving(copy.birth), Traffic::Arrived(copy.birth)];
+                amendments.extend(history.map(|traffic| Line::Name(NameId::of(name), traffic)));
+                amendments.push(Line::File(copy.id, Tally::as_found(&copy.found)));
+                amendments.push(Line::Extent(copy.id, Extent::all_unknown()));
+            }
         }
         let filled = self.past.names.iter().filter(|(_, was)| **was != Was::Absent);
         let present = Present::of(filled.map(|(name, _)| name), self.store.root())?;

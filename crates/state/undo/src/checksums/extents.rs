@@ -44,6 +44,12 @@ impl Extents {
         self.0.iter().any(|(_, extent)| extent.author.made_the_file)
     }
 
+    /// Whether this is the file, and the job has changed no other with its number.
+    pub fn are_all_of(&self, file: &Path, is_local: bool) -> bool {
+        let handles = self.0.iter().filter_map(|(_, extent)| extent.author.handle);
+        Handle::of(file, is_local).is_some_and(|it| HashSet::from([it]) == handles.collect())
+    }
+
     /// The shares that this file must still hold. Other files may have had its number.
     pub fn shares_in(&self, file: &Path, is_local: bool) -> Vec<Share> {
         let Some(handle) = Handle::of(file, is_local) else { return Vec::new() };

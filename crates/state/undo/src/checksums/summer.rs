@@ -120,7 +120,8 @@ impl Summer {
             Edit::Append { length } => size_before..size_before.saturating_add(length),
             Edit::Resize(size) => return self.cut(ledger, size),
             Edit::Map { offset } => return self.give_up(ledger, offset..u64::MAX),
-            Edit::Attributes | Edit::Times => return Ok(()),
+            // No file has this byte. The line only says which file the job has changed.
+            Edit::Attributes | Edit::Times => return self.displace(ledger, u64::MAX - 1),
         };
         if bytes.is_empty() {
             return Ok(());

@@ -25,9 +25,11 @@ fn a_clash_stops_the_rollback_before_it_changes_anything() {
     let clashes = [
         ("echo ours >> b", "echo theirs >> b", "/b holds more"),
         ("echo ours > new", "echo theirs >> new", "/new holds more"),
-        ("echo ours >> b", "mv b archived", "/b has been moved"),
+        ("echo ours >> b", "mv b archived; echo new > b", "/b has been moved"),
+        ("echo ours >> b", "mv b archived; : > archived", "/b has been cut short"),
+        ("echo ours >> b", "rm b", "/b has been moved"),
         ("rm b", "echo theirs > b", "/b holds more"),
-        ("mkdir out", "touch out/theirs", "/out/theirs has been put"),
+        ("mkdir out; ls out", "touch out/theirs", "/out/theirs has been put"),
         ("echo ours >> b", "touch -d '1 minute' b", "/b was changed"),
         ("cp a copy", "echo theirs >> copy", "/copy holds more"),
         ("echo ours >> b", "truncate -s 9 b", "/b has been cut short"),

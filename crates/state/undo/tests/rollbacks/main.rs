@@ -1,5 +1,6 @@
 //! Real commands change files under a real filter, and the journal takes the changes back.
 
+mod archives;
 mod changes;
 mod clashes;
 mod inputs;

@@ -1,0 +1,167 @@
+//! Older files that the job has changed and another process has then archived.
+//!
+//! The journal has only their overwritten bytes. A rollback takes the rest from the file itself, under its new name or
+//! through a descriptor, and gives the old name to a copy. A link would be surer, but `gzip` refuses a file with two.
+
+use std::collections::HashMap;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use causeway_access::{Answer, Version};
+use causeway_watch::{Found, is_local};
+use causeway_wire::SnapshotId;
+use rustix::fs::{Mode, OFlags};
+use rustix::process::{Resource, getrlimit};
+
+use crate::disk::{self, Entry, explain, path_of};
+use crate::identity::{FileId, Volumes};
+use crate::past::{Past, Whereabouts};
+use crate::renewal::{copy_into, names_of};
+use crate::restore::put_back;
+use crate::store::Store;
+
+/// Lustre and GPFS keep an open file that any host removes. NFS does not, and like FUSE would leave a hidden name
+/// that keeps the user from removing its directory.
+const KEEP_OPEN_FILES: [i64; 2] = [0x0bd0_0bd0, 0x4750_4653];
+
+/// The console's descriptors of files that the job may write after a snapshot, by name.
+#[derive(Clone, Default)]
+pub struct Pins(Arc<Mutex<HashMap<PathBuf, Pin>>>);
+
+struct Pin {
+    file: Arc<OwnedFd>,
+    /// The latest that needs it.
+    snapshot: SnapshotId,
+}
+
+impl Pins {
+    /// A file that cannot be pinned only stops a rollback, if it is removed.
+    pub fn add(&self, name: &Path, snapshot: SnapshotId) {
+        let Ok(Some((entry, found))) = Entry::taken(name) else { return };
+        let access = match rustix::fs::statfs(&entry.path) {
+            _ if !found.kind().is_file() => return,
+            Ok(system) if KEEP_OPEN_FILES.contains(&system.f_type) => OFlags::NONBLOCK,
+            _ if is_local(&entry.path) => OFlags::PATH,
+            _ => return,
+        };
+        let flags = access | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let Ok(file) = rustix::fs::open(&entry.path, flags, Mode::empty()) else { return };
+        // Most descriptors are left to the file server.
+        let pins_max = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 8;
+        let mut pins = self.0.lock().unwrap();
+        let snapshot = pins.remove(name).map_or(snapshot, |pin| pin.snapshot.max(snapshot));
+        if (pins.len() as u64) < pins_max {
+            pins.insert(name.into(), Pin { file: file.into(), snapshot });
+        }
+    }
+
+    /// Adds the older files that the job has changed since a snapshot.
+    pub fn add_changed(&self, past: &Past, snapshot: SnapshotId) {
+        for (&id, old) in &past.files {
+            if matches!(past.locate(id), Ok(Whereabouts::InPlace(_))) {
+                self.add(&old.name, snapshot);
+            }
+        }
+    }
+
+    /// A pin keeps a removed file's room, so only the latest snapshot has any for long.
+    pub fn release_before(&self, snapshot: SnapshotId) {
+        self.0.lock().unwrap().retain(|_, pin| pin.snapshot >= snapshot);
+    }
+
+    fn get(&self, name: &Path) -> Option<Arc<OwnedFd>> {
+        self.0.lock().unwrap().get(name).map(|pin| pin.file.clone())
+    }
+}
+
+/// The files that have left their names free, and can still be read.
+#[derive(Default)]
+pub struct Retrievals(HashMap<FileId, Arc<OwnedFd>>);
+
+impl Retrievals {
+    /// Changes nothing. `roots` are the job's directories.
+    pub fn find(past: &Past, store: &Store, pins: &Pins, roots: &[PathBuf]) -> io::Result<Self> {
+        let (mut sources, mut sought) = (HashMap::new(), HashMap::new());
+        for (&id, old) in &past.files {
+            if !past.locate(id)?.is_gone() || !is_free(&old.name)? {
+                continue;
+            }
+            let is_it =
+                |file: &Arc<_>| rustix::fs::fstat(file).is_ok_and(|it| it.st_ino == id.inode);
+            match pins.get(&old.name).filter(is_it) {
+                Some(file) => _ = sources.insert(id, file),
+                None => _ = sought.insert(id.inode, id),
+            }
+        }
+        let roots = if sought.is_empty() { &[] } else { roots };
+        let mut volumes = Volumes::new(Found::at(store.root().into())?.device());
+        for name in names_of(|inode| sought.contains_key(&inode), roots) {
+            let Ok(file) = disk::pin(&name) else { continue };
+            let id = volumes.identify(&Found::at(path_of(&file))?, &name);
+            let extents =
+                past.account.extents.get(&id).filter(|_| sought.get(&id.inode) == Some(&id));
+            if extents.is_some_and(|it| it.are_all_of(&path_of(&file), is_local(&store.directory)))
+            {
+                sources.insert(id, file.into());
+            }
+        }
+        // No clash is looked for then, and the console that began the rollback may have had the only descriptor.
+        match sought.values().find(|id| past.is_disturbed && !sources.contains_key(id)) {
+            Some(id) => {
+                Err(explain("retrieve", &past.files[id].name)(io::ErrorKind::NotFound.into()))
+            }
+            None => Ok(Self(sources)),
+        }
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = FileId> {
+        self.0.keys().copied()
+    }
+
+    pub fn source(&self, id: FileId) -> Option<PathBuf> {
+        self.0.get(&id).map(|file| path_of(&**file))
+    }
+
+    /// Whether a copy gets this name, and answers all that the job has asked about it as the file did.
+    pub fn answer_for(&self, past: &Past, name: &Path) -> bool {
+        let Some(file) = self.files().find(|id| past.files[id].name == name) else { return false };
+        let shape = past.files[&file].shape;
+        let (size, modified) = (shape.size, shape.modified.as_nanos() as i128);
+        let mut answers = past.reads.answers.iter().filter(|((asked, _), _)| asked == name);
+        !past.reads.unsteady.contains(name)
+            && answers.all(|((_, question), then)| {
+                let &Answer::File(version) = then else { return false };
+                let copy = Version { file, size, modified, changed: None, hash: None, ..version };
+                question.is_same(then, &Answer::File(copy))
+            })
+    }
+
+    /// Gives each name a copy of its file as that was at the snapshot.
+    pub fn run(
+        &self,
+        past: &Past,
+        store: &Store,
+        confirm: impl Fn() -> io::Result<()> + Sync,
+    ) -> io::Result<()> {
+        let retrieve = |id: FileId, source: &OwnedFd| {
+            let entry = Entry::at(&past.files[&id].name)?.ok_or(io::ErrorKind::NotFound)?;
+            let copy = copy_into(&path_of(source), disk::parent(&entry.path))?;
+            put_back(past, id, &path_of(copy.file()))?;
+            copy.file().sync_all()?;
+            store.note_replaced(id.inode)?;
+            confirm()?;
+            copy.publish(&entry.path)
+        };
+        let retrieve = |&(&id, source): &(_, &Arc<_>)| {
+            retrieve(id, source).map_err(explain("retrieve", &past.files[&id].name))
+        };
+        disk::in_parallel(&Vec::from_iter(&self.0), retrieve).map(drop)
+    }
+}
+
+/// False if its directory has gone too.
+fn is_free(name: &Path) -> io::Result<bool> {
+    Entry::at(name)?.map_or(Ok(false), |entry| Ok(disk::look(&entry.path)?.is_none()))
+}
