@@ -19,6 +19,11 @@ The replay needs the part that was written before the snapshot, and the journal 
 Only the last two were built. The console pins the files that are open in a snapshot, and those that its audit finds changed, with at most an eighth of its descriptors. It does so on a local disk, Lustre and GPFS;
 the last two were not tried. On NFS a descriptor keeps nothing against another client, and on its own client leaves a `.nfs` name that fails the user's `rm -r`. So [a stop is left there](bugs/compressing-an-older-file-on-nfs-stops-a-rollback.md).
 
+A pin also keeps a file that the job itself removes, and no writer can make it give way. So there are none on a disk with under 4 GiB free, which each audit checks. A job that fills more than that between two audits can still
+find the disk full sooner than it would have.
+
+The first version passed the crate's tests and failed in a lab: the console noted a snapshot's open files through another `Journal`, whose pins went with it.
+
 The archive is never changed. The old name goes to a copy, which the replay finishes, so the user finds that file a second time. The audit still calls for a new snapshot, since a descriptor goes with its console.
 
 An inode number alone would not do for the search: ext4 gives January's to February.

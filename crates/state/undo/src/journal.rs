@@ -84,7 +84,7 @@ impl Journal {
             places: places.clone(),
             stores: stores.collect(),
             feeds: Vec::new(),
-            pins: Pins::default(),
+            pins: Pins::of(places),
         }
     }
 

@@ -3,11 +3,11 @@
 //! The journal has only their overwritten bytes. A rollback takes the rest from the file itself, under its new name or
 //! through a descriptor, and gives the old name to a copy. A link would be surer, but `gzip` refuses a file with two.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 
 use causeway_access::{Answer, Version};
 use causeway_watch::{Found, is_local};
@@ -18,6 +18,7 @@ use rustix::process::{Resource, getrlimit};
 use crate::disk::{self, Entry, explain, path_of};
 use crate::identity::{FileId, Volumes};
 use crate::past::{Past, Whereabouts};
+use crate::places::Places;
 use crate::renewal::{copy_into, names_of};
 use crate::restore::put_back;
 use crate::store::Store;
@@ -26,9 +27,14 @@ use crate::store::Store;
 /// that keeps the user from removing its directory.
 const KEEP_OPEN_FILES: [i64; 2] = [0x0bd0_0bd0, 0x4750_4653];
 
+/// A writer cannot make the console's descriptors give way on a full disk, so they go well before that.
+const FREE_BYTES_MIN: u64 = 4 << 30;
+
 /// The console's descriptors of files that the job may write after a snapshot, by name.
-#[derive(Clone, Default)]
-pub struct Pins(Arc<Mutex<HashMap<PathBuf, Pin>>>);
+#[derive(Clone)]
+pub struct Pins(Arc<PinTable>);
+
+type PinTable = Mutex<HashMap<PathBuf, Pin>>;
 
 struct Pin {
     file: Arc<OwnedFd>,
@@ -37,6 +43,16 @@ struct Pin {
 }
 
 impl Pins {
+    /// All of a process's journals of one job share them, as they do its stores.
+    pub fn of(places: &Places) -> Self {
+        static TABLES: Mutex<BTreeMap<PathBuf, Weak<PinTable>>> = Mutex::new(BTreeMap::new());
+        let mut tables = TABLES.lock().unwrap();
+        let known = tables.entry(places.store.clone().into()).or_default();
+        let table = known.upgrade().unwrap_or_default();
+        *known = Arc::downgrade(&table);
+        Self(table)
+    }
+
     /// A file that cannot be pinned only stops a rollback, if it is removed.
     pub fn add(&self, name: &Path, snapshot: SnapshotId) {
         let Ok(Some((entry, found))) = Entry::taken(name) else { return };
@@ -52,13 +68,14 @@ impl Pins {
         let pins_max = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 8;
         let mut pins = self.0.lock().unwrap();
         let snapshot = pins.remove(name).map_or(snapshot, |pin| pin.snapshot.max(snapshot));
-        if (pins.len() as u64) < pins_max {
+        if (pins.len() as u64) < pins_max && has_room(&file) {
             pins.insert(name.into(), Pin { file: file.into(), snapshot });
         }
     }
 
     /// Adds the older files that the job has changed since a snapshot.
     pub fn add_changed(&self, past: &Past, snapshot: SnapshotId) {
+        self.0.lock().unwrap().retain(|_, pin| has_room(&pin.file));
         for (&id, old) in &past.files {
             if matches!(past.locate(id), Ok(Whereabouts::InPlace(_))) {
                 self.add(&old.name, snapshot);
@@ -159,6 +176,11 @@ impl Retrievals {
         };
         disk::in_parallel(&Vec::from_iter(&self.0), retrieve).map(drop)
     }
+}
+
+fn has_room(file: &OwnedFd) -> bool {
+    let disk = rustix::fs::fstatvfs(file);
+    disk.is_ok_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) >= FREE_BYTES_MIN)
 }
 
 /// False if its directory has gone too.

@@ -1,5 +1,6 @@
 //! Archiving finished output stops no rollback, and loses nothing.
 
+use causeway_undo::Journal;
 use causeway_wire::SnapshotId;
 
 use crate::job::Job;
@@ -32,6 +33,17 @@ fn an_archived_file_that_spans_the_snapshot_comes_back_as_a_copy() {
         job.roll_back(1).expect(archiving);
         job.outside(&format!("test ! -e out && {reading} | grep -q 4"));
     }
+}
+
+#[test]
+fn a_file_that_was_open_in_the_snapshot_can_be_compressed_before_any_audit() {
+    let mut job = Job::new("echo 1 > out");
+    let (before, open) = (job.tree()[&job.at("out")], [(job.at("out").into(), None)].into());
+    Journal::new(&job.places).note_open(job.timeline, SnapshotId(1), open, [].into()).unwrap();
+    job.run("echo 2 >> out");
+    job.outside("gzip out");
+    job.roll_back(1).unwrap();
+    assert_eq!(job.tree()[&job.at("out")], before);
 }
 
 #[test]
