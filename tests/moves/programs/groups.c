@@ -89,6 +89,18 @@ static int start(const char *script, posix_spawn_file_actions_t *actions) {
     return child;
 }
 
+static void close_unless_tape(int number) {
+    if (number != TAPE) close(number);
+}
+
+/* A forked child must not keep shared memory, an epoll, or another helper's pipe. */
+static void forget(struct object *object) {
+    if (object->pages && object->view) munmap((void *)((long)object->view & -PAGE), object->pages * PAGE);
+    if (object->semaphore) sem_close(object->semaphore);
+    if (object->poll) close(object->poll);
+    if (object->kind == HELPER && object->child) close(object->ends[0]), close(object->ends[1]);
+}
+
 static void start_helper(struct object *object) {
     const char *scripts[] = {"exec $0 helper", "$0 helper; exit $(($? + 1))", "cat | $0 helper | cat", "exec setsid $0 helper",
                              "(timeout 3000 $0 helper; exit $?); exit $?"};
@@ -99,7 +111,14 @@ static void start_helper(struct object *object) {
     posix_spawn_file_actions_adddup2(&actions, to[0], 0);
     posix_spawn_file_actions_adddup2(&actions, from[1], 1);
     posix_spawn_file_actions_adddup2(&actions, object->tape, TAPE);
-    object->child = start(scripts[draw(&own, 5)], &actions);
+    int way = draw(&own, 6);
+    object->child = way < 5 ? start(scripts[way], &actions) : fork();
+    if (object->child == 0) {
+        for (int at = 0; at < OBJECTS; at++) forget(&objects[at]);
+        CHECK(dup2(to[0], 0) == 0 && dup2(from[1], 1) == 1 && dup2(object->tape, TAPE) == TAPE);
+        for (int at = 0; at < 2; at++) close_unless_tape(to[at]), close_unless_tape(from[at]);
+        _exit(be_helper());
+    }
     CHECK(!close(to[0]) && !close(from[1]) && !posix_spawn_file_actions_destroy(&actions));
     object->ends[0] = to[1], object->ends[1] = from[0];
 }

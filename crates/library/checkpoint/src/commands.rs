@@ -27,12 +27,40 @@ static LASTING: Mutex<[u32; PROCESSES_MAX]> = Mutex::new([0; _]);
 static HELD: AtomicU32 = AtomicU32::new(0);
 static HELD_UNTIL_MILLISECONDS: AtomicU64 = AtomicU64::new(0);
 
-/// Returns once the calling thread may start a process. This keeps `errno`.
-pub extern "C" fn before_command() {
-    while HELD.load(SeqCst) != 0
+/// The threads that are inside a `fork`.
+static FORKS: AtomicU32 = AtomicU32::new(0);
+
+fn is_held() -> bool {
+    HELD.load(SeqCst) != 0
         && HELD.load(SeqCst) == std::process::id()
         && clock::now() < Duration::from_millis(HELD_UNTIL_MILLISECONDS.load(SeqCst))
-    {
+}
+
+/// A `fork` that is under way. Its child would keep the descriptors that a survey has open for a moment.
+pub struct Fork(());
+
+impl Fork {
+    pub fn begin() -> Self {
+        loop {
+            before_command();
+            FORKS.fetch_add(1, SeqCst);
+            let fork = Self(());
+            if !is_held() {
+                return fork;
+            }
+        }
+    }
+}
+
+impl Drop for Fork {
+    fn drop(&mut self) {
+        FORKS.fetch_sub(1, SeqCst);
+    }
+}
+
+/// Returns once the calling thread may start a process. This keeps `errno`.
+pub extern "C" fn before_command() {
+    while is_held() {
         let _ = rustix::thread::nanosleep(&POLL.try_into().expect("it is short"));
     }
 }
@@ -56,6 +84,13 @@ impl Hold {
         HELD_UNTIL_MILLISECONDS.store((now + HOLD_MAX).as_millis() as u64, SeqCst);
         HELD.store(std::process::id(), SeqCst);
         Self { deadline: now + PATIENCE }
+    }
+
+    /// The caller must not have the lock of MPI, for which a `fork` waits.
+    pub fn await_forks(&self) {
+        while FORKS.load(SeqCst) > 0 && clock::now() < self.deadline {
+            std::thread::sleep(POLL);
+        }
     }
 
     /// Whether there is a child that is still worth waiting for.

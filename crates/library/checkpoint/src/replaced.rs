@@ -22,7 +22,8 @@ static REPLACED: Mutex<Vec<Inode>> = Mutex::new(Vec::new());
 
 /// Whether the last [`review`] found that this mapped file has lost its name.
 pub fn is_replaced(inode: Inode) -> bool {
-    REPLACED.lock().unwrap().contains(&inode)
+    // A child may have been forked while that thread had the lock.
+    REPLACED.try_lock().is_ok_and(|replaced| replaced.contains(&inode))
 }
 
 /// Looks up the name of every mapped file. One that goes later is caught by the restorer.

@@ -53,9 +53,10 @@ pub struct Review {
 /// Looks up the names of the mapped files, and of the view's open ones, and waits for a short command. That may take
 /// seconds, so the caller should hold no lock that the program needs.
 pub fn review() -> Review {
+    let commands = commands::Hold::begin();
+    commands.await_forks();
     let looked_up = replaced::review().and_then(|()| descriptors::look_up_viewed());
     let files = looked_up.and_then(|()| descriptors::check_mapped_locks());
-    let commands = commands::Hold::begin();
     commands.await_commands();
     Review { files, _commands: commands }
 }

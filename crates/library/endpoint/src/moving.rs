@@ -2,13 +2,17 @@
 
 use std::any::Any;
 use std::ops::Range;
-use std::os::fd::{OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::sync::{LazyLock, Weak};
 
 use causeway_checkpoint::{Outcome, Review};
+use causeway_shared_memory::Port;
 use causeway_wire::local::{TICKET_VARIABLE, Ticket};
 use causeway_wire::{AttemptId, MemberId, codec};
 use parking_lot::Mutex;
+
+use crate::Endpoint;
+use crate::paths::fenced::Fenced;
 
 /// Members that must be on one node for as long as something lasts.
 struct Tie {
@@ -34,6 +38,20 @@ pub fn keep_together(members: Vec<MemberId>, reason: Weak<dyn Any + Send + Sync>
     let mut ties = TIES.lock();
     ties.retain(|tie| tie.reason.strong_count() > 0 && !tie.reason.ptr_eq(&reason));
     ties.push(Tie { reason, members });
+}
+
+impl<B> Endpoint<B> {
+    /// The descriptors and mapped ranges that tie this rank to its node.
+    pub fn footprint(&self) -> (Vec<RawFd>, Vec<Range<usize>>) {
+        let (mut descriptors, mut ranges) =
+            self.paths.port.as_ref().map(Port::footprint).unwrap_or_default();
+        ranges.extend(self.paths.fenced.as_ref().map(Fenced::range));
+        let bells = self.threads.bells.iter().flat_map(|bells| [&bells.waiter, &bells.background]);
+        descriptors.extend(bells.map(|bell| bell.as_fd().as_raw_fd()));
+        descriptors.extend(self.paths.direct.socket().map(|socket| socket.as_raw_fd()));
+        descriptors.extend(self.membership.agent.as_ref().map(|socket| socket.as_raw_fd()));
+        (descriptors, ranges)
+    }
 }
 
 /// The answer to `Question::Survey`. The descriptors and mapped ranges are those that tie this rank

@@ -22,16 +22,12 @@ fn set_version([major, minor]: [i32; 2], version: Out<i32>, subversion: Out<i32>
 
 /// Runs a call that starts MPI. The first to succeed prepares the process as a whole.
 pub fn start<T>(call: impl FnOnce() -> Result<T>) -> Result<T> {
-    extern "C" fn in_forked_child() {
-        runtime::disown();
-    }
     static DONE: Once = Once::new();
     crate::launcher::check()?;
     let started = call()?;
     DONE.call_once(|| {
         crate::conversion::publish_markers();
-        // SAFETY: the handler only stores to an atomic, and the library is never unloaded.
-        unsafe { libc::pthread_atfork(None, None, Some(in_forked_child)) };
+        crate::forking::prepare();
         crate::launcher::release();
     });
     Ok(started)

@@ -26,6 +26,7 @@ mod datatype;
 mod dynamic;
 mod environment;
 mod file;
+mod forking;
 mod group;
 mod hand_over;
 mod handler;

@@ -67,6 +67,11 @@ impl Layer for State {
 pub struct Library(Guard<'static, State>);
 
 impl Library {
+    /// See [`Endpoint::footprint`].
+    pub fn footprint(&self) -> (Vec<std::os::fd::RawFd>, Vec<std::ops::Range<usize>>) {
+        self.0.endpoint.footprint()
+    }
+
     pub fn engine(&mut self) -> Engine<'_> {
         self.parts().1
     }
@@ -207,13 +212,13 @@ pub fn has_ended() -> bool {
     ENDED.load(Ordering::Relaxed)
 }
 
-/// Refuses all later calls. The child of a `fork` must not speak for its parent, whose connections it shares.
+/// Refuses all later calls. The child of a `fork` must not speak for its parent.
 pub fn disown() {
     ENDED.store(true, Ordering::Relaxed);
 }
 
 /// For a caller that may hold the lock already.
-pub(crate) fn lock_within(patience: Duration) -> Option<Library> {
+pub fn lock_within(patience: Duration) -> Option<Library> {
     RUNTIME.get().filter(|_| !has_ended())?.0.lock_within(patience).map(Library)
 }
 

@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use causeway_checkpoint::carrier::{is_segment, parse_segment};
 use causeway_checkpoint::{Holding, Survey};
+use causeway_watch::ProcessStatus;
 
 use crate::Mover;
 use crate::scan::rank_pid;
@@ -95,22 +96,16 @@ impl Holders {
         self.0.get(&holding.segment()).into_iter().flatten().copied()
     }
 
-    /// The obstacle, if a process holds one of these that is not among the ranks that were started as `company`.
-    /// A rank's child is an obstacle of another kind, or else is the tracer that it has for a moment.
+    /// The obstacle, if a process holds one of these that is not in the tree of a rank that was started as `company`.
     fn outsider(&self, holdings: &[Holding], company: &[u32]) -> Option<String> {
-        let ranks = BTreeSet::from_iter(company.iter().flat_map(|&pid| [pid, rank_pid(pid)]));
-        let mut others =
-            holdings.iter().flat_map(|it| self.of(it)).filter(|pid| !ranks.contains(pid));
-        others.find_map(|pid| {
+        let holders = BTreeSet::from_iter(holdings.iter().flat_map(|it| self.of(it)));
+        let is_outside =
+            |&pid: &u32| !ProcessStatus::ancestors(pid).any(|it| company.contains(&it));
+        holders.into_iter().filter(is_outside).find_map(|pid| {
             // One that has ended since holds nothing.
-            let status = fs::read(format!("/proc/{pid}/status")).ok()?;
-            let status = String::from_utf8_lossy(&status);
-            let field =
-                |name| Some(status.lines().find_map(|line| line.strip_prefix(name))?.trim());
-            let (name, parent) = (field("Name:")?.escape_debug(), field("PPid:")?.parse().ok()?);
-            (!ranks.contains(&parent)).then(|| {
-                format!("it shares memory with process {pid} ({name}), which would stay behind")
-            })
+            let status = ProcessStatus::read(pid).ok()?;
+            let name = status.field("Name")?.escape_debug();
+            Some(format!("it shares memory with process {pid} ({name}), which would stay behind"))
         })
     }
 }
