@@ -54,7 +54,8 @@ fn a_rollback_across_a_changed_input_keeps_the_job_until_that_is_named_as_a_feed
     run.wait_for("step 1 done");
     lab.causeway("snapshot job").succeeded();
     // No snapshot can follow while the command runs, and the replay does not run it.
-    let wait = r#"rank or os.path.exists("GO") or os.system("touch waiting; sleep 1000")"#;
+    let wait =
+        r#"rank or os.path.exists("GO") or os.system("touch waiting; env -i /bin/sleep 1000")"#;
     run.write_input(&format!("{record}; {wait}\n{record}\n"));
     run.wait_until("it waits", || lab.path("waiting").exists());
     lab.write("GO", "");
@@ -188,7 +189,7 @@ fn a_job_whose_login_node_is_lost_is_gathered_from_its_rebooted_nodes_and_runs_o
         .unwrap();
     let record = r#"rank or print(day := globals().get("day", 0) + 1, file=open("results", "a"))"#;
     // No snapshot can follow the datagram while the command runs.
-    let send = r#"import socket; rank or os.path.exists("again") or (subprocess.Popen(["sleep", "1000"]), socket.socket(type=socket.SOCK_DGRAM).sendto(b"", ("127.0.0.1", 9)))"#;
+    let send = r#"import socket; rank or os.path.exists("again") or (subprocess.Popen(["/bin/sleep", "1000"], env={}), socket.socket(type=socket.SOCK_DGRAM).sendto(b"", ("127.0.0.1", 9)))"#;
     let wait = |name| format!("while not os.path.exists('{name}'): time.sleep(0.05)");
     lab.write("input", &[record, &wait("go"), send, record, &wait("again"), record].join("\n"));
     let run = "run --name job --feed go --feed again -n 2 /usr/bin/python3 statements.py <input";

@@ -71,17 +71,17 @@ fn ranks_that_are_frozen_when_the_registrars_die_run_on() {
 #[test]
 fn a_job_that_cannot_be_protected_is_told_once_and_runs_on() {
     let lab = lab();
-    lab.write("wrapper", "\"$@\"; exit $?\n");
+    lab.write("wrapper", r#"exec 7</proc/uptime; ("$@" 7<&-); exit"#);
     std::fs::create_dir(lab.path("out")).unwrap();
     let program = compile("tests/recovery/programs/chain.c");
     let job = lab.run(&format!("--name job {SPREAD} -n 5 sh wrapper {program} out 1"));
     job.wait_for("step ");
     for _ in 0..2 {
-        lab.causeway("snapshot job").exited(3).said("started by a wrapper");
+        lab.causeway("snapshot job").exited(3).said("descriptor 7 is /proc/uptime");
     }
     job.wait_for_more("step ", 3);
     lab.write("out/stop", "");
-    assert_eq!(job.wait().succeeded().stderr.matches("started by a wrapper").count(), 1);
+    assert_eq!(job.wait().succeeded().stderr.matches("descriptor 7 is /proc/uptime").count(), 1);
 }
 
 #[test]

@@ -73,6 +73,13 @@ fn children() -> List<u32> {
     listed.unwrap_or(List::new())
 }
 
+/// For work that opens descriptors, while the caller does not have the lock of MPI.
+pub fn without_forks<T>(work: impl FnOnce() -> T) -> T {
+    let hold = Hold::begin();
+    hold.await_forks();
+    work()
+}
+
 /// The program starts no command while this lasts.
 pub struct Hold {
     deadline: Duration,

@@ -54,7 +54,7 @@ mod waiters;
 
 pub use birth::{NEW_IDS_VARIABLE, Needs, note_own_filter, streams_variable};
 pub use clock::{now, program_time, with_raw_offset};
-pub use commands::{Fork, before_command};
+pub use commands::{Fork, before_command, without_forks};
 pub use cpu::{BASELINE_VARIABLE, Cpu, UnknownFeature};
 pub use descriptors::WAITING;
 pub use freeze::{Outcome, freeze};

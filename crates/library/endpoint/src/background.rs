@@ -119,7 +119,8 @@ impl<L: Layer> Background<L> {
     fn review_team(&mut self) -> Option<Demand> {
         let conversation = self.conversation.as_mut().filter(|talk| now() >= talk.review_at)?;
         conversation.review_at = now() + Team::REVIEW_PERIOD;
-        conversation.team.review().then(|| conversation.team.demand())
+        causeway_checkpoint::without_forks(|| conversation.team.review())
+            .then(|| conversation.team.demand())
     }
 
     fn work(&mut self, locked: &mut Locked<L>) {
@@ -153,7 +154,9 @@ impl<L: Layer> Background<L> {
                     let cores = conversation.team.demand().cores;
                     locked.endpoint.set_crowding(allotment.is_crowded, cores);
                     // This takes the dynamic linker's lock, whose holder may be waiting for ours.
-                    MutexGuard::unlocked(locked, || conversation.team.take_up(allotment));
+                    MutexGuard::unlocked(locked, || {
+                        causeway_checkpoint::without_forks(|| conversation.team.take_up(allotment))
+                    });
                 }
                 Request::Freeze(attempt, image) => self.freeze(locked, attempt, image),
             }

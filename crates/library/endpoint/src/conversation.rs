@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd};
 use std::time::{Duration, Instant};
 
 use causeway_cores::Team;
@@ -153,13 +153,7 @@ impl Conversation {
         let threads = &endpoint.threads;
         let answer = match question {
             Question::Survey => {
-                let (mut descriptors, mut ranges) =
-                    endpoint.paths.port.as_ref().map(Port::footprint).unwrap_or_default();
-                ranges.extend(endpoint.paths.fenced.as_ref().map(Fenced::range));
-                let bells =
-                    threads.bells.iter().flat_map(|bells| [&bells.waiter, &bells.background]);
-                descriptors.extend(bells.map(|bell| bell.as_fd().as_raw_fd()));
-                descriptors.extend(endpoint.paths.direct.socket().map(|socket| socket.as_raw_fd()));
+                let (mut descriptors, ranges) = endpoint.footprint();
                 descriptors.extend(self.connection.iter().flat_map(Connection::footprint));
                 moving::survey(review.expect("a survey has its review"), &descriptors, &ranges)
             }

@@ -25,6 +25,7 @@ mod system_v;
 mod temporary;
 mod ties;
 
+pub use causeway_checkpoint::Fork;
 pub use exec::note_ticket_used;
 pub use host::card as host_card;
 

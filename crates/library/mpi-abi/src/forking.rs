@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::fd::RawFd;
 use std::time::Duration;
 
-use causeway_checkpoint::Fork;
+use causeway_interpose::Fork;
 use causeway_mpi::runtime::{self, Library};
 
 /// The thread that forks may have the lock itself, in a signal handler. Its child then keeps the connections.
