@@ -35,6 +35,8 @@ Restarting all agents for 20 s ended a job, though no rank had died. So did a re
 The wait needs no protocol: the leader plans again at each tick, and `Strand` only tells the user. Once a plan exists without some of the nodes, it waits one node time-out more, since otherwise the first two to boot would get all the ranks.
 Ranks that died of a shutdown's signal may have written a last checkpoint, which a rollback would undo. That job is shelved at once, and its user chooses.
 
+The leader does not wait longer for a console, since the ranks of a `run` that was killed would then keep their nodes. A `run` that was only paused or cut off gathers its job and becomes `resume`.
+
 A shelf is hard links, so it costs no copy. It is named for the job's first console, since emptied registrars count jobs from one again. A returning agent cannot tell a shelved job from one that ran on without it, and shelves both.
 
 The console leaves two files in the undo journal, each sealed with a hash that covers the protocol's version. With them and the shelves, `resume` writes the same directory as `suspend`, by the same code.

@@ -153,8 +153,11 @@ fn shelved_jobs(lab: &Lab, node: &str) -> usize {
 #[test]
 fn a_job_waits_for_all_its_nodes_and_is_kept_when_the_registrars_lose_it() {
     let lab = Lab::up_for_faults(SMALL);
-    let mut chain =
-        Chain::start(&lab, "--snapshots 1 --output safe --hosts home-0,home-1,home-2 --ppn 1", 3);
+    let mut chain = Chain::start(
+        &lab,
+        "--snapshots 1 --output safe --feed out/stop --hosts home-0,home-1,home-2 --ppn 1",
+        3,
+    );
     chain.is_protected();
     for (how, rollbacks) in [("--daemon", 0), ("", 1)] {
         NODES.iter().for_each(|node| drop(lab.control(&format!("kill {node} {how}")).succeeded()));

@@ -10,14 +10,15 @@ mod shelved;
 
 use std::ffi::OsString;
 use std::fs::File;
-use std::io;
+use std::io::{self, IsTerminal};
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use causeway_membership::messages::{ConsoleRequest, ProtectionRequest};
-use causeway_membership::{Job, Keeping, Outcome, Snapshot};
+use causeway_membership::{Ending, Job, Keeping, Outcome, Snapshot};
 use causeway_membership_driver::{Client, JOB_FORGOTTEN};
 use causeway_mesh::{Listener, Stream};
 use causeway_wire::{Role, SnapshotId};
@@ -40,14 +41,34 @@ pub const SUSPEND_SERVICE: &str = "suspend";
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
-/// A rollback that a changed input has ruled out, and where to say why the job could not be kept either.
+/// A rollback that the console has refused, and where to say why the job could not be kept either.
 struct Refused {
     snapshot: SnapshotId,
     cause: String,
     outcome: oneshot::Sender<anyhow::Result<()>>,
 }
 
+/// The error of a `run` that was given up and has come back. Its process is to resume the job from this directory.
+#[derive(Debug)]
+pub struct Returned(pub PathBuf);
+
+impl std::fmt::Display for Returned {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            f,
+            "the job was given up while this command was silent, and is kept in {}",
+            self.0.display()
+        )
+    }
+}
+
+impl std::error::Error for Returned {}
+
 pub struct Custodian {
+    /// Where it has gathered its shelved job.
+    gathered: OnceLock<PathBuf>,
+    /// Whether it has saved an input that may go on.
+    has_open_input: AtomicBool,
     client: Client,
     book: Arc<Book>,
     feeder: Arc<Feeder>,
@@ -90,6 +111,8 @@ impl Custodian {
             claim,
             refusals: sender,
             handed_over: Mutex::default(),
+            gathered: OnceLock::new(),
+            has_open_input: false.into(),
         };
         (Arc::new(this), Calls { suspensions, images, refusals })
     }
@@ -168,7 +191,22 @@ impl Custodian {
                 .ok(),
             None => None,
         };
-        (Some(gathered.map_or(newest, |(snapshot, _)| snapshot)), job)
+        let Some((snapshot, directory)) = gathered else { return (Some(newest), job) };
+        self.book.say(format!(
+            "its images have been gathered in {}, which needs no node and does not expire",
+            directory.display()
+        ));
+        self.gathered.get_or_init(|| directory);
+        (Some(snapshot), job)
+    }
+
+    /// What came through a pipe while this process became `resume` would be lost.
+    pub fn returned(&self, job: &Job) -> Option<Returned> {
+        let may_lose_input =
+            self.has_open_input.load(Ordering::SeqCst) && !io::stdin().is_terminal();
+        let is_due =
+            job.ending() == Some(Ending::ConsoleLost) && !job.is_detached() && !may_lose_input;
+        self.gathered.get().filter(|_| is_due).cloned().map(Returned)
     }
 
     /// For a job that the registrars have lost. Its nodes do not believe them, and still have its images.
@@ -340,6 +378,7 @@ impl Custodian {
         file: &mut File,
     ) -> anyhow::Result<SavedInput> {
         let input = self.feeder.save(snapshot, file).await?;
+        self.has_open_input.store(!input.is_whole, Ordering::SeqCst);
         if !input.is_whole {
             self.book.say(
                 "its standard input has not ended, so it will go on with that of `resume`".into(),

@@ -43,7 +43,7 @@ mod waiting;
 pub use allowed::Allowed;
 pub use attach::attach;
 pub use daemon::Duty;
-pub use kept::{KeptJob, ResumeOptions, SUSPEND_SERVICE, ShelvedJob};
+pub use kept::{KeptJob, ResumeOptions, Returned, SUSPEND_SERVICE, ShelvedJob};
 pub use options::{Options, Sends, snapshot_policy};
 pub use output::OutputMode;
 pub use programs::loaded_files;

@@ -78,6 +78,9 @@ pub async fn until_closed(
         None => {}
     }
     let is_spoilt = console.book.open().printer.is_spoilt();
+    if let Some(returned) = custodian.returned(&job).filter(|_| !have_files_failed && !is_spoilt) {
+        return Err(returned.into());
+    }
     Ok(conclude(&job).max((have_files_failed || is_spoilt).into()))
 }
 

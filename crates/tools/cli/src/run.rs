@@ -2,11 +2,14 @@
 
 mod hydra;
 
+use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use causeway_console::{Duty, KeptJob, Launch, Options, OutputMode, ResumeOptions, attach};
+use causeway_console::{
+    Duty, KeptJob, Launch, Options, OutputMode, ResumeOptions, Returned, attach,
+};
 use causeway_membership_driver::Client;
 use causeway_mesh::{Cluster, Delegated, Mesh};
 use clap::Parser;
@@ -36,6 +39,18 @@ pub enum Command {
 }
 
 pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> {
+    // `resume` changes the working directory.
+    let cluster_file = globals.cluster_file().and_then(|file| Ok(std::path::absolute(file)?));
+    let returned = match perform(command, globals) {
+        Ok(status) => return Ok(status),
+        Err(error) => error.downcast::<Returned>()?,
+    };
+    eprintln!("causeway: {returned}");
+    let words = ["resume", "--as-before", "--cluster"].map(OsString::from);
+    Err(start_again(words.into_iter().chain([cluster_file?.into(), returned.0.into()])))
+}
+
+fn perform(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> {
     match command {
         Command::Run(mut options) => {
             options.placement.read_host_file()?;
@@ -51,13 +66,11 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
                     shelved.gather(client).await.map(|()| 0)
                 })?;
                 // Only a process with one thread may take on the job's environment.
-                let (mut again, mut words) =
-                    (std::process::Command::new("/proc/self/exe"), std::env::args_os());
-                return Err(again.arg0(words.next().unwrap_or_default()).args(words).exec().into());
+                return Err(start_again(std::env::args_os().skip(1)));
             }
             let kept = KeptJob::open(&resuming)?;
             let (_, mut options) = parse_run(kept.assume()?)?;
-            kept.adapt(&mut options, *resuming);
+            kept.adapt(&mut options, *resuming)?;
             let launch = Launch::resume(&options, options.parts()?, kept);
             with_client(&cluster, None, async |client| {
                 launch.start(client, &cluster, Vec::new(), globals.json).await
@@ -78,7 +91,12 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
     }
 }
 
-fn parse_run(arguments: &[std::ffi::OsString]) -> anyhow::Result<(Globals, Box<Options>)> {
+/// Replaces this process with one that has these arguments.
+fn start_again(arguments: impl Iterator<Item = OsString>) -> anyhow::Error {
+    std::process::Command::new("/proc/self/exe").arg0("causeway").args(arguments).exec().into()
+}
+
+fn parse_run(arguments: &[OsString]) -> anyhow::Result<(Globals, Box<Options>)> {
     match Arguments::try_parse_from(arguments)? {
         Arguments { globals, command: crate::Command::Run(Command::Run(options)) } => {
             Ok((globals, options))

@@ -39,6 +39,9 @@ pub struct ResumeOptions {
     /// Leave the job to a console on a home node, and print its name, as for `run`
     #[arg(long)]
     detach: bool,
+    /// Place the ranks and print as the first `run` did
+    #[arg(long, hide = true)]
+    as_before: bool,
 }
 
 /// What `resume --detach` tells the job's consoles, whose command line is the first `run`'s.
@@ -119,10 +122,14 @@ impl KeptJob {
     }
 
     /// The first `run`'s options, but for those that `resume` has too.
-    pub fn adapt(&self, options: &mut Options, resuming: ResumeOptions) {
+    pub fn adapt(&self, options: &mut Options, resuming: ResumeOptions) -> anyhow::Result<()> {
         options.name = resuming.name.or_else(|| Some(self.job.spec().name.clone()));
-        (options.placement, options.output) = (resuming.placement, resuming.output);
         options.detach = resuming.detach;
+        if resuming.as_before {
+            return options.placement.read_host_file();
+        }
+        (options.placement, options.output) = (resuming.placement, resuming.output);
+        Ok(())
     }
 
     /// Lets go of the directory, for a detached console to open.
