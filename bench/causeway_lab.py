@@ -49,7 +49,8 @@ class Job:
         assert self._process.stdout
         for line in self._process.stdout:
             self.lines.append((time.monotonic(), line.rstrip()))
-            if line.startswith("step "):
+            # A step that a rollback repeats is not a new one.
+            if line.startswith("step ") and (not self.steps or int(line.split()[1]) > self.steps[-1][1]):
                 self.steps.append((time.monotonic(), int(line.split()[1])))
 
     def next_line(self, text: str, seen: int | None = None) -> tuple[float, str]:
