@@ -14,5 +14,5 @@ And a home rank asks a small open file's time with `fstat`, where only its bytes
 
 ## The fix
 
-An answer holds a hash of the owner's rights and the `user` attributes, and calls on descriptors are noted. The journal is asked whether a link is its own. A moved file's answers go under its first name.
+An answer holds a hash of the mode and the `user` attributes, and calls on descriptors are noted. The journal is asked whether a link is its own. A moved file's answers go under its first name.
 The five rows joined the table of changed inputs, which plays them in a cloud too.

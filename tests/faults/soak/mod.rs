@@ -178,7 +178,9 @@ impl<'a> Soak<'a> {
 
     /// Runs a program that checks itself, prints `step ` and ends on `NAME.stop`, through faults that it must outlive.
     fn outlast(&mut self, name: &str, line: &str, elastic_ranks: Option<u32>) -> Finished {
-        let job = self.lab.run(&format!("--name {name} --history {name}-history {line}"));
+        let job = self
+            .lab
+            .run(&format!("--name {name} --history {name}-history --feed {name}.stop {line}"));
         job.wait_for("step ");
         Chaos { elastic_ranks, loses_nodes: elastic_ranks.is_none(), ..self.chaos(name, &job) }
             .run(&mut self.random, JOB_TIME);

@@ -105,6 +105,8 @@ impl Lab {
         command.env_remove("LD_LIBRARY_PATH");
         // Tests follow a job by its piped lines. `--output safe` overrides this.
         command.env("CAUSEWAY_OUTPUT", "live");
+        // Tests end their jobs by these flags, also while a replay is catching up.
+        command.env("CAUSEWAY_FEED", "stop:out/stop");
         command
     }
 

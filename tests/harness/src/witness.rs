@@ -69,7 +69,7 @@ impl<'a> Witness<'a> {
         let program = compile("tests/harness/programs/witness.c");
         fs::create_dir(lab.path(name)).unwrap();
         let job = lab.run(&format!(
-            "--name {name} --history {name}-history {options} {program} {name} {RATE} {megabytes}"
+            "--name {name} --history {name}-history --feed {name}/stop {options} {program} {name} {RATE} {megabytes}"
         ));
         Self { lab, name: name.to_owned(), job }
     }

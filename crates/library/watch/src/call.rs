@@ -27,8 +27,6 @@ pub enum Call {
     Name(Naming),
     /// Reads a file or asks about it. The path may hold links, and may begin in `/proc`.
     Look(PathBuf),
-    /// Opens a file in a way that lets it read what is there, reads a link, or enters or opens a directory.
-    Read(Found),
     /// Reads the names in a directory.
     List(Found),
     /// Makes something under a name, unless the name is taken.
@@ -89,12 +87,6 @@ pub enum Edit {
     Attributes,
     /// Changes only its times.
     Times,
-}
-
-/// Whether an open with these flags can read bytes that the file has already.
-pub fn reads(flags: OFlags) -> bool {
-    let others = OFlags::WRONLY | OFlags::TRUNC | OFlags::PATH | OFlags::DIRECTORY;
-    !flags.intersects(others) && !flags.contains(OFlags::CREATE | OFlags::EXCL)
 }
 
 /// Whether a call that meets this error in looking up a path has nothing to work on. Any other error, such

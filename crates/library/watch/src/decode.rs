@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use rustix::fs::{FileType, OFlags};
 use rustix::io::Errno;
@@ -12,9 +12,9 @@ use rustix::io::Errno;
 use crate::call::contact::{Connection, Peer, read_address, socket_path};
 use crate::call::payload::Payload;
 use crate::call::signalling::{Signal, sends_signal};
-use crate::call::{Call, Edit, Found, is_unwritable, locking, reads, sending};
+use crate::call::{Call, Edit, Found, is_unwritable, locking, sending};
 use crate::filter::{
-    ARCHITECTURE, COMMANDS, FOREIGN_CALLS, SYS_REMOVEXATTRAT, SYS_SETXATTRAT, Watched,
+    ARCHITECTURE, COMMANDS, DESCRIBING, FOREIGN_CALLS, SYS_REMOVEXATTRAT, SYS_SETXATTRAT, Watched,
 };
 use crate::naming::{Intent, Naming, may_store, open_flags};
 use crate::status::is_fstat;
@@ -60,7 +60,7 @@ impl Decoder {
             return Vec::from_iter(signal.map(|it| Call::Contact(Peer::Process(it))));
         }
         // This is shown only for the sake of the rank's mounts.
-        if self.watched == Watched::Names && is_fstat(data) {
+        if self.watched == Watched::Names && (is_fstat(data) || DESCRIBING.contains(&number)) {
             return Vec::new();
         }
         let naming = Naming::of(thread, number, data.args);
@@ -71,14 +71,13 @@ impl Decoder {
         let looks_at_files = self.watched == Watched::Lookups;
         let flags = open_flags(thread, number, data.args);
         let input = naming.as_ref().filter(|_| looks_at_files);
-        let reading = input.and_then(|naming| read(number, flags, &naming.path));
         let opens = flags.filter(|flags| !flags.intersects(OFlags::PATH | OFlags::DIRECTORY));
         // If this fails, so does the call or the search for its other effects.
         let pipe = opens.and(input).and_then(|naming| Peer::named_pipe(&naming.path).ok()?);
         let mut calls =
             Vec::from_iter(naming.map(Call::Name).into_iter().chain(pipe.map(Call::Contact)));
         if let Some(path) = look {
-            calls.extend([Call::Look(path)].into_iter().chain(reading));
+            calls.push(Call::Look(path));
             return calls;
         } else if !looks_at_files
             && !is_command
@@ -87,7 +86,7 @@ impl Decoder {
             return calls;
         }
         match self.effects(thread, number, data.args) {
-            Ok(effects) => calls.extend(effects.into_iter().chain(reading)),
+            Ok(effects) => calls.extend(effects),
             Err(Unread::Futile) => {}
             Err(Unread::Forbidden) => {
                 calls.push(Call::Hidden("it ran a program that its user may not examine".into()))
@@ -215,8 +214,8 @@ impl Decoder {
                 let directory = open_file().ok().filter(|it| it.kind() == FileType::Directory);
                 Ok(Vec::from_iter(directory.map(Call::List)))
             }
-            // This is shown only so that the watcher can answer it.
-            libc::SYS_fstat => Ok(Vec::new()),
+            // One that asks for no size is shown only for the sake of the rank's mounts.
+            libc::SYS_lseek => Ok(Vec::new()),
             // The other lookups all take a directory and a path.
             _ => Ok(vec![Call::Look(thread.path(first, second)?)]),
         }
@@ -373,24 +372,6 @@ fn open(path: PathBuf, flags: u64) -> Calls {
     let reopening = may_create.then(|| name_to_create(&path)).transpose()?.map(Call::Reopen);
     let emptying = flags.contains(OFlags::TRUNC).then(|| cut(file, 0)).flatten();
     Ok([emptying.unwrap_or(Call::Look(path))].into_iter().chain(reopening).collect())
-}
-
-/// What a call takes as input. A directory counts for the links that lead to it, which later calls do not name.
-fn read(number: libc::c_long, flags: Option<OFlags>, path: &Path) -> Option<Call> {
-    let (found, kinds): (_, &[_]) = match (number, flags) {
-        (libc::SYS_readlink | libc::SYS_readlinkat, _) => {
-            (Found::named(path.into()), &[FileType::Symlink])
-        }
-        (_, Some(flags)) if reads(flags) => {
-            (Found::at(path.into()), &[FileType::RegularFile, FileType::Directory])
-        }
-        (_, Some(flags)) if flags.intersects(OFlags::DIRECTORY | OFlags::PATH) => {
-            (Found::at(path.into()), &[FileType::Directory])
-        }
-        (libc::SYS_chdir, _) => (Found::at(path.into()), &[FileType::Directory]),
-        _ => return None,
-    };
-    found.ok().filter(|found| kinds.contains(&found.kind())).map(Call::Read)
 }
 
 fn execute(thread: Thread, path: PathBuf, arguments: u64, watched: Watched) -> Calls {

@@ -47,6 +47,9 @@ pub const SENDS: [(c_long, u32); 3] =
 pub const SYS_SETXATTRAT: c_long = 463;
 pub const SYS_REMOVEXATTRAT: c_long = 466;
 
+/// Like `fstat`, these tell of an open file. `lseek` does only if it goes by the file's end or holes.
+pub const DESCRIBING: [c_long; 3] = [libc::SYS_fgetxattr, libc::SYS_flistxattr, libc::SYS_lseek];
+
 const BY_DESCRIPTOR: [c_long; 17] = [
     libc::SYS_write,
     libc::SYS_writev,
@@ -200,7 +203,9 @@ fn program(watched: Watched, has_mounts: bool) -> Vec<sock_filter> {
     for (call, place) in BY_EITHER {
         program.extend(by_flag(call, place, libc::AT_EMPTY_PATH, [on_descriptor, show]));
     }
-    program.extend(each(&[libc::SYS_fgetxattr, libc::SYS_flistxattr], on_descriptor));
+    program.extend([unless(BPF_JEQ, libc::SYS_lseek as u32, 4), load(ARGUMENTS_AT + 8 * 2)]);
+    program.extend([step(BPF_JMP | BPF_JGE, libc::SEEK_END as u32, 1, 0), allow, load(NUMBER_AT)]);
+    program.extend(each(&DESCRIBING, on_descriptor));
     program.extend(each(&BY_DESCRIPTOR, show));
     program.extend(each(&[libc::SYS_flock], show));
     program.extend(each(&WITHHELD, answer(SECCOMP_RET_ERRNO | libc::ENOSYS as u32)));

@@ -30,7 +30,7 @@ mod unwatched;
 pub use call::contact::Peer;
 pub use call::payload::Payload;
 pub use call::signalling::{Receiver, Signal, SignalCall};
-pub use call::{Call, Edit, Found, handle_of, is_dead_end, is_local, is_unwritable, reads};
+pub use call::{Call, Edit, Found, handle_of, is_dead_end, is_local, is_unwritable};
 pub use disk::{Disk, SHARED_DISKS, is_shared_disk};
 pub use filter::{Watched, kernel_holds_callers};
 pub use groups::{NewOwner, UNMAPPED, appoint_deputy, change_and_read_owner, real_owner};

@@ -167,6 +167,7 @@ impl Naming {
             libc::SYS_fstat | libc::SYS_fgetxattr | libc::SYS_flistxattr => {
                 ((first, 0), (Intent::Look, true))
             }
+            libc::SYS_lseek if third as i32 >= libc::SEEK_END => ((first, 0), (Intent::Look, true)),
             libc::SYS_getdents64 => ((first, 0), (Intent::List, true)),
             libc::SYS_stat | libc::SYS_access | libc::SYS_chdir | libc::SYS_execve => {
                 (plain, (Intent::Look, true))

@@ -53,7 +53,7 @@ pub struct Version {
     pub timeline: u32,
     /// Of its bytes, if they are few or it has no time of change.
     pub hash: Option<u128>,
-    /// The hash of its owner's rights and its extended attributes.
+    /// The hash of its mode and extended attributes.
     pub attributes: Option<u64>,
 }
 

@@ -190,7 +190,6 @@ impl LeaseGuard {
             }
             Call::Link { file, .. } | Call::Edit(file, _) => vec![touch(file, true)],
             Call::Name(_)
-            | Call::Read(_)
             | Call::List(_)
             | Call::Reopen(_)
             | Call::Lock { .. }

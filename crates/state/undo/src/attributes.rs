@@ -48,11 +48,11 @@ impl Attributes {
         Ok(Self { mode: file.mode() & 0o7777, user, group, extended, modified })
     }
 
-    /// Of its owner's rights and its attributes of the `user` class. Owners and access lists are left out, since
+    /// Of its mode and its attributes of the `user` class. Owners and access lists are left out, since
     /// each user namespace shows other numbers for them.
     pub fn hash(&self) -> u64 {
         let extended = self.extended.iter().filter(|(name, _)| name.starts_with(b"user."));
-        identity::hash(&codec::encode(&(self.mode & 0o700, Vec::from_iter(extended)))) as u64
+        identity::hash(&codec::encode(&(self.mode & 0o777, Vec::from_iter(extended)))) as u64
     }
 
     /// A symbolic link has only an owner and a time, and must not be followed.

@@ -130,10 +130,7 @@ impl Writer {
     }
 
     pub fn before(&mut self, caller: Caller, call: &Call) -> Result<(), Refusal> {
-        if !matches!(
-            call,
-            Call::Name(_) | Call::Look(_) | Call::Read(_) | Call::List(_) | Call::Carry(_)
-        ) {
+        if !matches!(call, Call::Name(_) | Call::Look(_) | Call::List(_) | Call::Carry(_)) {
             self.pages().for_each(|page| page.settle_ended_namings(caller));
         }
         self.in_open_interval(|this| this.record(caller, call))
@@ -159,11 +156,7 @@ impl Writer {
 
     fn record(&mut self, caller: Caller, call: &Call) -> Result<(), Refusal> {
         match call {
-            Call::Look(_)
-            | Call::Read(_)
-            | Call::Execute { .. }
-            | Call::Contact(_)
-            | Call::Disarm(_) => Ok(()),
+            Call::Look(_) | Call::Execute { .. } | Call::Contact(_) | Call::Disarm(_) => Ok(()),
             // An abandoned timeline takes no more locks.
             Call::Lock { .. } => self.read_notices(),
             Call::Name(naming) => self.before_naming(naming),

@@ -142,6 +142,7 @@ STORIES = {
     "attribute-of-directory": Story("mkdir f", 'put(len(os.listxattr("f")))', TAG, "0 1", culprit="f"),
     "attribute-of-open-file": Story("touch f", "put(len(os.listxattr(f)))", TAG, "0 1", OPEN_LOG, "f"),
     "write-only-size": Story("echo a >f", "put(os.fstat(f).st_size)", "echo b >>f", "2 4", OPEN_LOG, "f"),
+    "write-only-end": Story("echo a >f", "put(os.lseek(f, 0, os.SEEK_END))", "echo b >>f", "2 4", OPEN_LOG, "f"),
     "time-of-open-file": Story(
         "touch -d @100 f",
         'with open("f") as f: put(os.fstat(f.fileno()).st_mtime)',

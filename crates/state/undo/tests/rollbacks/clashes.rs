@@ -106,7 +106,7 @@ fn calls_that_failed_claim_no_name_and_a_flag_stays_under_a_name_that_the_job_ha
     let mut job = Job::new(&format!("{SETUP}; mkdir archive"));
     job.run("touch STOP; rm STOP; mv d archive; mv -n a b; rmdir archive; echo ours >> a");
     job.outside("touch STOP; echo theirs > archive/a; echo new > n; mv n b; chmod 600 a");
-    job.journal = job.journal.with_feeds(["STOP", "b"].map(|name| job.at(name)));
+    job.journal = job.journal.with_feeds(["STOP", "a", "b"].map(|name| job.at(name)));
     job.roll_back(1).unwrap();
     let read = |name| fs::read_to_string(job.at(name)).unwrap();
     assert_eq!(["STOP", "archive/a", "b", "d/a"].map(read), ["", "theirs\n", "new\n", "two\n"]);
