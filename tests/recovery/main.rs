@@ -6,6 +6,7 @@ mod clouds;
 mod keeping;
 mod kernels;
 mod losses;
+mod moves;
 mod pace;
 mod parity;
 mod snapshots;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use causeway_wire::{Change, DomainId, Epoch, SnapshotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Event, Job, Snapshot, Verdict};
+use crate::{Attempt, Event, Job, Phase, Snapshot, Verdict};
 
 /// The most characters of a cause that are kept. With it a phase stays under 1 kB.
 const CAUSE_LENGTH_MAX: usize = 200;
@@ -53,7 +53,7 @@ pub struct AccountPhase {
     /// Its epoch, and when that was committed. Absent while its resize is undecided.
     pub commit: Option<(Epoch, WallTime)>,
     pub domains: BTreeMap<DomainId, DomainAccount>,
-    /// How long the job stood still for its resize or rollback.
+    /// How long the job stood still for its resize or rollback, and for moves that were then refused.
     pub stall: Duration,
     /// The snapshots that began, and how long the job stood still for them.
     pub snapshots: u32,
@@ -174,7 +174,8 @@ impl Account {
         for node in job.held_nodes() {
             phase.domains.entry(node.domain()).or_default().node_time += elapsed;
         }
-        if job.rollback().is_some() {
+        let is_moving = |at: &Attempt| at.phase != Phase::Staging && !at.moves().is_empty();
+        if job.rollback().is_some() || job.undecided().is_some_and(is_moving) {
             phase.stall += elapsed;
         } else if job.unsafe_snapshot().is_some_and(Snapshot::is_frozen) {
             phase.snapshot_stall += elapsed;
@@ -189,6 +190,11 @@ impl Account {
             Event::Begin { .. } => self.enter_undecided(after),
             Event::Commit => self.current().commit(after, now),
             _ if after.epoch() > before.epoch() => {
+                if before.undecided().is_some() && after.attempt().is_some_and(Attempt::is_decided)
+                {
+                    self.current().commit(after, now);
+                    self.current().commit = Some((before.epoch().next(), now));
+                }
                 self.drop_undecided();
                 self.enter_unplanned(before, after);
                 // A join or leave outlasts a spawned world's end.
@@ -198,7 +204,9 @@ impl Account {
             _ => {}
         }
         if let Some((epoch, stall)) = settled(before, after) {
-            self.phase_of(epoch).into_iter().for_each(|phase| phase.stall += stall);
+            // The leader's timing is finer than the log's. A rollback that completes a move has only its end.
+            let phase = self.phase_of(epoch).filter(|phase| phase.kind != PhaseKind::Rollback);
+            phase.into_iter().for_each(|phase| phase.stall = stall);
         }
         if let Some(snapshot) = after.unsafe_snapshot()
             && !self.snapshots.contains_key(&snapshot.id)

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_wire::local::CallSite;
-use causeway_wire::{AttemptId, Change, Epoch, MemberId, NodeId, Program};
+use causeway_wire::{AttemptId, Change, Epoch, MemberId, NodeId, Program, stored};
 use serde::{Deserialize, Serialize};
 
 use crate::Incarnation;
+use crate::transit::Transit;
 
 /// A random number that names a request, so that sending it again does nothing twice.
 #[derive(
@@ -29,6 +30,12 @@ pub struct Resize {
     pub release: Vec<NodeId>,
     /// The attempt is refused if it is not decided within this time.
     pub deadline: Duration,
+    /// Whether a move may be long, and should go by a snapshot if the job takes any. It then outlives losses.
+    #[serde(deserialize_with = "stored::since_7")]
+    pub by_snapshot: bool,
+    /// Whether any free node of its domain may then take a lost target's place, and not only one on offer.
+    #[serde(deserialize_with = "stored::since_7")]
+    pub takes_free_nodes: bool,
     #[serde(deserialize_with = "causeway_wire::stored::since_7")]
     pub amendment: Option<crate::Amendment>,
 }
@@ -53,6 +60,8 @@ pub struct Attempt {
     pub phase: Phase,
     /// The agents that start, send or receive processes for it.
     pub(crate) agents: Arc<BTreeMap<NodeId, Incarnation>>,
+    #[serde(deserialize_with = "stored::since_7")]
+    pub(crate) transit: Transit,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -69,6 +78,9 @@ impl Attempt {
     /// Ends the refusal of a join or leave that has let a spawn pass. Its command then asks again.
     pub const GAVE_WAY: &str = "a rank waits in MPI_Comm_spawn, which must wait for this resize; try \
         again when the program spawns less often";
+
+    /// Ends the refusal of a move that could not outlive a loss or a notice. Its command then plans again.
+    pub const INTERRUPTED: &str = ", which interrupted the move";
 
     pub fn is_decided(&self) -> bool {
         matches!(self.phase, Phase::Adopting(_))

@@ -79,6 +79,10 @@ pub enum Event {
     Finished(Vec<NodeId>),
     /// Adds to the job's allowances.
     Allow(Allowances),
+    /// As `Prepare`, for a move that goes by the snapshot which this begins.
+    PrepareBySnapshot(Protect),
+    /// Gives such a move a spare in place of each of these targets.
+    Redirect(Vec<(NodeId, NodeEntry)>),
 }
 
 /// Why an event cannot follow a job's log.
@@ -113,6 +117,7 @@ impl Job {
     pub fn apply(&mut self, event: &Event) -> Result<(), Misfit> {
         let phase = self.attempt.as_ref().map(|attempt| attempt.phase);
         let running = self.life == Life::Running;
+        let was_safe = self.is_transit_safe();
         match (event, phase) {
             // A console can judge a replay only after its end.
             (Event::Fail(reason), _) => self.fault = Some(reason.clone()),
@@ -123,6 +128,8 @@ impl Job {
             (Event::Prepare(site), Some(Phase::Staging)) if !self.stands_still() => {
                 self.enter(Phase::Preparing(*site))
             }
+            (Event::PrepareBySnapshot(begin), _) => self.prepare_by_snapshot(begin)?,
+            (Event::Redirect(spares), _) => self.redirect(spares)?,
             (Event::Commit, Some(Phase::Staging | Phase::Preparing(_))) => self.commit()?,
             (Event::Abort(reason), Some(Phase::Staging | Phase::Preparing(_))) => {
                 self.abort(reason)
@@ -177,6 +184,7 @@ impl Job {
             (Event::Close, _) if !running => self.close(),
             _ => return Err(Misfit::Step),
         }
+        self.review_transit(was_safe);
         self.chain.push(event);
         self.kept_bytes += size_of::<Digest>();
         Ok(())
@@ -234,6 +242,7 @@ impl Job {
             spawn: spawn.clone(),
             phase,
             agents: Arc::new(agents),
+            transit: Default::default(),
         });
         Ok(())
     }
@@ -306,7 +315,7 @@ impl Job {
         }
     }
 
-    fn commit(&mut self) -> Result<(), Misfit> {
+    pub(crate) fn commit(&mut self) -> Result<(), Misfit> {
         let Attempt { id, resize, spawn, .. } = self.attempt.clone().ok_or(Misfit::Step)?;
         self.advance(resize.change.clone())?;
         self.enter(Phase::Adopting(self.epoch()));
@@ -433,8 +442,8 @@ impl Job {
         let seats = self.map().seats().iter().chain(self.leavers().map(|leaver| &leaver.seat));
         let lost = seats.filter(|seat| nodes.contains(&seat.node));
         self.bury(lost.map(|seat| (seat.member, Cause::NodeLost)).collect())?;
-        if let Some(&node) = nodes.first() {
-            self.abort(&format!("{} stopped answering", self.node_name(node)));
+        if let Some(&node) = nodes.first().filter(|_| !self.transit_outlives(nodes)) {
+            self.interrupt(&format!("{} stopped answering", self.node_name(node)));
         }
         self.drop_hosts(nodes);
         Ok(())

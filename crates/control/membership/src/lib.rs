@@ -46,6 +46,7 @@ mod requester;
 mod rewinding;
 mod snapshot;
 pub mod timing;
+mod transit;
 
 pub use account::{Account, AccountPhase, DomainAccount, Measure, PhaseKind, WallTime};
 pub use aggregator::{Aggregator, AggregatorOutput};

@@ -4,6 +4,7 @@
 //! action show in its facts at once, so that the next call does not ask for it again.
 
 mod images;
+mod transit;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -183,7 +184,10 @@ impl Reviewer<'_> {
         let restarted = agent.is_some_and(|&named| named != self.facts.incarnation);
         if let Change::Move(moves) = &attempt.resize.change {
             self.review_warning(attempt);
-            return self.review_move(attempt, moves, restarted);
+            return match job.transit() {
+                Some(snapshot) => self.review_transit(attempt, snapshot),
+                None => self.review_move(attempt, moves, restarted),
+            };
         }
         for seat in self.seats_here(job.joiners()) {
             self.review_joiner(attempt, seat, restarted);

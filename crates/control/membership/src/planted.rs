@@ -44,6 +44,8 @@ pub enum Bug {
     ResumeTooSoon,
     /// A standby replaces a console that is still heard.
     ReplaceLiveConsole,
+    /// A move is committed before the snapshot that carries it is safe.
+    MoveByUnsafeSnapshot,
 }
 
 #[cfg(any(test, feature = "planted-bugs"))]

@@ -7,6 +7,7 @@
 //!
 //! `Marked` and `Undone` are the console's word. Every other step is the nodes' vote.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -270,7 +271,7 @@ impl Job {
         attempt > self.attempts
             || self.undecided().is_some_and(|open| open.id == attempt)
             || frozen.is_some_and(|snapshot| snapshot.id.attempt() == attempt)
-            || self.held_snapshot().is_some_and(|id| id.attempt() == attempt)
+            || self.held_snapshot().or(self.transit()).is_some_and(|id| id.attempt() == attempt)
             || self.rollback().is_some()
     }
 
@@ -386,7 +387,7 @@ impl Job {
     }
 
     /// Makes nodes hosts of the job.
-    fn enrol(&mut self, nodes: &[NodeEntry]) {
+    pub(crate) fn enrol(&mut self, nodes: &[NodeEntry]) {
         for node in nodes {
             Arc::make_mut(&mut self.names).insert(node.id, node.name.clone());
             Arc::make_mut(&mut self.hosts).insert(node.id);
@@ -443,6 +444,9 @@ impl Job {
 
     pub(crate) fn roll_back(&mut self, plan: &RollbackPlan) -> Result<(), Misfit> {
         let lost: BTreeSet<_> = plan.lost.iter().copied().collect();
+        if let Cow::Owned(mut moved) = self.before_rollback(plan.snapshot, &lost) {
+            return moved.roll_back(plan).map(|()| *self = moved);
+        }
         let snapshot = self.snapshot(plan.snapshot).ok_or(Misfit::Step)?;
         let (taken_in, seats) = (snapshot.epoch, RankMap::first(self.seats_of(snapshot))?);
         let moved = seats.apply(&Change::Move(plan.moves.clone()))?;

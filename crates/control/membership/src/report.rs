@@ -77,6 +77,8 @@ pub enum Finding {
     /// The job has finished in this epoch, and needs nothing more of the node. Unlike the others this stays
     /// true of later versions. The leader hears of it apart from the domain's report.
     Finished(Epoch),
+    /// A node's largest image has about two to the power of this many bytes. It only guides the choice of a code.
+    ImageSize(u8),
 }
 
 impl Finding {

@@ -54,7 +54,7 @@ impl Job {
     pub(crate) fn take_worlds_back(&mut self, epoch: Epoch, seats: &[Seat], reason: &str) {
         let first_joiner = self.joiners_since(epoch).chain(self.joiners()).next().copied();
         let joiners_nodes = Vec::from_iter(self.joiners().iter().map(|seat| seat.node));
-        self.abort(reason);
+        self.interrupt(reason);
         // The children may have begun to write, so the rollback must hear that they are gone.
         Arc::make_mut(&mut self.hosts).extend(joiners_nodes);
         let mut freed = 0;

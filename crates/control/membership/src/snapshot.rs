@@ -60,12 +60,16 @@ pub struct ImageSet {
     /// the others in the order of their shards. Without a group every holder has them whole.
     #[serde(deserialize_with = "stored::since_5")]
     pub group: Vec<NodeId>,
+    /// Its group outlives two nodes, and so many more.
+    #[serde(deserialize_with = "stored::since_7")]
+    pub extra_checks: u8,
 }
 
 /// How the images of a domain's ranks outlive any two of its nodes. `journal/replicas-or-parity.md` compares the two.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Redundancy {
-    /// Up to five other nodes have a shard each. A domain with under four of the job's nodes gets replicas.
+    /// Other nodes have a shard each: up to five at home, and in a cloud enough to outlive a third of it.
+    /// A domain with under four of the job's nodes gets replicas.
     #[default]
     Parity,
     /// Two other nodes have each image whole. A rollback is about 0.1 s sooner, and falls back to home's copy
@@ -97,7 +101,7 @@ impl ImageSet {
     /// The part of each image that a node holds, unless it holds them whole.
     fn shard(&self, node: NodeId) -> Option<Shard> {
         let position = self.group.iter().skip(1).position(|&at| at == node)?;
-        let check_shards = 1;
+        let check_shards = 1 + usize::from(self.extra_checks);
         Some(Shard { position, data_shards: self.group.len() - 1 - check_shards, check_shards })
     }
 
@@ -233,6 +237,7 @@ mod tests {
                 owner: holders[0],
                 incarnation: Incarnation(1),
                 group: if is_parity { holders.clone() } else { Vec::new() },
+                extra_checks: 0,
                 holders,
                 home_holders: Vec::new(),
             };

@@ -98,15 +98,24 @@ pub async fn submit(
             .with_context(|| format!("cannot add to the job's history in {}", directory.display()))
     });
     let history = history.transpose()?;
-    let Plan { change, offer, release, amendment, .. } = plan;
-    let request = Resize { base: map.epoch(), change, offer, release, amendment, deadline };
+    let Plan { change, offer, release, amendment, by_snapshot, takes_free_nodes, .. } = plan;
+    let request = Resize {
+        base: map.epoch(),
+        change,
+        offer,
+        release,
+        amendment,
+        deadline,
+        by_snapshot,
+        takes_free_nodes,
+    };
     let outcome = tokio::select! {
         outcome = client.resize(scene.job.id(), request) => outcome,
         never = async { progress::show(mesh, &scene.links().await, plan.transfer.wide_area_bytes).await } => match never {},
     };
     report.ended();
     if let Some(history) = history
-        && let Err(error) = record(history, &outcome, &scene.job, client).await
+        && let Err(error) = record(history, &outcome, &scene.job, by_snapshot, client).await
     {
         eprintln!("causeway: the outcome is missing from the job's history: {error}");
     }
@@ -119,13 +128,18 @@ async fn record(
     mut history: causeway_history::command::Resize,
     outcome: &Outcome,
     base: &Job,
+    by_snapshot: bool,
     client: &Client,
 ) -> anyhow::Result<()> {
     if let Outcome::Done { epoch, .. } = *outcome
-        && epoch > base.epoch().next()
+        && (by_snapshot || epoch > base.epoch().next())
     {
         let made = client.job_by_id(base.id()).await?.map_in(epoch);
-        history.omit_ended_worlds(&made.context("the registrars have forgotten its epoch")?)?;
+        let made = made.context("the registrars have forgotten its epoch")?;
+        match by_snapshot && !base.spec().settings.elastic {
+            true => history.follow_spares(&made)?,
+            false => history.omit_ended_worlds(&made)?,
+        }
     }
     Ok(history.ended(match *outcome {
         Outcome::Done { epoch, .. } => ResizeOutcome::Done(epoch),

@@ -34,6 +34,9 @@ pub struct Plan {
     pub transfer: Transfer,
     /// The stall if the links that have never been full turn out fast.
     pub stall_min: Duration,
+    /// These two are as in [`Resize`](causeway_membership::Resize).
+    pub by_snapshot: bool,
+    pub takes_free_nodes: bool,
     pub forecast: Option<Forecast>,
     /// For a `grow` that the planner chose, what the console is to check afterwards.
     pub expectation: Option<Expectation>,
@@ -73,8 +76,17 @@ impl Plan {
 
     pub fn of(scene: &Scene, change: Change) -> anyhow::Result<Self> {
         let map = scene.job.map().apply(&change)?;
-        let (offer, release, unused, transfer, stall_min, forecast, expectation) =
-            Default::default();
+        let (
+            offer,
+            release,
+            unused,
+            transfer,
+            stall_min,
+            by_snapshot,
+            takes_free_nodes,
+            forecast,
+            expectation,
+        ) = Default::default();
         Ok(Self {
             change,
             map,
@@ -86,6 +98,8 @@ impl Plan {
             forecast,
             expectation,
             amendment: None,
+            by_snapshot,
+            takes_free_nodes,
         })
     }
 
@@ -191,7 +205,9 @@ async fn ordered(scene: &Scene<'_>, relocations: &[Relocation]) -> anyhow::Resul
     let targets = Vec::from_iter(domains.values().flatten().copied());
     let ranks = Ranks::ask(scene, &sources(map, &moves), &targets, scene.options.dry_run).await?;
     // If the ranks fit nowhere, their targets say what they lack.
-    ranks.plan(ranks.consider(|situation| situation.refit(&moves, alternatives)).unwrap_or(moves))
+    let moves = ranks.consider(|situation| situation.refit(&moves, alternatives)).unwrap_or(moves);
+    let takes_free_nodes = named.is_empty() && !domains.contains_key(&DomainId::HOME);
+    Ok(Plan { takes_free_nodes, ..ranks.plan(moves)? })
 }
 
 fn sources(map: &RankMap, moves: &Moves) -> BTreeSet<NodeId> {

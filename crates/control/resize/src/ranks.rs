@@ -11,7 +11,7 @@ use futures::FutureExt;
 
 use super::plan::{Moves, Plan};
 use super::refuse;
-use super::scene::{LINK_ASSUMED, LINK_HOPED, Scene};
+use super::scene::{LINK_ASSUMED, LINK_FEARED, LINK_HOPED, Scene};
 
 pub struct Ranks<'a> {
     scene: &'a Scene<'a>,
@@ -19,11 +19,15 @@ pub struct Ranks<'a> {
     pool: Pool,
     links: Links,
     links_hoped: Links,
+    links_feared: Links,
     pub surveys: Vec<Survey>,
     pub workload: Option<Workload>,
     pub burst: Duration,
     free_bytes: BTreeMap<NodeId, u64>,
 }
+
+/// A shorter move costs less to repeat after a loss than to send by way of the nodes' disks.
+const LONG_STALL: Duration = Duration::from_secs(3);
 
 /// `grow --spread` moves no other rank. Those with companions move as a group, by a plan or when they are named.
 pub fn can_move_alone(survey: &Survey) -> bool {
@@ -42,9 +46,19 @@ impl<'a> Ranks<'a> {
         let (surveys, free_bytes) = tokio::try_join!(scene.survey(sources), free_bytes)?;
         let (links, links_hoped) =
             (scene.link_model(LINK_ASSUMED).await, scene.link_model(LINK_HOPED).await);
+        let links_feared = scene.link_model(LINK_FEARED).await;
         let (pool, workload, burst) = (scene.pool.clone(), None, BURST_USUAL);
-        let mut ranks =
-            Self { scene, pool, links, links_hoped, surveys, workload, burst, free_bytes };
+        let mut ranks = Self {
+            scene,
+            pool,
+            links,
+            links_hoped,
+            links_feared,
+            surveys,
+            workload,
+            burst,
+            free_bytes,
+        };
         if watch {
             ranks.watch(targets).await?;
         }
@@ -153,6 +167,15 @@ impl<'a> Ranks<'a> {
             let hoped = Situation { links: &self.links_hoped, ..*situation };
             (situation.transfer(&moves), hoped.transfer(&moves).stall, forecast)
         });
-        Ok(Plan { transfer, stall_min, forecast, ..Plan::of(self.scene, Change::Move(moves))? })
+        let feared =
+            self.consider(|it| Situation { links: &self.links_feared, ..*it }.transfer(&moves));
+        let by_snapshot = feared.wide_area_bytes > 0 && feared.stall >= LONG_STALL;
+        Ok(Plan {
+            transfer,
+            stall_min,
+            forecast,
+            by_snapshot,
+            ..Plan::of(self.scene, Change::Move(moves))?
+        })
     }
 }

@@ -49,6 +49,9 @@ pub const LINK_ASSUMED: Link =
 /// What it may turn out to be. No deadline is refused on an assumption.
 pub const LINK_HOPED: Link = Link { bytes_per_second: 1e10 / 8.0, ..LINK_ASSUMED };
 
+/// And how slow it may be. No move is taken to be short on an assumption.
+pub const LINK_FEARED: Link = Link { bytes_per_second: 5e7 / 8.0, ..LINK_ASSUMED };
+
 /// Puts a question to all of a job's ranks on one node. It waits for as long as the node is silent.
 pub async fn inquire(
     mesh: &Mesh,

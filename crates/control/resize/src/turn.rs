@@ -16,6 +16,12 @@ const TARGETS_SHUNNED_MAX: usize = 4;
 /// How long a resize that has let a spawn pass waits for that to begin, lest it push it back again.
 const SPAWN_WAIT_MAX: Duration = Duration::from_secs(2);
 
+/// A move is begun again this often after a loss or notice that it could not outlive.
+const INTERRUPTIONS_MAX: u32 = 8;
+/// Without a deadline, it then waits this long for the rollback. A drain gets `DRAIN_WAIT_MAX` to begin.
+const RECOVERY_WAIT_MAX: Duration = Duration::from_secs(600);
+const DRAIN_WAIT_MAX: Duration = Duration::from_secs(10);
+
 /// Calls `attempt` when no other resize is in progress, and again if another or a spawn got ahead of it.
 pub async fn in_turn(
     client: &Client,
@@ -24,7 +30,7 @@ pub async fn in_turn(
     began: Instant,
     mut attempt: impl AsyncFnMut(Arc<Job>) -> anyhow::Result<Option<Outcome>>,
 ) -> anyhow::Result<Option<Outcome>> {
-    let until = began + options.deadline.unwrap_or(DEADLINE_BASE);
+    let (mut until, mut interruptions) = (began + options.deadline.unwrap_or(DEADLINE_BASE), 0);
     loop {
         let before = when_idle(client, job, until).await?;
         let result = attempt(before.clone()).await;
@@ -33,6 +39,16 @@ pub async fn in_turn(
             Err(error) if error.is::<Refusal>() => (error.to_string(), false),
             _ => return result,
         };
+        if reason.ends_with(Attempt::INTERRUPTED) && interruptions < INTERRUPTIONS_MAX {
+            eprintln!("causeway: planning again, since {reason}");
+            interruptions += 1;
+            until = options.deadline.map_or(Instant::now() + RECOVERY_WAIT_MAX, |_| until);
+            job = when_recovered(client, &before, until).await?;
+            if job.life() != Life::Running || Instant::now() >= until {
+                return result;
+            }
+            continue;
+        }
         let gave_up = before.attempt().is_some() || Instant::now() >= until;
         let gave_way = reason.ends_with(Attempt::GAVE_WAY);
         if gave_up || was_submitted && !gave_way && !is_overlap(&reason) {
@@ -101,6 +117,19 @@ async fn when_idle(client: &Client, job: Arc<Job>, until: Instant) -> anyhow::Re
             return Ok(job);
         }
     }
+}
+
+/// The job, once the rollback or drain that interrupted a move of `before` has had its turn.
+async fn when_recovered(client: &Client, before: &Job, until: Instant) -> anyhow::Result<Arc<Job>> {
+    let mut watch = client.watch(client.job_by_id(before.id()).await?);
+    let domains = client.domains(&[]).await?;
+    let nodes = domains.iter().flat_map(|domain| &domain.nodes);
+    let drained = Vec::from_iter(nodes.filter(|node| node.is_drained).map(|node| node.id));
+    let has_left = |job: &Arc<Job>| job.map().seats().iter().all(|at| !drained.contains(&at.node));
+    let _ = tokio::time::timeout(DRAIN_WAIT_MAX, watch.wait_for(has_left)).await;
+    let _ =
+        tokio::time::timeout_at(until.into(), watch.wait_for(|job| job.rollback().is_none())).await;
+    Ok(watch.borrow().clone())
 }
 
 /// Whether the registrars refused a request only because another came first.

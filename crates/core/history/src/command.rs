@@ -67,6 +67,19 @@ impl Resize {
         self.record_request()
     }
 
+    /// Restates a move with the nodes that took the place of lost ones. A mover stays in its target's domain.
+    pub fn follow_spares(&mut self, made: &RankMap) -> io::Result<()> {
+        let seats = self.base.seats().iter().zip(self.planned.seats());
+        let spares = seats.filter_map(|(old, planned)| {
+            let node = made.seat(planned.member)?.node;
+            let fits = old.node == planned.node || node.domain() == planned.node.domain();
+            fits.then_some((planned.member, node))
+        });
+        self.planned =
+            self.planned.apply(&Change::Move(spares.collect())).map_err(io::Error::other)?;
+        self.record_request()
+    }
+
     fn record_request(&mut self) -> io::Result<()> {
         let seats = self.base.seats().iter().chain(self.planned.seats());
         let domains: BTreeSet<_> = seats.map(|seat| seat.node.domain()).collect();

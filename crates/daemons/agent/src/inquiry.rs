@@ -52,7 +52,9 @@ pub async fn ask(agent: &Agent, Inquiry { job, question }: Inquiry) -> Answers {
             job.mount.doubt_input();
         }
         let replica = job.scope.known_replica();
-        let resize = replica.as_ref().and_then(|replica| Some(replica.attempt()?.id));
+        let resize = replica.as_ref().and_then(|replica| {
+            replica.transit().map(|snapshot| snapshot.attempt()).or(Some(replica.attempt()?.id))
+        });
         for (copy, process) in job.processes.table_mut().iter_mut() {
             // One that stands still for a snapshot answers in a moment, and a mover may never.
             let is_moving =

@@ -245,6 +245,7 @@ impl LocalJob {
         let is_unread =
             job.attempt().is_some() && self.processes.table().values().any(Process::is_flushing);
         review.report.findings.extend(is_unread.then_some(Finding::Unread));
+        review.report.findings.extend(self.scope.node.images.size(self.scope.id));
         let finished = Finding::Finished(job.epoch());
         review
             .report

@@ -2,6 +2,7 @@
 
 pub mod images;
 mod memory;
+pub mod pids;
 pub mod shelf;
 
 use std::cell::Cell;
@@ -58,6 +59,7 @@ pub struct Node {
     pub switch: Switch,
     pub mover: Mover,
     pub images: Images,
+    pub pids: pids::Pids,
     pub shelf: Shelf,
     pub warehouse: Warehouse,
     pub fetcher: Fetcher,
@@ -105,6 +107,7 @@ impl Node {
             fetcher: Fetcher::start(&mesh),
             switch: Switch::default(),
             images: Images::default(),
+            pids: Default::default(),
             shelf: Shelf::open(state.directory())?,
             demand_changed: Notify::new(),
             keeper_signalled: Cell::default(),

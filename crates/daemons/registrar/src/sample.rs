@@ -176,6 +176,8 @@ fn life(name: &str, id: JobId) -> Vec<Record> {
             offer: vec![east],
             release: vec![],
             amendment: None,
+            by_snapshot: false,
+            takes_free_nodes: false,
             deadline: Duration::from_secs(9),
         };
         Event::Begin {
@@ -239,6 +241,7 @@ fn protected_life(id: JobId) -> Vec<Record> {
     let [home, east] = [nodes[0].id, nodes[1].id];
     let members = Vec::from_iter((0..3).map(MemberId));
     let set = ImageSet {
+        extra_checks: 0,
         members: members.clone(),
         owner: east,
         incarnation: Incarnation(5),

@@ -33,6 +33,8 @@ const STOP_PAUSE: Duration = Duration::from_millis(1);
 pub enum Purpose {
     Move,
     Snapshot,
+    /// The image serves both: a new copy may start beside the old one, or in a rollback.
+    MoveBySnapshot,
 }
 
 /// Which copy returned from [`freeze`].
@@ -104,8 +106,8 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     rustix::io::ioctl_fionbio(stream, false).or_cannot("use the image stream")?;
     let mut asked = [0];
     sys::fill(stream.as_raw_fd(), &mut asked).or_cannot("read the image stream")?;
-    let purpose =
-        if asked == [Purpose::Snapshot as u8] { Purpose::Snapshot } else { Purpose::Move };
+    let mut purposes = [Purpose::Snapshot, Purpose::MoveBySnapshot].into_iter();
+    let purpose = purposes.find(|&it| asked == [it as u8]).unwrap_or(Purpose::Move);
     let vdso = mappings::vdso()?;
     let (parking, tree, in_handler) = stop_at_a_good_moment(vdso.code, stream.as_raw_fd())?;
 

@@ -62,7 +62,10 @@ impl Arrivals {
         bytes: u64,
         available: u64,
     ) -> Result<(), Refusal> {
-        self.needs.lock().unwrap().insert(member, bytes);
+        // By the time of a repeat, the others may have taken their memory already.
+        if self.needs.lock().unwrap().insert(member, bytes).is_some() {
+            return Ok(());
+        }
         match self.needed() {
             needed if needed <= available => Ok(()),
             needed => Err(Refusal::new(format_args!(

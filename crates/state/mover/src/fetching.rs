@@ -73,6 +73,11 @@ impl Mover {
         })
     }
 
+    /// The size of a whole image, of which at least a shard is here.
+    pub fn image_bytes(&self, image: Passage) -> io::Result<u64> {
+        Ok(self.0.archive.open(image)?.0.image.size)
+    }
+
     /// Answers a node that fetches an image, or tells it why this one will not. A node that has only
     /// a shard sends that, whatever is `wanted`.
     pub async fn supply_image(

@@ -36,6 +36,11 @@ pub trait Source: Turn {
     /// What the rank arrived with, if it has moved before.
     fn baggage(&self) -> Option<Baggage>;
 
+    /// Whether it is being moved, and not only copied for a snapshot.
+    fn is_leaving(&self) -> bool {
+        false
+    }
+
     /// Whether this node is in the domain that the rank will return to.
     fn is_at_home(&self) -> bool;
 
@@ -70,6 +75,11 @@ pub trait Target {
     /// Starts the restorer as if it were the rank's program: under a keeper, with new standard
     /// streams, the job's limits and view of files, and a new ticket in `TICKET_VARIABLE`.
     async fn start(&self, passage: Passage, restorer: Restorer) -> io::Result<()>;
+
+    /// Whether the rank's old copy still lives, as in a move and unlike in a rollback.
+    fn is_move(&self) -> bool {
+        true
+    }
 
     /// The inode numbers of the files whose names rollbacks have given to copies.
     async fn replaced_files(&self) -> io::Result<Vec<u64>> {

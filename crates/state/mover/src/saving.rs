@@ -1,5 +1,6 @@
 //! A rank's image for a snapshot: taking it, and restoring from it.
 
+use std::ffi::OsString;
 use std::fs::File;
 use std::io;
 use std::time::SystemTime;
@@ -12,11 +13,14 @@ use tokio::runtime::Handle;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::archive::Label;
+use crate::baggage::Inspector;
 use crate::capture::{Buffer, Capture};
 use crate::chunk::Effort;
 use crate::manifest::{Entry, Manifest};
 use crate::source::{Halted, ImageSocket};
-use crate::{Mover, Passage, Refusal, Shared, Source, Target, memory, source, transfer};
+use crate::{
+    Baggage, Mover, Passage, Refusal, Shared, Source, Target, locks, memory, source, transfer,
+};
 
 /// Memory and a file for one rank's image.
 pub struct Room(Capture<NamedTempFile>);
@@ -98,8 +102,9 @@ impl Mover {
         Room(mut image): Room,
     ) -> Result<Captured, Refusal> {
         let survey = self.survey(source).await?;
+        let purpose = if source.is_leaving() { Purpose::MoveBySnapshot } else { Purpose::Snapshot };
         let Halted { socket: _socket, image: mut input, files, segments, seat } =
-            self.stop(source, Purpose::Snapshot).await?;
+            self.stop(source, purpose).await?;
         let taken = SystemTime::now();
         let runtime = Handle::current();
         let packing = spawn_blocking(move || {
@@ -200,23 +205,40 @@ impl Mover {
     }
 
     /// Starts a new copy from an image that is here. It waits to be released with the image's attempt.
-    /// `report_wait` hears of anything in its way that only the user can end.
+    /// `report_wait` hears of anything in its way that only the user can end. A mover gets its baggage.
     pub async fn restore_image(
         &self,
         target: &impl Target,
         image: Passage,
         report_wait: impl Fn(String),
-    ) -> Result<(), Refusal> {
+    ) -> Result<Option<Baggage>, Refusal> {
         let (Label { mut manifest, note, taken, .. }, file) = self.0.archive.open(image)?;
         manifest.accept_copies(&target.replaced_files().await?);
+        let (is_move, locked) = (target.is_move(), manifest.locked.clone());
         let checked = self.check(target, image, manifest).await?;
         checked.reserve(image.member, self.blocking(|_| memory::available_bytes()).await)?;
         let deliver = async |mut socket| {
-            self.blocking(move |_| transfer::unpack_stored(file, &mut socket)).await?;
-            Ok(((), note))
+            let unpack = move |_: &_| {
+                if !is_move {
+                    return transfer::unpack_stored(file, &mut socket).map(|()| None);
+                }
+                let mut inspector = Inspector::new(socket);
+                transfer::unpack_stored(file, &mut inspector).map(|()| Some(inspector.finish()))
+            };
+            Ok((self.blocking(unpack).await?, note))
         };
         let age = taken.elapsed().unwrap_or_default();
-        self.run_restorer(target, image, (checked, age), deliver, report_wait).await
+        let baggage =
+            self.run_restorer(target, image, (checked, age), deliver, report_wait).await?;
+        if is_move {
+            self.check_waiters(locked).await?;
+        }
+        Ok(baggage)
+    }
+
+    /// Refuses if any process but a rank's new copy waits here for its lock on one of these files.
+    pub async fn check_waiters(&self, locked: Vec<OsString>) -> Result<(), Refusal> {
+        self.blocking(move |_| locks::check_waiters(&locked, 1)).await
     }
 }
 

@@ -141,7 +141,11 @@ impl Mover {
         let held = protocol::read::<Held>(&mut stream).await??;
         let keys =
             held.into_iter().filter_map(|position| offer.keys.get(position).copied()).collect();
-        Ok(Staged { known: Arc::new(Known { seed, keys }), sent })
+        let known = Arc::new(Known { seed, keys });
+        if !known.keys.is_empty() {
+            self.0.sent_ahead.insert((passage.job, passage.member), &known);
+        }
+        Ok(Staged { known, sent })
     }
 
     /// Stops the rank and copies it over a new stream. On success both copies wait, stopped.

@@ -310,7 +310,19 @@ impl World {
                 Change::Move(Vec::new())
             }
         };
-        Resize { base: job.epoch(), change, offer, release, amendment: None, deadline }
+        let by_snapshot =
+            scenario.is_protected() && !scenario.is_measured() && random.random_bool(0.7);
+        let base = job.epoch();
+        Resize {
+            base,
+            change,
+            offer,
+            release,
+            amendment: None,
+            deadline,
+            by_snapshot,
+            takes_free_nodes: by_snapshot,
+        }
     }
 }
 

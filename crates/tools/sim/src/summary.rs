@@ -42,6 +42,10 @@ pub struct Summary {
     pub rollbacks_over_spawns: u64,
     pub second_losses: u64,
     pub consoles_replaced: u64,
+    /// Moves that a snapshot carried, those of them that a rollback completed, and changes of their targets.
+    pub moves_by_snapshot: u64,
+    pub moves_by_rollback: u64,
+    pub redirections: u64,
     /// Jobs that waited for their nodes and then went on, that were shelved, and that were suspended.
     pub revived: u64,
     pub shelved: u64,
@@ -67,6 +71,7 @@ impl Summary {
         add!(snapshots rollbacks rollbacks_over_spawns second_losses consoles_replaced);
         add!(revived shelved suspended);
         add!(starts widenings);
+        add!(moves_by_snapshot moves_by_rollback redirections);
         self.costs.extend(other.costs);
     }
 }

@@ -11,6 +11,7 @@ use super::domains::Cut;
 use super::rollbacks::{self, next_of_rollback};
 use super::snapshots::{Schedule, is_needed_by_resize, why_not_frozen};
 use super::stranding::Stranding;
+use super::transit::{Notices, wants_snapshot};
 use crate::planted::{Bug, planted};
 use crate::timing::{BEAT, SHUTDOWN_TIME_MAX};
 use crate::{Attempt, Cause, Ending, Event, Exit, Finding, Job, Life, Phase, Protect};
@@ -39,6 +40,7 @@ pub(super) struct Timers {
     /// Whether a rollback is due, and waits to hear a node that could take the ranks.
     lacks_nodes: bool,
     stranding: Stranding,
+    notices: Notices,
     /// Since when spawns have found the job with a drained node and no rank at home.
     homebound_since: Option<Duration>,
     /// The epoch in which each node had done all its part. That goes into the log a batch at a time.
@@ -70,6 +72,7 @@ impl Timers {
             terminated: None,
             lacks_nodes: false,
             stranding: Stranding::default(),
+            notices: Notices::default(),
             homebound_since: None,
             finished: BTreeMap::new(),
             next_batch: now,
@@ -93,7 +96,8 @@ impl Timers {
         })
     }
 
-    fn observe(&mut self, attempt: Option<&Attempt>, ballot: &Ballot, now: Duration) {
+    fn observe(&mut self, job: &Job, ballot: &Ballot, now: Duration) {
+        let attempt = job.attempt();
         self.attempt.take_if(|timers| attempt.is_none_or(|attempt| attempt.id != timers.id));
         let Some(attempt) = attempt else { return };
         self.reserved.take_if(|_| attempt.spawn.is_none());
@@ -106,7 +110,7 @@ impl Timers {
         for (domain, _) in ballot.findings().filter(|(_, finding)| **finding == Finding::Stalled) {
             stalls.entry(domain).or_insert((now, None));
         }
-        if attempt.is_decided() {
+        if attempt.is_decided() && job.transit().is_none() {
             let behind: BTreeSet<_> = ballot.holdouts(|at| *at == Finding::Adopting).collect();
             for (_, (_, end)) in stalls.iter_mut().filter(|(domain, _)| !behind.contains(domain)) {
                 end.get_or_insert(now);
@@ -127,7 +131,7 @@ impl Coordinator {
         let domains = job.domains();
         let cut = self.domains.cut(&domains, &self.vigil);
         let ballot = self.ballot(job, &domains);
-        timers.observe(job.attempt(), &ballot, now);
+        timers.observe(job, &ballot, now);
         timers.snapshots.observe(job, now);
         timers.snapshots.has_console = self.vigil.watched(timers.console_heard) < 2 * BEAT;
         // A command reaches the leader through home's relays, so without them its silence says nothing.
@@ -189,7 +193,13 @@ impl Coordinator {
     ) -> Option<Event> {
         let settles = matches!(step, Event::Settle { .. } | Event::SettleAndForget { .. });
         let held_since = timers.held_since.take().unwrap_or(self.vigil.now());
-        if !(settles || matches!(step, Event::Prepare(_))) || !is_needed_by_resize(job) {
+        let patience = SNAPSHOT_WAIT_MAX.min(job.attempt()?.resize.deadline / 3);
+        let (prepares, is_patient) =
+            (matches!(step, Event::Prepare(_)), self.vigil.watched(held_since) <= patience);
+        if prepares && is_patient && wants_snapshot(job) {
+            timers.held_since = job.unsafe_snapshot().is_none().then_some(held_since);
+            return self.freeze(job, ballot, None).map(Event::PrepareBySnapshot);
+        } else if !(settles || prepares) || !is_needed_by_resize(job) {
             return Some(step);
         } else if job.unsafe_snapshot().is_some() {
             return (!settles).then_some(step);
@@ -199,9 +209,8 @@ impl Coordinator {
             return Some(Event::Protect(freeze));
         }
         timers.held_since = Some(held_since);
-        let patience = SNAPSHOT_WAIT_MAX.min(job.attempt()?.resize.deadline / 3);
         let forgo = || Event::Protect(Protect::Forgo(why_not_frozen(job).into()));
-        (self.vigil.watched(held_since) > patience).then(forgo)
+        (!is_patient).then(forgo)
     }
 
     pub(super) fn ballot(&self, job: &Job, domains: &BTreeSet<DomainId>) -> Ballot<'_> {
@@ -222,8 +231,13 @@ impl Coordinator {
     }
 
     fn after_faults(&self, job: &Job, ballot: &Ballot, timers: &mut Timers) -> Option<Event> {
-        let lost: Vec<_> =
+        let mut lost: Vec<_> =
             self.domains.lost(&self.vigil).filter(|at| job.hosts().contains(at)).collect();
+        if let Some(redirect) = self.redirect(job, &lost) {
+            return Some(redirect);
+        }
+        let drained = self.expendable(job, &lost, &mut timers.notices);
+        lost.extend(&drained);
         let deaths = deaths(job, ballot);
         let dead = if let Some(Event::Died(dead)) = &deaths { &dead[..] } else { &[] };
         let vanished = dead.iter().filter(|(_, cause)| *cause == Cause::Exited(Exit::Vanished));
@@ -237,8 +251,9 @@ impl Coordinator {
             return Some(Event::LostFinished(finished.into_iter().collect()));
         }
         let console_lost = self.vigil.watched(timers.console_heard) > self.settings.console_timeout;
-        let plan = rollbacks::loss(job, ballot, &lost, dead)
-            .map(|loss| self.recover(job, loss, dead, &mut timers.stranding));
+        let plan = rollbacks::loss(job, ballot, &lost, dead).map(|loss| {
+            self.recover(job, loss.with_notice(job, &drained), dead, &mut timers.stranding)
+        });
         timers.lacks_nodes = plan == Some(None);
         if timers.lacks_nodes {
             return console_lost.then_some(Event::End(Ending::ConsoleLost));
@@ -278,7 +293,8 @@ impl Coordinator {
         let gives_way = attempt.is_gathering()
             && spawn_since.is_some_and(|since| self.vigil.watched(since) > GATHERING_WAIT_MAX);
         let step = next_of_attempt(job, ballot, timers.stall())
-            .or_else(|| gives_way.then(|| Event::Abort(Attempt::GAVE_WAY.into())));
+            .or_else(|| gives_way.then(|| Event::Abort(Attempt::GAVE_WAY.into())))
+            .or_else(|| self.give_way(job, &mut timers.notices));
         step.and_then(|step| self.after_snapshot(job, ballot, timers.attempt.as_mut()?, step))
             .or_else(|| {
                 (is_late && !attempt.is_decided()).then(|| {

@@ -14,6 +14,7 @@ mod marks;
 mod model;
 mod nodes;
 mod offers;
+mod parity_groups;
 pub(crate) mod pids;
 mod protecting;
 mod requests;
@@ -23,6 +24,7 @@ mod snapshots;
 mod spawn;
 mod stranding;
 mod switching;
+mod transit;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -33,6 +33,16 @@ pub(super) struct Loss {
     pub token: Option<Token>,
 }
 
+impl Loss {
+    /// Names the right cause if all of its nodes still answer, and have only `drained` themselves.
+    pub fn with_notice(mut self, job: &Job, drained: &[NodeId]) -> Self {
+        if !drained.is_empty() && self.lost.iter().all(|node| drained.contains(node)) {
+            self.cause = format!("{} asked to be drained during a move", list(job, &self.lost));
+        }
+        self
+    }
+}
+
 /// Why there is no plan, with the cause of the loss.
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Impasse {
@@ -92,7 +102,8 @@ pub(super) fn loss(
             })?;
         // A node that was new to the image may itself be at fault, as with a full disk.
         let mut ranks = job.map().seats().iter().filter(|seat| seat.node == node);
-        let is_newcomer = ranks.any(|seat| rollback.displaced.contains(&seat.member));
+        let is_newcomer = ranks.any(|seat| rollback.displaced.contains(&seat.member))
+            || job.attempt().iter().flat_map(|it| it.moves()).any(|&(_, target)| target == node);
         loss.is_spent = lacks_image && !is_newcomer || is_last_failure(rollback, node);
         (loss.failed, loss.cause) = (Some(node), clip(reason));
     }
@@ -151,6 +162,7 @@ pub(super) fn plan<'a>(
     let snapshot = snapshots.find(|snapshot| snapshot.survives(|node| lost.contains(&node)));
     let snapshot = snapshot.ok_or_else(|| Impasse::NoSnapshot(cause.clone()))?;
 
+    let job = &*job.before_rollback(snapshot.id, &lost);
     // The node of ranks that have finished may have been released, or lost.
     let occupied = job.occupied_hosts();
     let is_displaced = |seat: &Seat| {
@@ -172,7 +184,8 @@ pub(super) fn plan<'a>(
         |domain| Vec::from_iter(usable(domain).into_iter().filter(|at| !lost.contains(&at.id)));
     let (mut moves, mut targets) = (BTreeMap::new(), BTreeMap::new());
     let mut seats = job.seats_of(snapshot);
-    let leaders = leaders(snapshot, &seats);
+    // A move's own snapshot has checked that it parts no tied ranks.
+    let leaders = leaders(snapshot, if job.transit() == Some(snapshot.id) { &[] } else { &seats });
     // Tied ranks follow their leader in all that comes below, from wherever they are now.
     let leader = |seat: &Seat| *leaders.get(&seat.member).unwrap_or(seat);
     let is_displaced = |seat: &&Seat| is_displaced(&leader(seat));

@@ -11,6 +11,7 @@ use super::Coordinator;
 use super::ballot::Ballot;
 use super::decide::clip;
 use super::home_budget::HomeBudget;
+use super::parity_groups::ParityGroups;
 use crate::job::span;
 use crate::pace::CALM_PERIOD_MIN;
 use crate::{
@@ -20,9 +21,11 @@ use crate::{
 
 /// An image is on its owner and two neighbours, so that it outlives any two nodes.
 const HOLDERS: usize = 3;
-/// A smaller parity group would only hold replicas. A larger one would save little more, and would be
-/// likelier to lose three nodes at once.
+/// A smaller parity group would only hold replicas. With two checks, a larger one would save little more,
+/// and would be likelier to lose three nodes at once. Clouds have [`ParityGroups`] instead.
 const GROUP_SIZES: RangeInclusive<usize> = 4..=6;
+/// Larger images than a terabyte get the same code.
+const IMAGE_POWER_MAX: u8 = 40;
 /// Home's copy is the second line of defence, and outlives one of home's nodes.
 const HOME_HOLDERS: usize = 2;
 /// Home gives more nodes to a job that has fewer than one there for this many in the clouds.
@@ -161,6 +164,15 @@ fn is_moving_out(job: &Job) -> bool {
     let is_home = |node: NodeId| node.domain() == DomainId::HOME;
     let is_at_home = |member| job.seat(member).is_some_and(|seat| is_home(seat.node));
     moves.iter().any(|&(member, target)| !is_home(target) && is_at_home(member))
+}
+
+/// About the size of the job's images, once it has had a snapshot.
+fn image_bytes(ballot: &Ballot) -> Option<u64> {
+    let sizes = ballot.findings().filter_map(|(_, finding)| match *finding {
+        Finding::ImageSize(power) => Some(1 << power.min(IMAGE_POWER_MAX)),
+        _ => None,
+    });
+    sizes.max()
 }
 
 fn spoilt(ballot: &Ballot, snapshot: &Snapshot) -> Option<String> {
@@ -314,16 +326,22 @@ impl Coordinator {
             spares.extend(others.iter().copied().map(NodeEntry::from));
             let is_parity = self.settings.redundancy == Redundancy::Parity
                 && ring.len() >= *GROUP_SIZES.start();
+            let is_wide = is_parity && domain != DomainId::HOME;
+            let wide = image_bytes(ballot).filter(|_| is_wide);
+            let wide = wide.map(|bytes| ParityGroups::choose(ring.len(), bytes));
             for (at, (owner, members)) in owners.into_iter().enumerate() {
                 let incarnation = self.domains.node(owner, self.vigil.now())?.incarnation;
+                let narrow = if is_parity { *GROUP_SIZES.end() } else { HOLDERS };
                 let mut holders =
-                    following(&ring, at, if is_parity { *GROUP_SIZES.end() } else { HOLDERS });
+                    wide.map_or_else(|| following(&ring, at, narrow), |it| it.around(&ring, at));
+                let extra_checks = wide.map_or(0, |it| holders.len() - 2 - it.data_shards) as u8;
                 holders.extend(others.iter().map(|node| node.id));
                 sets.push(ImageSet {
                     members,
                     owner,
                     incarnation,
                     group: if is_parity { holders.clone() } else { Vec::new() },
+                    extra_checks,
                     holders,
                     home_holders: Vec::new(),
                 });

@@ -130,6 +130,8 @@ impl Coordinator {
             offer: Vec::new(),
             release: Vec::new(),
             amendment: None,
+            by_snapshot: false,
+            takes_free_nodes: false,
             deadline: SPAWN_DEADLINE,
         };
         job.check(&resize, Some(&spawn)).map_err(|misfit| misfit.to_string())?;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use causeway_wire::{AttemptId, MemberId, NodeId, Seat, SnapshotId};
+use causeway_wire::{AttemptId, NodeId, Seat, SnapshotId};
 
 use super::{CopyId, Process, Reviewer};
 use crate::planted::{Bug, planted};
@@ -37,7 +37,7 @@ pub struct ImageFacts {
     /// The images that the node has or is getting.
     pub images: BTreeMap<ImageId, Progress>,
     /// The ranks that it has begun to rebuild on this timeline.
-    pub restores: BTreeMap<MemberId, Progress>,
+    pub restores: BTreeMap<CopyId, Progress>,
     /// Whether something of an earlier timeline may still run here.
     pub has_older_timeline: bool,
 }
@@ -73,12 +73,11 @@ impl ImageFacts {
 impl Job {
     /// Whether the log has `node` hold this image, or rebuild a rank from it.
     pub fn wants_image(&self, node: NodeId, image: ImageId) -> bool {
-        let mut sets = self.snapshot(image.snapshot).into_iter().flat_map(|at| at.sets.iter());
         let restores = self.rollback().is_some_and(|rollback| rollback.snapshot == image.snapshot)
             && self.seat(image.member).is_some_and(|seat| seat.node == node);
         restores
-            || sets
-                .any(|set| set.members.contains(&image.member) && set.nodes().any(|at| at == node))
+            || self.moves_by(image.snapshot).contains(&(image.member, node))
+            || self.snapshot(image.snapshot).is_some_and(|at| at.is_held_by(image.member, node))
     }
 }
 
@@ -110,6 +109,12 @@ impl Reviewer<'_> {
                 }
             }
         }
+        if let Some(snapshot) = job.transit().and_then(|id| job.snapshot(id)) {
+            for member in self.arriving(snapshot.id) {
+                let image = ImageId { snapshot: snapshot.id, member };
+                self.seek(image, wanted.insert(image) && snapshot.step != SnapshotStep::Staging);
+            }
+        }
         if let Some(rollback) = job.rollback() {
             self.find(Finding::Residue, self.facts.images.has_older_timeline);
             for seat in self.seats_here(job.map().seats()) {
@@ -119,6 +124,13 @@ impl Reviewer<'_> {
                 self.review_restore(seat, image, progress, rollback.step);
             }
         }
+        // What has crossed for a rank need not cross again in a rollback.
+        let is_own = |(image, progress): &(&ImageId, &Progress)| {
+            **progress == Progress::Done
+                && job.snapshot(image.snapshot).is_some()
+                && job.seat(image.member).is_some_and(|seat| seat.node == node)
+        };
+        wanted.extend(self.facts.images.images.iter().filter(is_own).map(|(&image, _)| image));
         let unwanted = self.facts.images.images.keys().filter(|image| !wanted.contains(image));
         self.image_actions.extend(unwanted.map(|&image| ImageAction::Discard(image)));
     }
@@ -165,8 +177,7 @@ impl Reviewer<'_> {
         let copy = self.living_copy(seat.member);
         let process = self.unclaimed.remove(&copy);
         let exit = process.and_then(|process| process.exit.clone());
-        let (reason, lacks_image) = match (self.facts.images.restores.get(&seat.member), held, exit)
-        {
+        let (reason, lacks_image) = match (self.facts.images.restores.get(&copy), held, exit) {
             (_, Progress::Failed(reason), _) => (reason, true),
             (Some(Progress::Failed(reason)), ..) => (reason.clone(), false),
             (Some(Progress::Done), _, None) => return,

@@ -24,6 +24,8 @@ fn resize(base: Epoch, change: Change) -> Resize {
         offer: vec![],
         release: vec![],
         amendment: None,
+        by_snapshot: false,
+        takes_free_nodes: false,
         deadline: Duration::from_secs(9),
     }
 }

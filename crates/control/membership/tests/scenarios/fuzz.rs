@@ -40,6 +40,8 @@ fn damaged_messages_are_refused_or_obeyed() {
         offer: vec![node(1).id],
         release: vec![],
         amendment: None,
+        by_snapshot: false,
+        takes_free_nodes: false,
         deadline: Duration::MAX,
     };
     let requests = changes.map(|change| Request::Resize(JOB, resize(change))).into_iter();

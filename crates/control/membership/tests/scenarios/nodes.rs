@@ -33,6 +33,8 @@ fn move_to_spare() -> Request {
             offer,
             release,
             amendment: None,
+            by_snapshot: false,
+            takes_free_nodes: false,
             deadline: Duration::from_secs(10),
         },
     )

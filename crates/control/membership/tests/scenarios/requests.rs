@@ -15,6 +15,8 @@ fn resize(change: Change) -> Resize {
         offer: vec![],
         release: vec![],
         amendment: None,
+        by_snapshot: false,
+        takes_free_nodes: false,
         deadline: Duration::from_secs(10),
     }
 }

@@ -101,6 +101,10 @@ impl Source for Original<'_> {
         self.copier.processes.table().get(&self.copy)?.baggage.clone()
     }
 
+    fn is_leaving(&self) -> bool {
+        self.departure.is_some()
+    }
+
     fn is_at_home(&self) -> bool {
         self.copier.scope.node.follower.node().0.domain() == DomainId::HOME
     }
@@ -264,7 +268,7 @@ impl Copier {
         let job = self.scope.replica().await;
         let host = job.seat(copy.member).ok_or_else(ended)?.host;
         let instances = self.temporary.instances_of(setting, &job, host);
-        let is_rollback = taken_in != copy.made_by;
+        let is_rollback = taken_in < copy.made_by;
         let rollback = if is_rollback {
             Some(rollback_value(self.setup.replaced_files().await?))
         } else {

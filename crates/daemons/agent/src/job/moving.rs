@@ -9,7 +9,7 @@ use std::time::Duration;
 use causeway_membership::{CopyId, MoveStep, Mover, Transfer};
 use causeway_mesh::Stream;
 use causeway_mover::{Arrivals, Baggage, Passage, Refusal, Staged};
-use causeway_wire::{AttemptId, Change, Lane, MemberId, NodeId};
+use causeway_wire::{AttemptId, Change, JobId, Lane, MemberId, NodeId};
 use futures::future::{join_all, try_join, try_join_all};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
@@ -20,6 +20,7 @@ use crate::job::scope::Scope;
 use crate::job::setup::Setup;
 use crate::job::temporary::Temporary;
 use crate::job::turns::Turn;
+use crate::node::pids::PidOwners;
 use crate::unfinished::Unfinished;
 
 /// By then the streams of an attempt have ended.
@@ -54,6 +55,13 @@ impl Drop for Ledger {
     }
 }
 
+impl PidOwners for Moves {
+    fn ranks_with(&self, pid: u32) -> Vec<(JobId, MemberId)> {
+        let same = self.processes.own_pids().into_iter().filter(|&(_, own)| own == pid);
+        same.map(|(copy, _)| (self.scope.id, copy.member)).collect()
+    }
+}
+
 /// Sends and receives the ranks of one attempt at a time.
 pub struct Moves {
     scope: Rc<Scope>,
@@ -72,14 +80,16 @@ impl Moves {
         temporary: &Rc<Temporary>,
         copier: &Rc<Copier>,
     ) -> Rc<Self> {
-        Rc::new(Self {
+        let moves = Rc::new(Self {
             scope: scope.clone(),
             processes: processes.clone(),
             setup: setup.clone(),
             temporary: temporary.clone(),
             copier: copier.clone(),
             moving: Default::default(),
-        })
+        });
+        scope.node.pids.add(Rc::<Self>::downgrade(&moves));
+        moves
     }
 
     /// The attempt that this node works on, and how far it is.
@@ -207,6 +217,19 @@ impl Moves {
     ) -> (Arc<Arrivals>, watch::Receiver<BTreeSet<MemberId>>) {
         let ledger = self.scope.until(|| self.ledger(attempt)).await;
         (ledger.arrivals.clone(), ledger.arrived.subscribe())
+    }
+
+    /// For a copy that has arrived.
+    pub fn check_pid(&self, copy: CopyId) -> Result<(), String> {
+        self.scope.node.pids.admit((self.scope.id, copy.member), self.processes.own_pid(copy))
+    }
+
+    /// Votes against the attempt, if this node still works on it.
+    pub fn refuse(&self, attempt: AttemptId, cause: String) {
+        if let Some(moving) = self.moving.borrow_mut().as_mut().filter(|it| it.attempt == attempt) {
+            moving.step = MoveStep::Refused(cause);
+        }
+        self.scope.touch();
     }
 
     pub fn note_arrival(&self, passage: Passage, baggage: Baggage) {

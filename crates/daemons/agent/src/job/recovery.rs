@@ -1,6 +1,7 @@
 //! This node's ranks in a snapshot and in a rollback: capturing them, and restoring them.
 
 mod open_files;
+mod transit;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap};
@@ -12,10 +13,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_membership::{CaptureStep, CopyId, ImageFacts, ImageId, Job, Progress, Snapshot};
-use causeway_mover::{Arrivals, Buffer, Company, Passage, Pause, Restorer, Survey, Target};
+use causeway_mover::{Arrivals, Buffer, Passage, Pause, Restorer, Survey, Target};
 use causeway_program_store::Shown;
 use causeway_wire::{Epoch, JobId, MemberId, SnapshotId};
 
+use self::transit::Party;
 use crate::console::{InUse, ToConsole};
 use crate::job::copying::{Copier, Note, Original};
 use crate::job::moving::Moves;
@@ -80,7 +82,7 @@ pub struct Recovery {
     capture: RefCell<Option<Capture>>,
     /// The epoch of the last capture, and the buffers that it left.
     buffers: RefCell<(Option<Epoch>, BTreeMap<MemberId, Buffer>)>,
-    restores: RefCell<BTreeMap<MemberId, Progress>>,
+    restores: RefCell<BTreeMap<CopyId, Progress>>,
     arrivals: RefCell<Option<Arc<Arrivals>>>,
     /// The job's earlier timelines here, until nothing of them runs.
     predecessors: RefCell<Vec<Rc<Recovery>>>,
@@ -168,22 +170,20 @@ impl Recovery {
             .scope
             .known_replica()
             .iter()
-            .filter_map(|job| job.attempt())
+            .filter_map(|job| job.attempt().filter(|_| job.transit().is_none()))
             .any(|attempt| !attempt.is_decided());
         let (last_epoch, mut buffers) = self.buffers.replace((epoch, BTreeMap::new()));
-        let company = self.processes.company(copies.iter().copied());
-        for copy in copies {
-            let company = company.clone();
+        for (copy, party) in self.parties(snapshot, &copies) {
             // An epoch's first snapshot follows a resize or rollback, which wants it soon more than it
             // wants a short pause.
-            let pause = match (precedes_move, last_epoch == epoch) {
+            let pause = match (precedes_move, last_epoch == epoch && party.moves.is_empty()) {
                 (true, _) => Pause::BeforeMove,
                 (false, true) => Pause::Short(buffers.remove(&copy.member)),
                 (false, false) => Pause::Long,
             };
             let (job, image) = (self.clone(), ImageId { snapshot, member: copy.member });
             self.scope.node.acquire_image(self.scope.id, image, async move {
-                let Err(cause) = job.capture_rank(copy, image, company, pause).await else {
+                let Err(cause) = job.capture_rank(copy, image, party, pause).await else {
                     return Ok(());
                 };
                 let rank = job.scope.replica().await.map().rank(copy.member).unwrap_or_default();
@@ -219,11 +219,10 @@ impl Recovery {
         self: &Rc<Self>,
         copy: CopyId,
         image: ImageId,
-        company: Arc<Company>,
+        party: Party,
         pause: Pause,
     ) -> Result<(), String> {
-        let (mover, snapshot, ranks) =
-            (&self.scope.node.mover, image.snapshot, company.pids().len());
+        let (mover, snapshot, ranks) = (&self.scope.node.mover, image.snapshot, party.ranks_here);
         // After a restart of the agent, it says which files the job's own service supplies.
         self.setup.setting().await.map_err(|error| format!("{error:#}"))?;
         self.processes.watch_ranks(&[copy]).await?;
@@ -231,8 +230,8 @@ impl Recovery {
             copier: &self.copier,
             copy,
             attempt: snapshot.attempt(),
-            departure: None,
-            company,
+            departure: party.target.map(|target| (target, &party.moves[..])),
+            company: party.company.clone(),
             turn: None,
         };
         let room = mover.make_room(&source, ranks, pause).await.map_err(|cause| cause.0)?;
@@ -250,7 +249,10 @@ impl Recovery {
             capture.is_tied |= may_share;
             capture.count_frozen(copy.member, &captured.survey, &mut used)
         });
-        let is_large = captured.survey.bytes >= YIELDING_BYTES_MIN;
+        if party.target.is_some() {
+            self.see_off(copy, snapshot, captured.survey.files.locked.clone()).await?;
+        }
+        let is_large = captured.survey.bytes >= YIELDING_BYTES_MIN && party.moves.is_empty();
         let (kept, reported) = tokio::join!(
             mover.keep_image(passage(self.scope.id, image), captured),
             self.report_open_files(snapshot, used),
@@ -275,23 +277,29 @@ impl Recovery {
     }
 
     pub fn restore(self: &Rc<Self>, copy: CopyId, image: ImageId) {
-        self.restores.borrow_mut().insert(copy.member, Progress::Working);
+        self.restores.borrow_mut().insert(copy, Progress::Working);
         let job = self.clone();
         self.scope.spawn(async move {
             let restored = async {
                 job.scope.node.complete_image(job.scope.id, image).await?;
-                let target = Restoring { recovery: job.clone(), copy };
+                let target = Restoring { recovery: job.clone(), copy, snapshot: image.snapshot };
                 let report = |cause| job.terminal.tell(ToConsole::RollbackWaits(cause));
                 let restored = job.scope.node.mover.restore_image(
                     &target,
                     passage(job.scope.id, image),
                     report,
                 );
-                restored.await.map_err(|cause| cause.0)?;
+                if let Some(baggage) = restored.await.map_err(|cause| cause.0)? {
+                    job.processes.with(copy, |process| process.baggage = Some(baggage));
+                    return Ok(());
+                }
                 job.temporary.note_restored(copy).await.map_err(|error| format!("{error:#}"))
             };
-            let progress = restored.await.map_or_else(Progress::Failed, |()| Progress::Done);
-            job.restores.borrow_mut().insert(copy.member, progress);
+            let progress = tokio::select! {
+                restored = restored => restored.map_or_else(Progress::Failed, |()| Progress::Done),
+                () = job.end_of_move(copy, image.snapshot) => Progress::Failed("the move has ended".into()),
+            };
+            job.restores.borrow_mut().insert(copy, progress);
             job.scope.touch();
         });
     }
@@ -301,11 +309,20 @@ impl Recovery {
 struct Restoring {
     recovery: Rc<Recovery>,
     copy: CopyId,
+    snapshot: SnapshotId,
 }
 
 impl Target for Restoring {
+    /// A move begins before its snapshot, and a rollback after.
+    fn is_move(&self) -> bool {
+        self.copy.made_by < self.snapshot.attempt()
+    }
+
     async fn admit(&self, _: Passage) -> Result<Arc<Arrivals>, String> {
         self.recovery.copier.ready_for(self.copy.member).await?;
+        if self.is_move() {
+            return Ok(self.recovery.moves.arrivals(self.copy.made_by).await.0);
+        }
         let mut arrivals = self.recovery.arrivals.borrow_mut();
         Ok(arrivals.get_or_insert_with(|| Arc::new(Arrivals::new(0))).clone())
     }

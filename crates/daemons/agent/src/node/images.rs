@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_membership::{ImageId, Job, Jobs, Progress, Supplier};
+use causeway_membership::{Finding, ImageId, Job, Jobs, Progress, Supplier};
 use causeway_mesh::Stream;
 use causeway_mover::{Fetch, Passage, read_message, write_message};
 use causeway_wire::{JobId, Lane, NodeId, Shard, SnapshotId};
@@ -40,6 +40,8 @@ pub struct Images {
 
 struct Holding {
     progress: Progress,
+    /// Of the whole image, if this life of the agent has acquired it.
+    bytes: u64,
     _work: Option<AbortOnDropHandle<()>>,
 }
 
@@ -75,6 +77,11 @@ impl Images {
         images.map(|(&image, holding)| (image, holding.progress.clone())).collect()
     }
 
+    pub fn size(&self, job: JobId) -> Option<Finding> {
+        let bytes = self.held.borrow().get(&job)?.values().map(|holding| holding.bytes).max()?;
+        Some(Finding::ImageSize(bytes.checked_ilog2()? as u8))
+    }
+
     fn progress(&self, job: JobId, image: ImageId) -> Option<Progress> {
         Some(self.held.borrow().get(&job)?.get(&image)?.progress.clone())
     }
@@ -108,7 +115,11 @@ impl Node {
     pub async fn recover_images(&self) {
         for Passage { job, attempt, member } in self.mover.recover_images().await {
             let image = ImageId { snapshot: SnapshotId(attempt.0), member };
-            self.images.insert(job, image, Holding { progress: Progress::Done, _work: None });
+            self.images.insert(
+                job,
+                image,
+                Holding { progress: Progress::Done, bytes: 0, _work: None },
+            );
         }
     }
 
@@ -125,12 +136,13 @@ impl Node {
             let mut held = node.images.held.borrow_mut();
             if let Some(holding) = held.get_mut(&job).and_then(|images| images.get_mut(&image)) {
                 holding.progress = progress;
+                holding.bytes = node.mover.image_bytes(passage(job, image)).unwrap_or(0);
             }
             node.images.changed.notify_waiters();
             node.images.acquired.notify_one();
         });
         let _work = Some(AbortOnDropHandle::new(task));
-        self.images.insert(job, image, Holding { progress: Progress::Working, _work });
+        self.images.insert(job, image, Holding { progress: Progress::Working, bytes: 0, _work });
     }
 
     pub fn discard_image(&self, job: JobId, image: ImageId) {

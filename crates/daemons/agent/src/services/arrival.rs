@@ -80,20 +80,7 @@ impl Target for Arriving {
         let copy = CopyId { member: passage.member, made_by: passage.attempt };
         let job = self.expected(passage).await?;
         job.copier.take_note(copy, &note)?;
-        // Jobs can have a pid in common if they started together and pids were scarce.
-        let pid = job.processes.own_pid(copy);
-        for other in self.agent.all_jobs() {
-            let is_another_rank =
-                |held: CopyId| (other.scope.id, held.member) != (job.scope.id, copy.member);
-            let mut held = other.processes.own_pids().into_iter();
-            if held.any(|(held, its_pid)| Some(its_pid) == pid && is_another_rank(held)) {
-                let id = other.scope.id;
-                return Err(format!(
-                    "a rank of job {id} there has the same pid; choose another node"
-                ));
-            }
-        }
-        Ok(())
+        job.moves.check_pid(copy)
     }
 
     fn serves(&self, job: JobId, path: &Path) -> bool {

@@ -260,14 +260,19 @@ pub struct Locks {
     held: List<Held>,
     /// The first of two bytes far past any file's end. Each copy has a record lock on one of them
     /// in every locked file, by which the other sees whether it is still there. A snapshot has no other copy.
-    markers: Option<i64>,
+    markers: Cell<Option<i64>>,
 }
 
 impl Locks {
     pub fn new(purpose: Purpose) -> Locks {
         let unique = sys::clock_nanoseconds(MONOTONIC) ^ i64::from(std::process::id()) << 39;
-        let markers = (purpose == Purpose::Move).then_some(1 << 62 | unique & ((1 << 61) - 1));
-        Locks { held: List::new(), markers }
+        let markers = (purpose != Purpose::Snapshot).then_some(1 << 62 | unique & ((1 << 61) - 1));
+        Locks { held: List::new(), markers: Cell::new(markers) }
+    }
+
+    /// In the new copy that a rollback makes.
+    pub fn forget_old_copy(&self) {
+        self.markers.set(None);
     }
 
     pub fn add(&mut self, number: RawFd, lock: Lock) -> Result<(), Failure> {
@@ -275,7 +280,7 @@ impl Locks {
         let (range, status) = unsafe { (std::mem::zeroed(), std::mem::zeroed()) };
         let (syscall, version) = Default::default();
         let held = Held { number, lock, syscall, range, status, version };
-        let is_passed_on = self.markers.is_some() && lock == Lock::Exclusive;
+        let is_passed_on = self.markers.get().is_some() && lock == Lock::Exclusive;
         if is_passed_on && Users::of(number).is_some_and(|users| users.waiters > 0) {
             return Err(failure!("another process waits for its lock on {}", held.path()));
         }
@@ -307,7 +312,7 @@ impl Locks {
         on_each(self.held.iter(), |held| held.flock(libc::LOCK_NB));
         for held in self.held.iter() {
             let claimed = match held.syscall.finish() {
-                Err(Errno(libc::EWOULDBLOCK)) if self.markers.is_none() => {
+                Err(Errno(libc::EWOULDBLOCK)) if self.markers.get().is_none() => {
                     held.await_release(stream)
                 }
                 Err(Errno(libc::EWOULDBLOCK)) if held.lock == Lock::Exclusive => {
@@ -342,7 +347,7 @@ impl Locks {
 
     /// Waits until the other copy's locks are gone, so that the program does not find them in its way.
     fn outlive(&self, own: Owner, other: Owner) {
-        let Some(markers) = self.markers else { return };
+        let Some(markers) = self.markers.get() else { return };
         let is_marked = |held: &Held| {
             let range = held.range.get();
             held.syscall.finish().is_ok()
@@ -365,7 +370,7 @@ impl Locks {
 
     /// Where a file system refuses this, the copies just do not wait for each other.
     fn on_markers(&self, owner: Owner, command: i32, kind: i32) {
-        let Some(markers) = self.markers else { return };
+        let Some(markers) = self.markers.get() else { return };
         on_each(self.held.iter(), |held| {
             let (l_type, l_whence) = (kind as i16, libc::SEEK_SET as i16);
             let l_start = markers + owner as i64;

@@ -144,18 +144,20 @@ impl Descriptors {
                     (*is_unique, *opens_late) = (false, true);
                 } else {
                     check_rights(descriptor, &path)?;
-                    if purpose == Purpose::Snapshot && spared_bytes < SPARES_BYTES_MAX {
+                    if purpose != Purpose::Move && spared_bytes < SPARES_BYTES_MAX {
                         *spare = this.spare(descriptor, &path)?;
                     }
-                    match spare {
-                        Some((_, content)) => spared_bytes += this.stored(*content).len(),
-                        None => descriptor.add_to(inventory, &path, this.locks.of(number))?,
+                    spared_bytes += spare.map_or(0, |(_, content)| this.stored(content).len());
+                    // A move is refused, where a rollback would make do with a spare that takes no writes.
+                    if spare.is_none() || purpose == Purpose::MoveBySnapshot && descriptor.writes()
+                    {
+                        descriptor.add_to(inventory, &path, this.locks.of(number))?;
                     }
-                    if purpose == Purpose::Snapshot && descriptor.reads() {
+                    if purpose != Purpose::Move && descriptor.reads() {
                         inventory.add_readable(path.bytes())?;
                     }
                     // This foresees what `choose` will need.
-                    if purpose == Purpose::Snapshot && (spare.is_none() || descriptor.writes()) {
+                    if purpose != Purpose::Move && (spare.is_none() || descriptor.writes()) {
                         let needs_itself = descriptor.file_type == FileType::RegularFile
                             && (spare.is_none() || descriptor.flags.contains(OFlags::APPEND));
                         inventory.add_named(path.bytes(), needs_itself.then_some(lasting_inode))?;
@@ -356,6 +358,9 @@ impl Descriptors {
         segments: &Opened,
         is_rollback: bool,
     ) -> Result<(), Failure> {
+        if is_rollback {
+            self.locks.forget_old_copy();
+        }
         let mut opened = handoff.opened;
         birth::note_launcher();
         let _room = Room::widen()?;

@@ -43,18 +43,36 @@ impl Checks {
         if let Some(attempt @ &Attempt { phase: Phase::Adopting(epoch), .. }) = job.attempt()
             && let Some(before) = before.as_ref().filter(|before| before.epoch() < epoch)
         {
-            self.judge_commit(before, attempt, epoch, network);
+            let is_rollback = job.timeline() > before.timeline();
+            self.summary.moves_by_snapshot += u64::from(before.transit().is_some());
+            self.summary.moves_by_rollback += u64::from(is_rollback);
+            match self.epochs.committed.get_mut(&attempt.token).filter(|_| is_rollback) {
+                Some((made, _)) => *made = epoch,
+                None => self.judge_commit(before, attempt, (epoch, is_rollback), network),
+            }
         }
         if let Some(before) = &before {
+            let [then, now_to] = [before, job].map(|it| it.transit().map(|id| it.moves_by(id)));
+            let is_open = job.attempt().is_some_and(|it| !it.is_decided());
+            self.summary.redirections +=
+                u64::from(is_open && then.zip(now_to).is_some_and(|(a, b)| a != b));
             self.judge_protection(before, job, now);
         }
         self.judge_fate(before.as_deref(), job);
         true
     }
 
-    fn judge_commit(&mut self, before: &Job, attempt: &Attempt, epoch: Epoch, network: &Network) {
+    fn judge_commit(
+        &mut self,
+        before: &Job,
+        attempt: &Attempt,
+        (epoch, is_rollback): (Epoch, bool),
+        network: &Network,
+    ) {
         let (job, id) = (before.id(), attempt.id);
         match &attempt.resize.change {
+            // The rollback makes the copies, and is judged by itself.
+            Change::Move(_) if is_rollback => {}
             Change::Move(moves) => {
                 moves
                     .iter()
@@ -113,7 +131,9 @@ impl Checks {
         let is_true = match outcome {
             Outcome::Done { epoch, .. } => logged == Some(*epoch),
             Outcome::Refused(_) => self.epochs.refused.insert(token) && logged.is_none(),
-            Outcome::Pending { epoch, .. } => epoch.is_none() || *epoch == logged,
+            Outcome::Pending { epoch, .. } => {
+                epoch.is_none() || *epoch == logged || self.was_superseded(job, *epoch, logged)
+            }
             Outcome::JobEnded(_) => self.latest(job).is_some_and(|job| job.is_doomed()),
         };
         self.require(is_true, || {

@@ -145,12 +145,29 @@ impl Checks {
         self.require(latest.rollback().is_none(), || {
             format!("{job}'s {member} runs in a rollback")
         });
+        let transit =
+            latest.transit().filter(|&id| latest.snapshot(id).is_some_and(Snapshot::is_safe));
+        self.require(transit.is_none(), || {
+            format!("{job}'s {member} runs while its image crosses")
+        });
         let course = self.course(job);
         if let Some(snapshot) = latest.unsafe_snapshot().filter(|snapshot| snapshot.is_frozen())
             && course.frozen.get(&member) == Some(&snapshot.id)
         {
             course.cuts.entry(snapshot.id).or_default().is_torn = true;
         }
+    }
+
+    /// Whether a further rollback has completed a move in a `later` epoch than this.
+    pub(super) fn was_superseded(
+        &mut self,
+        job: JobId,
+        epoch: Option<Epoch>,
+        later: Option<Epoch>,
+    ) -> bool {
+        let mut abandoned = self.course(job).abandoned.iter();
+        abandoned
+            .any(|epochs| epoch.is_some_and(|it| epochs.contains(&it)) && Some(epochs.end) == later)
     }
 
     pub(super) fn judge_adoption(&mut self, job: JobId, member: MemberId, epoch: Epoch) {

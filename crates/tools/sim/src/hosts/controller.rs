@@ -175,6 +175,8 @@ impl Controller {
             release: Vec::new(),
             deadline: Duration::from_secs(30),
             amendment,
+            by_snapshot: true,
+            takes_free_nodes: false,
         };
         self.requests.push_back(Request::Resize(self.job, resize));
     }

@@ -21,6 +21,7 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 use self::node::{Ghost, Node};
 use super::ballot::Ballot;
 use super::decide::{deaths, next_of_attempt, next_of_life};
+use super::transit::wants_snapshot;
 use crate::fold::Fold;
 use crate::planted::{Bug, plant};
 use crate::{Event, Finding, Job, NodeEntry, Protect, Report, Resize, Spawn, Token, Verdict};
@@ -29,6 +30,7 @@ use crate::{Event, Finding, Job, NodeEntry, Protect, Report, Resize, Spawn, Toke
 #[derive(Clone, Copy, Debug)]
 enum Ask {
     Move(&'static [(u32, usize)]),
+    MoveBySnapshot(&'static [(u32, usize)]),
     Join(usize),
     Leave(u32),
     Snapshot,
@@ -71,6 +73,7 @@ enum Step {
     Run(usize, usize),
     /// The faults.
     Misjudge(Event),
+    Lose(usize),
     Kill(usize, usize),
     RestartAgent(usize),
     LosePower(usize),
@@ -111,7 +114,7 @@ impl State {
     fn ask(&mut self, ask: Ask) -> Option<()> {
         let (job, id) = (self.job(), |at: usize| self.nodes[at].id);
         let change = match ask {
-            Ask::Move(moves) => {
+            Ask::Move(moves) | Ask::MoveBySnapshot(moves) => {
                 Change::Move(moves.iter().map(|&(who, to)| (MemberId(who), id(to))).collect())
             }
             Ask::Snapshot => {
@@ -133,6 +136,8 @@ impl State {
             offer: vec![],
             release: vec![],
             amendment: None,
+            by_snapshot: matches!(ask, Ask::MoveBySnapshot(_)),
+            takes_free_nodes: false,
             deadline: Duration::MAX,
         };
         let (token, resize) = (Token(self.asked as u64), Arc::new(resize));
@@ -180,6 +185,10 @@ impl State {
                 event = event
                     .or_else(|| next_of_attempt(job, &ballot, None))
                     .or_else(|| next_of_life(job, &ballot));
+            }
+            if matches!(event, Some(Event::Prepare(_))) && wants_snapshot(job) {
+                let Some(Event::Protect(begin)) = self.freeze() else { continue };
+                event = Some(Event::PrepareBySnapshot(begin));
             }
             events.extend(event.filter(|event| !events.contains(event)));
         }
@@ -231,10 +240,8 @@ impl Model for Protocol {
             steps.extend((0..node.processes.len()).map(|process| Step::Run(at, process)));
             if may_fail && job.hosts().contains(&node.id) {
                 steps.extend((0..node.processes.len()).map(|process| Step::Kill(at, process)));
-                let recovery = state.recovery(&Ballot(BTreeMap::new()), &[node.id], None);
-                let lost = Step::Misjudge(recovery.unwrap_or(Event::Lost(vec![node.id])));
                 steps.extend(job.stands_still().then_some(Step::GiveUpCapture(at)));
-                steps.extend([Step::RestartAgent(at), Step::LosePower(at), lost]);
+                steps.extend([Step::RestartAgent(at), Step::LosePower(at), Step::Lose(at)]);
             }
         }
         steps.extend(may_fail.then(|| Step::Misjudge(Event::Abort("a cut or a deadline".into()))));
@@ -250,6 +257,7 @@ impl Model for Protocol {
         let is_fault = matches!(
             step,
             Step::Misjudge(_)
+                | Step::Lose(_)
                 | Step::Kill(..)
                 | Step::RestartAgent(_)
                 | Step::LosePower(_)
@@ -260,6 +268,19 @@ impl Model for Protocol {
         match step {
             Step::Ask => state.ask(self.script[state.asked])?,
             Step::Log(event) | Step::Misjudge(event) => state.append(&event)?,
+            Step::Lose(at) => loop {
+                let lost = vec![state.nodes[at].id];
+                let recovery = state.recovery(&Ballot(BTreeMap::new()), &lost, None);
+                let event = recovery.unwrap_or(Event::Lost(lost));
+                state.append(&event)?;
+                if !matches!(event, Event::Redirect(_)) {
+                    let is_kept =
+                        !before.job().is_transit_safe() || state.job().attempt().is_some();
+                    break state
+                        .ghost
+                        .require(is_kept || before.faults > 0, "a move outlives a node");
+                }
+            },
             Step::Learn(at) => state.nodes[at].cursor += usize::from(!is_current(at)),
             Step::Review(at) => {
                 state.nodes[at].review(replica(at), is_current(at), &mut state.ghost)
@@ -337,6 +358,11 @@ fn check(script: &'static [Ask], is_elastic: bool, faults_max: u8) {
 #[test]
 fn a_move() {
     check(&[Ask::Move(&[(0, 2)])], false, 1);
+}
+
+#[test]
+fn a_move_by_snapshot() {
+    check(&[Ask::MoveBySnapshot(&[(0, 1)])], false, 1);
 }
 
 #[test]

@@ -35,7 +35,7 @@ pub struct Ghost {
     pub started: BTreeSet<MemberId>,
     /// The ranks that gathered or were frozen for an attempt, and the new copies that arrived.
     stopped: BTreeSet<(MemberId, AttemptId)>,
-    held: BTreeSet<(MemberId, AttemptId)>,
+    pub held: BTreeSet<(MemberId, AttemptId)>,
     /// The nodes that the log has given up, which may run on.
     pub lost: BTreeSet<NodeId>,
     pub images: Images,

@@ -11,6 +11,7 @@ use super::node::{Ghost, Node};
 use crate::coordinator::ballot::Ballot;
 use crate::coordinator::rollbacks::{loss, next_of_rollback, plan};
 use crate::coordinator::snapshots::next_of_snapshots;
+use crate::coordinator::transit::redirection;
 use crate::{
     CaptureStep, Event, Finding, ImageAction, ImageId, ImageSet, Job, NodeInfo, Progress, Protect,
     RollbackStep, SnapshotStep,
@@ -66,7 +67,8 @@ impl Node {
             ImageAction::Discard(image) => drop(self.images.images.remove(&image)),
             ImageAction::Restore(copy, image) => {
                 self.add(copy, Some(image.snapshot.attempt()));
-                self.images.restores.insert(copy.member, Progress::Done);
+                self.images.restores.insert(copy, Progress::Done);
+                ghost.held.insert((copy.member, copy.made_by));
             }
         }
     }
@@ -98,6 +100,7 @@ impl State {
                 holders,
                 home_holders: vec![],
                 group: vec![],
+                extra_checks: 0,
             };
             (!set.members.is_empty()).then_some(set)
         });
@@ -124,7 +127,7 @@ impl State {
         }
     }
 
-    /// The rollback that these losses call for, if any does.
+    /// The redirection or rollback that these losses call for, if any does.
     pub fn recovery(
         &self,
         ballot: &Ballot,
@@ -144,6 +147,9 @@ impl State {
         let live = self.nodes.iter().filter(|node| !self.ghost.lost.contains(&node.id));
         let live: Vec<_> = live.map(describe).collect();
         let usable = |domain: DomainId| live.iter().filter(|at| at.id.domain() == domain).collect();
+        if let Some(redirect) = redirection(self.job(), &lost.iter().copied().collect(), usable) {
+            return Some(redirect);
+        }
         let dead = if let Some(Event::Died(dead)) = deaths { &dead[..] } else { &[] };
         let plan = plan(self.job(), loss(self.job(), ballot, lost, dead)?, usable);
         let plan = plan.map_err(|impasse| impasse.to_string());

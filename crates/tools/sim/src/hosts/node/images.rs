@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use causeway_membership::{
     CaptureStep, CopyId, ImageAction, ImageFacts, ImageId, Job, Progress, Snapshot,
 };
-use causeway_wire::{JobId, MemberId, NodeId, SnapshotId, Timeline};
+use causeway_wire::{JobId, NodeId, SnapshotId, Timeline};
 
 use super::{Local, Node, NodeEvent};
 use crate::agenda::Event;
@@ -33,7 +33,7 @@ pub struct Recovery {
     pub timeline: Timeline,
     capture: Option<(SnapshotId, CaptureStep)>,
     staged: Vec<CopyId>,
-    restores: BTreeMap<MemberId, Progress>,
+    restores: BTreeMap<CopyId, Progress>,
 }
 
 /// The images on all nodes' disks.
@@ -128,7 +128,7 @@ impl Node {
                 return drop(context.archives.of(self.id).remove(&(id, image)));
             }
             ImageAction::Restore(copy, image) => {
-                recovery.restores.insert(copy.member, Progress::Working);
+                recovery.restores.insert(copy, Progress::Working);
                 (200, ImageEvent::Restored(job.timeline(), copy, image))
             }
         };
@@ -164,10 +164,10 @@ impl Node {
             (ImageEvent::Fetched(image), _) => self.fetch(&job, image, context),
             (ImageEvent::Restored(timeline, copy, image), _)
                 if recovery.timeline == timeline
-                    && recovery.restores.get(&copy.member) == Some(&Progress::Working) =>
+                    && recovery.restores.get(&copy) == Some(&Progress::Working) =>
             {
                 let progress = self.restore((id, timeline), copy, image, context);
-                self.recoveries.entry(id).or_default().restores.insert(copy.member, progress);
+                self.recoveries.entry(id).or_default().restores.insert(copy, progress);
             }
             _ => {}
         }
@@ -236,7 +236,12 @@ impl Node {
             context.checks.see_failed_restore(job);
             return Progress::Failed("it cannot".into());
         };
-        context.ranks.insert((job, timeline, copy.member), rank);
+        // A move's two copies share one state here, which the checks require to be that of the image.
+        if copy.made_by > image.snapshot.attempt() {
+            context.ranks.insert((job, timeline, copy.member), rank);
+        } else {
+            context.checks.see_frozen(job, copy);
+        }
         self.processes
             .insert((job, copy), Local::new(copy, timeline, Some(image.snapshot.attempt())));
         context.checks.see_held(job, copy, self.id);

@@ -1,0 +1,118 @@
+//! The leader's part in a long move: its snapshot, its spares, and the notices that come meanwhile.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use causeway_wire::{DomainId, NodeId};
+
+use super::Coordinator;
+use crate::{Attempt, Event, Job, NodeEntry, NodeInfo, Phase};
+
+/// After this many snapshots have failed, a move copies its ranks directly. The cause may be a rank that stays.
+const SNAPSHOTS_MAX: u8 = 2;
+
+/// How long a notice waits for a move, which may be about to end. The shortest notice is 30 s.
+const NOTICE_WAIT_MAX: Duration = Duration::from_secs(8);
+
+/// The job's nodes that have drained themselves.
+#[derive(Debug, Default)]
+pub(super) struct Notices {
+    /// Those that a move has given way to. Once is enough, since their ranks may be unable to leave.
+    heeded: BTreeSet<NodeId>,
+    since: Option<Duration>,
+}
+
+/// Whether the attempt, once it is staged, should go by a snapshot.
+pub(super) fn wants_snapshot(job: &Job) -> bool {
+    let wants = |at: &Attempt| {
+        at.resize.by_snapshot && !at.moves().is_empty() && at.transit.tries < SNAPSHOTS_MAX
+    };
+    job.takes_snapshots() && job.undecided().is_some_and(wants)
+}
+
+/// Gives the ranks of each target that is `gone` to the node of its domain that would have the fewest for each
+/// core. They stay together, since they may share memory. Nothing, if no target is gone or a domain has no node.
+pub(super) fn redirection<'a>(
+    job: &Job,
+    gone: &BTreeSet<NodeId>,
+    usable: impl Fn(DomainId) -> Vec<&'a NodeInfo>,
+) -> Option<Event> {
+    let targets = job.moves_by(job.transit()?).iter().map(|&(_, target)| target);
+    let targets = BTreeSet::from_iter(targets.filter(|target| gone.contains(target)));
+    targets.first()?;
+    let mut loads = BTreeMap::<NodeId, u64>::new();
+    for seat in job.map().apply(&job.attempt()?.resize.change).ok()?.seats() {
+        *loads.entry(seat.node).or_default() += 1;
+    }
+    let mut spares = Vec::new();
+    for targets in Vec::from_iter(targets).chunk_by(|a, b| a.domain() == b.domain()) {
+        let mut nodes = usable(targets[0].domain());
+        nodes.retain(|node| !gone.contains(&node.id));
+        for &target in targets {
+            let ranks = loads[&target];
+            let crowding = |node: &&NodeInfo| {
+                (loads.get(&node.id).unwrap_or(&0) + ranks) * 1024 / u64::from(node.cores.max(1))
+            };
+            let spare = nodes.iter().copied().min_by_key(crowding)?;
+            *loads.entry(spare.id).or_default() += ranks;
+            spares.push((target, NodeEntry::from(spare)));
+        }
+    }
+    Some(Event::Redirect(spares))
+}
+
+impl Coordinator {
+    fn warned_hosts(&self, job: &Job) -> BTreeSet<NodeId> {
+        let drained = self.domains.self_drained(self.vigil.now());
+        drained.filter(|node| job.hosts().contains(node)).collect()
+    }
+
+    /// Takes a move off the targets that are lost, or have had notice.
+    pub(super) fn redirect(&self, job: &Job, lost: &[NodeId]) -> Option<Event> {
+        let takes_free_nodes = job.transit().and(job.undecided())?.resize.takes_free_nodes;
+        let mut gone = self.warned_hosts(job);
+        gone.extend(lost);
+        redirection(job, &gone, |domain| {
+            let uses = self.node_uses();
+            let mut free = self.open_nodes(domain);
+            free.retain(|node| takes_free_nodes && !uses.contains_key(&node.id));
+            [self.usable_with_spares(job, domain, gone.len()), free].concat()
+        })
+    }
+
+    /// The hosts whose notice has waited for a move long enough.
+    fn overdue_notices(&self, job: &Job, notices: &mut Notices) -> Option<BTreeSet<NodeId>> {
+        let (warned, now) = (self.warned_hosts(job), self.vigil.now());
+        notices.heeded.retain(|node| warned.contains(node));
+        notices.since = warned.first().and(job.attempt()).map(|_| notices.since.unwrap_or(now));
+        (self.vigil.watched(notices.since?) > NOTICE_WAIT_MAX).then_some(warned)
+    }
+
+    /// Those that can be given up as if they were lost, which undoes no work.
+    pub(super) fn expendable(
+        &self,
+        job: &Job,
+        lost: &[NodeId],
+        notices: &mut Notices,
+    ) -> Vec<NodeId> {
+        let snapshot = job.transit().and_then(|id| job.snapshot(id));
+        let can_spare = |warned: &BTreeSet<NodeId>| {
+            let is_gone = |node| warned.contains(&node) || lost.contains(&node);
+            snapshot.is_some_and(|snapshot| snapshot.survives(is_gone))
+                && (job.rollback().is_some() || job.transit_outlives(warned))
+        };
+        let warned = self.overdue_notices(job, notices).filter(can_spare);
+        warned.into_iter().flatten().filter(|node| !lost.contains(node)).collect()
+    }
+
+    /// Aborts a move that keeps the job on a node which has had notice since, and is not expendable.
+    pub(super) fn give_way(&self, job: &Job, notices: &mut Notices) -> Option<Event> {
+        let is_copying = |at: &&Attempt| at.phase != Phase::Staging && !at.moves().is_empty();
+        let attempt = job.undecided().filter(is_copying)?;
+        let news = &self.overdue_notices(job, notices)? - &notices.heeded;
+        let planned = job.map().apply(&attempt.resize.change).ok()?;
+        let name = job.node_name(planned.seats().iter().find(|at| news.contains(&at.node))?.node);
+        notices.heeded.extend(news);
+        Some(Event::Abort(format!("{name} asked to be drained{}", Attempt::INTERRUPTED)))
+    }
+}
