@@ -8,16 +8,16 @@ const LAB: &str = "--domain home:2 --domain east:2 --rtt-ms 10 --private-files .
 const ADVICE: &str = "--ranks-per-host 1";
 
 /// Each way of `sharers.c` that keeps its ranks where they are, and what the refusal says.
-const TIES: [(&str, &str); 5] = [
+const TIES: [(&str, &str); 3] = [
     ("mutex", "inherits priorities"),
-    ("queue", "System V objects or queues"),
-    ("shmget", "System V objects or queues"),
-    ("semget", "System V objects or queues"),
+    ("queue", "use message queues"),
     ("peek", "process_vm_readv"),
 ];
 
 /// The same for the ways whose ranks move together, and the refusal to part them.
-const GROUPS: [(&str, &str); 7] = [
+const GROUPS: [(&str, &str); 9] = [
+    ("shmget", "shares memory with rank"),
+    ("semget", "shares memory with rank"),
     ("window", "shares memory with rank"),
     ("segment", "shares memory with rank"),
     ("semaphore", "shares memory with rank"),

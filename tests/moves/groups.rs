@@ -56,6 +56,10 @@ fn random_groups_see_what_an_undisturbed_run_sees() {
         let undisturbed = lab.run(&format!("{HOSTS} {groups} {seed} {steps}"));
         assert_eq!(undisturbed.wait().succeeded().stdout, outcome, "seed {seed}");
     }
+    for node in ["home-0", "home-1"] {
+        let listed = lab.exec(node, "cat /proc/sysvipc/shm /proc/sysvipc/sem").succeeded().stdout;
+        assert_eq!(listed.lines().count(), 2, "{node} keeps System V objects: {listed}");
+    }
     lab.assert_daemons_survived();
 }
 

@@ -94,7 +94,7 @@ fn host_name_and_pid_stay_the_same_and_unique() {
 }
 
 #[test]
-fn the_kernels_settings_stay_and_a_semaphore_holds_its_rank() {
+fn the_kernels_settings_stay_and_an_undoable_semaphore_holds_its_rank() {
     let world = World::start("home-0", 1, "settings");
     world.refuses("0:east", "System V semaphore set");
     ["0:east", "0:home"].into_iter().for_each(|moves| world.move_and_look(moves));

@@ -14,13 +14,15 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
+#include <sys/sem.h>
+#include <sys/shm.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
-enum { PHASES = 4, OBJECTS = 16, PAGE = 4096, WORDS = PAGE / 8, PAGES_MAX = 300, BLOCK_WORDS = 10000, TAPE = 9, ADDITIONS = 3000, SIGNALS = 24, HOST_MAX = 64 };
-enum kind { WINDOW, POSIX, SEMAPHORE, ANONYMOUS, MEMFD, PAIR, EVENT, HELPER, ENDED_CHILD, KINDS };
+enum { PHASES = 4, OBJECTS = 16, PAGE = 4096, WORDS = PAGE / 8, PAGES_MAX = 300, BLOCK_WORDS = 10000, TAPE = 200, ADDITIONS = 3000, SIGNALS = 24, HOST_MAX = 64 };
+enum kind { WINDOW, POSIX, SEMAPHORE, SYSTEM_V_SEGMENT, SYSTEM_V_SET, ANONYMOUS, MEMFD, PAIR, EVENT, HELPER, ENDED_CHILD, KINDS };
 
 struct object {
     enum kind kind;
@@ -35,6 +37,8 @@ struct object {
     int descriptor, may_write;
     /* Where a pair or an event is written to and read from, and an epoll that watches the second. */
     int ends[2], poll;
+    /* Of a System V object. A segment may have been removed as soon as all had attached it. */
+    int key, id, is_removed;
     /* A helper has the other ends of two pipes, and shares the offset of the `tape`. */
     int child, tape, unanswered;
 };
@@ -89,10 +93,6 @@ static int start(const char *script, posix_spawn_file_actions_t *actions) {
     return child;
 }
 
-static void close_unless_tape(int number) {
-    if (number != TAPE) close(number);
-}
-
 /* A forked child must not keep shared memory, an epoll, or another helper's pipe. */
 static void forget(struct object *object) {
     if (object->pages && object->view) munmap((void *)((long)object->view & -PAGE), object->pages * PAGE);
@@ -116,7 +116,7 @@ static void start_helper(struct object *object) {
     if (object->child == 0) {
         for (int at = 0; at < OBJECTS; at++) forget(&objects[at]);
         CHECK(dup2(to[0], 0) == 0 && dup2(from[1], 1) == 1 && dup2(object->tape, TAPE) == TAPE);
-        for (int at = 0; at < 2; at++) close_unless_tape(to[at]), close_unless_tape(from[at]);
+        for (int at = 0; at < 2; at++) close(to[at]), close(from[at]);
         _exit(be_helper());
     }
     CHECK(!close(to[0]) && !close(from[1]) && !posix_spawn_file_actions_destroy(&actions));
@@ -141,6 +141,30 @@ static void end_child(struct object *object) {
     }
     CHECK(waitpid(object->child, &status, 0) == object->child);
     see(status);
+}
+
+static int get_system_v(struct object *object, int flags) {
+    return object->kind == SYSTEM_V_SET ? semget(object->key, 2, flags) : shmget(object->key, object->pages * PAGE, flags);
+}
+
+static void attach(struct object *object, int place) {
+    object->may_write = draw(&own, 4) > 0;
+    CHECK((object->view = shmat(object->id, NULL, object->may_write ? 0 : SHM_RDONLY)) != (void *)-1);
+    MPI_Barrier(object->group);
+    if ((object->is_removed = draw(&common, 2)) && place == 0) CHECK(shmctl(object->id, IPC_RMID, NULL) == 0);
+}
+
+/* Its key and its id must still lead to it. */
+static void use_id_and_remove(struct object *object) {
+    int place;
+    struct shmid_ds segment = {0};
+    struct semid_ds set = {0};
+    MPI_Comm_rank(object->group, &place);
+    CHECK(object->key == IPC_PRIVATE || object->is_removed || get_system_v(object, 0) == object->id);
+    CHECK(!(object->kind == SYSTEM_V_SET ? semctl(object->id, 0, IPC_STAT, &set) : shmctl(object->id, IPC_STAT, &segment)));
+    see(segment.shm_perm.mode), see(segment.shm_segsz), see(set.sem_perm.mode), see(set.sem_nsems), see(!set.sem_otime);
+    MPI_Barrier(object->group);
+    if (place == 0) CHECK(!(object->kind == SYSTEM_V_SET ? semctl(object->id, 0, IPC_RMID) : shmctl(object->id, IPC_RMID, NULL)));
 }
 
 static void make(struct object *object, int number) {
@@ -177,6 +201,14 @@ static void make(struct object *object, int number) {
         MPI_Barrier(object->group);
         if (place == 0 && !keeps_name) CHECK(sem_unlink(name) == 0);
         object->pages = 0;
+        break;
+    case SYSTEM_V_SEGMENT:
+    case SYSTEM_V_SET:
+        object->key = draw(&common, 2) ? IPC_PRIVATE : maker << 8 | number;
+        if (place == 0) CHECK((object->id = get_system_v(object, IPC_CREAT | IPC_EXCL | 0640)) >= 0);
+        MPI_Bcast(&object->id, 1, MPI_INT, 0, object->group);
+        if (object->kind == SYSTEM_V_SET) object->pages = 0;
+        else attach(object, place);
         break;
     case ANONYMOUS:
         object->view = mmap(NULL, object->pages * PAGE, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
@@ -221,6 +253,7 @@ static void use_name_and_unlink(struct object *object) {
 
 static void unmake(struct object *object) {
     if (object->child) end_child(object);
+    if (object->kind == SYSTEM_V_SEGMENT || object->kind == SYSTEM_V_SET) use_id_and_remove(object);
     if (*object->name) use_name_and_unlink(object);
     if (object->kind == WINDOW) MPI_Win_free(&object->window);
     else if (object->kind == SEMAPHORE) CHECK(sem_close(object->semaphore) == 0);
@@ -241,6 +274,10 @@ static void change(struct object *object) {
     if (object->semaphore && place == 0)
         for (int posts = 0; posts < size; posts++) CHECK(!usleep(200) && !sem_post(object->semaphore));
     if (object->semaphore && place > 0) CHECK(sem_wait(object->semaphore) == 0);
+    if (object->kind == SYSTEM_V_SET) {
+        struct sembuf operations[] = {{0, place == 0 ? size : -1}, {1, draw(&own, 2) + 1}};
+        CHECK(semop(object->id, operations, 2) == 0);
+    }
     if (object->pages && object->may_write) {
         uint64_t *page = object->view + draw(&own, object->pages) * WORDS;
         page[1 + host_rank] = draw(&own, UINT64_MAX);
@@ -257,6 +294,12 @@ static void look(struct object *object, int at_all) {
     int value = 0;
     CHECK(!object->semaphore || sem_getvalue(object->semaphore, &value) == 0);
     see(value);
+    if (object->kind == SYSTEM_V_SET) {
+        see(semctl(object->id, 0, GETVAL)), see(value = semctl(object->id, 1, GETVAL));
+        /* A value cannot pass 32,767. */
+        MPI_Barrier(object->group);
+        CHECK(value < 20000 || semctl(object->id, 0, SETALL, (unsigned short[2]){0}) == 0);
+    }
     struct epoll_event event = {0};
     uint64_t unread[4] = {0};
     if (object->poll) see(epoll_wait(object->poll, &event, 1, 0)), see(event.data.u64);

@@ -186,6 +186,7 @@ static void settings(void) {
         CHECK(setpriority(PRIO_PROCESS, 0, 19) == 0 && sched_setscheduler(0, batch, &(struct sched_param){0}) == 0);
         CHECK(prctl(PR_SET_TIMERSLACK, 1234) == 0 && prctl(PR_SET_CHILD_SUBREAPER, 1) == 0);
         CHECK(personality(ADDR_NO_RANDOMIZE) >= 0 && (semaphore = semget(IPC_PRIVATE, 1, 0600)) >= 0);
+        CHECK(semop(semaphore, &(struct sembuf){0, 1, SEM_UNDO}, 1) == 0);
     }
     if (looks == 1) CHECK(semctl(semaphore, 0, IPC_RMID) == 0);
     CHECK(getpriority(PRIO_PROCESS, 0) == 19 && sched_getscheduler(0) == batch && prctl(PR_GET_TIMERSLACK) == 1234);

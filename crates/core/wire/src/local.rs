@@ -82,12 +82,16 @@ impl HostCard {
 pub enum Shared {
     /// With the process that has this pid.
     Signals(u32),
-    /// System V objects or message queues, with all of its host.
+    /// System V segments or semaphores, with all of its host.
     SystemV,
     /// A POSIX segment or semaphore that another process has made, with all of its host.
     Segment,
     /// The memory of the process that has this pid, or a pidfd for it.
     Process(u32),
+    /// Message queues of either kind, with all of its host.
+    Queues,
+    /// With nobody yet: it has made a System V object of this kind and id, which would outlive its process.
+    Made(u8, i32),
 }
 
 /// The answer to [`ToAgent::Tie`]. It takes one byte.

@@ -48,6 +48,10 @@ impl Child {
             enter_namespaces(pid)
                 .map_err(|error| format!("cannot reach the job's files: {error}"))?;
         }
+        if let Some(name) = &launch.ipc_namespace {
+            crate::system_v::enter(name, launch)
+                .map_err(|error| format!("cannot give it an IPC namespace: {error}"))?;
+        }
         if let Some(name) = &launch.host_name {
             let named = unshare(UnshareFlags::NEWUTS, launch)
                 .and_then(|()| Ok(sethostname(name.as_bytes())?));
@@ -84,7 +88,7 @@ impl Child {
         passed: Vec<(OwnedFd, i32)>,
         (witness, covered): (&Witness, Covered),
     ) -> io::Result<Self> {
-        let limits = launch.limits.clone();
+        let (limits, chooses_ids) = (launch.limits.clone(), launch.ipc_namespace.is_some());
         rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
         let (deaths, no_signals) = watch_deaths()?;
         launch.watch.clone().map(|plan| witness.start(*plan, covered)).transpose()?;
@@ -131,6 +135,7 @@ impl Child {
                 if needs_watch && !matches!(submitted, Some(Ok(()))) {
                     return Err(io::Error::from_raw_os_error(UNWATCHED));
                 }
+                chooses_ids.then(crate::system_v::lend_capabilities).transpose()?;
                 limits.apply()
             });
         }
@@ -226,7 +231,7 @@ fn enter_namespaces(pid: u32) -> io::Result<()> {
 
 /// Gives the keeper new namespaces, in a user namespace of its own if it lacks the privilege.
 #[allow(unsafe_code)]
-fn unshare(spaces: UnshareFlags, launch: &Launch) -> io::Result<()> {
+pub fn unshare(spaces: UnshareFlags, launch: &Launch) -> io::Result<()> {
     // SAFETY: the descriptor table is not unshared, and no other thread exists.
     let unshare = |spaces| unsafe { unshare_unsafe(spaces) };
     if unshare(spaces).is_err() {

@@ -16,6 +16,7 @@ mod pmi;
 mod process;
 mod protocol;
 mod signals;
+mod system_v;
 mod witness;
 
 pub use address::running_keepers;

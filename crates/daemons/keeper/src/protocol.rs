@@ -20,6 +20,8 @@ pub struct Launch {
     pub limits: Limits,
     /// A process whose user and mount namespaces to enter.
     pub namespaces_of: Option<u32>,
+    /// For a restorer: the name under which keepers meet to share an IPC namespace.
+    pub ipc_namespace: Option<String>,
     /// Without one, it has the machine's.
     pub host_name: Option<String>,
     /// Whether standard input is a pipe. Otherwise it is empty.

@@ -1,7 +1,7 @@
 //! The program that turns into a moved process.
 //!
 //!     restorer probe
-//!     restorer namespaces|plain GREETING_VARIABLE AGE_NANOSECONDS [PATH REPLACEMENT]...
+//!     restorer namespaces|own-system-v|hosts-system-v|plain GREETING_VARIABLE AGE_NANOSECONDS [PATH REPLACEMENT]...
 //!
 //! It reads an image from descriptor 3, unmaps everything but itself, rebuilds the image's memory
 //! and jumps into it, having forked once for each relative of the rank. It has no C library, so there is no heap, TLS or rseq area to undo.
@@ -22,7 +22,8 @@ use core::convert::Infallible;
 
 use runtime::Arguments;
 use shared::image::{
-    ABANDONED, ACCEPTED, Handoff, Header, OPENINGS_MAX, PROCESSES_MAX, ROLLBACK_VARIABLE, Record,
+    ABANDONED, ACCEPTED, HOSTS_SYSTEM_V, Handoff, Header, OPENINGS_MAX, OWN_SYSTEM_V,
+    PROCESSES_MAX, ROLLBACK_VARIABLE, Record,
     STREAM_DESCRIPTOR, frame_layout,
 };
 use shared::sys::{self, MONOTONIC};
@@ -30,9 +31,12 @@ use shared::text::{Failure, Text, failure, number};
 
 fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
     sys::set_signal_mask(!0);
+    let is_mode = |mode: &str| arguments.get(1) == Some(mode.as_bytes());
+    let has_system_v = is_mode(OWN_SYSTEM_V) || is_mode(HOSTS_SYSTEM_V);
     let keeps_ids = match arguments.get(1) {
         Some(b"probe") => return namespaces::probe(),
         Some(b"namespaces") => true,
+        _ if has_system_v => true,
         Some(b"plain") => false,
         _ => return Err(failure!("the restorer was started with wrong arguments")),
     };
@@ -50,6 +54,7 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
     let mut handoff = Handoff {
         keeps_ids,
         borrowed_capabilities: false,
+        is_with_host: is_mode(HOSTS_SYSTEM_V),
         rollback: Text::from_bytes(arguments.variable(ROLLBACK_VARIABLE.as_bytes()).unwrap_or(b"")),
         clock_step_nanoseconds: 0,
         age_nanoseconds,
@@ -59,7 +64,7 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
         greeting: Text::from_bytes(greeting),
     };
     if keeps_ids {
-        handoff.borrowed_capabilities = namespaces::enter(&header)?;
+        handoff.borrowed_capabilities = namespaces::enter(&header)? || has_system_v && !namespaces::is_root();
     } else {
         handoff.clock_step_nanoseconds =
             header.monotonic_nanoseconds - sys::clock_nanoseconds(MONOTONIC);

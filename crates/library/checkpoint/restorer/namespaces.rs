@@ -77,6 +77,11 @@ pub fn enter(header: &Header) -> Result<bool, Failure> {
     Ok(borrowed_capabilities)
 }
 
+pub fn is_root() -> bool {
+    // SAFETY: the call takes no pointer.
+    unsafe { syscall!(linux::GETEUID) == Ok(0) }
+}
+
 /// A node that is a container may have a boot id of its own, mounted over the kernel's. The rank must find
 /// the one that its agent does.
 fn mount_proc() -> Result<(), Failure> {

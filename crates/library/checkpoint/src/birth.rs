@@ -15,6 +15,7 @@ use crate::cpu::{BASELINE_VARIABLE, Cpu};
 use crate::libraries::{self, Libraries};
 use crate::procfs;
 use crate::shared::image::HOST_NAME_BYTES;
+use crate::system_v::{self, SystemVUse};
 use crate::thread::Rseq;
 
 /// Set to `allow` in a job's environment, lets its ranks move to nodes that forbid namespaces.
@@ -30,6 +31,7 @@ pub struct Needs {
     pub cpu: Cpu,
     /// Its pid, its thread ids and its monotonic clock must go on.
     pub same_ids: bool,
+    pub system_v: SystemVUse,
 }
 
 /// A device and an inode.
@@ -139,7 +141,9 @@ pub fn needs(relatives: &[u32]) -> Needs {
     known.retain(|pid, _| relatives.contains(pid));
     let theirs = relatives.iter().map(|&pid| known.entry(pid).or_insert_with(here).0);
     let cpu = Cpu(theirs.fold(cpu().0, |all, one| all | one));
-    Needs { cpu, same_ids: !relatives.is_empty() || !ALLOWS_NEW_IDS.load(Ordering::Relaxed) }
+    let same_ids = !relatives.is_empty() || !ALLOWS_NEW_IDS.load(Ordering::Relaxed);
+    let system_v = system_v::declare_use(same_ids);
+    Needs { cpu, same_ids: same_ids || system_v != SystemVUse::None, system_v }
 }
 
 /// The features that the process may rely on. Call this before each move.

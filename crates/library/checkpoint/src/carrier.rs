@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::ops::Range;
 use std::time::Duration;
 
+use crate::SystemVUse;
 pub use crate::dump::is_written;
 pub use crate::freeze::Purpose;
 pub use crate::mappings::{SHIPPED_DIRECTORY, parse_segment};
@@ -13,6 +14,7 @@ pub use crate::segments::holdings::is_segment;
 pub use crate::shared::image::{
     ABANDONED, ACCEPTED, HOLDINGS, INVENTORY, KEEPER_NAME, READY, REFUSAL, ROLLBACK_VARIABLE,
 };
+use crate::shared::image::{HOSTS_SYSTEM_V, OWN_SYSTEM_V};
 pub use crate::shared::provisional::provisional_number;
 pub use crate::shared::sys::PAGE;
 pub use crate::verdict::{LIBRARY_THREAD_NAME, children, rank_pid, release};
@@ -47,15 +49,25 @@ pub enum Mode {
 /// path of each replacement where the image names the first. Any other mapped file must be the very
 /// file that the source had, and not a copy. Its clocks go on by the image's `age`.
 pub fn restorer_arguments(
-    mode: Mode,
+    (mode, system_v): (Mode, SystemVUse),
     greeting_variable: &str,
     age: Duration,
     replacements: impl IntoIterator<Item = (OsString, OsString)>,
 ) -> Vec<OsString> {
-    let mode = if mode == Mode::Namespaces { "namespaces" } else { "plain" };
+    let mode = match (mode, system_v) {
+        (Mode::Plain, _) => "plain",
+        (_, SystemVUse::None) => "namespaces",
+        (_, SystemVUse::Own) => OWN_SYSTEM_V,
+        (_, SystemVUse::Hosts) => HOSTS_SYSTEM_V,
+    };
     let pairs = replacements.into_iter().flat_map(<[OsString; 2]>::from);
     let age = age.as_nanos().to_string();
     [mode, greeting_variable, &age].map(OsString::from).into_iter().chain(pairs).collect()
+}
+
+/// Whether a restorer with these arguments must be started in an IPC namespace.
+pub fn needs_ipc_namespace(arguments: &[OsString]) -> bool {
+    arguments.first().is_some_and(|mode| mode == OWN_SYSTEM_V || mode == HOSTS_SYSTEM_V)
 }
 
 /// The addresses in a line of /proc/*/maps, if they are private and writable.

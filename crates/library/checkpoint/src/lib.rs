@@ -66,7 +66,7 @@ pub use segments::note_inheriting_mutex;
 pub use stacks::signal_bytes;
 pub use stretching::note_stretched;
 pub use survey::{Review, Survey, review, survey};
-pub use system_v::SystemV;
+pub use system_v::{SystemV, SystemVUse};
 pub use temporary::{note_named, note_opened, note_renamed};
 pub use time_limit::follow_time_limit;
 pub use tree::{PMI_DESCRIPTOR, note_loaded, watch_relatives};

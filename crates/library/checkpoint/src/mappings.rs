@@ -8,6 +8,7 @@ use crate::shared::address::RESTORER;
 use crate::shared::image::{self, ADDRESS_END, EXECUTE, Mapping, READ, Span, Vdso, WRITE};
 use crate::shared::sys::{PAGE, each_line};
 use crate::shared::text::{Failure, Lossy, Text, failure, number, words};
+use crate::system_v::{self, SystemV};
 
 /// A target keeps a file that it lacked at `…/causeway-shipped/<hash>/<the file's own path>`.
 pub const SHIPPED_DIRECTORY: &str = "causeway-shipped";
@@ -78,9 +79,12 @@ pub fn each_with_advice(
     })
 }
 
-/// The file, if a line of /proc/*/maps shows a shared mapping, as that of a segment is.
-pub fn parse_segment(line: &[u8]) -> Option<Inode> {
+/// The file, if a line of /proc/PID/maps shows a shared mapping, as that of a segment is.
+pub fn parse_segment(pid: u32, line: &[u8]) -> Option<Inode> {
     let region = Region::parse(line).ok()?;
+    if system_v::is_attachment(region.name) {
+        return Some(system_v::identity(pid, SystemV::Segment, region.inode.1));
+    }
     region.is_shared.then_some(region.inode)
 }
 
@@ -123,7 +127,7 @@ impl Region<'_> {
     pub fn classify(&self) -> Result<Kind, Failure> {
         let name = self.name;
         let shown = Lossy(name.strip_suffix(DELETED).unwrap_or(name));
-        let segment = name.starts_with(b"/SYSV") || name.starts_with(b"/dev/");
+        let segment = name.starts_with(b"/dev/");
         let may_change = self.protection & WRITE != 0 || segment || name.starts_with(MEMFD);
         if name.starts_with(b"[vvar") || matches!(name, b"[vsyscall]" | b"[uprobes]") {
             Ok(Kind::Kernel)
@@ -131,7 +135,9 @@ impl Region<'_> {
             Err(failure!("it uses addresses above {ADDRESS_END:#x}, which not every node has"))
         } else if self.span.start < RESTORER.end && RESTORER.start < self.span.end {
             Err(failure!("it uses the addresses from {:#x}, which a move needs", RESTORER.start))
-        } else if self.is_shared && (is_segment(name) || is_named_segment(name)) {
+        } else if self.is_shared
+            && (is_segment(name) || is_named_segment(name) || system_v::is_attachment(name))
+        {
             Ok(Kind::Segment)
         } else if self.is_shared && may_change {
             Err(failure!("it has shared memory ({shown})"))

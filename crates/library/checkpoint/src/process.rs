@@ -80,6 +80,7 @@ impl ProcessState {
         // SAFETY: every thread has left the restorer's code and stack.
         let _ = unsafe { rustix::mm::munmap(RESTORER.start as *mut _, RESTORER.len()) };
         crate::tree::admit_tracers();
+        crate::system_v::note_arrival(handoff.is_with_host);
         self.attributes.restore().and_then(|()| self.actions.restore())
     }
 

@@ -5,7 +5,7 @@
 
 pub mod exchange;
 pub mod holdings;
-mod window;
+pub mod window;
 
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -17,11 +17,11 @@ use self::window::Window;
 use crate::birth::Inode;
 use crate::descriptors::{Descriptors, Metadata, Room, open_as_owner, unnamed_file};
 use crate::list::List;
-use crate::procfs;
 use crate::shared::sys::{Attempt, PAGE, syscall};
 use crate::shared::text::{Failure, PathText, failure};
 use crate::temporary::TemporaryFiles;
 use crate::views::Views;
+use crate::{procfs, system_v};
 
 /// What /proc calls one whose old name no descriptor could show.
 const NAME: &[u8] = b"/memfd:causeway-segment (deleted)";
@@ -59,6 +59,7 @@ enum Cargo {
     },
     /// It travels as the temporary file that it is.
     Named(PathText),
+    SystemV(system_v::saved::Saved),
 }
 
 /// Those that a stopped process holds, in the order of their inodes.
@@ -87,7 +88,15 @@ impl Segments {
             let (holding, role) = held[0];
             let is_open = held.iter().any(|(holding, _)| holding.descriptor().is_some());
             let is_alone = role.sharers == 0 && held.len() == 1;
-            if role.carries == 0 {
+            if let Some((_, id, is_made)) = holding.system_v() {
+                if !system_v::has_declared_use() {
+                    return Err(failure!(
+                        "it has only just begun to use System V objects; try again"
+                    ));
+                } else if role.carries != 0 && !is_made {
+                    return Err(failure!("it uses a System V object ({id}) that no rank has made"));
+                }
+            } else if role.carries == 0 {
                 temporary.leave_to_carrier(holding.segment());
             } else if holding.is_mapping_by_name() {
                 return Err(failure!("it maps a file in /dev/shm that cannot follow it"));
@@ -112,6 +121,9 @@ impl Segments {
         for segment in self.0.iter_mut().filter(|segment| segment.role.carries != 0) {
             segment.cargo = Some(match segment.holding.descriptor() {
                 Some(number) => Cargo::of_file(number, segment.role.sharers > 0)?,
+                None if let Some((kind, id, _)) = segment.holding.system_v() => {
+                    Cargo::SystemV(system_v::saved::Saved::of(kind, id)?)
+                }
                 None if segment.holding.is_name() => {
                     let file = temporary.lone_files().find(|file| file.inode == segment.inode);
                     Cargo::Named(PathText::from_bytes(file.expect("it is held by this name").path))
@@ -130,6 +142,7 @@ impl Segments {
     pub fn pages(&self) -> impl Iterator<Item = usize> {
         let windows = self.0.iter().filter_map(|segment| match &segment.cargo {
             Some(Cargo::Unnamed { window, .. }) => Some(window),
+            Some(Cargo::SystemV(system_v::saved::Saved::Segment { window, .. })) => Some(window),
             _ => None,
         });
         windows.flat_map(Window::data)
@@ -187,6 +200,11 @@ impl Segment {
                     file => file.map_err(Into::into),
                 };
                 file.or_cannot(format_args!("open {path} on the target"))?
+            }
+            Some(Cargo::SystemV(object)) => {
+                object.restore()?;
+                // The others find it by its id. Any descriptor tells them that it is there.
+                unnamed_file(NAME).or_cannot("make shared memory on the target")?
             }
             Some(Cargo::Unnamed { window, name, .. }) => {
                 let file =

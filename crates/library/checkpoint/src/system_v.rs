@@ -1,18 +1,44 @@
-//! The System V objects that a process has asked for. They are its node's, and no descriptor shows them.
+//! The System V objects that a process has asked for. No descriptor shows them.
+
+pub mod saved;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use crate::shared::sys::syscall;
-use crate::shared::text::{Failure, failure};
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy)]
+use crate::birth::Inode;
+use crate::shared::sys::{self, syscall};
+use crate::shared::text::{Failure, failure, number};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum SystemV {
     Semaphores = 1,
     Queue,
     Segment,
 }
 
-/// Each is zero, or a kind above an id.
+/// Which System V objects a new copy must find. With any, it gets an IPC namespace with its host's other arrivals.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SystemVUse {
+    #[default]
+    None,
+    Own,
+    /// Its host's ranks are tied by them, and all come along.
+    Hosts,
+}
+
+/// The process has made the object, which is then the job's to carry.
+const MADE: u64 = 1 << 63;
+/// It has used `SEM_UNDO` on it. No call tells what the kernel would undo.
+const UNDOES: u64 = 1 << 62;
+const MARKS: u64 = MADE | UNDOES;
+
+/// A program that has had an object will again, perhaps between a survey and the stop.
+static HAS_USED: AtomicBool = AtomicBool::new(false);
+static HAS_DECLARED_USE: AtomicBool = AtomicBool::new(false);
+static IS_WITH_HOST: AtomicBool = AtomicBool::new(false);
+
+/// Each is zero, or marks above a kind above an id.
 static OBJECTS: [AtomicU64; 1024] = [const { AtomicU64::new(0) }; 1024];
 /// One did not fit, and may still exist.
 static HAS_OVERFLOWED: AtomicBool = AtomicBool::new(false);
@@ -23,7 +49,7 @@ fn living(object: u64) -> Option<&'static str> {
     let status = status.as_mut_ptr();
     // SAFETY: each kind's status fits.
     let (name, found) = unsafe {
-        match object >> u32::BITS {
+        match (object & !MARKS) >> u32::BITS {
             0 => return None,
             1 => ("semaphore set", syscall!(libc::SYS_semctl, id, 0, libc::IPC_STAT, status)),
             2 => ("message queue", syscall!(libc::SYS_msgctl, id, libc::IPC_STAT, status)),
@@ -34,12 +60,27 @@ fn living(object: u64) -> Option<&'static str> {
 }
 
 impl SystemV {
+    pub fn from_number(number: u8) -> Option<Self> {
+        [Self::Semaphores, Self::Queue, Self::Segment]
+            .into_iter()
+            .find(|&kind| kind as u8 == number)
+    }
+
+    /// Whether a moved process has the objects of all its host's ranks within reach.
+    pub fn is_with_host() -> bool {
+        IS_WITH_HOST.load(Ordering::Relaxed)
+    }
+
     fn object(self, id: i32) -> u64 {
         (self as u64) << u32::BITS | id as u64
     }
 
     pub fn is_noted(self, id: i32) -> bool {
-        OBJECTS.iter().any(|slot| slot.load(Ordering::Relaxed) == self.object(id))
+        OBJECTS.iter().any(|slot| slot.load(Ordering::Relaxed) & !MARKS == self.object(id))
+    }
+
+    pub fn exists(self, id: i32) -> bool {
+        living(self.object(id)).is_some()
     }
 
     pub fn remove(self, id: i32) {
@@ -55,9 +96,32 @@ impl SystemV {
 
     /// Reports an object that the process has asked for or used.
     pub fn note(self, id: i32) {
-        let object = self.object(id);
+        self.note_marked(id, 0);
+    }
+
+    /// Runs `get`, which gives an id and whether it has made the object. No stop comes before that is noted.
+    pub fn obtain(self, get: impl FnOnce() -> (i32, bool)) -> (i32, bool) {
+        let mask = sys::set_signal_mask(!0);
+        let (id, is_made) = get();
+        self.note_marked(id, if is_made { MADE } else { 0 });
+        sys::set_signal_mask(mask);
+        (id, is_made)
+    }
+
+    pub fn note_undoing(id: i32) {
+        Self::Semaphores.note_marked(id, UNDOES);
+    }
+
+    fn note_marked(self, id: i32, marks: u64) {
+        HAS_USED.store(true, Ordering::Relaxed);
+        let is_it = |slot: &&AtomicU64| slot.load(Ordering::Relaxed) & !MARKS == self.object(id);
+        if let Some(slot) = OBJECTS.iter().find(is_it) {
+            slot.fetch_or(marks, Ordering::Relaxed);
+            return;
+        }
+        let object = self.object(id) | marks;
         let takes = |slot: &AtomicU64| {
-            let is_free = |old| old == object || living(old).is_none();
+            let is_free = |old| living(old).is_none();
             slot.try_update(Ordering::Relaxed, Ordering::Relaxed, |old| {
                 is_free(old).then_some(object)
             })
@@ -69,14 +133,68 @@ impl SystemV {
     }
 }
 
+fn split(object: u64) -> (Option<SystemV>, i32) {
+    (SystemV::from_number((object >> u32::BITS) as u8), object as i32)
+}
+
+/// Those that exist, and whether the process has made each.
+pub fn objects() -> impl Iterator<Item = (SystemV, i32, bool)> {
+    let all = OBJECTS.iter().map(|slot| slot.load(Ordering::Relaxed));
+    all.filter(|&it| living(it).is_some())
+        .filter_map(|it| Some((split(it).0?, split(it).1, it & MADE != 0)))
+}
+
+/// For a survey. A process that may go without namespaces asks for one only while it has an object.
+pub fn declare_use(needs_namespaces: bool) -> SystemVUse {
+    let is_used =
+        needs_namespaces && HAS_USED.load(Ordering::Relaxed) || objects().next().is_some();
+    HAS_DECLARED_USE.store(is_used, Ordering::Relaxed);
+    if is_used { SystemVUse::Own } else { SystemVUse::None }
+}
+
+/// For the child of a `fork`, which has used none yet.
+pub fn forget_all() {
+    if HAS_USED.load(Ordering::Relaxed) {
+        OBJECTS.iter().for_each(|slot| slot.store(0, Ordering::Relaxed));
+    }
+}
+
+pub fn has_declared_use() -> bool {
+    HAS_DECLARED_USE.load(Ordering::Relaxed)
+}
+
+pub fn note_arrival(is_with_host: bool) {
+    IS_WITH_HOST.store(is_with_host, Ordering::Relaxed);
+}
+
+/// Whether a mapping with this name shows a segment. Its inode number is then the id.
+pub fn is_attachment(name: &[u8]) -> bool {
+    name.starts_with(b"/SYSV") && name.ends_with(crate::procfs::DELETED)
+}
+
+/// An object's name among all of a node's segments. Ids count within the IPC namespace of the process `pid`.
+pub fn identity(pid: u32, kind: SystemV, id: u64) -> Inode {
+    let link = crate::procfs::link(format_args!("/proc/{pid}/ns/ipc")).ok();
+    let space =
+        link.and_then(|it| number(it.bytes().strip_prefix(b"ipc:[")?.strip_suffix(b"]")?, 10));
+    (1 << 63 | space.unwrap_or(0) << u8::BITS | kind as u64, id)
+}
+
 pub fn check() -> Result<(), Failure> {
     for slot in &OBJECTS {
         let object = slot.load(Ordering::Relaxed);
-        if let Some(name) = living(object) {
-            return Err(failure!("it uses a System V {name} ({})", object as u32));
+        let (kind, id) = split(object);
+        match living(object) {
+            // On another node the id would mean something else.
+            None => _ = slot.compare_exchange(object, 0, Ordering::Relaxed, Ordering::Relaxed),
+            Some(name) if kind == Some(SystemV::Queue) => {
+                return Err(failure!("it uses a System V {name} ({id})"));
+            }
+            Some(name) if object & UNDOES != 0 => {
+                return Err(failure!("it uses SEM_UNDO on a System V {name} ({id})"));
+            }
+            Some(_) => {}
         }
-        // On another node the id would mean something else.
-        let _ = slot.compare_exchange(object, 0, Ordering::Relaxed, Ordering::Relaxed);
     }
     if HAS_OVERFLOWED.load(Ordering::Relaxed) {
         return Err(failure!("it has used more than {} System V objects at once", OBJECTS.len()));

@@ -11,8 +11,9 @@ use crate::descriptors::{Descriptors, reopen};
 use crate::list::List;
 use crate::mappings::{self, Kind, Region};
 use crate::shared::image::{Mapping, Span};
-use crate::shared::sys::{Attempt, Errno};
+use crate::shared::sys::{Attempt, Errno, syscall};
 use crate::shared::text::{Failure, PathText};
+use crate::system_v;
 use crate::temporary::TemporaryFiles;
 
 struct View {
@@ -28,6 +29,7 @@ enum Source {
     Temporary(PathText),
     Deleted(RawFd),
     Segment(Inode),
+    SystemV(i32),
 }
 
 pub struct Views(List<View>);
@@ -37,6 +39,9 @@ impl Views {
 
     pub fn save(descriptors: &Descriptors, temporary: &TemporaryFiles) -> Result<Views, Failure> {
         let source = |region: &Region| match region.is_shared {
+            true if system_v::is_attachment(region.name) => {
+                Some(Source::SystemV(region.inode.1 as i32))
+            }
             true if matches!(region.classify(), Ok(Kind::Segment)) => {
                 Some(Source::Segment(region.inode))
             }
@@ -100,10 +105,26 @@ impl View {
             }
             Source::Deleted(number) => self.map(reopen(number, access)?),
             Source::Segment(_) => Ok(()),
+            Source::SystemV(id) => self.attach(id),
             Source::Temporary(ref path) => {
                 self.map(rustix::fs::open(path.as_c_str(), access, Mode::empty())?)
             }
         }
+    }
+
+    /// The program may have unmapped or protected a part of its attachment.
+    fn attach(&self, id: i32) -> Result<(), Errno> {
+        let flags = if self.access() == OFlags::RDWR { 0 } else { libc::SHM_RDONLY };
+        let (whole, length) = (system_v::saved::attach(id, flags)?, self.span.length());
+        let how = libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED;
+        // SAFETY: the restorer has kept this place free, no other thread runs, and the rest is this function's own.
+        unsafe {
+            syscall!(libc::SYS_mremap, whole.start + self.offset, 0, length, how, self.span.start)?;
+            syscall!(libc::SYS_munmap, whole.start, whole.length())?;
+            syscall!(libc::SYS_mprotect, self.span.start, length, self.protection)?;
+        }
+        Mapping::advise(self.span, self.advice);
+        Ok(())
     }
 
     fn map(&self, file: impl AsFd) -> Result<(), Errno> {

@@ -113,7 +113,7 @@ impl Holders {
 /// A process that has ended holds none.
 fn held_by(pid: u32) -> Vec<Segment> {
     let maps = fs::read(format!("/proc/{pid}/maps")).unwrap_or_default();
-    let mapped = maps.split(|&byte| byte == b'\n').filter_map(parse_segment);
+    let mapped = maps.split(|&byte| byte == b'\n').filter_map(|line| parse_segment(pid, line));
     let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
     // Only a segment is examined, since any other file may be on a server that does not answer.
     let open = descriptors.map(|entry| entry.path()).filter_map(|link| {

@@ -8,8 +8,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_checkpoint::WAITING;
 use causeway_checkpoint::carrier::{self, ASK, OFFER, PAGE, READY};
+use causeway_checkpoint::{SystemVUse, WAITING};
 use causeway_program_store::SHIPPED_BYTES_MAX;
 use causeway_wire::MemberId;
 use causeway_wire::local::TICKET_VARIABLE;
@@ -107,6 +107,7 @@ impl Mover {
             Ok(Checked {
                 arrivals,
                 bytes: manifest.bytes,
+                system_v: manifest.needs.system_v,
                 locked: manifest.locked,
                 mapped: manifest.mapped.into_iter().zip(found).collect(),
             })
@@ -197,7 +198,12 @@ impl Mover {
             )))),
         });
         let replacements: Vec<_> = replacements.collect::<Result<_, _>>()?;
-        Ok(carrier::restorer_arguments(self.platform().mode(), TICKET_VARIABLE, age, replacements))
+        Ok(carrier::restorer_arguments(
+            (self.platform().mode(), checked.system_v),
+            TICKET_VARIABLE,
+            age,
+            replacements,
+        ))
     }
 
     /// Makes a new copy. `deliver` writes the image to the socket, and gives the source's note too.
@@ -272,6 +278,7 @@ async fn take_leave(mut stream: impl AsyncRead + AsyncWrite + Unpin) {
 pub(crate) struct Checked {
     arrivals: Arc<Arrivals>,
     bytes: u64,
+    system_v: SystemVUse,
     locked: Vec<OsString>,
     mapped: Vec<(Entry, Found)>,
 }

@@ -71,6 +71,14 @@ impl Keepers {
                 return;
             }
             process.retag(|tag| tag.bookmark = self.scope.node.follower.bookmark());
+            if process.tag().restored && causeway_mover::needs_ipc_namespace(&launch.arguments) {
+                let arrival = (self.scope.id, copy.made_by, process.tag().instances.host());
+                let name = causeway_wire::Digest::default()
+                    .chain(&(self.scope.node.state.directory(), arrival));
+                let digits =
+                    codec::encode(&name).into_iter().take(16).map(|byte| format!("{byte:02x}"));
+                launch.ipc_namespace = Some(format!("causeway-ipc-{}", String::from_iter(digits)));
+            }
             launch.tag = codec::encode(process.tag());
             match Keeper::start(&socket, launch, extra, self.listener(copy)) {
                 Ok(keeper) => {

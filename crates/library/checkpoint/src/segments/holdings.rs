@@ -14,6 +14,7 @@ use crate::procfs::{DELETED, MEMFD};
 use crate::shared::image::{HOLDINGS, NUMBERS_NAME, Record, Span};
 use crate::shared::sys::{self, Attempt, syscall};
 use crate::shared::text::{Failure, failure};
+use crate::system_v::{self, SystemV};
 use crate::temporary::{self, LEDGER_NAME, TemporaryFiles};
 
 // The ways to hold a segment, the best for reading it first. The first two are names among the process's temporary files.
@@ -23,6 +24,9 @@ const DESCRIPTOR: u64 = 2;
 const MAPPING: u64 = 3;
 /// Its file is not the process's to carry, unless that has it among its temporary files too.
 const MAPPING_BY_NAME: u64 = 4;
+// A System V object, which only the process that has made it may carry.
+const MADE: u64 = 5;
+const USED: u64 = 6;
 
 /// One name, descriptor or mapping of a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +69,12 @@ impl Holding {
 
     pub(super) fn is_mapping_by_name(&self) -> bool {
         self.way == MAPPING_BY_NAME
+    }
+
+    /// Its kind and id, and whether the process has made it.
+    pub(super) fn system_v(&self) -> Option<(SystemV, i32, bool)> {
+        let kind = SystemV::from_number(self.device as u8).filter(|_| self.way >= MADE)?;
+        Some((kind, self.inode as i32, self.way == MADE))
     }
 
     /// A segment is read through the holding for which this is least.
@@ -153,6 +163,14 @@ pub fn list(
         if is_ours || !matches!(region.classify(), Ok(Kind::Segment)) {
             return Ok(());
         }
+        if system_v::is_attachment(region.name) {
+            SystemV::Segment.note(region.inode.1 as i32);
+            let object = system_v::identity(std::process::id(), SystemV::Segment, region.inode.1);
+            return holdings.push(Holding {
+                resident_bytes: resident_bytes(region.span),
+                ..of(object, USED, b"")
+            });
+        }
         let way = if is_named_segment(region.name) { MAPPING_BY_NAME } else { MAPPING };
         let resident_bytes = resident_bytes(region.span);
         holdings.push(Holding {
@@ -192,6 +210,10 @@ pub fn list(
                 ..of(file.inode, way, file.path)
             })?;
         }
+    }
+    for (kind, id, is_made) in system_v::objects() {
+        let object = system_v::identity(std::process::id(), kind, id as u64);
+        holdings.push(of(object, if is_made { MADE } else { USED }, b""))?;
     }
     Ok(holdings)
 }

@@ -44,6 +44,17 @@ impl Window {
         Window { span, offset: 0, size, pages: List::new() }.with_pages(status.st_dev)
     }
 
+    /// Takes over a new attachment of a System V segment.
+    pub fn of_attachment(span: Span) -> Result<Window, Failure> {
+        let (this, mut device) =
+            (Window { span, offset: 0, size: span.length(), pages: List::new() }, 0);
+        mappings::each(|region| {
+            device = if region.span.start == span.start { region.inode.0 } else { device };
+            Ok(())
+        })?;
+        this.with_pages(device)
+    }
+
     /// From where a mapping begins to the segment's end, which other processes may reach.
     pub fn around(holding: &Holding) -> Result<Window, Failure> {
         let (mapping, offset) = (holding.span(), holding.offset);
@@ -99,6 +110,29 @@ impl Window {
     /// A new copy moves the pages into the segment's new file with this.
     pub fn empty_into(&self, file: BorrowedFd) -> Result<(), Errno> {
         fs::ftruncate(file, self.size as u64)?;
+        self.empty(|run| self.write(file, run))
+    }
+
+    /// The same for a new mapping of all of the segment.
+    pub fn empty_into_memory(&self, place: Span) -> Result<(), Errno> {
+        assert_eq!(place.length(), self.span.length());
+        self.empty(|run| {
+            let to = (place.start + run.start - self.span.start) as *mut u8;
+            // SAFETY: the run is within this window, and the place is as long.
+            unsafe { to.copy_from_nonoverlapping(run.start as *const u8, run.length()) };
+            Ok(())
+        })
+    }
+
+    /// Moves that mapping to where the emptied window was.
+    pub fn keep_until_dropped(&self, place: Span) -> Result<(), Errno> {
+        let (length, how) = (self.span.length(), libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED);
+        // SAFETY: only this window's own pages are replaced.
+        unsafe { syscall!(libc::SYS_mremap, place.start, length, length, how, self.span.start) }
+            .map(drop)
+    }
+
+    fn empty(&self, write: impl Fn(Span) -> Result<(), Errno>) -> Result<(), Errno> {
         for first in (0..self.pages.len()).step_by(COPIED_PAGES_MAX) {
             let part = first..self.pages.len().min(first + COPIED_PAGES_MAX);
             let mut data = self.data_among(part.clone()).peekable();
@@ -107,7 +141,7 @@ impl Window {
                 while data.next_if_eq(&end).is_some() {
                     end += PAGE;
                 }
-                self.write(file, Span { start, end })?;
+                write(Span { start, end })?;
             }
             let start = (self.span.start + first * PAGE) as *mut _;
             // SAFETY: these pages are this window's own, and are not read again.

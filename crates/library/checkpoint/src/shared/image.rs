@@ -38,6 +38,11 @@ pub const STREAM_DESCRIPTOR: i32 = 3;
 pub const NUMBERS_DESCRIPTOR: i32 = 100;
 pub const NUMBERS_NAME: &CStr = c"causeway-numbers";
 
+/// Modes of a restorer that has been started in an IPC namespace, with the capabilities to choose ids there. With the
+/// second, all of its host's ranks come to that namespace.
+pub const OWN_SYSTEM_V: &str = "own-system-v";
+pub const HOSTS_SYSTEM_V: &str = "hosts-system-v";
+
 /// The name of a keeper's process.
 pub const KEEPER_NAME: &CStr = c"causeway-keeper";
 
@@ -368,6 +373,8 @@ pub struct Handoff {
     pub keeps_ids: bool,
     /// It has a user namespace of its own too, and must drop the capabilities that came with that.
     pub borrowed_capabilities: bool,
+    /// See [`HOSTS_SYSTEM_V`].
+    pub is_with_host: bool,
     /// The value of [`ROLLBACK_VARIABLE`], which is empty in a move.
     pub rollback: Text<512>,
     /// What to add to the monotonic clock here, to continue from the source's.

@@ -31,6 +31,7 @@ static LOADED: AtomicU64 = AtomicU64::new(0);
 /// The last of the library's constructors calls this.
 pub fn note_loaded() {
     extern "C" fn in_child() {
+        crate::system_v::forget_all();
         admit_tracers();
     }
     LOADED.store(LOADED.as_ptr() as u64, Relaxed);

@@ -70,6 +70,9 @@ fn watch(channel: &Channel) -> Result<(), Failure> {
 /// Nothing, if the rank has given up.
 fn lend(channel: &Channel, parking: &Parking) -> Result<Option<Numbers>, Failure> {
     ProcessState::check(parking)?;
+    if crate::system_v::objects().next().is_some() {
+        return Err(failure!("it uses a System V object"));
+    }
     birth::loader::check()?;
     crate::identity::check_loader()?;
     mappings::each(|region| match region.classify()? {

@@ -45,7 +45,12 @@ async fn a_damaged_image_gets_a_reason_and_never_a_crash() {
         let (mut ours, theirs) = UnixStream::pair().unwrap();
         let mut command = restorer_command(Restorer {
             program: subject.directory.path().join("restorer"),
-            arguments: carrier::restorer_arguments(Mode::Plain, "GREETING", Default::default(), []),
+            arguments: carrier::restorer_arguments(
+                (Mode::Plain, Default::default()),
+                "GREETING",
+                Default::default(),
+                [],
+            ),
             image: theirs.into(),
         });
         let mut restorer = command.env("GREETING", "hello").spawn().unwrap();

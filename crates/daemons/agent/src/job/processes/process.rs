@@ -111,6 +111,9 @@ impl Process {
             }
             Some(FromKeeper::Ended(ending)) => {
                 self.pid = None;
+                if self.killed && !self.tag.restored {
+                    self.tag.sharing.remove_made_objects();
+                }
                 self.ending = Some(match ending {
                     Ending::Exited(code) => Exit::Code(code),
                     Ending::Signalled(signal) => Exit::Signal(signal),

@@ -7,7 +7,7 @@ use std::os::fd::AsFd;
 
 use anyhow::Context;
 use causeway_membership::{CopyId, Job};
-use causeway_mover::{Survey, children};
+use causeway_mover::{Survey, SystemV, SystemVUse, children};
 use causeway_watch::{ProcessStatus, SignalCall};
 use causeway_wire::local::{Shared, TieAnswer};
 use causeway_wire::{MemberId, codec};
@@ -30,6 +30,23 @@ pub struct Sharing {
     /// These are shared with its whole host.
     has_system_v: bool,
     has_segments: bool,
+    has_queues: bool,
+    /// The kinds and ids of the System V objects that it has made on its first node.
+    made: Vec<(u8, i32)>,
+}
+
+impl Sharing {
+    /// For a rank that has been killed on its first node. Its copy has them now, or a rollback has undone them.
+    pub fn remove_made_objects(&self) {
+        for &(kind, id) in &self.made {
+            SystemV::from_number(kind).inspect(|kind| kind.remove(id));
+        }
+    }
+
+    fn note_made(&mut self, kind: u8, id: i32) {
+        self.made.retain(|&(kind, id)| SystemV::from_number(kind).is_some_and(|it| it.exists(id)));
+        self.made.push((kind, id));
+    }
 }
 
 impl Processes {
@@ -78,6 +95,10 @@ impl Processes {
         let asker = table.iter().find(|&(&copy, process)| is_asker(copy, process));
         let Some((&asker, process)) = asker else { return TieAnswer::Alone };
         let (is_restored, stopped_for) = (process.tag().restored, process.tag().stopped_for);
+        if let Shared::Made(kind, id) = shared {
+            let process = table.get_mut(&asker).expect("it has just been found");
+            process.retag(|tag| tag.sharing.note_made(kind, id));
+        }
         let is_signal = matches!(shared, Shared::Signals(_));
         let original = |member| {
             let mut copies = table.iter().filter(|(copy, _)| copy.member == member);
@@ -95,7 +116,10 @@ impl Processes {
                 let found = table.iter().filter(|(_, process)| process.is_native_among(&line));
                 Vec::from_iter(found.map(|(copy, _)| copy.member))
             }
-            Shared::SystemV | Shared::Segment => ranks_of_host(&job, asker.member).collect(),
+            Shared::Made(..) => Vec::new(),
+            Shared::SystemV | Shared::Segment | Shared::Queues => {
+                ranks_of_host(&job, asker.member).collect()
+            }
         };
         others.retain(|&member| member != asker.member);
         let has_left = |&member: &MemberId| {
@@ -121,6 +145,8 @@ impl Processes {
             Shared::Signals(_) => tag.sharing.signalled.extend(others),
             Shared::Process(_) => tag.sharing.reached.extend(others),
             Shared::SystemV => tag.sharing.has_system_v = true,
+            Shared::Queues => tag.sharing.has_queues = true,
+            Shared::Made(..) => unreachable!("it concerns no other rank"),
             Shared::Segment => tag.sharing.has_segments = true,
         });
         answer
@@ -133,10 +159,16 @@ impl Processes {
         survey.needs.same_ids |= !signal_partners.is_empty();
         survey.companions.extend(signal_partners.iter().map(|member| member.0));
         let host = |member| job.seat(member).map(|seat| seat.host);
-        let ties_it = |(other, process): (&CopyId, &Process)| {
-            process.tag().sharing.has_segments && host(other.member) == host(copy.member)
+        let host_has = |what: fn(&Sharing) -> bool| {
+            let table = self.table();
+            table.iter().any(|(other, it)| {
+                what(&it.tag().sharing) && host(other.member) == host(copy.member)
+            })
         };
-        if self.table().iter().any(ties_it) {
+        if host_has(|sharing| sharing.has_system_v) {
+            (survey.needs.same_ids, survey.needs.system_v) = (true, SystemVUse::Hosts);
+        }
+        if host_has(|sharing| sharing.has_segments || sharing.has_system_v) {
             let others = ranks_of_host(job, copy.member).filter(|&other| other != copy.member);
             survey.companions.extend(others.map(|other| other.0));
         }
@@ -179,8 +211,8 @@ impl Processes {
         }
         let tie = |(other, process): (&CopyId, &Process)| {
             let is_neighbour = job.seat(other.member).is_some_and(|it| it.host == host);
-            (process.tag().sharing.has_system_v && is_neighbour)
-                .then(|| format!("its host's ranks use System V objects or queues; {SMALL_HOSTS}"))
+            (process.tag().sharing.has_queues && is_neighbour)
+                .then(|| format!("its host's ranks use message queues; {SMALL_HOSTS}"))
         };
         let own = || own_namespace(self.rank_pid(copy)?);
         table.iter().find_map(tie).or_else(|| {
