@@ -9,6 +9,7 @@ use slab::Slab;
 
 use crate::absent::Absent;
 use crate::credit::{Allowance, Ledger};
+use crate::lateness::Lateness;
 use crate::liveness::{Health, Liveness};
 use crate::outbox::Outbox;
 use crate::relation::Relation;
@@ -48,6 +49,7 @@ pub struct Hop {
     pub(crate) absent_there: Absent,
     pub(crate) absent_here: Absent,
     pub(crate) liveness: Liveness,
+    pub(crate) lateness: Lateness,
     pub(crate) heard_at: Duration,
     /// It has carried something since the last ping that makes its health matter.
     pub(crate) is_used: bool,
@@ -85,7 +87,14 @@ impl Hop {
 
     /// Its worth as a route.
     pub(crate) fn worth(&self) -> Health {
-        if self.is_lossy { self.health.min(Health::Lossy) } else { self.health }
+        // A packet for a host that has yet to connect here must be able to visit every sibling.
+        let is_avoided = self.is_lossy || self.lags() && self.relation != Relation::Sibling;
+        if is_avoided { self.health.min(Health::Lossy) } else { self.health }
+    }
+
+    /// Whether the relay at its other end stays slower than the others of its domain.
+    pub fn lags(&self) -> bool {
+        self.lateness.lags()
     }
 
     pub fn silence(&self, now: Duration) -> Duration {
@@ -146,6 +155,7 @@ impl Hops {
             absent_there: Absent::default(),
             absent_here: Absent::default(),
             liveness: Liveness::new(relation.down_after(), round_trip, now),
+            lateness: Lateness::default(),
             heard_at: now,
             is_used: false,
             is_unwatched: false,

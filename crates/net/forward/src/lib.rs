@@ -11,6 +11,7 @@ mod dials;
 mod forwarder;
 mod grid;
 mod hop;
+mod lateness;
 mod liveness;
 mod outbox;
 mod packet;

@@ -27,7 +27,7 @@ pub enum Health {
     Suspect,
     /// A path between two clouds that passes through home.
     Indirect,
-    /// A link that answers in time, but loses too much to carry bulk data.
+    /// A link that answers in time, but loses too much to carry bulk data, or a relay that stays slow.
     Lossy,
     Good,
 }
@@ -136,6 +136,11 @@ impl Liveness {
     #[inline]
     pub fn is_slow(&self) -> bool {
         self.is_slow
+    }
+
+    /// Whether its last answer took a tick longer than its fastest.
+    pub fn was_late(&self) -> bool {
+        self.sample >= self.round_trip_min.saturating_add(TICK)
     }
 
     fn judge_speed(&mut self) {

@@ -169,6 +169,7 @@ fn onward(hop: &Hop, domain: DomainId) -> Health {
         // Only its own link counts, or two siblings would keep each other's paths alive.
         Relation::Sibling if advertised == Health::Roundabout => Health::Down,
         Relation::Sibling => Health::Roundabout,
+        _ if hop.lags() => Health::Lossy,
         _ => Health::Good,
     };
     advertised.min(hop.health).min(limit)

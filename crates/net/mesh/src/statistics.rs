@@ -1,6 +1,6 @@
 //! What relays measure of their wide-area links, and how other hosts ask for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
@@ -65,11 +65,23 @@ pub struct RelayReport {
     pub usage: Usage,
     /// Why it cannot reach each relay that it dials and is not connected to.
     pub failures: BTreeMap<HostId, String>,
+    /// The relays that keep answering it late.
+    pub slow_relays: Vec<HostId>,
     pub clock: SystemTime,
     pub tcp_only: bool,
     /// What its kernel lets wait in each link's socket.
     pub udp_buffer_bytes: usize,
     pub has_bbr: bool,
+}
+
+impl RelayReport {
+    /// The relays that two others find slow. One alone may have a bad link.
+    pub fn slow_relays(reports: &[Self]) -> BTreeSet<HostId> {
+        let named = reports.iter().flat_map(|report| &report.slow_relays).copied();
+        let witnesses =
+            |relay: &HostId| reports.iter().filter(|it| it.slow_relays.contains(relay)).count();
+        BTreeSet::from_iter(named).into_iter().filter(|relay| witnesses(relay) > 1).collect()
+    }
 }
 
 /// The counts of one link, which outlive its connections.
@@ -203,6 +215,8 @@ pub async fn serve(host: Arc<Host>, mut listener: Listener) {
             links: links(&host),
             usage: host.inspect(Forwarder::usage),
             failures: host.failures.borrow().clone(),
+            slow_relays: host
+                .inspect(|it| it.hops().filter(|hop| hop.lags()).map(|hop| hop.peer).collect()),
             clock: SystemTime::now(),
             tcp_only: host.tcp_only,
             udp_buffer_bytes: quic::receive_buffer_bytes(),

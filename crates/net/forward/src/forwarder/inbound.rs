@@ -133,6 +133,7 @@ impl Forwarder {
                 if hop.liveness.answered(now) {
                     self.events.push_back(Event::Lengthened(id));
                 }
+                self.judge_lateness(id);
                 if self.hops[id].is_wanted {
                     self.events.push_back(Event::Room);
                 }

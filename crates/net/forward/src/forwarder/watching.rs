@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use causeway_wire::Lane;
+use causeway_wire::{Lane, Role};
 
 use super::{Event, Forwarder};
 use crate::hop::{Hop, HopId};
@@ -134,6 +134,24 @@ impl Forwarder {
         let alike = self.hops.iter().filter(|hop| kind(hop) == kind(like));
         let slow = alike.clone().filter(|hop| hop.liveness.is_slow()).count();
         slow > 1 && 3 * slow > alike.count()
+    }
+
+    /// Counts the answer that has just come, if it is a relay's.
+    pub(super) fn judge_lateness(&mut self, id: HopId) {
+        let hop = &self.hops[id];
+        if hop.peer.role() != Role::Relay {
+            return;
+        }
+        let relays = self.routes.relays.get(&hop.peer.domain()).into_iter().flatten();
+        let others = relays.filter(|relay| ![hop.peer, self.own].contains(relay));
+        let rivals =
+            others.filter_map(|&relay| self.hops.to(relay)).filter(|it| it.health > Health::Down);
+        let (mut lateness, relation) = (hop.lateness, hop.relation);
+        let has_changed = lateness.count(hop.liveness.was_late(), rivals.map(|it| it.lateness));
+        self.hops[id].lateness = lateness;
+        if has_changed {
+            self.note_change(relation, false);
+        }
     }
 
     /// Acts on what the hop's pings now say.
