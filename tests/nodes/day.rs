@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use causeway_harness::{Finished, Lab, Process, eventually, example, repository};
+use causeway_harness::{Finished, Lab, Process, example, repository};
 
 use crate::fleet::cloud_script;
 use crate::spot::{MOCK, give_notice, start_mock};
@@ -60,7 +60,7 @@ fn the_operators_day_goes_as_its_page_says() {
     let model = format!("{} --groups 8 --work 20", example("patterns"));
     write_script(&lab.path("model"), &format!("exec {model} --stop-file stop"));
     write_script(&outside(&lab, "east-nodes"), &cloud_script(&lab));
-    write_script(&outside(&lab, "sbatch"), r#"shift 2; exec bash "$@""#);
+    write_script(&outside(&lab, "sbatch"), r#"shift 2; SLURM_JOB_ID=1 exec bash "$@""#);
     write_script(&outside(&lab, "srun"), "exec sleep 900");
     write_script(&outside(&lab, "scontrol"), "echo home-0; echo home-1");
     let mut page = Page::open(&lab);
@@ -80,15 +80,18 @@ fn the_operators_day_goes_as_its_page_says() {
     let watcher = page.start("watch-spot");
     give_notice(&lab, "east-1");
     watcher.wait().succeeded().said("free to switch off: east-1");
-    lab.kill("east-1");
+    let is_replaced = |node| {
+        job.stderr().contains(&format!("starting 1 node ({node})")) && live(&lab, "east").len() == 6
+    };
+    job.wait_until("east-1 is stopped and started afresh", || is_replaced("east-1"));
     job.wait_for_more("step", 2);
 
     lab.kill("east-0");
-    eventually("the job has rolled back", || lab.epochs("model").len() == 4);
+    job.wait_until("east-0 is replaced", || is_replaced("east-0"));
     job.wait_for_more("step", 2);
     page.run("epochs").said("rollback");
 
-    page.run("shrink").said("stopped: east-2");
+    page.run("shrink").said("stopped: east-0 east-1 east-2");
     page.run("causeway stop");
     assert_eq!(live(&lab, "east"), [""; 0]);
     assert!(nodes(&lab, "model").iter().all(|node| node == "home-0" || node == "home-1"));
@@ -99,7 +102,8 @@ fn the_operators_day_goes_as_its_page_says() {
     let steps = ending.split(' ').nth(3).expect("the last line counts the steps");
     lab.run(&format!("-n 8 {model} --steps {steps}")).wait().succeeded().said(&ending);
 
-    let report = page.run("report").said("Recovery in epoch 3: ").said("ended with status 0");
+    let report =
+        page.run("report").said(": east-0 stopped answering; ").said("ended with status 0");
     println!("{}", report.stdout);
     let total = page.run("report model --json").json()["total"].clone();
     assert_eq!(total["recoveries"], 1);

@@ -13,7 +13,7 @@ pub fn cloud_script(lab: &Lab) -> String {
         r#"cd "$(dirname "$0")"; echo "$CAUSEWAY_DOMAIN $*" | tee -a calls; verb=$1; shift
 for node; do
   case $verb in
-    up) [ -e "never-$node" ] || (sleep "$(cat "slow-$node" || echo 0)"; causeway lab start {0} "$node") >/dev/null 2>&1 & ;;
+    up) [ -e "never-$node" ] || (sleep "$(cat "slow-$node" || echo 0)"; causeway lab start {0} "$node" --wipe) >/dev/null 2>&1 & ;;
     down) [ -e "stuck-$node" ] || causeway lab kill {0} "$node" ;;
   esac
 done
@@ -57,7 +57,7 @@ fn grow_starts_only_what_its_plan_needs_and_shrink_and_drain_stop_what_no_job_ho
     assert_eq!(calls(&lab), [""; 0]);
 
     set(&lab, "slow-east-1", "2");
-    lab.resize("grow j east --spread").done();
+    lab.resize("grow j east --spread --once").done();
     assert_eq!(nodes(&lab, "j"), ["home-0", "east-0", "east-1", "east-2"]);
     let other = ensemble(&lab, "--name other --hosts home-0,east-0", 2);
 
@@ -72,7 +72,7 @@ fn grow_starts_only_what_its_plan_needs_and_shrink_and_drain_stop_what_no_job_ho
     );
 
     // A running node comes before a stopped one, and a drained one is not started.
-    lab.resize("grow j east:3 --spread").done();
+    lab.resize("grow j east:3 --spread --once").done();
     assert_eq!(calls(&lab)[3], "east up east-1 east-3");
     lab.causeway("stop east-0").succeeded().said("left running");
     finish(&lab, &job);

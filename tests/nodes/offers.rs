@@ -1,6 +1,6 @@
 //! Standing offers: spares, late and replacement nodes, slow nodes, and jobs that grow together.
 
-use causeway_harness::{Lab, Process, eventually};
+use causeway_harness::{Lab, Process, compile, eventually};
 
 use crate::fleet::{calls, lab_with_fleet};
 use crate::{ensemble, finish, live, names, nodes};
@@ -16,7 +16,7 @@ fn await_note(job: &Process, text: &str) {
 #[test]
 fn a_lost_or_drained_nodes_ranks_go_straight_to_a_spare_and_replacements_are_used_until_shrink() {
     let lab = Lab::up("--domain home:1 --domain east:4 --cores-offered 2 --rtt-ms 10");
-    let job = ensemble(&lab, "--name j", 6);
+    let job = ensemble(&lab, "--name j --feed stop", 6);
     let grown = lab.resize("grow j east --spread --spares 2");
     assert_eq!(names(&grown.0, "/spare_nodes"), ["east-2", "east-3"]);
     grown.done();
@@ -50,8 +50,8 @@ fn a_lost_or_drained_nodes_ranks_go_straight_to_a_spare_and_replacements_are_use
 #[test]
 fn nodes_are_started_and_stopped_for_an_offer_but_never_more_than_it_names() {
     let lab = lab_with_fleet(100);
-    let job = ensemble(&lab, "--name j", 3);
-    lab.resize("grow j east:3 --spread --spares 1").done();
+    let job = ensemble(&lab, "--name j --feed stop", 3);
+    lab.resize("grow j east:3 --spread").done();
     eventually("a spare is started", || spares(&lab, "j").len() == 1);
 
     // Another supplier takes over from the one that `grow` left, and finds all that it needs in the log.
@@ -91,4 +91,26 @@ fn jobs_that_one_command_grows_share_the_nodes() {
     assert_eq!(nodes(&lab, "a"), ["home-0", "east-0"]);
     assert_eq!(nodes(&lab, "b"), ["home-0", "east-1", "east-2"]);
     jobs.iter().for_each(|job| drop(finish(&lab, job)));
+}
+
+#[test]
+fn a_node_that_stays_slow_is_named_and_left_and_so_is_a_relay() {
+    let lab = Lab::up("--domain home:1 --domain east:3 --cores-offered 1 --rtt-ms 10");
+    let job = lab.run(&format!("--name j -n 3 {} east-0", compile("tests/nodes/laggard.c")));
+    job.wait_for("step 2");
+    lab.resize("grow j east --spread").done();
+    await_note(&job, "1 node (east-0) kept running at");
+    assert_eq!(nodes(&lab, "j"), ["home-0", "east-2", "east-1"]);
+    assert_eq!(spares(&lab, "j"), [""; 0]);
+
+    job.wait_until("the relay is named", || {
+        for _ in 0..5 {
+            lab.pause_daemon("east-relay-1");
+            std::thread::sleep(std::time::Duration::from_millis(300));
+            lab.resume("east-relay-1");
+        }
+        job.stderr().contains("relay east-relay-1 keeps answering late")
+    });
+    assert_eq!(lab.epochs("j").len(), 3);
+    finish(&lab, &job);
 }

@@ -62,7 +62,8 @@ fn a_node_is_called_free_only_when_no_job_holds_it() {
     job.wait_for("step 2");
 
     let grown = lab.resize("grow j east --spread");
-    assert_eq!(listed(&grown, "unused_nodes"), ["east-1", "east-2"]);
+    assert_eq!(grown.0.json()["spare_nodes"][0], "east-1");
+    assert_eq!(listed(&grown, "unused_nodes"), ["east-2"]);
     grown.done();
     lab.resize("move j 0:east-1").done();
     let planned = lab.resize("shrink j east --dry-run");

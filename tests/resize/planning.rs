@@ -88,7 +88,7 @@ fn grow_names_the_nodes_that_it_has_no_use_for() {
     let ensemble = format!("-n 2 {} --groups 2 --work 20", example("patterns"));
     let job = lab.run(&format!("--name members {ensemble} --stop-file stop"));
     job.wait_for("step 2");
-    let grown = lab.resize("grow members east");
+    let grown = lab.resize("grow members east --once");
     let unused = grown.0.json()["plan"]["unused_nodes"].clone();
     grown.done();
     let unused: Vec<String> = serde_json::from_value(unused).unwrap();

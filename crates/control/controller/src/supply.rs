@@ -19,6 +19,8 @@ const RETRY_MAX: Duration = Duration::from_secs(300);
 /// A machine that the cluster file lists.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Machine {
+    /// Those with lower numbers are started first.
+    pub order: usize,
     pub is_live: bool,
     /// By any job, and not just as this one's spare.
     pub is_held: bool,
@@ -41,6 +43,7 @@ impl Machine {
         let is_working = stock.is_some_and(|at| names.iter().any(|id| at.working.contains_key(id)));
         let terms = view.offer.terms.get(&domain.id);
         Self {
+            order: 0,
             is_live: is_among(&domain.nodes),
             is_held: is_working || !is_idle && uses().any(|used| !used.held_by.is_empty()),
             is_drained: uses().any(|used| used.drain.is_some()),
@@ -57,13 +60,11 @@ pub struct Orders {
     /// To be logged as rented, and started only if the log takes that.
     pub start: BTreeSet<NodeId>,
     pub stop: BTreeSet<NodeId>,
-    /// Those of `stop` that never came.
-    pub missing: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Rental {
-    /// It has until then to come.
+    /// It has until then to come and be of use.
     Booting(Duration),
     /// When it was last heard.
     Up(Duration),
@@ -106,17 +107,22 @@ impl Supply {
         for (&id, &rental) in self.rentals.iter().filter(|(id, _)| !machines[id].is_held) {
             let machine = machines[&id];
             let is_useless = match rental {
-                Rental::Booting(until) if now >= until => orders.missing.insert(id),
-                // A stop could overtake the start, and leave it running.
-                Rental::Booting(_) | Rental::Stopping => false,
-                Rental::Up(_) if machine.is_live => !machine.is_idle && !machine.is_set_aside,
+                Rental::Booting(_) | Rental::Up(_) if machine.is_live => {
+                    !machine.is_idle && !machine.is_set_aside
+                }
+                // An earlier stop could overtake the start, and leave it running.
+                Rental::Booting(until) => now >= until,
+                Rental::Stopping => false,
                 Rental::Up(heard) => now >= heard + SILENCE_MAX,
                 Rental::Stuck(until) => now >= until,
             };
             orders.stop.extend(is_useless.then_some(id));
         }
-        if !orders.missing.is_empty() {
-            self.failures.extend(orders.missing.iter().map(|&id| (id, now)));
+        // One that comes drained would otherwise be started and stopped without end.
+        let was_booting = |id: &&NodeId| matches!(self.rentals[id], Rental::Booting(_));
+        let failed = Vec::from_iter(orders.stop.iter().filter(was_booting).map(|&id| (id, now)));
+        if !failed.is_empty() {
+            self.failures.extend(failed);
             self.back_off(now);
         }
         if let Some((terms, stock)) = terms.zip(stock) {
@@ -156,11 +162,12 @@ impl Supply {
         for (&id, machine) in machines.iter().filter(|(id, _)| view.offer.rented.contains(id)) {
             let rental =
                 self.rentals.entry(id).or_insert(Rental::Booting(now + self.boot_time_max));
-            if machine.is_live && matches!(rental, Rental::Booting(_) | Rental::Up(_)) {
-                if matches!(rental, Rental::Booting(_)) {
-                    self.retry.1 = Duration::ZERO;
+            match rental {
+                Rental::Booting(_) if machine.is_idle || machine.is_held => {
+                    (*rental, self.retry.1) = (Rental::Up(now), Duration::ZERO);
                 }
-                *rental = Rental::Up(now);
+                Rental::Up(heard) if machine.is_live => *heard = now,
+                _ => {}
             }
         }
     }
@@ -169,7 +176,7 @@ impl Supply {
         let is_off = |at: &Machine| at.is_on_offer && !at.is_live && !at.is_held && !at.is_drained;
         let off = machines.iter().filter(|(id, at)| is_off(at) && !self.rentals.contains_key(id));
         let mut off = Vec::from_iter(off.map(|(&id, _)| id));
-        off.sort_by_key(|id| self.failures.get(id));
+        off.sort_by_key(|id| (self.failures.get(id), machines[id].order));
         off
     }
 

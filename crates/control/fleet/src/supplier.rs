@@ -115,9 +115,18 @@ impl<'a> Supplier<'a> {
         domain: &DomainView,
         view: &OfferView,
     ) -> BTreeMap<NodeId, Machine> {
+        let listed = NodeList::new(fleet.names.clone());
+        let order = BTreeMap::from_iter(listed.names().into_iter().zip(0..));
         let describe = |(id, machine): (NodeId, crate::names::Machine)| {
             let machine = Machine::of(id, &Vec::from_iter(machine.names.ids()), domain, view);
-            (id, Machine { is_on_offer: machine.is_on_offer && fleet.start.is_some(), ..machine })
+            (
+                id,
+                Machine {
+                    order: order[&*fleet.names[&id]],
+                    is_on_offer: machine.is_on_offer && fleet.start.is_some(),
+                    ..machine
+                },
+            )
         };
         fleet.machines(std::slice::from_ref(domain)).into_iter().map(describe).collect()
     }

@@ -29,7 +29,6 @@ pub enum Amendment {
     /// The operator has chosen the placement in these domains. The offer there ends if no rank is left,
     /// and otherwise only replaces nodes.
     Fix(BTreeSet<DomainId>),
-    Withdraw(BTreeSet<DomainId>),
 }
 
 /// What is on offer in one domain.
@@ -92,6 +91,7 @@ pub enum OfferEvent {
     /// A plan could choose from so many nodes in each domain, and this epoch is what came of it.
     Weighed(Epoch, BTreeMap<DomainId, u32>),
     Note(String),
+    Withdraw(BTreeSet<DomainId>),
     /// Replaces the supplier.
     Supply(HostId),
     /// Comes before a start. It has no effect if that command is not the supplier, or past the limit.
@@ -166,6 +166,10 @@ impl Offer {
             Event::Commit => job.attempt().into_iter().for_each(|at| self.commit(&at.resize, job)),
             _ => {}
         }
+        self.prune(job);
+    }
+
+    fn prune(&mut self, job: &Job) {
         let is_on_offer = |node: &NodeId| self.terms.contains_key(&node.domain());
         self.spares.retain(|node| is_on_offer(node) && !job.hosts().contains(node));
         self.barred.retain(is_on_offer);
@@ -197,7 +201,6 @@ impl Offer {
                 // The command stops these itself, or was told not to.
                 resize.release.iter().for_each(|node| _ = self.rented.remove(node));
             }
-            Some(Amendment::Withdraw(domains)) => self.terms.retain(|at, _| !domains.contains(at)),
         }
         for (&domain, terms) in &mut self.terms {
             let used = in_use(job, domain);
@@ -238,6 +241,10 @@ impl Offer {
                     self.notes.drain(..self.notes.len().saturating_sub(NOTES_MAX));
                 }
             }
+            OfferEvent::Withdraw(domains) => {
+                self.terms.retain(|domain, _| !domains.contains(domain));
+                self.prune(job);
+            }
             OfferEvent::Supply(supplier) => self.supplier = Some(*supplier),
             OfferEvent::Rent(supplier, _) if self.supplier != Some(*supplier) => {}
             OfferEvent::Rent(_, nodes) => {
@@ -245,6 +252,7 @@ impl Offer {
                     let rented = self.rented.range(span(node.domain())).count();
                     if self.terms.get(&node.domain()).is_some_and(|at| at.room(rented) > 0) {
                         self.rented.insert(node);
+                        self.barred.remove(&node);
                     }
                 }
             }
@@ -274,7 +282,7 @@ impl Job {
     pub(crate) fn proposed_terms(&self) -> Option<&BTreeMap<DomainId, Terms>> {
         match self.attempt()?.resize.amendment.as_ref()? {
             Amendment::Stand { terms, .. } => Some(terms),
-            Amendment::Fix(_) | Amendment::Withdraw(_) => None,
+            Amendment::Fix(_) => None,
         }
     }
 }

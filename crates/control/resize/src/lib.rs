@@ -39,5 +39,5 @@ pub use reunion::reunite_on_request;
 use scene::Scene;
 pub use scene::{ask_agent, inquire, profiles};
 pub use sharing::divide;
-pub use straggling::leave_slow_nodes;
+pub use straggling::{leave_slow_nodes, name_slow_relays};
 pub use tending::tend_offer;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use causeway_fleet::NodeList;
-use causeway_membership::{Job, Outcome};
+use causeway_membership::{Job, OfferEvent, Outcome};
 use causeway_membership_driver::Client;
 use causeway_placement::Share;
 use causeway_wire::{DomainId, Lane};
@@ -50,7 +50,12 @@ pub async fn abandon(
     if is_dry_run {
         return Ok(None);
     }
-    Ok(Some(client.abandon_domains(job.id(), domains).await))
+    let outcome = client.abandon_domains(job.id(), domains.clone()).await;
+    // The log names only the nodes that were given up, and the job may have had none left there.
+    if matches!(outcome, Outcome::Done { .. }) {
+        client.offer(job.id(), Some(OfferEvent::Withdraw(domains))).await?;
+    }
+    Ok(Some(outcome))
 }
 
 /// A rollback that fails ends the job, whose ranks may yet be heard again.

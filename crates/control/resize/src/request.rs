@@ -121,7 +121,7 @@ impl Command {
     }
 
     pub fn makes_standing_offer(&self) -> bool {
-        matches!(self, Self::Grow(Grow { once: false, spares: Some(_), .. }))
+        matches!(self, Self::Grow(Grow { once: false, .. }))
     }
 
     pub(crate) fn options(&self) -> &Options {

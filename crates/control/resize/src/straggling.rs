@@ -1,4 +1,5 @@
 //! The console's watch for nodes that stay slow. It names them, and leaves them for nodes on offer.
+//! It also names relays that stay slow, which the network avoids by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -8,9 +9,10 @@ use causeway_controller::{Lag, RankTimes, Stragglers, horizon};
 use causeway_fleet::NodeList;
 use causeway_membership::{Job, Life};
 use causeway_membership_driver::Client;
+use causeway_mesh::RelayReport;
 use causeway_placement::{Forecast, GAIN_MIN, Observation, Profile};
 use causeway_wire::local::Question;
-use causeway_wire::{MemberId, NodeId};
+use causeway_wire::{DomainId, MemberId, NodeId};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -18,7 +20,7 @@ use crate::plan::{Extent, evacuate};
 use crate::scene::answers;
 use crate::standing::note;
 use crate::tending::carry_out;
-use crate::{Options, Scene, refuse};
+use crate::{LINKS_WAIT, Options, Scene, refuse};
 
 /// A large job is read less often, so that the console asks at most 200 nodes a second.
 const READING_PERIOD_MIN: Duration = Duration::from_secs(4);
@@ -26,6 +28,8 @@ const READING_TIME_PER_NODE: Duration = Duration::from_millis(5);
 
 /// How long the job stays on a slow node that it could not leave, before it tries again.
 const RETRY_PERIOD: Duration = Duration::from_secs(20);
+
+const RELAYS_PERIOD: Duration = Duration::from_secs(10);
 
 /// Lasts until the job ends.
 pub async fn leave_slow_nodes(client: &Client, watch: watch::Receiver<Arc<Job>>) {
@@ -73,6 +77,27 @@ pub async fn leave_slow_nodes(client: &Client, watch: watch::Receiver<Arc<Job>>)
                     note(client, job.id(), format!("{finding}; the job stays, since {error:#}"))
                         .await;
                 }
+            }
+        }
+    }
+}
+
+/// Lasts until the job ends.
+pub async fn name_slow_relays(client: &Client, watch: watch::Receiver<Arc<Job>>) {
+    let mut named = BTreeSet::new();
+    while !watch.borrow().is_closed() {
+        sleep(RELAYS_PERIOD).await;
+        let job = watch.borrow().clone();
+        if job.domains().iter().all(|&domain| domain == DomainId::HOME) {
+            continue;
+        }
+        for relay in RelayReport::slow_relays(&client.mesh().relay_reports(LINKS_WAIT).await) {
+            let name = client.mesh().cluster().host_name(relay).map(String::from);
+            if let Some(name) = name.filter(|_| named.insert(relay)) {
+                let text = format!(
+                    "relay {name} keeps answering late, so traffic avoids it while another works"
+                );
+                note(client, job.id(), text).await;
             }
         }
     }

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use causeway_membership::Job;
 use causeway_membership_driver::Client;
-use causeway_resize::{heed_warnings, leave_slow_nodes, reunite_on_request, review, tend_offer};
+use causeway_resize::{
+    heed_warnings, leave_slow_nodes, name_slow_relays, reunite_on_request, review, tend_offer,
+};
 use tokio::sync::{Notify, oneshot};
 
 use super::{meter, outlook};
@@ -31,6 +33,7 @@ impl Attendant {
             let outlook = outlook::warn_of_obstacles(&client, watch.clone());
             let offer = tend_offer(&client, watch.clone());
             let slow_nodes = leave_slow_nodes(&client, watch.clone());
+            let slow_relays = name_slow_relays(&client, watch.clone());
             let measure = async {
                 meter::measure(&client, watch).await;
                 drop(done);
@@ -43,7 +46,8 @@ impl Attendant {
                     reunions,
                     outlook,
                     offer,
-                    slow_nodes
+                    slow_nodes,
+                    slow_relays
                 )
             });
         })?;

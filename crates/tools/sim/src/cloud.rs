@@ -80,6 +80,7 @@ impl World {
             } else if !is_up && context.cloud.off.insert(id) {
                 context.checks.see_outage(id, Duration::from_secs(3600));
                 context.network.crash(id.0, &mut context.agenda);
+                context.archives.retain(id, |_, _| false);
                 self.nodes.entry(id).and_modify(|node| node.lose_power(context));
             }
         }

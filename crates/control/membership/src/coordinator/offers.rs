@@ -44,7 +44,7 @@ impl Coordinator {
 
     /// The nodes on offer that no job uses or has a claim to: the spares, then those rented for the job, and
     /// then the largest.
-    fn idle_on_offer(&self, job: &Job, domain: DomainId) -> Vec<&NodeInfo> {
+    pub(super) fn idle_on_offer(&self, job: &Job, domain: DomainId) -> Vec<&NodeInfo> {
         let Some(terms) = self.terms(job, domain) else { return Vec::new() };
         let (offers, uses, unmade) =
             (self.registry.offers(), self.registry.node_uses(), Offer::default());
@@ -136,7 +136,7 @@ impl Coordinator {
     ) -> Option<Reply> {
         let is_allowed = |event: &OfferEvent| match event {
             OfferEvent::Restock { .. } => false,
-            OfferEvent::Weighed(..) | OfferEvent::Note(_) => true,
+            OfferEvent::Weighed(..) | OfferEvent::Note(_) | OfferEvent::Withdraw(_) => true,
             // A detached console has no say in what is rented.
             OfferEvent::Supply(_) | OfferEvent::Rent(..) | OfferEvent::Return(_) => {
                 command.delegation().is_none()

@@ -144,7 +144,9 @@ impl Coordinator {
         job: &Job,
         domains: &BTreeSet<DomainId>,
     ) -> Result<Option<Event>, String> {
-        let nodes = job.hosts().iter().chain(job.offered()).copied();
+        let idle = domains.iter().flat_map(|&domain| self.idle_on_offer(job, domain));
+        let nodes =
+            job.hosts().iter().chain(job.offered()).copied().chain(idle.map(|node| node.id));
         let lost: BTreeSet<_> = nodes.filter(|node| domains.contains(&node.domain())).collect();
         let names: Vec<_> = domains.iter().map(|&id| self.settings.domain_name(id)).collect();
         let names = names.join(" and ");
