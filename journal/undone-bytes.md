@@ -57,6 +57,35 @@ so the console's audit finds them within seconds and takes a new snapshot. A sum
 
 That is a debug build at a load of 100, with old and new in turn: about 9 GB/s for each rank, so 0.1 s for each GB that it writes. A rollback also reads all that it undoes, which was not timed.
 
+## Every byte explained
+
+Those sums left out all that had no order or no known outcome: copies, mappings, shared logs, ranges that ranks overwrite in turn, open calls, and a lost node's files on a network disk.
+An edit there was undone without a stop. So the question was turned round. A rollback no longer looks for a sum that fails; it needs a reason for each byte, and stops if one has none.
+
+| Option | Verdict |
+|---|---|
+| Keep the sums, and stop wherever they are missing | Ends an ordinary job at most losses: some call is open, or some log is shared |
+| Add a sum that ignores the place for appends, and sums of new less old for overwrites | Three mechanisms. Ranks that all write one file at once, a killed call and unsent pages are still left |
+| Read back after each call | Takes an edit in the next 50 ms to 2 s for the job's. Kept only for bytes that cannot be seen beforehand: from a pipe or `/proc`, `fallocate`, and a clone of a range |
+| Log all bytes before each call | Needs no order or outcome, but doubles the job's writing |
+| Log a CRC-32 for each aligned KiB, and the bytes at a write's two ends | Chosen. It replaced the sums, their merging, the ledger's overwritten ranges, and the comparison of saved blocks |
+
+- A KiB lies within a page, so a killed call or an NFS client that sent only some pages leaves whole ones.
+- A write that covers part of a KiB first logs what that holds. If this has an earlier write's checksum, it gives that write's bytes.
+- An append may land elsewhere than its writer thought. The console follows the pieces through the file by length and checksum.
+- A copy's source is read before the call. A cloud rank's stores to a mapping come to the console as runs of bytes.
+- A call that is known to have landed rules out the old bytes and its own writer's earlier ones. Between writers there is no order. So an edit that only puts back bytes which another of the job's calls
+  could have left there, or swaps a shared log's line for another of its lines, is seen only by its time stamp.
+
+**A home rank's stores to a mapping take the safe side.** Time stamps, `inotify` and `fanotify` do not show another process's stores, so even a local disk gives no proof. `--feed` lifts the stop.
+It is the option that already says that a path's changes shall not hold a rollback up.
+
+**On a network disk the trail is synced every 50 ms, not before each write,** which would make every write wait for the server. A node that dies within that time of a `close` or `fsync` can leave bytes with no record.
+The job is then kept, and `run` names `--feed`. That was not tried on NFS.
+
+The cost is 0.4% of the bytes written and up to 2 KiB a call, so a file of small writes is held twice until the oldest needed snapshot is newer. A merge only links the trails, and a rollback reads them all into memory.
+Neither that nor a write's added time was measured.
+
 ## The manual's limits
 
 Those about inputs and old kernels have pages of their own.
@@ -66,8 +95,8 @@ Those about inputs and old kernels have pages of their own.
 | The times of links and special files are not taken back | Fixed | A test of the crate |
 | Nor is a directory's, if it is large, another user's, or another process has changed its names | **Left.** A rank can see a later time. An older one would hide the other process's names from caches, and to rule that out in a large directory every writer would list it | |
 | A removed directory comes back with a new inode number | **Left**, as [an open bug](bugs/rollback-leaves-directory-times-inode-numbers-and-link-owners.md). Outside the job's directories it is a stop | |
-| Another process's write is undone unnoticed, if it falls on the job's new bytes during the job's own write | Now a stop, by [checksum](#checksums-of-the-jobs-bytes). **Left** for bytes that have none | A test of the crate |
-| On NFS the same at any later time, and after the loss of any home node for any write; `run` only warned | Now a stop: a writer asks for its stamp after a second's rest, which sends its bytes, so a later stamp is another's. A lost node's ledger names each older file that it has changed, and so casts no doubt on the rest. Checksums find a write in a file that the job writes every second, or between two ranks' writes. **Left**, with a warning: files that a lost home node had changed, where its unsent pages look the same and a stop would end the job at most such losses | A test of the crate. Not tried on NFS, where a server that stamps late would bring needless stops |
+| Another process's write is undone unnoticed, if it falls on the job's new bytes during the job's own write | Now a stop, by [checksum](#checksums-of-the-jobs-bytes). Bytes that had none are now [explained, or a stop](#every-byte-explained) | A test of the crate |
+| On NFS the same at any later time, and after the loss of any home node for any write; `run` only warned | Now a stop: a writer asks for its stamp after a second's rest, which sends its bytes, so a later stamp is another's. A lost node's ledger names each older file that it has changed, and so casts no doubt on the rest. Checksums find a write in a file that the job writes every second, or between two ranks' writes. In a lost home node's files, each page may be sent or not | A test of the crate. Not tried on NFS, where a server that stamps late would bring needless stops |
 | An NFS client keeps undone pages while another user's process has the file open for writing | Fixed: every changed file that another user may write is opened, and its pages dropped. **Left** for root's processes on a private file | Not tried on NFS |
 | A user's quota does not show as a lack of room | **Left.** The journal does not give way, so the job's write fails with `EDQUOT` sooner than it would have. NFS and Lustre each need a call of their own to ask | |
 | A paused home node's unsent writes | Fixed | A test of the crate, with an unsealed ledger. Not tried on NFS |

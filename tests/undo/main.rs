@@ -253,7 +253,9 @@ fn publish_drafts(lab: &Lab) -> Process {
     (0..4).for_each(|rank| lab.write(&format!("job/count.{rank}"), "0"));
     let program = compile("tests/undo/programs/drafts.c");
     let options = "--name job --wdir job --on home:2,east:2 --snapshots 3600 -n 4";
-    let run = lab.run(&format!("{options} {program}"));
+    // Home's ranks store to these through mappings.
+    let feeds = "--feed job/count.0 --feed job/count.1";
+    let run = lab.run(&format!("{options} {feeds} {program}"));
     run.wait_for_lines("step 0 ", 4);
     lab.causeway("snapshot job").succeeded();
     run.write_input("\n");

@@ -125,10 +125,15 @@ impl Decoder {
                 self.write_from(gathered()?, thread, first, offset, sixth as i32)
             }
             libc::SYS_sendfile => {
-                self.write(thread, first, None, fourth.min(supply(thread, second)), 0)
+                let from = pointed(third)?;
+                let calls =
+                    self.write(thread, first, None, fourth.min(supply(thread, second)), 0)?;
+                carrying(calls, || Payload::copied(thread, second, from, fourth))
             }
             libc::SYS_splice | libc::SYS_copy_file_range => {
-                self.write(thread, third, pointed(fourth)?, fifth.min(supply(thread, first)), 0)
+                let (from, length) = (pointed(second)?, fifth.min(supply(thread, first)));
+                let calls = self.write(thread, third, pointed(fourth)?, length, 0)?;
+                carrying(calls, || Payload::copied(thread, first, from, length))
             }
             libc::SYS_fallocate => {
                 edit(open_file()?, Edit::of_fallocate(second as u32, third, fourth))
@@ -141,7 +146,11 @@ impl Decoder {
             libc::SYS_fcntl => {
                 locking::of_fcntl(thread, open_file()?, [first, second, third]).map(Vec::from_iter)
             }
-            libc::SYS_ioctl => edit(open_file()?, Edit::Write { offset: 0, length: u64::MAX }),
+            libc::SYS_ioctl => {
+                let calls = edit(open_file()?, Edit::Write { offset: 0, length: u64::MAX })?;
+                let source = (second as libc::Ioctl == libc::FICLONE).then_some(third);
+                carrying(calls, || Payload::copied(thread, source?, Some(0), u64::MAX))
+            }
             libc::SYS_truncate => Ok(Vec::from_iter(cut(file(HERE, first, 0)?, second))),
             libc::SYS_ftruncate => edit(open_file()?, Edit::Resize(second)),
             libc::SYS_fchmod | libc::SYS_fchown | libc::SYS_fsetxattr | libc::SYS_fremovexattr => {
@@ -229,11 +238,7 @@ impl Decoder {
         offset: Option<u64>,
         flags: i32,
     ) -> Calls {
-        let mut calls = self.write(thread, descriptor, offset, payload.length(), flags)?;
-        if matches!(calls[..], [Call::Edit(..)]) {
-            calls.push(Call::Carry(payload));
-        }
-        Ok(calls)
+        carrying(self.write(thread, descriptor, offset, payload.length(), flags)?, || Some(payload))
     }
 
     fn write(
@@ -301,6 +306,14 @@ impl Edit {
 
 fn edit(file: Found, edit: Edit) -> Calls {
     Ok(vec![Call::Edit(file, edit)])
+}
+
+/// Adds its bytes to a call that writes to a regular file.
+fn carrying(mut calls: Vec<Call>, payload: impl FnOnce() -> Option<Payload>) -> Calls {
+    if matches!(calls[..], [Call::Edit(..)]) {
+        calls.extend(payload().map(Call::Carry));
+    }
+    Ok(calls)
 }
 
 /// The most that a copy can take from a descriptor. `cp` asks for all that there could be.

@@ -5,9 +5,6 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::path::PathBuf;
 
-use rangemap::RangeSet;
-
-use crate::checksums::Extents;
 use crate::disk::in_parallel;
 use crate::identity::{Birth, FileId};
 use crate::interval::Interval;
@@ -17,11 +14,6 @@ use crate::record::{Key, NameId, Shape, Was};
 
 pub struct Account {
     pub files: HashMap<FileId, Tally>,
-    pub overwritten: HashMap<FileId, RangeSet<u64>>,
-    pub extents: HashMap<FileId, Extents>,
-    /// The files that have extents in a lost writer's ledger, whose bytes may never have been sent.
-    pub with_lost_extents: HashSet<FileId>,
-    ledgers: usize,
     pub names: HashMap<NameId, History>,
     saved: HashSet<Key>,
     /// The first record of each file's shape.
@@ -52,10 +44,6 @@ impl Default for Account {
     fn default() -> Self {
         Self {
             files: HashMap::new(),
-            overwritten: HashMap::new(),
-            extents: HashMap::new(),
-            with_lost_extents: HashSet::new(),
-            ledgers: 0,
             names: HashMap::new(),
             saved: HashSet::new(),
             shapes: HashMap::new(),
@@ -78,16 +66,12 @@ impl Account {
             for bytes in in_parallel(ledgers, |&&key| std::fs::read(interval.path(key)))? {
                 let (trust, lines) = Ledger::parse(&bytes);
                 self.trust = self.trust.min(trust);
-                self.ledgers += 1;
                 for line in lines {
                     if let Line::Saved(key) = line {
                         is_whole &= keys.binary_search(&key).is_ok() || interval.has(key)?;
                     }
-                    match line {
-                        _ if trust > Trust::Partial => {}
-                        Line::Saved(Key::Shape(id)) => _ = self.unflushed.insert(id),
-                        Line::Extent(id, _) => _ = self.with_lost_extents.insert(id),
-                        _ => {}
+                    if let (Trust::Partial, Line::Saved(Key::Shape(id))) = (trust, &line) {
+                        self.unflushed.insert(*id);
                     }
                     self.add(line);
                 }
@@ -125,15 +109,15 @@ impl Account {
         match line {
             Line::Blank => {}
             Line::File(id, tally) => self.files.entry(id).or_default().add(tally),
-            Line::Overwrote(id, range) => self.overwritten.entry(id).or_default().insert(range),
-            Line::Extent(id, extent) => {
-                self.extents.entry(id).or_default().add(self.ledgers, extent)
-            }
             Line::Name(name, traffic) => self.names.entry(name).or_default().add(traffic),
             Line::Saved(key) => _ = self.saved.insert(key),
             Line::Mapped(id, writer) => _ = self.mapped.insert((id, writer)),
             Line::Ended(writer) => _ = self.ended.insert(writer),
         }
+    }
+
+    pub fn was_mapped(&self) -> HashSet<FileId> {
+        self.mapped.iter().map(|&(id, _)| id).collect()
     }
 
     /// The files that a writer has mapped which is not known to have ended.
@@ -165,20 +149,14 @@ impl Account {
     /// Writes it as one ledger of an interval that has these records.
     pub fn save(&self, interval: &Interval, keys: &[Key]) -> io::Result<()> {
         let files = self.files.iter().map(|(&id, &tally)| Line::File(id, tally));
-        let ranges = self.overwritten.iter().flat_map(|(&id, ranges)| {
-            ranges.iter().map(move |range| Line::Overwrote(id, range.clone()))
-        });
         let names = self.names.iter().flat_map(|(&name, history)| {
             history.traffic().map(move |traffic| Line::Name(name, traffic))
         });
         let saved = keys.iter().filter(|key| self.saved.contains(key)).map(|&key| Line::Saved(key));
         let mapped = self.mapped.iter().map(|&(id, writer)| Line::Mapped(id, writer));
         let ended = self.ended.iter().map(|&writer| Line::Ended(writer));
-        let lines = files.chain(ranges).chain(names).chain(saved).chain(mapped).chain(ended);
-        let extents = self.extents.iter().flat_map(|(&id, extents)| {
-            extents.merged().into_iter().map(move |extent| Line::Extent(id, extent))
-        });
-        Ledger::save(interval, self.trust, lines.chain(extents))
+        let lines = files.chain(names).chain(saved).chain(mapped).chain(ended);
+        Ledger::save(interval, self.trust, lines)
     }
 }
 

@@ -1,116 +1,111 @@
-//! Checksums of the bytes that the job writes, by which a rollback finds another process's among them.
+//! Shows that each byte which a rollback would undo is the job's.
 //!
-//! A writer's *share* of a block is the bytes that it has written there in one interval. Its checksum is a CRC with
-//! zeros in place of the rest. That is linear, so a write adds its bytes, and takes out those that it overwrites,
-//! without a look at any others. See `journal/undone-bytes.md`.
+//! Before a call runs, its writer adds what it will put where to a *trail*. A byte is the job's if some call in
+//! the trails can have left it. That needs no order among writers and no call's outcome. See `journal/undone-bytes.md`.
 
-mod extents;
+mod proof;
 mod summer;
+mod trail;
 
-use std::io::{self, BufRead, Read};
+use std::collections::HashMap;
+use std::io::{self, Read};
 use std::ops::Range;
-use std::os::fd::AsFd;
-use std::path::Path;
 
-use causeway_watch::handle_of;
-use crc32fast::Hasher;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use self::extents::Extents;
+pub use self::proof::unexplained;
 pub use self::summer::Summer;
-use crate::disk;
-use crate::identity::hash;
-use crate::ledger::WriterId;
-use crate::record::BLOCK_BYTES;
+pub use self::trail::{Story, Trail, stories};
 
-/// Bytes are summed in pieces that stay in the processor's cache.
+/// An aligned cell lies within a page, so it reaches a file whole even if its writer dies. A smaller one costs
+/// more checksums, and a larger one more bytes at the ends of each write.
+const CELL_BYTES: u64 = 1024;
+
+/// Bytes are summed in portions that stay in the processor's cache.
 const BUFFER_BYTES: u64 = 128 << 10;
 
-/// A ledger's line about a range of one file.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Extent {
-    author: Author,
-    bytes: Range<u64>,
+#[derive(Serialize, Deserialize)]
+struct Piece {
+    offset: u64,
     content: Content,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 enum Content {
-    /// Part of a share, whose checksum is the exclusive or of its parts'.
-    Summed(u32),
-    /// The author may have replaced what any other, or an earlier one of its writer, has put here.
-    Displaced,
-    /// The job may have put anything here at any time: by a mapping, a copy, or a call of unknown outcome.
-    Unknown,
+    /// These fill no cell.
+    Bytes(Bytes),
+    /// The CRC-32 of each.
+    Cells(Vec<u32>),
+    /// As far as the file may grow: what follows a cut.
+    Zeros,
 }
 
-/// One writer of one file in one interval.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct Author {
-    writer: WriterId,
-    /// Orders the authors of one writer. Those of different writers have no order.
-    serial: u64,
-    handle: Option<Handle>,
-    made_the_file: bool,
-}
+impl Piece {
+    fn range(&self) -> Range<u64> {
+        self.offset..match &self.content {
+            Content::Bytes(bytes) => self.offset + bytes.len() as u64,
+            Content::Cells(sums) => self.offset + sums.len() as u64 * CELL_BYTES,
+            Content::Zeros => u64::MAX,
+        }
+    }
 
-/// Tells a file from an earlier one with its inode number. A file server's differ from its clients'.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct Handle {
-    is_local: bool,
-    hash: u64,
-}
-
-impl Handle {
-    fn of(file: &Path, is_local: bool) -> Option<Self> {
-        let handle = handle_of(disk::pin_target(file).ok()?.as_fd()).ok()?;
-        Some(Self { is_local, hash: hash(&handle) as u64 })
+    /// Those of a write that puts the next bytes of `source` in this range.
+    fn all_of(source: &mut dyn Read, range: Range<u64>) -> io::Result<Vec<Self>> {
+        // The kernel refuses such an offset.
+        i64::try_from(range.end.max(range.start)).map_err(io::Error::other)?;
+        let cells = range.start.next_multiple_of(CELL_BYTES)..range.end - range.end % CELL_BYTES;
+        let cells = if cells.is_empty() { range.end..range.end } else { cells };
+        let parts = [range.start..cells.start, cells.clone(), cells.end..range.end];
+        let piece = |part: Range<u64>| {
+            let mut buffer = vec![0; (part.end - part.start).min(BUFFER_BYTES) as usize];
+            if part != cells {
+                source.read_exact(&mut buffer)?;
+                return Ok(Self { offset: part.start, content: Content::Bytes(buffer.into()) });
+            }
+            let mut sums = Vec::new();
+            for start in part.clone().step_by(buffer.len()) {
+                let portion = &mut buffer[..(part.end - start).min(BUFFER_BYTES) as usize];
+                source.read_exact(portion)?;
+                sums.extend(portion.chunks(CELL_BYTES as usize).map(crc32fast::hash));
+            }
+            Ok(Self { offset: part.start, content: Content::Cells(sums) })
+        };
+        parts.into_iter().filter(|part| !part.is_empty()).map(piece).collect()
     }
 }
 
-impl Extent {
-    /// For a file whose bytes have come by no recorded write.
-    pub fn all_unknown() -> Self {
-        let author = Author { writer: WriterId(0), serial: 0, handle: None, made_the_file: false };
-        Self { author, bytes: 0..u64::MAX, content: Content::Unknown }
+/// The cells that a writer has overwritten in part, by offset: as it found them, with its bytes on top. Without
+/// what it found, nobody could check the rest of such a cell against an earlier write's checksum.
+#[derive(Default)]
+struct SplitCells(HashMap<u64, Vec<u8>>);
+
+impl SplitCells {
+    fn apply(&mut self, piece: &Piece) {
+        let Content::Bytes(bytes) = &piece.content else { return };
+        for start in cells_split_by(&piece.range()) {
+            let Some(cell) = self.0.get_mut(&start) else { continue };
+            let both = intersection(&piece.range(), &(start..start + CELL_BYTES));
+            cell[relative(&both, start)].copy_from_slice(&bytes[relative(&both, piece.offset)]);
+        }
     }
 }
 
-/// The part of a range in each block.
-fn by_block(bytes: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-    let starts = (bytes.start - bytes.start % BLOCK_BYTES..bytes.end).step_by(BLOCK_BYTES as usize);
-    starts.map(move |start| start.max(bytes.start)..bytes.end.min(start + BLOCK_BYTES))
+/// The offsets of the cells that a range begins or ends in the middle of.
+fn cells_split_by(range: &Range<u64>) -> impl Iterator<Item = u64> + use<> {
+    let [first, last] = [range.start, range.end]
+        .map(|edge| Some(edge - edge % CELL_BYTES).filter(|&start| start != edge));
+    first.into_iter().chain(last.filter(|_| last != first))
 }
 
 fn intersection(one: &Range<u64>, other: &Range<u64>) -> Range<u64> {
     one.start.max(other.start)..one.end.min(other.end)
 }
 
-pub fn buffered(source: impl Read, length: u64) -> impl BufRead {
+fn relative(range: &Range<u64>, origin: u64) -> Range<usize> {
+    (range.start - origin) as usize..(range.end - origin) as usize
+}
+
+pub fn buffered(source: impl Read, length: u64) -> impl io::BufRead {
     io::BufReader::with_capacity(length.min(BUFFER_BYTES) as usize, source)
-}
-
-/// Of a block that has the next bytes of `source` in this range, and zeros elsewhere.
-fn checksum(source: &mut dyn BufRead, bytes: &Range<u64>) -> io::Result<u32> {
-    // The usual inversions before and after would make it affine.
-    let (mut hasher, mut source) =
-        (Hasher::new_with_initial(!0), source.take(bytes.end - bytes.start));
-    while source.limit() > 0 {
-        let piece = source.fill_buf()?;
-        let length @ 1.. = piece.len() else { return Err(io::ErrorKind::UnexpectedEof.into()) };
-        hasher.update(piece);
-        source.consume(length);
-    }
-    let zeros = bytes.end.next_multiple_of(BLOCK_BYTES) - bytes.end;
-    let mut padded = Hasher::new_with_initial(!hasher.finalize());
-    if zeros > 0 {
-        padded.combine(&Hasher::new_with_initial_len(0, zeros));
-    }
-    Ok(padded.finalize())
-}
-
-/// As [`checksum`], for what a file holds in that range.
-fn checksum_in(mut file: &std::fs::File, bytes: &Range<u64>) -> io::Result<u32> {
-    io::Seek::seek(&mut file, io::SeekFrom::Start(bytes.start))?;
-    checksum(&mut buffered(file, bytes.end - bytes.start), bytes)
 }

@@ -2,16 +2,14 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fmt;
-use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use causeway_watch::Found;
-use rangemap::RangeSet;
 use rustix::fs::FileType;
 
-use crate::checksums::Extents;
-use crate::disk::{Entry, explain, in_parallel, open_as_owner};
+use crate::checksums::{self, Story};
+use crate::disk::{Entry, explain, in_parallel};
 use crate::identity::FileId;
 use crate::ledger::{Authors, Trust, stamp_of};
 use crate::past::{OldFile, Past, Whereabouts};
@@ -52,14 +50,12 @@ fn clash(past: &Past, name: &Path, evidence: &'static str, needs: Trust) -> Opti
 }
 
 /// For evidence in a file's bytes. A lost writer's ledger names each file that it has changed and not made, so it
-/// leaves no doubt about an older file, or another writer's, that it does not name.
+/// leaves no doubt about an older file that it does not name. For the others, only checksums can tell.
 fn clash_in(past: &Past, name: &Path, id: FileId, evidence: &'static str) -> Option<Clash> {
-    let account = &past.account;
     let is_older = past.files.get(&id).is_some_and(|old| !past.names.contains_key(&old.name));
-    let has_known_maker = account.extents.get(&id).is_some_and(Extents::has_maker);
-    let is_named = account.unflushed.contains(&id) || account.with_lost_extents.contains(&id);
-    let is_known = (is_older || has_known_maker) && !is_named;
-    clash(past, name, evidence, if is_known { Trust::Partial } else { Trust::Sealed })
+    let is_known = is_older && !past.account.unflushed.contains(&id);
+    let needs = if is_known { Trust::Partial } else { Trust::Sealed };
+    clash(past, name, evidence, needs).filter(|clash| clash.is_certain)
 }
 
 /// By names, sizes and stamps.
@@ -108,40 +104,17 @@ pub fn find_rotations(past: &Past, present: &Present) -> Vec<Rotation> {
     past.names.keys().filter_map(at_name).collect()
 }
 
-/// By the bytes that would be put back although the job has not written them.
-pub fn find_in_blocks(past: &Past) -> io::Result<Vec<Clash>> {
-    let none = RangeSet::new();
-    let in_blocks = |&(&id, old): &(&FileId, &OldFile)| {
-        let whereabouts = past.locate(id)?;
-        let Some(path) = whereabouts.path().filter(|_| old.whole.is_none()) else {
-            return Ok(None);
-        };
-        let ours = past.account.overwritten.get(&id).unwrap_or(&none);
-        for (index, saved) in &old.blocks {
-            let start = index * BLOCK_BYTES;
-            let block = start..old.shape.size.clamp(start, start + BLOCK_BYTES);
-            if block.is_empty() || ours.gaps(&block).next().is_none() {
-                continue;
-            }
-            let (before, now) = (read_block(saved, 0)?, read_block(path, start)?);
-            let mut gaps = ours
-                .gaps(&block)
-                .map(|gap| (gap.start - start) as usize..(gap.end - start) as usize);
-            if gaps.any(|gap| before.get(gap.clone()) != now.get(gap)) {
-                let evidence = "was changed where the job did not write";
-                return Ok(clash_in(past, &old.name, id, evidence));
-            }
-        }
-        Ok(None)
-    };
-    Ok(in_parallel(&Vec::from_iter(&past.files), in_blocks)?.into_iter().flatten().collect())
-}
-
-/// By the checksums of the bytes that the job has written, all of which this reads.
-pub fn find_by_checksums(past: &Past, present: &Present, is_local: bool) -> io::Result<Vec<Clash>> {
-    // Each file's name for the user, and where it is.
-    let mut files = HashMap::<FileId, (&Path, &Path)>::new();
-    files.extend(present.0.iter().map(|(name, holder)| (holder.id, (&**name, &**name))));
+/// Each file whose bytes a rollback would undo: its name for the user, and where it is.
+fn changed_files<'a>(
+    past: &'a Past,
+    present: &'a Present,
+    was_written: impl Fn(&FileId) -> bool,
+) -> io::Result<HashMap<FileId, (&'a Path, &'a Path)>> {
+    let is_changed =
+        |id| !past.kept.contains_key(id) || past.files.contains_key(id) || was_written(id);
+    let holders = present.0.iter().filter(|(_, holder)| is_changed(&holder.id));
+    let mut files: HashMap<_, _> =
+        holders.map(|(name, holder)| (holder.id, (&**name, &**name))).collect();
     for (&id, old) in &past.files {
         match past.locate(id)? {
             Whereabouts::Kept(path) => _ = files.entry(id).or_insert((&old.name, path)),
@@ -149,25 +122,64 @@ pub fn find_by_checksums(past: &Past, present: &Present, is_local: bool) -> io::
             Whereabouts::New | Whereabouts::Gone => {}
         }
     }
-    let shares = in_parallel(&Vec::from_iter(files), |&(id, (name, place))| {
-        let has_bytes = |(_, it): &(_, Found)| it.kind().is_file() && it.stat.stx_size > 0;
-        let file = past.account.extents.get(&id).zip(Entry::taken(place)?.filter(has_bytes));
-        let shares = file.map(|(extents, (entry, _))| extents.shares_in(&entry.path, is_local));
-        Ok(Vec::from_iter(shares.into_iter().flatten().map(|share| (id, name, place, share))))
-    })?;
-    let clashes =
-        in_parallel(&Vec::from_iter(shares.iter().flatten()), |(id, name, place, share)| {
-            let entry = Entry::at(place)?.ok_or(io::ErrorKind::NotFound)?;
-            let is_whole = share.is_in(&entry.path).map_err(explain("read", name))?;
-            Ok(clash_in(past, name, *id, "was changed where the job wrote").filter(|_| !is_whole))
-        })?;
-    Ok(clashes.into_iter().flatten().collect())
+    Ok(files)
 }
 
-fn read_block(path: &Path, start: u64) -> io::Result<Vec<u8>> {
-    let (mut file, mut bytes) = (open_as_owner(path, File::options().read(true))?, Vec::new());
-    file.seek(SeekFrom::Start(start))?;
-    file.take(BLOCK_BYTES).read_to_end(&mut bytes).map(|_| bytes)
+/// The files that may hold stores which no call has shown.
+pub fn find_mapped(past: &Past, present: &Present) -> io::Result<Vec<PathBuf>> {
+    let mapped = past.account.was_mapped();
+    if mapped.is_empty() {
+        return Ok(Vec::new());
+    }
+    let is_restamped = |id, place: &Path| {
+        let now = Found::named(place.into()).ok().map(|found| Shape::of(&found).modified);
+        now != past.files.get(id).map(|old| old.shape.modified)
+    };
+    let files = changed_files(past, present, |id| mapped.contains(id))?;
+    let stored =
+        files.iter().filter(|(id, (_, place))| mapped.contains(id) && is_restamped(*id, place));
+    Ok(stored.map(|(_, &(name, _))| name.into()).collect())
+}
+
+/// Reads all that a rollback would undo. Returns the files in which some of that cannot be shown to be the job's,
+/// each with a clash if it is sure to be another's.
+pub fn find_by_checksums(
+    past: &Past,
+    present: &Present,
+    stories: &HashMap<FileId, Story>,
+    is_local: bool,
+) -> io::Result<Vec<(PathBuf, Option<Clash>)>> {
+    let (none, mapped) = (Story::default(), past.account.was_mapped());
+    let in_file = |&(id, (name, place)): &(FileId, (&Path, &Path))| {
+        let has_bytes = |(_, it): &(_, Found)| it.kind().is_file() && it.stat.stx_size > 0;
+        let Some((entry, found)) = Entry::taken(place)?.filter(has_bytes) else { return Ok(None) };
+        // The record under a new file's number may be an earlier file's.
+        let (old, story) = (past.files.get(&id), stories.get(&id));
+        let old_size = match old {
+            Some(old) if past.locate(id)?.path().is_some() => old.shape.size,
+            _ => 0,
+        };
+        if old_size == found.stat.stx_size && !old.is_some_and(OldFile::has_bytes) {
+            return Ok(None);
+        }
+        let bytes =
+            checksums::unexplained(&entry.path, story.unwrap_or(&none), (old, old_size), is_local);
+        Ok(bytes.map_err(explain("read", name))?.map(|bytes| {
+            let clash = clash_in(past, name, id, "was changed where the job wrote");
+            (name.into(), clash.filter(|_| bytes.is_over_the_jobs && !mapped.contains(&id)))
+        }))
+    };
+    let files = Vec::from_iter(changed_files(past, present, |id| stories.contains_key(id))?);
+    Ok(in_parallel(&files, in_file)?.into_iter().flatten().collect())
+}
+
+/// Why such a file rules a rollback out, and what the user can do.
+pub fn explain_unproved(name: &Path) -> String {
+    format!(
+        "{} was changed where no recorded call of the job's wrote, as through a mapping; \
+         if no other process writes there, give it or its directory to --feed",
+        name.display()
+    )
 }
 
 /// Whether this is another process's flag, such as `STOP`, under a name that was free and that the job has

@@ -14,6 +14,7 @@ use causeway_wire::{SnapshotId, Timeline};
 use rustix::fs::FileType;
 
 use crate::aside::{Aside, PIECE_INFIX, Pending};
+use crate::clash;
 use crate::deferred;
 use crate::disk::{explain, path_of, tolerate};
 use crate::inputs::replay::{self, Course, Legacy};
@@ -96,6 +97,12 @@ impl Journal {
     /// The stores, which exist from the first mark.
     pub fn directories(&self) -> impl Iterator<Item = &Path> {
         self.stores.iter().map(|store| store.directory.as_path())
+    }
+
+    fn is_fed(&self, file: &Path) -> bool {
+        let covers =
+            |feed: &PathBuf| file.starts_with(feed.canonicalize().as_ref().unwrap_or(feed));
+        self.feeds.iter().any(covers)
     }
 
     fn existing(&self) -> impl Iterator<Item = &Store> {
@@ -205,7 +212,10 @@ impl Journal {
                 wait();
                 rollback = Rollback::survey(store, snapshot)?;
             }
-            doubts.extend(rollback.check(&self.places.stores(), &self.pins, &roots)?);
+            doubts.extend(
+                rollback
+                    .check(&self.places.stores(), &self.pins, &roots, |name| self.is_fed(name))?,
+            );
             rollbacks.push(rollback);
             passages.push(passage);
         }
@@ -323,6 +333,9 @@ impl Journal {
                 found.extend(
                     certain.map(|it| Obstacle { state: it.state, ..lasting(it.to_string()) }),
                 );
+                for name in rollback.mapped()?.iter().filter(|name| !self.is_fed(name)) {
+                    found.insert(lasting(clash::explain_unproved(name)));
+                }
                 for rotation in rollback.rotations() {
                     let is_certain = rotation.is_certain;
                     found.insert(Obstacle { is_certain, ..lasting(rotation.to_string()) });

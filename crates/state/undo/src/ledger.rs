@@ -6,7 +6,6 @@
 
 use std::fs::File;
 use std::io;
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use causeway_access::Work;
@@ -14,7 +13,6 @@ use causeway_watch::Found;
 use causeway_wire::codec;
 use serde::{Deserialize, Serialize};
 
-use crate::checksums::Extent;
 use crate::identity::{Birth, FileId};
 use crate::interval::Interval;
 use crate::record::{Key, NameId, Shape};
@@ -30,15 +28,12 @@ pub enum Line {
     /// A slot of zeros.
     Blank,
     File(FileId, Tally),
-    /// These bytes of an older file may be the job's.
-    Overwrote(FileId, Range<u64>),
     Name(NameId, Traffic),
     /// A change has relied on this record.
     Saved(Key),
     /// The writer can change the file with no call, until it has ended.
     Mapped(FileId, WriterId),
     Ended(WriterId),
-    Extent(FileId, Extent),
 }
 
 /// What a call did to a name.

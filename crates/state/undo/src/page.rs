@@ -1,7 +1,8 @@
 //! One writer's part in one interval: the records that it offers, and its calls whose outcome is open.
 
 use std::collections::{HashMap, HashSet};
-use std::io::{self, BufRead};
+use std::io::{self, Read};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use causeway_access::Records;
@@ -9,7 +10,7 @@ use causeway_watch::{Edit, Found, Progress, Stores};
 use rustix::fs::FileType;
 
 use crate::attributes::Attributes;
-use crate::checksums::Extent;
+use crate::checksums::Trail;
 use crate::directory_times;
 use crate::disk::{self, Entry};
 use crate::identity::{Birth, Volumes};
@@ -32,6 +33,7 @@ pub struct Page {
     writer: WriterId,
     is_local: bool,
     ledger: Ledger,
+    trail: Trail,
     notes: Notes,
     volumes: Volumes,
     names: HashMap<PathBuf, Was>,
@@ -87,6 +89,7 @@ impl Page {
     ) -> io::Result<Self> {
         Ok(Self {
             ledger: Ledger::create(&interval, is_local)?,
+            trail: Trail::create(&interval, writer, is_local)?,
             notes: Notes::new(interval.clone()),
             interval,
             writer,
@@ -267,10 +270,10 @@ impl Page {
             return Ok(());
         }
         let (id, tally) = (self.volumes.identify(file, name), Tally::as_found(file));
-        self.ledger.add(&Line::Extent(id, Extent::all_unknown()))?;
         if self.knows(file) {
             return Ok(());
         }
+        self.trail.adopt(id, file)?;
         // Writes that this host has yet to send would move its stamp.
         let tally = if self.is_local { tally } else { Tally { stamp_max: u64::MAX, ..tally } };
         self.ledger.add(&Line::File(id, tally)).map(drop)
@@ -317,9 +320,7 @@ impl Page {
         let touched = self.files.get_mut(&key).expect("a file is touched before it is edited");
         touched
             .before(&self.interval, &mut self.ledger, file, edit, self.is_local)
-            .and_then(|()| {
-                touched.summer.before(&mut self.ledger, caller, file, edit, self.is_local)
-            })
+            .and_then(|()| touched.summer.before(&mut self.trail, caller, file, edit))
             .map_err(|error| (touched.name.clone(), error))?;
         self.unstamped.remove(&key);
         self.expect(caller, Effect::Edit(key, file.path.clone()));
@@ -327,11 +328,12 @@ impl Page {
     }
 
     /// Takes the bytes of the caller's write, if that is recorded here.
-    pub fn carry(&mut self, caller: Caller, bytes: &mut dyn BufRead) {
+    pub fn carry(&mut self, caller: Caller, bytes: &mut dyn Read, runs: &[Range<u64>]) {
         let effect = self.calls.get(&caller).and_then(|call| call.effects.last());
-        if let Some(Effect::Edit(key, path)) = effect {
+        if let Some(Effect::Edit(key, _)) = effect {
             let touched = self.files.get_mut(key).expect("a page forgets no file");
-            touched.summer.carry(caller, path, bytes);
+            // If this fails, they are read back after the call.
+            let _ = touched.summer.carry(&mut self.trail, caller, bytes, runs);
         }
     }
 
@@ -364,8 +366,7 @@ impl Page {
                     (true, false, _) => _ = self.unstamped.insert(key),
                     _ => {}
                 }
-                let size = found.map(|found| found.stat.stx_size);
-                touched.summer.after(&mut self.ledger, caller, size, ending)
+                touched.summer.after(&mut self.trail, caller, found.as_ref(), ending)
             }
             Effect::Arrival(arrival) => self.settle_arrival(arrival, has_returned),
             Effect::Removal { name, slot, file } => match self.volumes.birth(&name)? {
@@ -432,6 +433,7 @@ impl Page {
         for (caller, ending) in Vec::from_iter(self.calls.iter_mut().filter_map(progress)) {
             self.close_call(caller, ending);
         }
+        self.trail.send();
         self.stamp_files(Touched::has_rested);
     }
 

@@ -55,13 +55,15 @@ pub enum Key {
     OnDisk(NameId, u64),
     /// One writer's [`Ledger`](crate::ledger::Ledger).
     Ledger(u64),
+    /// One writer's [`Trail`](crate::checksums::Trail).
+    Trail(u64),
     /// A [`DirectoryTime`](crate::directory_times::DirectoryTime).
     DirectoryTime(NameId),
 }
 
 impl Key {
     pub fn has_bytes(&self) -> bool {
-        matches!(self, Self::Block(..) | Self::Whole(_))
+        matches!(self, Self::Block(..) | Self::Whole(_) | Self::Trail(_))
     }
 
     pub fn is_note(&self) -> bool {
@@ -87,6 +89,7 @@ impl Key {
             ("first", &[volume, inode]) => Self::FirstName(id(volume, inode)),
             ("disk", &[hash, kernel]) => Self::OnDisk(NameId(hash), kernel as u64),
             ("ledger", &[writer]) => Self::Ledger(writer as u64),
+            ("trail", &[writer]) => Self::Trail(writer as u64),
             ("time", &[hash]) => Self::DirectoryTime(NameId(hash)),
             _ => return None,
         })
@@ -110,6 +113,7 @@ impl fmt::Display for Key {
             Self::FirstName(file) => write!(f, "first-{file}"),
             Self::OnDisk(NameId(hash), kernel) => write!(f, "disk-{hash:x}-{kernel:x}"),
             Self::Ledger(writer) => write!(f, "ledger-{writer:x}"),
+            Self::Trail(writer) => write!(f, "trail-{writer:x}"),
             Self::DirectoryTime(NameId(hash)) => write!(f, "time-{hash:x}"),
         }
     }

@@ -1,5 +1,6 @@
 //! A writer's side: saving the old state before each change, and noting afterwards what came of it.
 
+use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::thread::{self, Thread};
@@ -88,8 +89,23 @@ impl Recorder {
     }
 
     /// Gives the bytes of the write that has just been shown to [`Self::before`].
-    pub fn carry(&self, caller: Caller, mut bytes: &[u8]) {
-        self.writer().carry(caller, &mut bytes);
+    pub fn carry(&self, caller: Caller, bytes: &[u8]) {
+        self.carry_runs(caller, bytes, std::iter::once(0..bytes.len()));
+    }
+
+    /// As [`Self::carry`], for a write that takes only these runs of the bytes.
+    pub fn carry_runs(
+        &self,
+        caller: Caller,
+        bytes: &[u8],
+        runs: impl Iterator<Item = Range<usize>>,
+    ) {
+        let part = |run: Range<usize>| Some((run.start as u64..run.end as u64, bytes.get(run)?));
+        let (runs, parts): (Vec<_>, Vec<_>) = runs.filter_map(part).unzip();
+        match parts[..] {
+            [mut part] => self.writer().carry(caller, &mut part, &runs),
+            _ => self.writer().carry(caller, &mut &parts.concat()[..], &runs),
+        }
     }
 
     /// Notes what a mount has told a rank about a name.

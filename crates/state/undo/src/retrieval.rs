@@ -15,6 +15,7 @@ use causeway_wire::SnapshotId;
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Resource, getrlimit};
 
+use crate::checksums::Story;
 use crate::disk::{self, Entry, explain, path_of};
 use crate::identity::{FileId, Volumes};
 use crate::past::{Past, Whereabouts};
@@ -99,7 +100,13 @@ pub struct Retrievals(HashMap<FileId, Arc<OwnedFd>>);
 
 impl Retrievals {
     /// Changes nothing. `roots` are the job's directories.
-    pub fn find(past: &Past, store: &Store, pins: &Pins, roots: &[PathBuf]) -> io::Result<Self> {
+    pub fn find(
+        past: &Past,
+        store: &Store,
+        pins: &Pins,
+        roots: &[PathBuf],
+        stories: &HashMap<FileId, Story>,
+    ) -> io::Result<Self> {
         let (mut sources, mut sought) = (HashMap::new(), HashMap::new());
         for (&id, old) in &past.files {
             if !past.locate(id)?.is_gone() || !is_free(&old.name)? {
@@ -117,10 +124,8 @@ impl Retrievals {
         for name in names_of(|inode| sought.contains_key(&inode), roots) {
             let Ok(file) = disk::pin(&name) else { continue };
             let id = volumes.identify(&Found::at(path_of(&file))?, &name);
-            let extents =
-                past.account.extents.get(&id).filter(|_| sought.get(&id.inode) == Some(&id));
-            if extents.is_some_and(|it| it.are_all_of(&path_of(&file), is_local(&store.directory)))
-            {
+            let story = stories.get(&id).filter(|_| sought.get(&id.inode) == Some(&id));
+            if story.is_some_and(|it| it.is_all_of(&path_of(&file), is_local(&store.directory))) {
                 sources.insert(id, file.into());
             }
         }

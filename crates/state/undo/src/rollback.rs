@@ -1,6 +1,6 @@
 //! One store's part in a rollback: first what it would do, and then doing it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -9,13 +9,13 @@ use causeway_wire::{SnapshotId, Timeline};
 
 use crate::aside::Aside;
 use crate::caches;
-use crate::checksums::Extent;
+use crate::checksums::{self, Trail};
 use crate::clash::{self, Clash, Rotation};
 use crate::disk::{explain, in_parallel};
 use crate::identity::FileId;
 use crate::interval::Interval;
 use crate::keeping::Annexes;
-use crate::ledger::{Ledger, Line, Tally, Traffic, Trust};
+use crate::ledger::{Ledger, Line, Tally, Traffic, Trust, WriterId};
 use crate::passage::Passage;
 use crate::past::{self, Past};
 use crate::present::Present;
@@ -79,6 +79,10 @@ impl<'a> Rollback<'a> {
         clash::find(&self.past, &self.present, &self.retrievals)
     }
 
+    pub fn mapped(&self) -> io::Result<Vec<PathBuf>> {
+        clash::find_mapped(&self.past, &self.present)
+    }
+
     /// None show after a rollback that stopped half-way, which has taken files away itself.
     pub fn rotations(&self) -> Vec<Rotation> {
         match self.past.is_disturbed {
@@ -107,21 +111,30 @@ impl<'a> Rollback<'a> {
         stores: &Stores,
         pins: &Pins,
         roots: &[PathBuf],
+        is_fed: impl Fn(&Path) -> bool,
     ) -> io::Result<Vec<PathBuf>> {
-        self.retrievals = Retrievals::find(&self.past, self.store, pins, roots)?;
-        let mut clashes = Vec::new();
+        let stories = checksums::stories(&self.undone)?;
+        self.retrievals = Retrievals::find(&self.past, self.store, pins, roots, &stories)?;
+        let (mut clashes, mut unproved) = (Vec::new(), BTreeSet::new());
         // After a rollback that stopped half-way, the files no longer match the ledgers.
         if !self.past.is_disturbed {
             clashes = self.clashes()?;
-            clashes.extend(clash::find_in_blocks(&self.past)?);
             let is_local = is_local(&self.store.directory);
-            clashes.extend(clash::find_by_checksums(&self.past, &self.present, is_local)?);
+            for (name, clash) in
+                clash::find_by_checksums(&self.past, &self.present, &stories, is_local)?
+            {
+                clashes.extend(clash);
+                unproved.insert(name);
+            }
         }
         if let Some(clash) = clashes.iter().find(|clash| clash.is_certain) {
             return Err(io::Error::other(clash.to_string()));
         }
         if let Some(rotation) = self.rotations().iter().find(|rotation| rotation.is_certain) {
             return Err(io::Error::other(rotation.to_string()));
+        }
+        if let Some(name) = unproved.iter().find(|name| !is_fed(name)) {
+            return Err(io::Error::other(clash::explain_unproved(name)));
         }
         self.renewals = renewal::plan(&self.past, &self.present, stores, roots)?;
         Ok(clashes.into_iter().map(|clash| clash.name).collect())
@@ -161,7 +174,8 @@ impl<'a> Rollback<'a> {
         earlier: &Interval,
         successors: &HashMap<FileId, PathBuf>,
     ) -> io::Result<()> {
-        let mut amendments = Vec::new();
+        let (mut amendments, is_local) = (Vec::new(), is_local(&self.store.directory));
+        let mut trail = Trail::create(earlier, WriterId(rand::random()), is_local)?;
         // A file that was renewed is as the ranks left it, and the earlier records are about that one.
         if !successors.is_empty() {
             let annexes = Annexes::of(self.store)?;
@@ -169,12 +183,12 @@ impl<'a> Rollback<'a> {
             amendments.extend(self.present.0.iter().map(|(name, holder)| {
                 Line::Name(NameId::of(name), Traffic::Leaving(holder.birth))
             }));
-            // The merge has brought checksums of undone bytes, and a copy may have a removed file's number.
-            let mut unsummed = Vec::from_iter(self.past.account.extents.keys().copied());
+            // The merge has brought the trails of undone calls.
+            self.past.account.files.keys().try_for_each(|&id| trail.note_undone(id))?;
             for (&id, copy) in successors {
-                unsummed.push(FileId { inode: Found::named(copy.clone())?.stat.stx_ino, ..id });
+                let copy = Found::named(copy.clone())?;
+                trail.adopt(FileId { inode: copy.stat.stx_ino, ..id }, &copy)?;
             }
-            amendments.extend(unsummed.iter().map(|&id| Line::Extent(id, Extent::all_unknown())));
         }
         for id in self.retrievals.files() {
             let name = &self.past.files[&id].name;
@@ -182,7 +196,7 @@ impl<'a> Rollback<'a> {
                 let history = [Traffic::Leaving(copy.birth), Traffic::Arrived(copy.birth)];
                 amendments.extend(history.map(|traffic| Line::Name(NameId::of(name), traffic)));
                 amendments.push(Line::File(copy.id, Tally::as_found(&copy.found)));
-                amendments.push(Line::Extent(copy.id, Extent::all_unknown()));
+                trail.adopt(copy.id, &Found::named(name.clone())?)?;
             }
         }
         let filled = self.past.names.iter().filter(|(_, was)| **was != Was::Absent);
@@ -203,7 +217,7 @@ impl<'a> Rollback<'a> {
             )))
         };
         let tallies = in_parallel(&Vec::from_iter(self.past.files.keys()), tally)?;
-        let trust = Trust::of_complete(is_local(&self.store.directory));
+        let trust = Trust::of_complete(is_local);
         Ledger::save(
             earlier,
             trust,

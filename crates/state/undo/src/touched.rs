@@ -1,6 +1,6 @@
 //! A file that a writer has changed in the open interval: its old bytes, and what the writer knows of the new.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -29,9 +29,6 @@ const BYTES_A_SECOND_MIN: u64 = 1 << 20;
 /// until the writer has left the file alone for a second.
 const RESTING_TICKS: u32 = (1000 / TICK.as_millis()) as u32;
 
-/// Past this many separate ranges in one file, whole blocks count as the job's.
-const RANGES_MAX: usize = 1024;
-
 /// A file's device, inode and time of birth. The last tells it from a deleted file that had its number.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct FileKey(u64, u64, i64, u32);
@@ -56,8 +53,6 @@ pub struct Touched {
     /// Its size when the interval began. Only bytes below that need saving.
     old_size: u64,
     saved_blocks: BTreeSet<u64>,
-    /// The old bytes that this writer has overwritten: each range's start, and its end and line.
-    overwritten: BTreeMap<u64, (u64, Slot)>,
     slot: Slot,
     tally: Tally,
     posting: Option<Posting>,
@@ -82,11 +77,10 @@ impl Touched {
         Self {
             id,
             name: name.into(),
-            summer: Summer::new(id, writer, old_size.is_none()),
+            summer: Summer::new(id),
             writer,
             old_size: old_size.unwrap_or(0),
             saved_blocks: BTreeSet::new(),
-            overwritten: BTreeMap::new(),
             slot,
             tally: Tally { authors: Authors::One(writer), ..Tally::default() },
             posting: None,
@@ -114,7 +108,6 @@ impl Touched {
         };
         let lost = lost.start..lost.end.min(self.old_size);
         if !lost.is_empty() {
-            self.note_range(ledger, lost.clone())?;
             self.save(interval, ledger, &file.path, lost, is_local)?;
         }
         if edit == Edit::Attributes {
@@ -206,21 +199,6 @@ impl Touched {
             self.posting.iter().try_for_each(|posting| posting.set(stamp_of(found)))?;
         }
         ledger.set(self.slot, &Line::File(self.id, self.tally))
-    }
-
-    fn note_range(&mut self, ledger: &mut Ledger, mut range: Range<u64>) -> io::Result<()> {
-        if self.overwritten.len() > RANGES_MAX {
-            range =
-                range.start - range.start % BLOCK_BYTES..range.end.next_multiple_of(BLOCK_BYTES);
-        }
-        let (start, slot) = match self.overwritten.range(..=range.start).next_back() {
-            Some((_, &(end, _))) if end >= range.end => return Ok(()),
-            Some((&start, &(end, slot))) if end >= range.start => (start, slot),
-            _ => (range.start, ledger.reserve()),
-        };
-        ledger.set(slot, &Line::Overwrote(self.id, start..range.end))?;
-        self.overwritten.insert(start, (range.end, slot));
-        Ok(())
     }
 
     /// Saves the old bytes in a range, as far as nobody has.

@@ -2,7 +2,8 @@
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::io::{self, BufRead};
+use std::io::{self, Read};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -181,14 +182,15 @@ impl Writer {
             Call::Link { file, to } => self.before_making(caller, to, Some(file)),
             Call::Edit(file, edit) => self.before_edit(caller, file, *edit),
             Call::Carry(payload) => {
-                self.carry(caller, &mut checksums::buffered(payload.clone(), payload.length()));
+                let all = 0..payload.length();
+                self.carry(caller, &mut checksums::buffered(payload.clone(), all.end), &[all]);
                 Ok(())
             }
         }
     }
 
-    pub fn carry(&mut self, caller: Caller, bytes: &mut dyn BufRead) {
-        self.pages().for_each(|page| page.carry(caller, bytes));
+    pub fn carry(&mut self, caller: Caller, bytes: &mut dyn Read, runs: &[Range<u64>]) {
+        self.pages().for_each(|page| page.carry(caller, bytes, runs));
     }
 
     fn with_store(&self) -> impl Iterator<Item = usize> {

@@ -204,8 +204,13 @@ impl Admission<'_> {
                 });
             }
         }
-        if let Request::Write { place: Place::At(_) | Place::End, bytes, .. } = request {
-            recorder.carry(caller, bytes);
+        match request {
+            Request::Write { place: Place::Runs(_, stores), bytes, .. } => {
+                let runs = stores.runs.iter().map(|run| run.start as usize..run.end as usize);
+                recorder.carry_runs(caller, bytes, runs);
+            }
+            Request::Write { bytes, .. } => recorder.carry(caller, bytes),
+            _ => {}
         }
         Ok(Some(recording))
     }

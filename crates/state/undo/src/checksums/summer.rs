@@ -1,295 +1,194 @@
 //! A writer's side of the checksums of one file.
-//!
-//! While a call is open, its range is unknown in the ledger, and shares change only under that cover. So a writer
-//! that dies at any instant leaves no checksum that is checked and false.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::fs::File;
-use std::io::{self, BufRead};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
-use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 use causeway_watch::{Edit, Found};
-use rangemap::RangeSet;
 
-use super::{Author, Content, Extent, Handle, by_block, checksum, checksum_in, intersection};
+use super::trail::{CallId, Event, Handle, Trail};
+use super::{CELL_BYTES, Content, Piece, SplitCells, cells_split_by, intersection};
 use crate::identity::FileId;
-use crate::ledger::{Ledger, Line, Slot, WriterId};
 use crate::record::BLOCK_BYTES;
 use crate::recorder::{Caller, Ending};
 
-/// Past this many lines beyond one a block, scattered writes make whole blocks unknown.
-const FRAGMENTS_MAX: usize = 4096;
+/// A cell that is forgotten goes into the trail again.
+const SPLIT_CELLS_MAX: usize = 8;
 
 pub struct Summer {
     id: FileId,
-    author: Author,
-    /// By block.
-    shares: BTreeMap<u64, Vec<Part>>,
-    fragments: usize,
-    unknown: RangeSet<u64>,
-    /// The line that was last added to `unknown`.
-    last_unknown: Option<(Range<u64>, Slot)>,
-    /// From where on this writer may have displaced others' bytes.
-    displaced: Option<(u64, Slot)>,
-    calls: HashMap<Caller, OpenWrite>,
-    /// The last write and its checksums, until the next edit.
-    last: Option<(Range<u64>, Vec<u32>)>,
+    /// The file that `split` is of.
+    handle: Option<Handle>,
+    split: SplitCells,
+    calls: HashMap<Caller, OpenCall>,
 }
 
-/// The parts of a share may overlap.
-struct Part {
-    bytes: Range<u64>,
-    sum: u32,
-    slot: Slot,
-}
-
-struct OpenWrite {
+#[derive(Clone)]
+struct OpenCall {
+    id: CallId,
+    file: PathBuf,
     edit: Edit,
-    bytes: Range<u64>,
+    /// What it asks to write. A copy may ask for more than there is.
+    asked: Range<u64>,
     size_before: u64,
-    cover: Slot,
     /// Another open call may write the same bytes, before or after.
     is_raced: bool,
-    /// Nothing until its bytes have been asked for, and an error if they could not be summed.
-    sums: Option<io::Result<Sums>>,
-    /// The checksums of the call before, if that had the same range.
-    repeats: Option<Vec<u32>>,
+    /// Where its bytes end, once they are in the trail.
+    end: Option<u64>,
 }
 
-/// For each block of a write.
-struct Sums {
-    new: Vec<u32>,
-    /// Of the bytes of this writer's share that it overwrites.
-    old: Vec<u32>,
-}
+impl OpenCall {
+    fn is_append(&self) -> bool {
+        matches!(self.edit, Edit::Append { .. })
+    }
 
-impl OpenWrite {
     /// Where its bytes may land.
     fn reach(&self) -> Range<u64> {
-        match self.edit {
-            Edit::Append { .. } => self.bytes.start..u64::MAX,
-            _ => self.bytes.clone(),
-        }
+        self.asked.start..if self.is_append() { u64::MAX } else { self.asked.end }
     }
 }
 
 impl Summer {
-    pub fn new(id: FileId, writer: WriterId, made_the_file: bool) -> Self {
-        static SERIAL: AtomicU64 = AtomicU64::new(0);
-        let serial = SERIAL.fetch_add(1, Ordering::Relaxed);
-        Self {
-            id,
-            author: Author { writer, serial, handle: None, made_the_file },
-            shares: BTreeMap::new(),
-            fragments: 0,
-            unknown: RangeSet::new(),
-            last_unknown: None,
-            displaced: None,
-            calls: HashMap::new(),
-            last: None,
-        }
-    }
-
-    fn line(&self, bytes: Range<u64>, content: Content) -> Line {
-        Line::Extent(self.id, Extent { author: self.author, bytes, content })
+    pub fn new(id: FileId) -> Self {
+        Self { id, handle: None, split: SplitCells::default(), calls: HashMap::new() }
     }
 
     pub fn before(
         &mut self,
-        ledger: &mut Ledger,
+        trail: &mut Trail,
         caller: Caller,
         file: &Found,
         edit: Edit,
-        is_local: bool,
     ) -> io::Result<()> {
         // A call that took long to record is shown again.
         if self.calls.get(&caller).is_some_and(|call| call.edit == edit) {
             return Ok(());
         }
-        let handle = Handle::of(&file.path, is_local);
-        if handle != self.author.handle {
-            let made_the_file = self.author.made_the_file && self.author.handle.is_none();
-            *self = Self::new(self.id, self.author.writer, made_the_file);
-            self.author.handle = handle;
-        }
-        let (size_before, last) = (file.stat.stx_size, self.last.take());
-        let bytes = match edit {
+        let size_before = file.stat.stx_size;
+        let asked = match edit {
             Edit::Write { offset, length } => offset..offset.saturating_add(length),
             Edit::Append { length } => size_before..size_before.saturating_add(length),
-            Edit::Resize(size) => return self.cut(ledger, size),
-            Edit::Map { offset } => return self.give_up(ledger, offset..u64::MAX),
-            // No file has this byte. The line only says which file the job has changed.
-            Edit::Attributes | Edit::Times => return self.displace(ledger, u64::MAX - 1),
+            Edit::Resize(size) => size..u64::MAX,
+            Edit::Map { .. } | Edit::Attributes | Edit::Times => 0..0,
         };
-        if bytes.is_empty() {
+        let (id, file) = (trail.new_call(Some(&file.path)), file.path.clone());
+        if std::mem::replace(&mut self.handle, id.handle) != id.handle {
+            self.split.0.clear();
+            trail.add(self.id, id, Event::Touches)?;
+        }
+        if asked.is_empty() {
             return Ok(());
         }
-        // This host's idea of the size is right only if no other appends too.
-        if matches!(edit, Edit::Append { .. }) && !is_local {
-            self.displace(ledger, size_before)?;
+        let mut call = OpenCall { id, file, edit, asked, size_before, is_raced: false, end: None };
+        for other in self.calls.values_mut() {
+            if !intersection(&other.reach(), &call.reach()).is_empty() {
+                (other.is_raced, call.is_raced) = (true, true);
+            }
         }
-        let repeats = last.filter(|(last, _)| *last == bytes).map(|(_, sums)| sums);
-        let cover = ledger.reserve();
-        let mut call =
-            OpenWrite { edit, bytes, size_before, cover, is_raced: false, sums: None, repeats };
-        ledger.set(cover, &self.line(call.reach(), Content::Unknown))?;
-        call.is_raced = self.race(&call.reach());
+        self.note_split(trail, &call, cells_split_by(&call.asked))?;
         self.calls.insert(caller, call);
+        let Edit::Resize(offset) = edit else { return Ok(()) };
+        self.put(trail, caller, |_| Ok(vec![Piece { offset, content: Content::Zeros }]))
+    }
+
+    /// Records what these cells hold, unless the trail shows that already.
+    fn note_split(
+        &mut self,
+        trail: &mut Trail,
+        call: &OpenCall,
+        starts: impl Iterator<Item = u64>,
+    ) -> io::Result<()> {
+        let file = std::cell::LazyCell::new(|| File::open(&call.file));
+        for start in starts.filter(|start| start.saturating_add(CELL_BYTES) <= call.size_before) {
+            let mut cell = vec![0; CELL_BYTES as usize];
+            let is_read = file.as_ref().is_ok_and(|it| it.read_exact_at(&mut cell, start).is_ok());
+            if is_read && self.split.0.get(&start) != Some(&cell) {
+                trail.add(self.id, call.id, Event::Splits(start, cell.clone().into()))?;
+                if self.split.0.len() >= SPLIT_CELLS_MAX {
+                    self.split.0.clear();
+                }
+                self.split.0.insert(start, cell);
+            }
+        }
         Ok(())
     }
 
-    /// Says whether any open call may write in this range.
-    fn race(&mut self, bytes: &Range<u64>) -> bool {
-        let mut is_raced = false;
-        for call in self.calls.values_mut() {
-            if !intersection(&call.reach(), bytes).is_empty() {
-                (call.is_raced, is_raced) = (true, true);
-            }
-        }
-        is_raced
-    }
-
-    /// Sums the bytes that a caller's open write carries to `file`.
-    pub fn carry(&mut self, caller: Caller, file: &Path, source: &mut dyn BufRead) {
-        let Some(mut call) = self.calls.remove(&caller) else { return };
-        let mut sum = || {
-            // The kernel refuses such an offset.
-            i64::try_from(call.bytes.end).map_err(io::Error::other)?;
-            let new = by_block(call.bytes.clone()).map(|bytes| checksum(source, &bytes));
-            let new = new.collect::<io::Result<_>>()?;
-            // This also holds if a signal kept the first call from running, and the second is its restart.
-            let old =
-                call.repeats.take().map_or_else(|| self.overwritten(file, &call.bytes), Ok)?;
-            Ok(Sums { new, old })
+    /// Records what an open call puts in the range that it asks for, unless that is done.
+    fn put(
+        &mut self,
+        trail: &mut Trail,
+        caller: Caller,
+        pieces: impl FnOnce(&Range<u64>) -> io::Result<Vec<Piece>>,
+    ) -> io::Result<()> {
+        let Some(call) = self.calls.get(&caller).filter(|call| call.end.is_none()).cloned() else {
+            return Ok(());
         };
-        if call.sums.is_none() {
-            call.sums = Some(sum());
-        }
-        self.calls.insert(caller, call);
+        let pieces = pieces(&call.asked)?;
+        let mut split = Vec::from_iter(pieces.iter().flat_map(|it| cells_split_by(&it.range())));
+        split.dedup();
+        split.retain(|&start| cells_split_by(&call.asked).all(|noted| noted != start));
+        self.note_split(trail, &call, split.into_iter())?;
+        pieces.iter().for_each(|piece| self.split.apply(piece));
+        let end = Some(pieces.last().map_or(call.asked.start, |piece| piece.range().end));
+        let event = Event::Puts { pieces, is_append: call.is_append() };
+        trail.add(self.id, call.id, event).inspect_err(|_| self.split.0.clear())?;
+        self.calls.insert(caller, OpenCall { end, ..call });
+        Ok(())
     }
 
-    /// For each block of a range, the checksum of this writer's bytes in it.
-    fn overwritten(&self, path: &Path, bytes: &Range<u64>) -> io::Result<Vec<u32>> {
-        let mut file = None;
-        let in_block = |bytes: Range<u64>| {
-            let Some(parts) = self.shares.get(&(bytes.start / BLOCK_BYTES)) else { return Ok(0) };
-            if parts.iter().all(|part| intersection(&part.bytes, &bytes) == part.bytes) {
-                return Ok(parts.iter().fold(0, |sum, part| sum ^ part.sum));
+    /// Takes the bytes of a caller's open write. They go to these `runs`, counted from where it begins.
+    pub fn carry(
+        &mut self,
+        trail: &mut Trail,
+        caller: Caller,
+        source: &mut dyn Read,
+        runs: &[Range<u64>],
+    ) -> io::Result<()> {
+        self.put(trail, caller, |asked| {
+            let (mut pieces, place) = (Vec::new(), |at| asked.start.saturating_add(at));
+            for run in runs {
+                pieces.extend(Piece::all_of(
+                    source,
+                    place(run.start)..place(run.end).min(asked.end),
+                )?);
             }
-            let ours = parts.iter().map(|part| intersection(&part.bytes, &bytes));
-            let mut sum = 0;
-            for bytes in RangeSet::from_iter(ours.filter(|bytes| !bytes.is_empty())) {
-                let opened = file.take().map_or_else(|| File::open(path), Ok)?;
-                sum ^= checksum_in(file.insert(opened), &bytes)?;
-            }
-            Ok(sum)
-        };
-        by_block(bytes.clone()).map(in_block).collect()
+            Ok(pieces)
+        })
     }
 
-    /// Ends a call that has left the file with this `size`.
+    /// Ends a call that has left the file like this.
     pub fn after(
         &mut self,
-        ledger: &mut Ledger,
+        trail: &mut Trail,
         caller: Caller,
-        size: Option<u64>,
+        file: Option<&Found>,
         ending: Ending,
     ) -> io::Result<()> {
-        let Some(call) = self.calls.remove(&caller) else { return Ok(()) };
-        let (end, is_append) = (call.bytes.end, matches!(call.edit, Edit::Append { .. }));
+        // Some bytes cannot be seen beforehand, such as those in a pipe.
+        let read_back = file.map_or(Ok(()), |Found { path, stat, .. }| {
+            self.put(trail, caller, |asked| read(path, asked.start..asked.end.min(stat.stx_size)))
+        });
+        let (Some(call), Some(file)) = (self.calls.remove(&caller), file) else { return Ok(()) };
+        let (Some(end), size) = (call.end, file.stat.stx_size) else { return read_back };
         let has_run = match ending {
             Ending::Returned => true,
             Ending::Exited => false,
-            Ending::Presumed => end - call.bytes.start <= BLOCK_BYTES,
+            Ending::Presumed => end - call.asked.start <= BLOCK_BYTES,
         };
-        let is_written = call.size_before < end && size == Some(end)
-            || has_run && !is_append && size >= Some(end);
-        match call.sums {
-            Some(Ok(Sums { new, old })) if is_written && !call.is_raced => {
-                for (bytes, (new, old)) in by_block(call.bytes.clone()).zip(new.iter().zip(old)) {
-                    self.add(ledger, bytes, new ^ old)?;
-                }
-                self.last = Some((call.bytes, new));
-            }
-            _ if is_append => {
-                self.give_up(ledger, call.bytes.start..size.unwrap_or(u64::MAX).max(end))?
-            }
-            _ => self.give_up(ledger, call.bytes)?,
+        let has_landed = call.size_before < end && size == end
+            || has_run && !call.is_append() && end == call.asked.end && size >= end;
+        match has_landed && !call.is_raced {
+            true => trail.add(self.id, call.id, Event::Landed),
+            false => Ok(()),
         }
-        ledger.erase(call.cover)
     }
+}
 
-    /// Adds a range within one block to its share, whose checksum changes by `difference`.
-    fn add(&mut self, ledger: &mut Ledger, bytes: Range<u64>, difference: u32) -> io::Result<()> {
-        let parts = self.shares.entry(bytes.start / BLOCK_BYTES).or_default();
-        let touches = |part: &Part| part.bytes.start <= bytes.end && bytes.start <= part.bytes.end;
-        let at = parts.iter().rposition(touches).unwrap_or(parts.len());
-        if at == parts.len() {
-            self.fragments += usize::from(at > 0);
-            if at > 0 && self.fragments > FRAGMENTS_MAX {
-                return self.give_up(ledger, bytes);
-            }
-            parts.push(Part { bytes: bytes.clone(), sum: 0, slot: ledger.reserve() });
-        }
-        let part = &mut parts[at];
-        part.bytes = part.bytes.start.min(bytes.start)..part.bytes.end.max(bytes.end);
-        part.sum ^= difference;
-        let (slot, bytes, content) = (part.slot, part.bytes.clone(), Content::Summed(part.sum));
-        ledger.set(slot, &self.line(bytes, content))
-    }
-
-    /// Makes a range unknown for good.
-    fn give_up(&mut self, ledger: &mut Ledger, mut bytes: Range<u64>) -> io::Result<()> {
-        if self.fragments > FRAGMENTS_MAX {
-            let end = bytes.end.checked_next_multiple_of(BLOCK_BYTES).unwrap_or(u64::MAX);
-            bytes = bytes.start - bytes.start % BLOCK_BYTES..end;
-        }
-        if bytes.is_empty() || self.unknown.gaps(&bytes).next().is_none() {
-            return Ok(());
-        }
-        let (bytes, slot) = match self.last_unknown.take() {
-            Some((last, slot)) if (last.start..=last.end).contains(&bytes.start) => {
-                (last.start..bytes.end, slot)
-            }
-            _ => {
-                self.fragments += 1;
-                (bytes, ledger.reserve())
-            }
-        };
-        ledger.set(slot, &self.line(bytes.clone(), Content::Unknown))?;
-        self.unknown.insert(bytes.clone());
-        self.last_unknown = Some((bytes, slot));
-        Ok(())
-    }
-
-    fn displace(&mut self, ledger: &mut Ledger, start: u64) -> io::Result<()> {
-        let slot = match self.displaced {
-            Some((from, _)) if from <= start => return Ok(()),
-            Some((_, slot)) => slot,
-            None => ledger.reserve(),
-        };
-        ledger.set(slot, &self.line(start..u64::MAX, Content::Displaced))?;
-        self.displaced = Some((start, slot));
-        Ok(())
-    }
-
-    /// Drops each share that reaches past this size.
-    fn cut(&mut self, ledger: &mut Ledger, size: u64) -> io::Result<()> {
-        let mut dropped = self.shares.split_off(&(size / BLOCK_BYTES));
-        let is_spared =
-            |_: &u64, parts: &mut Vec<Part>| parts.iter().all(|it| it.bytes.end <= size);
-        self.shares.extend(dropped.extract_if(.., is_spared));
-        let dropped = Vec::from_iter(dropped.into_values().flatten());
-        let start = dropped.iter().map(|part| part.bytes.start).fold(size, u64::min);
-        self.race(&(start..u64::MAX));
-        self.displace(ledger, start)?;
-        if dropped.is_empty() {
-            return Ok(());
-        }
-        let cover = ledger.add(&self.line(start..u64::MAX, Content::Unknown))?;
-        dropped.iter().try_for_each(|part| ledger.erase(part.slot))?;
-        ledger.erase(cover)
-    }
+fn read(path: &Path, range: Range<u64>) -> io::Result<Vec<Piece>> {
+    let mut file = File::open(path)?;
+    file.seek(SeekFrom::Start(range.start))?;
+    Piece::all_of(&mut file, range)
 }

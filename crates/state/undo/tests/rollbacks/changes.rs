@@ -90,6 +90,11 @@ fn a_shared_mapping_and_a_very_long_path_are_undone() {
     job.run("python3 -c \"import mmap; f = open('b', 'r+b'); mmap.mmap(f.fileno(), 0)[2000000:2000003] = b'new'\"");
     assert_ne!(job.tree(), before);
     job.run(&format!("mkdir -p {}", format!("{}/", "x".repeat(200)).repeat(8)));
+    let obstacle = job.journal.obstacles(SnapshotId(1)).pop_first().unwrap().cause;
+    assert!(obstacle.contains("/b was changed") && obstacle.ends_with("--feed"), "{obstacle}");
+    assert_eq!(job.roll_back(1), Err(obstacle));
+    job.journal = job.journal.with_feeds([job.at("b")]);
+    assert_eq!(job.journal.obstacles(SnapshotId(1)), [].into());
     assert_eq!((job.roll_back(1), job.tree()), (Ok(()), before));
 }
 

@@ -54,7 +54,7 @@ fn a_clash_stops_the_rollback_before_it_changes_anything() {
 }
 
 #[test]
-fn on_a_network_disk_only_a_lost_hosts_own_files_are_in_doubt() {
+fn on_a_network_disk_a_lost_hosts_writes_may_be_missing_but_no_others_may_be_there() {
     const LOST: u8 = 0;
     const SEALED: u8 = 1;
     let over_our_bytes = "printf y | dd of=b bs=1 seek=1 conv=notrunc; touch -d '1 minute' b";
@@ -62,7 +62,9 @@ fn on_a_network_disk_only_a_lost_hosts_own_files_are_in_doubt() {
         (SEALED, over_our_bytes, true),
         (LOST, over_our_bytes, true),
         (LOST, "echo theirs >> b", true),
-        (LOST, "echo unrecorded >> a", false),
+        (LOST, "echo theirs >> a", true),
+        (LOST, "printf y | dd of=a bs=1 seek=5 conv=notrunc", true),
+        (LOST, "truncate -s 6 a", false),
     ] {
         let mut job = Job::new(SETUP);
         let interval = job.at(&job.places.store).join("0-1");
@@ -269,6 +271,22 @@ fn an_edit_of_the_jobs_new_bytes_stops_the_rollback_though_no_stamp_shows_it() {
         (vec![python("for n in range(9): os.pwrite(out, b'%d' % n, 1)")], 1),
         (vec![python(scattered)], 1 << 20),
         (vec![rows(0), rows(1)], 400),
+        (vec!["seq 9000 > new; cp new out".into()], 5000),
+        (
+            vec!["seq 9000 > new".into(), python("os.sendfile(out, os.open('new', 0), 7, 9000)")],
+            5000,
+        ),
+        (vec![python("r, w = os.pipe(); os.write(w, b'x' * 3000); os.splice(r, out, 9000)")], 2000),
+        (vec!["seq 9000 > out".into(), "echo header 1<> out".into()], 2),
+        (vec!["seq 9000 > out".into(), "echo header 1<> out".into()], 500),
+        (vec!["seq 9000 > out".into(), "truncate -s 1500 out".into()], 1400),
+        (
+            vec![
+                python(scattered),
+                python(&scattered.replace("1); os.write(out, bytes(3 << 20)", "2")),
+            ],
+            1 << 20,
+        ),
     ];
     for ((scripts, offset), is_merged) in cases.iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut job = Job::new("echo old > out");
@@ -288,6 +306,29 @@ fn an_edit_of_the_jobs_new_bytes_stops_the_rollback_though_no_stamp_shows_it() {
 }
 
 #[test]
+fn the_bytes_of_writers_that_race_are_told_from_an_edit() {
+    let scripts = [
+        "for n in {1..500}; do echo rank $$ step $n; done >> out",
+        "for n in {1..40}; do seq $$ $(($$ + 40 * n)); done >> out",
+        "for _ in 1 2; do for n in {1..200}; do echo $BASHPID $n; done & done > out; wait",
+        "for n in {1..40}; do seq 9000 > out; done",
+    ];
+    for script in scripts {
+        let mut job = Job::new("echo old > out");
+        let before = job.tree();
+        std::thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| assert_eq!(job.run(script), []));
+            }
+        });
+        edit_unstamped(&job, 900);
+        assert!(job.roll_back(1).expect_err(script).contains("/out was changed where"), "{script}");
+        edit_unstamped(&job, 900);
+        assert_eq!((job.roll_back(1), job.tree()), (Ok(()), before), "{script}");
+    }
+}
+
+#[test]
 fn writes_that_overlap_fail_or_pass_no_buffer_are_not_taken_for_anothers() {
     let fill = "seq 1000 > out";
     let limited = "import resource; resource.setrlimit(resource.RLIMIT_FSIZE, (9, 9)); os.write(out, b'x' * 99)";
@@ -299,7 +340,6 @@ fn writes_that_overlap_fail_or_pass_no_buffer_are_not_taken_for_anothers() {
         "cp a out".into(),
         "fallocate -p -l 100 out".into(),
         "rm out; echo x > out".into(),
-        python("import mmap; mmap.mmap(out, 0)[5] = 0"),
         python("os.sendfile(out, os.open('a', 0), 0, 4)"),
         python(&format!("os.ftruncate(out, 0); {limited}")),
         python(racing),

@@ -117,6 +117,7 @@ fn a_file_that_a_writer_may_still_have_mapped_gives_all_its_names_to_a_copy() {
     for has_ended in [true, false] {
         let mut job = Job::new(SETUP);
         let (before, old) = (job.tree(), fs::File::open(job.at("a")).unwrap());
+        job.journal = job.journal.with_feeds([job.at("a")]);
         let writer = job.run_unended(script);
         if has_ended {
             writer.end();
