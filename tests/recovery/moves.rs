@@ -128,5 +128,8 @@ fn a_move_without_a_snapshot_gives_way_to_a_notice_and_is_then_done() {
     end(&lab, &moving);
     drain.wait().succeeded();
     assert_eq!(nodes_in_east(&lab), ["east-0", "east-8"]);
+    // The refused try stood for as long as a notice waits, in the phase of the first move.
+    let report = lab.causeway("--json report job").succeeded().json();
+    assert!(report["phases"][1]["stall_seconds"].as_f64() > Some(4.0), "{report}");
     chain.finish();
 }

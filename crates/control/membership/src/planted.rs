@@ -44,8 +44,8 @@ pub enum Bug {
     ResumeTooSoon,
     /// A standby replaces a console that is still heard.
     ReplaceLiveConsole,
-    /// A move is committed before the snapshot that carries it is safe.
-    MoveByUnsafeSnapshot,
+    /// Ranks run on after the snapshot that carries their move, as after any other.
+    RunInTransit,
 }
 
 #[cfg(any(test, feature = "planted-bugs"))]

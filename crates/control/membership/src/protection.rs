@@ -271,7 +271,10 @@ impl Job {
         attempt > self.attempts
             || self.undecided().is_some_and(|open| open.id == attempt)
             || frozen.is_some_and(|snapshot| snapshot.id.attempt() == attempt)
-            || self.held_snapshot().or(self.transit()).is_some_and(|id| id.attempt() == attempt)
+            || self
+                .held_snapshot()
+                .or(self.transit().filter(|_| !planted(Bug::RunInTransit)))
+                .is_some_and(|id| id.attempt() == attempt)
             || self.rollback().is_some()
     }
 

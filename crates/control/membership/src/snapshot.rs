@@ -72,10 +72,13 @@ pub enum Redundancy {
     /// A domain with under four of the job's nodes gets replicas.
     #[default]
     Parity,
-    /// Two other nodes have each image whole. A rollback is about 0.1 s sooner, and falls back to home's copy
-    /// only if three neighbours go at once. It is not the default, since every snapshot sends up to 60% more and
-    /// stores a third more. Choose it where a domain's network is fast and nodes often go several at a time.
+    /// Two other nodes have each image whole. A rollback is about 0.1 s sooner. It is not the default, since
+    /// three neighbours that go at once take the snapshot along. Choose it where nodes only ever go singly.
     Replicas,
+    /// Narrow parity groups, and every snapshot goes home as soon as the last is there. The loss of a whole cloud then
+    /// undoes little. It is not the default, since it can fill the link, whose bytes are billed: `journal/mass-loss.md`.
+    /// Choose it where they are free, and whole clouds are taken away.
+    Home,
 }
 
 /// One rank's image in one snapshot.

@@ -15,7 +15,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use causeway_program_store::{Content, Hashing};
-use causeway_wire::Shard;
+use causeway_wire::{JobId, MemberId, Shard};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -25,7 +25,7 @@ use crate::ahead::{Packing, Unpacking};
 use crate::archive::Label;
 use crate::parity::Layout;
 use crate::saving::is_stocked;
-use crate::{Mover, Passage, Refusal, protocol, transfer};
+use crate::{Arrivals, Mover, Passage, Refusal, protocol, transfer};
 
 #[derive(Serialize, Deserialize)]
 struct Offer<L> {
@@ -51,6 +51,8 @@ pub struct Fetch {
     pub wanted: Option<Shard>,
     /// Whether it must outlive a loss of power. One that is only to be restored here need not.
     pub is_durable: bool,
+    /// Whether a move has checked the rank's mapped files here, and brought those that differ.
+    is_staged: bool,
     /// Other shards than the wanted one, by position. Enough of them make the whole image.
     shards: Mutex<BTreeMap<usize, File>>,
     /// A permit for each of those that is still lacking, and not on its way.
@@ -68,9 +70,15 @@ impl Mover {
             image,
             wanted,
             is_durable: true,
+            is_staged: self.0.came_ahead.get(&(image.job, image.member)).is_some(),
             shards: shards.into(),
             lacking: OnceLock::new(),
         })
+    }
+
+    /// Lets the image of a rank whose move is being staged here do without what goes ahead, while `arrivals` lasts.
+    pub fn expect_image(&self, job: JobId, member: MemberId, arrivals: &Arrivals) {
+        self.0.came_ahead.insert((job, member), &arrivals.pool);
     }
 
     /// The size of a whole image, of which at least a shard is here.
@@ -156,13 +164,13 @@ impl Mover {
             protocol::read::<Offered>(stream).await?.map_err(Refusal::new)?;
         label.taken = SystemTime::now().checked_sub(age).unwrap_or(SystemTime::UNIX_EPOCH);
         let Some(other) = label.shard.filter(|&shard| Some(shard) != fetch.wanted) else {
-            let received = self.receive(fetch.image, &mut label, can_omit, stream).await?;
+            let received = self.receive(fetch, &mut label, can_omit, stream).await?;
             return self.keep(fetch, received, label).await.map(|()| true);
         };
         let lacking = || other.data_shards.saturating_sub(fetch.shards.lock().unwrap().len());
         let layout = Layout::of(label.image.size, other)?;
         let permit = fetch.lacking.get_or_init(|| Semaphore::new(lacking().max(1))).acquire().await;
-        let (file, _) = self.receive(fetch.image, &mut label, false, stream).await?;
+        let (file, _) = self.receive(fetch, &mut label, false, stream).await?;
         let shards = {
             let mut shards = fetch.shards.lock().unwrap();
             shards.insert(other.position, file.reopen()?);
@@ -181,7 +189,7 @@ impl Mover {
     /// Takes what `label` describes.
     async fn receive(
         &self,
-        image: Passage,
+        fetch: &Fetch,
         label: &mut Label,
         can_omit: bool,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
@@ -190,8 +198,10 @@ impl Mover {
         let bytes = layout.map_or(label.image.size, Layout::shard_bytes);
         let file = self.incoming(bytes).await?;
         // A second try does without the pool, in case two of its pages had one key.
-        let pool = can_omit.then(|| self.0.came_ahead.remove(&(image.job, image.member))).flatten();
-        self.stock(label, pool.is_some(), stream).await?;
+        let pool = can_omit
+            .then(|| self.0.came_ahead.remove(&(fetch.image.job, fetch.image.member)))
+            .flatten();
+        self.stock(fetch, label, pool.is_some(), stream).await?;
         let Some(pool) = pool else {
             return Ok(transfer::receive(stream, Arc::default(), file, bytes).await?.finish());
         };
@@ -210,13 +220,15 @@ impl Mover {
     /// Answers an offer, and gets the mapped files that this node lacks.
     async fn stock(
         &self,
+        fetch: &Fetch,
         label: &Label,
         omit: bool,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     ) -> io::Result<()> {
+        let needs_files = fetch.is_durable || !fetch.is_staged;
         let missing = || {
             let entries = label.manifest.mapped.iter().enumerate();
-            entries.filter(|(_, entry)| !is_stocked(entry, &self.0.store))
+            entries.filter(|(_, entry)| needs_files && !is_stocked(entry, &self.0.store))
         };
         // The lock's holder may be waiting for a supplier that has died.
         let _alone = match missing().count() {

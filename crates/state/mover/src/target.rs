@@ -147,7 +147,6 @@ impl Mover {
         transfer::receive(stream, Arc::default(), arrivals.intake(Seed::of(passage)), bytes_max)
             .await?;
         let held = if share.is_some() { arrivals.held(member, offer).await } else { Vec::new() };
-        self.0.came_ahead.insert((passage.job, member), &arrivals.pool);
         Ok(protocol::write(stream, &Held::Ok(held)).await?)
     }
 

@@ -43,9 +43,12 @@ pub enum Command {
         #[arg(long, value_name = "SECONDS", default_value_t = RETURN_TIMEOUT.as_secs())]
         #[arg(env = "CAUSEWAY_RETURN_TIMEOUT", value_parser = value_parser!(u64).range(..=604_800))]
         return_timeout: u64,
-        /// Keep snapshots as whole replicas, which cost more than parity groups and outlive more mass losses
+        /// Keep snapshots as whole replicas, which need no coding and outlive only two nodes at once
         #[arg(long, env = "CAUSEWAY_SNAPSHOT_REPLICAS")]
         snapshot_replicas: bool,
+        /// Send every snapshot home, so that a lost cloud undoes little. That can fill the links
+        #[arg(long, env = "CAUSEWAY_SNAPSHOTS_AT_HOME", conflicts_with = "snapshot_replicas")]
+        snapshots_at_home: bool,
         #[command(flatten)]
         metrics: MetricsOption,
     },
@@ -60,6 +63,7 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
         run_timeout,
         return_timeout,
         snapshot_replicas,
+        snapshots_at_home,
         metrics,
     } = command;
     let cluster = Cluster::load(globals.cluster_file()?)?;
@@ -71,7 +75,11 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
     );
     let [node, console, node_return] =
         [node_timeout, run_timeout, return_timeout].map(Duration::from_secs);
-    let redundancy = if snapshot_replicas { Redundancy::Replicas } else { Redundancy::Parity };
+    let redundancy = match (snapshot_replicas, snapshots_at_home) {
+        (true, _) => Redundancy::Replicas,
+        (_, true) => Redundancy::Home,
+        _ => Redundancy::Parity,
+    };
     crate::raise_descriptor_limit()?;
     // Whoever can open it can lock the registrar out.
     let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&state);

@@ -10,7 +10,9 @@ use super::requests::Held;
 use super::rollbacks::{Loss, needs_rollback};
 use super::snapshots::why_not_frozen;
 use crate::messages::{ProtectionRequest, Reply};
-use crate::{Event, Job, Keeping, Life, Misfit, Outcome, Protect, RollbackStep, SnapshotStep};
+use crate::{
+    Event, Finding, Job, Keeping, Life, Misfit, Outcome, Protect, RollbackStep, SnapshotStep,
+};
 
 const ELASTIC: &str =
     "an --elastic job has no snapshots: it goes on without the ranks that it loses";
@@ -116,13 +118,20 @@ impl Coordinator {
         }
         self.overflow().map_or(Ok(()), Err)?;
         let domains = job.domains();
-        if let Some(freeze) = self.freeze(job, &self.ballot(job, &domains), Some(held.token)) {
+        let ballot = self.ballot(job, &domains);
+        if let Some(freeze) = self.freeze(job, &ballot, Some(held.token)) {
             return Ok(Some(Event::Protect(freeze)));
         }
+        // Just after a long move or snapshot the nodes have yet to report, which says nothing against another.
+        let is_stuck = ballot.findings().any(|(_, finding)| *finding == Finding::Unsettled)
+            || job.hosts().iter().any(|&node| self.domains.node(node, self.vigil.now()).is_none());
         match self.domains.cut(&domains, &self.vigil) {
             Some(cut) if self.is_overdue(held) => Err(self.describe_cut(cut)),
             // A resize, snapshot or rollback that is in its way ends by itself.
-            None if job.can_freeze() && self.vigil.watched(held.since) > job.pace().patience => {
+            None if job.can_freeze()
+                && is_stuck
+                && self.vigil.watched(held.since) > job.pace().patience =>
+            {
                 Err(why_not_frozen(job).into())
             }
             _ => Ok(None),

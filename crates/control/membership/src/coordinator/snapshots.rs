@@ -279,7 +279,10 @@ impl Coordinator {
         let is_urgent =
             || job.snapshot_trouble().is_none() && (may_repair || !self.is_home_covered(job));
         let is_due = sending(job).is_none()
-            && (schedule.may_refresh(now) || is_damaged(job.home_copy()) || is_urgent());
+            && (self.settings.redundancy == Redundancy::Home
+                || schedule.may_refresh(now)
+                || is_damaged(job.home_copy())
+                || is_urgent());
         self.send_home(job, is_due.then_some(newest)?)
     }
 
@@ -324,9 +327,11 @@ impl Coordinator {
             let others: Vec<_> =
                 others.filter(|node| !owners.contains_key(&node.id)).take(lacking).collect();
             spares.extend(others.iter().copied().map(NodeEntry::from));
-            let is_parity = self.settings.redundancy == Redundancy::Parity
+            let is_parity = self.settings.redundancy != Redundancy::Replicas
                 && ring.len() >= *GROUP_SIZES.start();
-            let is_wide = is_parity && domain != DomainId::HOME;
+            let is_wide = is_parity
+                && domain != DomainId::HOME
+                && self.settings.redundancy == Redundancy::Parity;
             let wide = image_bytes(ballot).filter(|_| is_wide);
             let wide = wide.map(|bytes| ParityGroups::choose(ring.len(), bytes));
             for (at, (owner, members)) in owners.into_iter().enumerate() {

@@ -3,7 +3,6 @@
 use causeway_wire::{MemberId, SnapshotId};
 
 use super::{Action, CopyId, ImageAction, MoveStep, Progress, Reviewer, Transfer};
-use crate::planted::{Bug, planted};
 use crate::{Attempt, Cause, Finding, ImageId};
 
 impl Reviewer<'_> {
@@ -15,7 +14,7 @@ impl Reviewer<'_> {
 
     pub(super) fn review_transit(&mut self, attempt: &Attempt, snapshot: SnapshotId) {
         // Until then a source may let its ranks go unasked, or the snapshot may be begun again.
-        let is_safe = self.job.is_transit_safe() || planted(Bug::MoveByUnsafeSnapshot);
+        let is_safe = self.job.is_transit_safe();
         self.find(Finding::Stalled, true);
         self.find(Finding::Unready, !is_safe);
         let (arriving, moving) =

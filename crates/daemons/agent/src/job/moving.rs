@@ -103,6 +103,9 @@ impl Moves {
 
     pub fn stage(self: &Rc<Self>, transfer: Transfer) {
         let arrivals = Arc::new(Arrivals::new(transfer.incoming.len()));
+        for Mover { copy, .. } in &transfer.incoming {
+            self.scope.node.mover.expect_image(self.scope.id, copy.member, &arrivals);
+        }
         let ledger = Rc::new(Ledger {
             staged: RefCell::default(),
             arrivals,

@@ -366,6 +366,13 @@ fn a_move_by_snapshot() {
 }
 
 #[test]
+#[ignore = "takes minutes and gigabytes"]
+fn a_move_by_snapshot_home_or_with_two_faults() {
+    check(&[Ask::MoveBySnapshot(&[(1, 0)])], false, 1);
+    check(&[Ask::MoveBySnapshot(&[(0, 2)])], false, 2);
+}
+
+#[test]
 fn a_swap() {
     check(&[Ask::Move(&[(0, 1), (1, 0)])], true, 1);
 }
@@ -398,7 +405,8 @@ fn the_model_finds_planted_bugs() {
         [Bug::FoldOneShort, Bug::ReleaseUndecided, Bug::StartAgain, Bug::DoneWithResidue];
     let of_snapshots = [Bug::ReleaseUndecided, Bug::SavedTooSoon, Bug::UndoBesideOldRanks];
     let of_spawns = [Bug::KeepSpawnAnswers, Bug::AdoptAbandonedEpochs];
-    let cases: [(&[Bug], &'static [Ask]); 3] = [
+    let cases: [(&[Bug], &'static [Ask]); 4] = [
+        (&[Bug::RunInTransit], &[Ask::MoveBySnapshot(&[(0, 1)])]),
         (&of_moves, &[Ask::Move(&[(0, 2)])]),
         (&of_snapshots, &[Ask::Snapshot]),
         (&of_spawns, &[Ask::Snapshot, Ask::Spawn(1)]),

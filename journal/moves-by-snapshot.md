@@ -1,0 +1,37 @@
+# Moves that outlive losses
+
+## The problem
+
+A move was all or nothing. With one node lost 20 s into a move of 30, five of five were refused, and each new try sent every byte again. At a loss a minute,
+a move of 92 s succeeds one time in five, and one of a quarter of an hour never. A node with 30 s of notice waited behind the move, and died with its ranks.
+
+## Why keeping the bytes is not enough
+
+Only the movers stood still. The other ranks ran on until they blocked, so the images on their way were of no one instant. A lost source then meant a rollback to an
+older snapshot, and everything that had crossed belonged to a future that was undone. Real models change 36 to 78% of their memory within ten steps.
+
+| Option | Why not |
+|---|---|
+| Give a lost target's ranks to a spare, and change nothing else | A frozen rank can be read once, so the image must be kept anyway. It does nothing for the way back, where the sources are what dies |
+| Keep the arrived pages by their hashes, and move again after the rollback | Ranks must run to be surveyed, and a step spoils most pages |
+| Move in batches of a few seconds | A coupled model runs at the pace of the link while it is parted, and each batch needs a snapshot to be safe |
+| Always end with a rollback onto the targets | It restarts the ranks that stay, lets every lock lapse, and a `STOP` file that appears meanwhile would end a calm move |
+| Restart a lost source's ranks with no rollback, since nobody has run | Its node's locks, leases and temporary names are only ever cleared by a new timeline. The rollback runs beside the transfers, so this would save nothing |
+| **A snapshot whose ranks stay stopped, fetched by the targets** (built) | |
+
+The first five were judged on paper.
+
+## What was built
+
+The move's ranks are frozen by an ordinary snapshot, and nobody runs until the move is over. The snapshot is safe within its own domains in seconds, while the targets fetch
+the images as holders do. Those transfers belong to the node and not to a timeline, so they go on through a rollback.
+
+- In a calm move the targets restore beside the old copies, and the commit is as before. The image has a third purpose, so that it both hands a lock over and serves a rollback.
+- A lost target is one entry in the log, which names a spare.
+- A lost node with ranks is one entry too: it commits the move and begins a rollback to its snapshot. The planner of rollbacks sees a job whose ranks are on their targets already, and needed no new case.
+- A notice needs no transfer, since the ranks are safe. The node is given up as if it were lost, after 8 s in which the move may end by itself.
+
+The direct copy stays, for jobs without snapshots and for moves that are sure to take under 3 s. "Sure" takes a link that has never been full for 50 Mbit/s. With the forecast's own
+1 Gbit/s, the first move over a slow link would have gone unprotected.
+
+Pages that go ahead of a rank save up to a third of a stall, and a stored image names none. So a supplier packs the image anew without them, and the target packs it anew with them.
