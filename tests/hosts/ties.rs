@@ -75,6 +75,18 @@ fn ranks_that_share_memory_or_signals_move_together_and_only_so() {
 }
 
 #[test]
+fn a_spread_moves_tied_ranks_whole() {
+    let lab = Lab::up(LAB);
+    let mut job = start(&lab, "kill", "--ranks-per-host 2 -n 6");
+    job.step();
+    lab.resize("grow kill east --spread").done();
+    let nodes = Vec::from_iter(lab.seats("kill").into_iter().map(|seat| seat.node));
+    assert_eq!(nodes, ["home-0", "home-0", "east-0", "east-0", "east-1", "east-1"]);
+    job.step();
+    job.finish();
+}
+
+#[test]
 fn a_segment_that_only_its_maker_has_used_ties_nobody() {
     let lab = Lab::up(LAB);
     let mut job = start(&lab, "nothing", "-n 4");

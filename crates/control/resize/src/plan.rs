@@ -217,8 +217,7 @@ fn sources(map: &RankMap, moves: &Moves) -> BTreeSet<NodeId> {
 async fn spread(scene: &Scene<'_>, offered: Vec<NodeId>) -> anyhow::Result<Plan> {
     let usable = scene.pool.usable(scene.job.map(), &offered, &[]);
     let ranks = Ranks::ask(scene, &scene.nodes_in_use(), &usable, scene.options.dry_run).await?;
-    let stays = |rank: usize| !super::ranks::can_move_alone(&ranks.surveys[rank]);
-    let moves = scene.pool.spread(scene.job.map(), &offered, stays);
+    let moves = ranks.spread(&offered);
     match ranks.obstacle(|_| true) {
         Some(obstacle) if moves.is_empty() => return refuse(obstacle),
         Some(obstacle) => eprintln!("causeway: {obstacle}; the others are spread around it"),

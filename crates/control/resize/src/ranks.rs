@@ -29,7 +29,7 @@ pub struct Ranks<'a> {
 /// A shorter move costs less to repeat after a loss than to send by way of the nodes' disks.
 const LONG_STALL: Duration = Duration::from_secs(3);
 
-/// `grow --spread` moves no other rank. Those with companions move as a group, by a plan or when they are named.
+/// One with companions moves only in its group.
 pub fn can_move_alone(survey: &Survey) -> bool {
     survey.obstacles.is_empty() && survey.companions.is_empty()
 }
@@ -81,6 +81,25 @@ impl<'a> Ranks<'a> {
             survey.companions.iter().filter_map(position).map(move |other| (rank, other))
         });
         causeway_placement::ties(seats.len(), pairs)
+    }
+
+    /// Deals the ranks evenly over the job's nodes and those `offered`. Tied ranks stay if one of them was dealt its own
+    /// node, and otherwise follow the one in their middle.
+    pub fn spread(&self, offered: &[NodeId]) -> Moves {
+        let (map, mut groups) = (self.scene.job.map(), BTreeMap::<_, Vec<usize>>::new());
+        let ties = self.ties();
+        let first = |rank: usize| ties[rank].unwrap_or(rank);
+        (0..ties.len()).for_each(|rank| groups.entry(first(rank)).or_default().push(rank));
+        groups.retain(|_, group| group.iter().all(|&rank| self.surveys[rank].obstacles.is_empty()));
+        let dealt = self.scene.pool.spread(map, offered, |rank| !groups.contains_key(&first(rank)));
+        let (dealt, member) =
+            (BTreeMap::from_iter(dealt), |&rank: &usize| map.seats()[rank].member);
+        groups.retain(|_, group| group.iter().all(|rank| dealt.contains_key(&member(rank))));
+        let follow = |rank| {
+            let group = groups.get(&first(rank))?;
+            Some((member(&rank), dealt[&member(&group[group.len() / 2])]))
+        };
+        (0..ties.len()).filter_map(follow).collect()
     }
 
     pub fn consider<T>(&self, question: impl FnOnce(&Situation) -> T) -> T {
