@@ -352,6 +352,18 @@ static void take_signals(void) {
     CHECK(sigtimedwait(&wanted, &info, &(struct timespec){0}) < 0);
 }
 
+/* ADIOS2 makes one at each write, so a stop may fall into that. */
+static void use_passing_window(void) {
+    uint64_t *word;
+    MPI_Win window;
+    MPI_Win_allocate_shared(host_rank ? 0 : 8, 8, MPI_INFO_NULL, host, &word, &window);
+    MPI_Win_shared_query(window, 0, &(MPI_Aint){0}, &(int){0}, &word);
+    if (host_rank == 0) *word = digest;
+    MPI_Win_fence(0, window);
+    see(*word);
+    MPI_Win_free(&window);
+}
+
 static int has_line(void) {
     char byte;
     return poll(&(struct pollfd){0, POLLIN}, 1, 5) == 1 && read(0, &byte, 1) == 1;
@@ -375,6 +387,7 @@ int main(int count, char **arguments) {
             make(&objects[at], phase * OBJECTS + at);
         }
         for (int has_ended = 0; !has_ended;) {
+            use_passing_window();
             take_signals();
             send_signals();
             MPI_Barrier(host);

@@ -29,7 +29,7 @@ pub use causeway_delivery::{
 pub use clock::{now, program_time};
 pub use endpoint::Endpoint;
 pub use membership::Adopted;
-pub use moving::{keep_together, node_name};
+pub use moving::{keep_together, node_name, with_passing_sockets};
 pub use runtime::{Guard, Layer, Locked, Runtime, StartError};
 
 fn random<const N: usize>() -> std::io::Result<[u8; N]> {

@@ -1,8 +1,10 @@
 //! The rank's side of a move: answering a survey, and freezing.
 
 use std::any::Any;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
+use std::os::unix::net::UnixDatagram;
 use std::sync::{LazyLock, Weak};
 
 use causeway_checkpoint::{Outcome, Review};
@@ -22,6 +24,8 @@ struct Tie {
 
 static TIES: Mutex<Vec<Tie>> = Mutex::new(Vec::new());
 
+static PASSING_SOCKETS: Mutex<BTreeMap<u64, UnixDatagram>> = Mutex::new(BTreeMap::new());
+
 /// It is locked during a stop, so that no thread of a new copy reads the old name.
 static NODE_NAME: LazyLock<Mutex<String>> = LazyLock::new(|| {
     let ticket = std::env::var(TICKET_VARIABLE).ok().and_then(|text| Ticket::from_text(&text));
@@ -31,6 +35,12 @@ static NODE_NAME: LazyLock<Mutex<String>> = LazyLock::new(|| {
 /// The node that this rank runs on now. Call it once before the ticket leaves the environment.
 pub fn node_name() -> String {
     NODE_NAME.lock().clone()
+}
+
+/// Gives `work` the sockets, by any keys, that the library has to neighbours for the length of a call. Each stop closes
+/// them all, and none comes during `work`, which must not take the library's lock.
+pub fn with_passing_sockets<T>(work: impl FnOnce(&mut BTreeMap<u64, UnixDatagram>) -> T) -> T {
+    work(&mut PASSING_SOCKETS.lock())
 }
 
 /// Lets this rank move only together with `members`, until `reason` is dropped.
@@ -57,7 +67,12 @@ impl<B> Endpoint<B> {
 /// The answer to `Question::Survey`. The descriptors and mapped ranges are those that tie this rank
 /// to its node, which the caller drops before it calls [`freeze`].
 pub(crate) fn survey(review: Review, descriptors: &[RawFd], ranges: &[Range<usize>]) -> Vec<u8> {
-    let mut survey = causeway_checkpoint::survey(review, descriptors, ranges);
+    let mut survey = with_passing_sockets(|sockets| {
+        let ours = Vec::from_iter(
+            sockets.values().map(AsRawFd::as_raw_fd).chain(descriptors.iter().copied()),
+        );
+        causeway_checkpoint::survey(review, &ours, ranges)
+    });
     for tie in TIES.lock().iter().filter(|tie| tie.reason.strong_count() > 0) {
         survey.companions.extend(tie.members.iter().map(|member| member.0));
     }
@@ -81,7 +96,8 @@ pub(crate) fn watch(watcher: u64) -> Vec<u8> {
 /// Obeys `ToRank::Freeze`, and returns once the attempt is decided or has failed: with a ticket in
 /// the new copy, and without one in a rank that stayed. Either must then say hello again.
 pub(crate) fn freeze(attempt: AttemptId, image: OwnedFd) -> Option<Ticket> {
-    let mut node_name = NODE_NAME.lock();
+    let (mut node_name, mut sockets) = (NODE_NAME.lock(), PASSING_SOCKETS.lock());
+    sockets.clear();
     match causeway_checkpoint::freeze(attempt.0, image) {
         Outcome::Stayed => None,
         Outcome::Moved { greeting } => {

@@ -9,6 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::sync::Arc;
 
+use causeway_endpoint::with_passing_sockets;
 use memmap2::{MmapMut, MmapRaw};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::net::{
@@ -61,8 +62,8 @@ impl Memory {
         Ok(Memory { _mapping: mapping, ..Memory::given(flavour, own) })
     }
 
-    /// One stretch that all ranks map, in the order of their ranks. While it exists they cannot move,
-    /// and while the communicator does they move only together.
+    /// One stretch that all ranks map, in the order of their ranks. While the communicator exists, they
+    /// move only together.
     pub fn share(communicator: &Arc<Communicator>, own: Segment) -> Result<Memory> {
         if communicator.size() == 1 {
             return Memory::allocate(Flavour::Shared, own);
@@ -73,33 +74,14 @@ impl Memory {
             RmaShared,
             "the ranks are on several hosts; take the communicator from MPI_Comm_split_type"
         );
-        let failure = |cause: io::Error| error!(RmaShared, "cannot share memory: {cause}");
-        let (socket, all) = loop {
-            // The socket comes first: it pins this rank to the node that it is about to name.
+        let (mapping, all) = loop {
             let name = crate::dynamic::random();
-            let socket = UnixDatagram::bind_addr(&address_of(name)).map_err(failure);
-            let socket = collective::agree(communicator, socket)?;
-            let words = [own.size as u64, own.unit as u64, reunion::own_node(communicator)?, name];
-            let all = collective::allgather_words(communicator, words)?;
-            if all.iter().all(|rank| rank[2] == all[0][2]) {
-                break (socket, all);
+            let shared = try_sharing(communicator, own, name);
+            with_passing_sockets(|sockets| sockets.remove(&name).map(drop));
+            if let Some(shared) = shared? {
+                break shared;
             }
-            drop(socket);
-            reunion::await_one_node(communicator)?;
         };
-        // A program that has found its neighbours once goes on making windows with them.
-        reunion::tie(communicator, communicator);
-
-        let total = all.iter().fold(0u64, |total, rank| total.saturating_add(rank[0]));
-        let names = all.iter().map(|rank| rank[3]);
-        let sent = if communicator.rank == 0 { hand_out(total.max(1), names) } else { Ok(0) };
-        let inode = collective::maximum(
-            communicator,
-            collective::agree(communicator, sent.map_err(failure))?,
-        )?;
-        let mapping =
-            take(&socket, inode).and_then(|file| MmapRaw::map_raw(&file)).map_err(failure);
-        let mapping = collective::agree(communicator, mapping)?;
         let mut address = mapping.as_ptr() as usize;
         let place = |&[size, unit, ..]: &[u64; 4]| {
             address += size as usize;
@@ -113,6 +95,44 @@ impl Memory {
             _mapping: Some(mapping),
         })
     }
+}
+
+/// Gives the mapping, and each rank's size and unit. All get nothing if they were on several nodes, or if a move or a
+/// snapshot has closed a socket meanwhile.
+fn try_sharing(
+    communicator: &Arc<Communicator>,
+    own: Segment,
+    name: u64,
+) -> Result<Option<(MmapRaw, Vec<[u64; 4]>)>> {
+    let failure = |cause: io::Error| error!(RmaShared, "cannot share memory: {cause}");
+    // The socket comes first, so that it is closed if this rank leaves the node that it is about to name.
+    let bound = with_passing_sockets(|sockets| {
+        UnixDatagram::bind_addr(&address_of(name)).map(|socket| _ = sockets.insert(name, socket))
+    });
+    collective::agree(communicator, bound.map_err(failure))?;
+    let words = [own.size as u64, own.unit as u64, reunion::own_node(communicator)?, name];
+    let all = collective::allgather_words(communicator, words)?;
+    if all.iter().any(|rank| rank[2] != all[0][2]) {
+        return reunion::await_one_node(communicator).map(|()| None);
+    }
+    // A program that has found its neighbours once goes on making windows with them.
+    reunion::tie(communicator, communicator);
+
+    let total = all.iter().fold(0u64, |total, rank| total.saturating_add(rank[0]));
+    let send = || with_passing_sockets(|_| hand_out(total.max(1), all.iter().map(|rank| rank[3])));
+    let sent = match (communicator.rank == 0).then(send) {
+        Some(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => Ok(0),
+        sent => sent.unwrap_or(Ok(0)),
+    };
+    let inode = collective::agree(communicator, sent.map_err(failure))?;
+    let inode = collective::maximum(communicator, inode)?;
+    let mapping = with_passing_sockets(|sockets| {
+        let socket = sockets.get(&name).filter(|_| inode != 0)?;
+        Some(take(socket, inode).and_then(|file| MmapRaw::map_raw(&file)))
+    });
+    let mapping = collective::agree(communicator, mapping.transpose().map_err(failure))?;
+    let is_lacking = collective::maximum(communicator, mapping.is_none().into())? > 0;
+    Ok(mapping.filter(|_| !is_lacking).map(|mapping| (mapping, all)))
 }
 
 fn address_of(name: u64) -> SocketAddr {
