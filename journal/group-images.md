@@ -14,7 +14,7 @@ A group's image is its processes' images, with each shared object in exactly one
 3. **On the target, the carrier makes the object and hands its descriptor to the agent. The others ask for it by key.** Each then puts it at its own addresses and numbers.
 
 A *company* is the ranks of a node that go to one target, or all of them in a snapshot. The agent knows nothing of what an object is, and holds no byte of it. Images stay what they were to everything that
-stores, codes or fetches them, so moves, snapshots and kept jobs need nothing more. A pipe between a wrapper and its child would be listed, carried and handed over in the same three steps.
+stores, codes or fetches them, so moves, snapshots and kept jobs need nothing more. A rank's wrappers and children took [another way](process-trees.md), and [signals](signals-among-ranks.md) need no carrier.
 
 Two rules complete it. In a snapshot nobody who shares runs on until every carrier has been read. And a rollback restores ranks that shared on one node.
 
@@ -56,12 +56,33 @@ A table of 16 MiB among 64 GiB of holes, shared by six ranks, crosses as under 3
 descriptors, through three moves, two lost nodes and a shrink. It compares a digest of all that they saw with an undisturbed run's. Two seeds also gave equal digests with no daemon as root.
 Without the second wait the seeded test still passed for four seeds, so a unit test holds that rule.
 
+## System V segments and semaphores
+
+They outlive their processes and are named by the node's ids, which programs send round. Three ways were weighed, and the last was built.
+
+| Option | Verdict |
+|---|---|
+| Emulate them on files in `/dev/shm`, which move already | Small. But it changes jobs that never move: `ipcs`, static commands and attaching after `IPC_RMID` would all differ |
+| Make new objects on the node, and translate ids in the library | Raw calls go past it, each rank needs the whole host's table, and somebody must remove every generation |
+| An IPC namespace for a host's arrivals | Ids and keys are exact, through `shm_next_id`, and the objects go with the last rank |
+
+The namespace had been ruled out, since ranks in user namespaces of their own cannot join one. So their keepers meet first: the one that binds an abstract socket makes it, and the
+others find its pid by connecting. A keeper then lends its capabilities to the restorer, which needs no user namespace of its own. Ranks race for `shm_next_id`, so one that gets a wrong id removes that and asks again.
+
+An object is one more kind of holding, and only its maker may carry it. So a job script's object refuses the move. The agent removes the originals when it kills their maker on its first node.
+A rank asks for the namespace if it has ever had an object, since a program that makes one in each step may have none at the survey. Through UCX, that covers most of conda's programs.
+
+## A stop inside `MPI_Win_allocate_shared`
+
+ADIOS2 was expected to need System V, and did not. It makes an MPI window at each write, and its first move was refused: "descriptor 14 is a socket". That was our own socket for the window's
+descriptor, which pinned the rank on purpose. With thousands of ranks some would always be there. Now a stop closes it, and the ranks agree to begin again. That costs each window one more reduction within the node.
+
 ## What is left
 
 | | Why |
 |---|---|
-| System V objects | They outlive their processes and have the node's ids, so a copy needs its ids translated, and somebody must remove the old ones after a move or rollback. A namespace for the group would do both, but ranks in user namespaces of their own cannot join one. Still refused |
-| Signals between ranks, and process trees | They need the group's copies in one pid namespace. Still refused |
+| `SEM_UNDO`, and message queues | No call reads what the kernel would undo. Both are refused |
+| A System V key that a job script has made, and that a tied host first asks for after a move | It looks absent. The keys of the first node would have to travel |
 | One descriptor that a rank has sent to another | They share its offset. `kcmp` finds that, and it is refused |
 | A shared mutex with priority inheritance | The kernel looks its owner up in the waiter's pid namespace. Nothing shows that memory holds one, so the library watches the C library's calls that ask for one. That refuses a move, and after a move it stops the job |
 | A process of another account that holds a segment | The agent cannot read its mappings. The page's own count shows it only for a segment that one rank maps once |

@@ -7,9 +7,9 @@ module component
                          label_Advertise, label_RealizeProvided, label_DataInitialize, label_Advance
   implicit none
   private
-  public :: SetServices, check, first_step, step_seconds
+  public :: SetServices, check, first_step, step_seconds, has_feature
 
-  integer, parameter :: step_seconds = 1800, steps_a_file = 5, sweeps = 40
+  integer, parameter :: step_seconds = 1800, steps_a_file = 5, sweeps = 40, piece_words = 2**22
   integer :: first_step = 0
 
   type :: physics
@@ -19,6 +19,8 @@ module component
     real(8) :: drift, coupling
     type(ESMF_Field) :: state, forcing
     type(ESMF_RouteHandle) :: halo
+    ! With `shared`, each rank fills a piece of it, and reads those of its whole node.
+    type(ESMF_Array) :: table
   end type
   type(physics), target :: atmosphere, ocean
 
@@ -27,6 +29,46 @@ contains
     integer, intent(in) :: rc
     if (rc /= ESMF_SUCCESS) error stop 'ESMF gave an error; see the PET files'
   end subroutine
+
+  logical function has_feature(name)
+    character(*), intent(in) :: name
+    character(40) :: features
+    call get_command_argument(3, features)
+    has_feature = index(features, name) > 0
+  end function
+
+  ! Writes into this rank's piece of the table, and sums a sample of all pieces on the node.
+  real(8) function node_sample(model, p, own)
+    type(ESMF_GridComp) :: model
+    type(physics), intent(inout) :: p
+    real(8), intent(in) :: own
+    type(ESMF_VM) :: vm
+    type(ESMF_LocalArray), allocatable :: pieces(:)
+    real(8), pointer :: piece(:)
+    integer :: count, at, rc
+    call ESMF_GridCompGet(model, vm=vm, petCount=count, rc=rc); call check(rc)
+    if (.not. ESMF_ArrayIsCreated(p%table)) then
+      p%table = ESMF_ArrayCreate(ESMF_DistGridCreate([1], [count * piece_words]), ESMF_TYPEKIND_R8, &
+                                 pinflag=ESMF_PIN_DE_TO_SSI, rc=rc); call check(rc)
+      call ESMF_ArrayGet(p%table, farrayPtr=piece, rc=rc); call check(rc)
+      do at = lbound(piece, 1), ubound(piece, 1)
+        piece(at) = sin(1d0 * at)
+      end do
+    end if
+    call ESMF_ArrayGet(p%table, farrayPtr=piece, rc=rc); call check(rc)
+    piece(::4096) = 0.5d0 * piece(::4096) + own
+    call ESMF_VMBarrier(vm)
+    call ESMF_ArrayGet(p%table, ssiLocalDeCount=count, rc=rc); call check(rc)
+    if (count < 2) error stop 'the node has no other piece'
+    allocate (pieces(count))
+    call ESMF_ArrayGet(p%table, localarrayList=pieces, rc=rc); call check(rc)
+    node_sample = 0
+    do at = 1, count
+      call ESMF_LocalArrayGet(pieces(at), farrayPtr=piece, rc=rc); call check(rc)
+      node_sample = node_sample + sum(piece(::512)) / piece_words
+    end do
+    call ESMF_VMBarrier(vm)
+  end function
 
   function physics_of(model) result(p)
     type(ESMF_GridComp) :: model
@@ -112,7 +154,7 @@ contains
     type(ESMF_Clock) :: clock
     type(ESMF_Time) :: now, origin
     real(8), pointer :: s(:, :), forcing(:, :)
-    integer :: l(2), h(2), sweep, seconds, step
+    integer :: l(2), h(2), sweep, row, seconds, step
     p => physics_of(model)
     call ESMF_FieldHalo(p%state, p%halo, rc=rc); call check(rc)
     call ESMF_FieldGet(p%state, farrayPtr=s, exclusiveLBound=l, exclusiveUBound=h, rc=rc); call check(rc)
@@ -121,11 +163,15 @@ contains
       here = 0.6d0 * here + (0.1d0 + p%drift / 4) * s(l(1) - 1:h(1) - 1, l(2):h(2)) &
              + (0.1d0 - p%drift / 4) * s(l(1) + 1:h(1) + 1, l(2):h(2)) &
              + 0.1d0 * (s(l(1):h(1), l(2) - 1:h(2) - 1) + s(l(1):h(1), l(2) + 1:h(2) + 1)) + p%coupling * (forcing - here)
-      ! Column physics. It is chaotic, so that one wrong bit shows in all later files.
-      do sweep = 1, sweeps
-        here = here + 0.02d0 * sin(130 * here)
-      end do
+      if (has_feature('shared') .and. p%name == 'ocn') here = here + node_sample(model, p, s(l(1), l(2)))
     end associate
+    ! Column physics. It is chaotic, so that one wrong bit shows in all later files.
+    !$omp parallel do private(sweep) if(has_feature('threads') .and. p%name == 'atm')
+    do row = l(2), h(2)
+      do sweep = 1, sweeps
+        s(l(1):h(1), row) = s(l(1):h(1), row) + 0.02d0 * sin(130 * s(l(1):h(1), row))
+      end do
+    end do
 
     call NUOPC_ModelGet(model, modelClock=clock, rc=rc); call check(rc)
     call ESMF_ClockGet(clock, currTime=now, rc=rc); call check(rc)

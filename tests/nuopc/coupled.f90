@@ -1,16 +1,19 @@
 ! A NUOPC application: the atmosphere on the first half of the ranks, the ocean on the others, and a connector that
 ! regrids each way.
 !
-!     coupled FIRST LAST
+!     coupled FIRST LAST [shared,threads]
 !
 ! It starts from the files of step FIRST, unless that is 0, and runs until step LAST or until a file STOP appears.
+! With `shared` the ocean has a table in its node's memory. With `threads` ESMF gives each two of the atmosphere's ranks
+! one task of two threads, and the ranks wake each other by signals.
 module driver
   use ESMF
   use NUOPC
   use NUOPC_Driver, only: driver_services => SetServices, label_SetModelServices, label_ModifyCplLists, &
                           NUOPC_DriverAddComp, NUOPC_DriverGetComp
   use NUOPC_Connector, only: connector_services => SetServices
-  use component, only: model_services => SetServices, check
+  use NUOPC_Model, only: model_threading => SetVM
+  use component, only: model_services => SetServices, check, has_feature
   implicit none
   private
   public :: SetServices
@@ -27,9 +30,13 @@ contains
   subroutine assemble(system, rc)
     type(ESMF_GridComp) :: system
     integer, intent(out) :: rc
+    type(ESMF_Info) :: hints
     integer :: ranks, rank
+    hints = ESMF_InfoCreate()
+    if (has_feature('threads')) call ESMF_InfoSet(hints, '/NUOPC/Hint/PePerPet/MaxCount', 2)
     call ESMF_GridCompGet(system, petCount=ranks, rc=rc); call check(rc)
-    call NUOPC_DriverAddComp(system, 'ATM', model_services, petList=[(rank, rank=0, ranks / 2 - 1)], rc=rc); call check(rc)
+    call NUOPC_DriverAddComp(system, 'ATM', model_services, model_threading, info=hints, &
+                             petList=[(rank, rank=0, ranks / 2 - 1)], rc=rc); call check(rc)
     call NUOPC_DriverAddComp(system, 'OCN', model_services, petList=[(rank, rank=ranks / 2, ranks - 1)], rc=rc); call check(rc)
     call NUOPC_DriverAddComp(system, srcCompLabel='ATM', dstCompLabel='OCN', compSetServicesRoutine=connector_services, rc=rc)
     call check(rc)
@@ -56,7 +63,7 @@ end module
 
 program coupled
   use ESMF
-  use component, only: check, first_step, step_seconds
+  use component, only: check, first_step, step_seconds, has_feature
   use driver, only: SetServices
   implicit none
   type(ESMF_VM) :: vm
@@ -69,7 +76,8 @@ program coupled
 
   first_step = argument(1)
   last_step = argument(2)
-  call ESMF_Initialize(vm=vm, defaultCalKind=ESMF_CALKIND_NOLEAP, rc=rc); call check(rc)
+  call ESMF_Initialize(vm=vm, defaultCalKind=ESMF_CALKIND_NOLEAP, globalResourceControl=has_feature('threads'), rc=rc)
+  call check(rc)
   call ESMF_VMGet(vm, localPet=rank)
   call ESMF_TimeSet(origin, yy=2000)
   call ESMF_TimeIntervalSet(interval, s=step_seconds)
