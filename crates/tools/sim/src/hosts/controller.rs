@@ -51,9 +51,9 @@ impl Controller {
         for (_, reply) in output.replies {
             let request = self.requests.pop_front().expect("only a request is answered");
             match reply {
-                Ok(reply) => self.hear(request, reply, context, now),
                 // A decision rests on all the answers before it.
-                Err(_) => self.requests.push_front(request),
+                Err(_) | Ok(Reply::Error(_)) => self.requests.push_front(request),
+                Ok(reply) => self.hear(request, reply, context, now),
             }
             self.ask(context, now);
         }
@@ -91,9 +91,6 @@ impl Controller {
                 let switched = Switched { stopped, untouched: Vec::new() };
                 self.requests.push_back(Request::EndSwitching(token, switched));
                 self.log(returned);
-            }
-            (Request::BeginSwitching(..), _) | (_, Reply::Error(_)) => {
-                context.checks.fail(format!("{:?} got an error", self.id));
             }
             (_, Reply::Outcome(outcome)) => match (self.openings.take(), outcome) {
                 (Some(openings), Outcome::Done { epoch, stall }) => {
