@@ -65,7 +65,7 @@ Names that the job made and removed again are left out, since `mkstemp` gives ot
 The price is a stop for a `STOP` file that the job sees while it is still behind: no check can tell it from a flag that changes the physics. And a replay that does less is watched until the job ends. That is so if it names a file by
 the time of day, writes a shorter one, or stores through a mapping, where nothing is counted.
 
-**Descriptors.** `fstat` and `fgetxattr` count as a `stat` of the file's present name. The C library calls `fstat` in every `fopen`, so replacing such an input by an equal copy now calls for a snapshot too.
+**Descriptors.** `fstat`, `fgetxattr` and a seek to the end count as a `stat` of the file's present name. The C library calls `fstat` in every `fopen`, so replacing such an input by an equal copy now calls for a snapshot too.
 
 **Moved files.** A file that the job has renamed, alone or with its directory, is still an input. Its answers are noted under the name that the rollback would give it.
 
@@ -81,4 +81,4 @@ the time of day, writes a shorter one, or stores through a mapping, where nothin
 ## What it is held to
 
 The seeded property in `crates/state/access/tests/one_kernel` replays every call after each rollback that the read set allows, with outsiders' changes among them, and demands its first answer or a stop until the last change is redone. It also demands that only an outsider's change can cause a stop. Each of four faults that were put into
-the read set failed it within 58 seeds. `crates/state/undo/tests/rollbacks/inputs.rs` plays shell scripts under a real filter, and `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system` plays 33 stories at home and in a cloud.
+the read set failed it within 58 seeds. `crates/state/undo/tests/rollbacks/inputs.rs` plays shell scripts under a real filter, and `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system` plays 34 stories at home and in a cloud.

@@ -346,6 +346,10 @@ impl Observer {
     }
 
     fn before_naming(&mut self, naming: &Naming) {
+        // The open was the use of a name, if it was the program's and not for an image.
+        if naming.asks_about_descriptor() {
+            return;
+        }
         // The rank runs on after a snapshot or a move. Its node may next be paused until the job has ended,
         // and only a recorder that has seen the journal knows what it means that it is gone.
         if naming.path.parent().is_some_and(|parent| parent.ends_with(RELEASED)) {

@@ -100,6 +100,15 @@ impl Intent {
 }
 
 impl Naming {
+    /// Whether it only asks about a file that is open already, as `fstat` does.
+    pub fn asks_about_descriptor(&self) -> bool {
+        self.intent == Intent::Look
+            && self.access.is_none()
+            && self.path.starts_with("/proc")
+            && self.path.iter().count() == 5
+            && self.path.parent().is_some_and(|it| it.ends_with("fd"))
+    }
+
     /// The mode that a thread asks for, while it waits in `mkdir` or `open`. Few calls need it, so it is read on demand.
     pub fn mode_asked_by(thread: u32) -> Option<u32> {
         let read = || std::fs::read_to_string(format!("/proc/{thread}/syscall")).ok();
@@ -171,6 +180,12 @@ impl Naming {
             libc::SYS_getdents64 => ((first, 0), (Intent::List, true)),
             libc::SYS_stat | libc::SYS_access | libc::SYS_chdir | libc::SYS_execve => {
                 (plain, (Intent::Look, true))
+            }
+            // A snapshot asks a mount for this, and does not know which descriptors have one.
+            libc::SYS_getxattr
+                if thread.text(second).is_ok_and(|name| name == crate::mounted::PATH) =>
+            {
+                return None;
             }
             libc::SYS_getxattr | libc::SYS_listxattr => (plain, (Intent::Look, true)),
             libc::SYS_lgetxattr | libc::SYS_llistxattr => (plain, (Intent::Look, false)),

@@ -48,8 +48,7 @@ pub fn walk(naming: &Naming) -> Vec<Step> {
 
 /// `fstat` asks about the name that its file has now.
 fn of_descriptor(naming: &Naming) -> Option<Step> {
-    let is_descriptor = naming.path.starts_with("/proc") && naming.path.iter().count() == 5;
-    (naming.intent == Intent::Look && is_descriptor).then_some(())?;
+    naming.asks_about_descriptor().then_some(())?;
     let name = start(&naming.path)?.0;
     let stat =
         rustix::fs::statx(CWD, &name, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::BASIC_STATS).ok()?;
