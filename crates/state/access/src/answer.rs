@@ -51,6 +51,8 @@ pub struct Version {
     pub changed: Option<i128>,
     /// The one on which it was seen. A rollback may move the time of change.
     pub timeline: u32,
+    /// The host that has it on a disk of its own. The same file on another has another time of change.
+    pub host: Option<u64>,
     /// Of its bytes, if they are few or it has no time of change.
     pub hash: Option<u128>,
     /// The hash of its mode and extended attributes.
@@ -65,7 +67,7 @@ fn agree<T: PartialEq>(one: Option<T>, other: Option<T>) -> Option<bool> {
 impl Version {
     pub fn has_stamp_of(&self, other: &Self) -> bool {
         (self.size, self.modified) == (other.size, other.modified)
-            && (self.timeline != other.timeline
+            && ((self.timeline, self.host) != (other.timeline, other.host)
                 || agree(self.changed, other.changed).unwrap_or(true))
             && self.has_attributes_of(other)
     }

@@ -20,7 +20,7 @@ pub use self::notes::{Noter, Notes, read};
 pub use self::walk::walk;
 use crate::attributes::Attributes;
 use crate::disk::{self, Entry, in_parallel};
-use crate::identity::Volumes;
+use crate::identity::{Volumes, own_kernel};
 use crate::past::Past;
 use crate::places::Places;
 use crate::record::{Key, NameId, Was};
@@ -46,11 +46,12 @@ fn changed_if(
         (Vec::from_iter(feeds.iter().flat_map(|feed| names_of(feed))), BTreeSet::new());
     for Rollback { past, store, .. } in rollbacks {
         let restored = Restored::survey(past, store)?;
-        let is_in_reach = |name: &PathBuf| {
-            !name.ancestors().take(2).any(|it| past.on_other_disks.contains(&NameId::of(it)))
-        };
-        let names = past.reads.changed(&restored, &feeds).into_iter().filter(is_in_reach);
-        changed.extend(names.filter(|name| counts(name, &restored)));
+        let names = past.reads.changed(&restored, &feeds).into_iter();
+        // This host cannot look at another's disk. The replay does, and its answer is held against the first.
+        changed.extend(names.filter(|name| match past.is_out_of_reach(name) {
+            true => past.reads.unsteady.contains(name),
+            false => counts(name, &restored),
+        }));
     }
     // What the console prints is the job's doing too.
     let identity = |file: Found| (file.device(), file.stat.stx_ino);
@@ -148,6 +149,7 @@ fn restored_answer(
     };
     let answer = looks::answer(&found, file, store, then.map_or(0, |it| it.timeline));
     let Answer::File(now) = answer else { return Ok(answer) };
+    let now = Version { host: then.and_then(|it| it.host).map(|_| own_kernel()), ..now };
     if let Some(old) = past.files.get(&now.file) {
         let modified = old.shape.modified.as_nanos() as i128;
         let attributes = saved(Key::Attributes(now.file)).or(now.attributes);

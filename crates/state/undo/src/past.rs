@@ -35,8 +35,8 @@ pub struct Past {
     directory_times: HashMap<Key, PathBuf>,
     /// What the job has been told about the files.
     pub reads: ReadSet,
-    /// The names in `reads` that were on an earlier console's own disk, which this host cannot reach.
-    pub on_other_disks: HashSet<NameId>,
+    /// The names in `reads` that were on a disk which only one host has: another, with its kernel, or this one.
+    pub on_other_disks: HashMap<NameId, u64>,
     pub on_own_disk: HashSet<NameId>,
     pub account: Account,
     pub is_disturbed: bool,
@@ -169,7 +169,7 @@ impl Past {
         for &key in &keys {
             match key {
                 Key::OnDisk(name, kernel) if kernel == here => _ = self.on_own_disk.insert(name),
-                Key::OnDisk(name, _) => _ = self.on_other_disks.insert(name),
+                Key::OnDisk(name, kernel) => _ = self.on_other_disks.insert(name, kernel),
                 _ => {}
             }
         }
@@ -177,6 +177,13 @@ impl Past {
         reads.originals.extend(named.iter().map(|(was, name)| (name.clone(), (*was).into())));
         self.reads.append(&reads);
         Ok(named)
+    }
+
+    /// Whether the job has asked about a name, or listed its directory, only on other hosts' own disks.
+    pub fn is_out_of_reach(&self, name: &Path) -> bool {
+        let listed = name.parent().filter(|parent| self.reads.listings.contains_key(*parent));
+        let mut ids = [name].into_iter().chain(listed).map(NameId::of);
+        ids.any(|id| self.on_other_disks.contains_key(&id) && !self.on_own_disk.contains(&id))
     }
 
     /// Finds the files that no link keeps, under the names that the job gave them, or else `in_transit`.

@@ -64,6 +64,7 @@ impl Kernel {
         let Some((file, bytes)) = self.0.get(name) else { return Answer::Absent };
         let (size, modified) = (bytes.len() as u64, bytes.last().copied().unwrap_or(0).into());
         Answer::File(Version {
+            host: None,
             file: *file,
             size,
             modified,

@@ -72,6 +72,7 @@ pub fn answer(found: &Found, file: FileId, store: &Store, timeline: u32) -> Answ
             modified: nanoseconds(stat.stx_mtime),
             changed: time_of_change(found, store),
             timeline,
+            host: None,
             hash: None,
             attributes: attributes(),
         }),

@@ -187,12 +187,13 @@ impl Noter {
     }
 
     fn answer(&mut self, found: &Found, name: &Path) -> Answer {
-        looks::answer(
-            found,
-            self.volumes.identify(found, name),
-            &self.notes.interval.store(),
-            self.notes.interval.timeline.0,
-        )
+        let (interval, file) = (&self.notes.interval, self.volumes.identify(found, name));
+        match looks::answer(found, file, &interval.store(), interval.timeline.0) {
+            Answer::File(version) if self.on_disk.contains(&NameId::of(name)) => {
+                Answer::File(Version { host: Some(own_kernel()), ..version })
+            }
+            answer => answer,
+        }
     }
 
     fn first_version(&self, name: &Path, question: Question) -> io::Result<Option<Version>> {
@@ -215,7 +216,8 @@ impl Noter {
         };
         let Some(source) = self.notes.source(name, &answer)? else { return Ok(()) };
         // Of 2,000 ranks that open one file, only the first reads it for its hash.
-        if self.first_version(&source, question)?.is_some_and(|it| it.has_stamp_of(&version)) {
+        let is_known = |first: Version| first.host == version.host && first.has_stamp_of(&version);
+        if self.first_version(&source, question)?.is_some_and(is_known) {
             return Ok(());
         }
         let hash = looks::needs_hash(&version, question).then(|| looks::hash(&found)).flatten();

@@ -16,6 +16,7 @@ use crate::disk::{in_parallel, tolerate};
 use crate::identity::own_kernel;
 use crate::interval::Interval;
 use crate::link_record;
+use crate::places::is_software;
 use crate::record::{Key, NameId};
 use crate::rollback::Rollback;
 use crate::store::Store;
@@ -66,7 +67,8 @@ pub fn end(interval: &Interval) -> io::Result<()> {
 pub struct Legacy {
     goals: Goals,
     reads: ReadSet,
-    on_own_disk: HashSet<NameId>,
+    /// Which hosts have which names on their own disks.
+    disks: Vec<Key>,
     restored: BTreeSet<PathBuf>,
 }
 
@@ -74,10 +76,14 @@ impl Legacy {
     pub fn of(rollback: &Rollback) -> io::Result<Self> {
         let goals = progress::goals(rollback, &Course::left(rollback.store)?)?;
         let (past, mut reads) = (&rollback.past, rollback.past.reads.clone());
-        reads.answers.retain(|(name, _), _| !past.on_other_disks.contains(&NameId::of(name)));
-        reads.listings.retain(|name, _| !past.on_other_disks.contains(&NameId::of(name)));
+        let counts = |name: &Path| !(is_software(name) && past.is_out_of_reach(name));
+        reads.answers.retain(|(name, _), _| counts(name));
+        reads.listings.retain(|name, _| counts(name));
         let restored = past.names.keys().cloned().collect();
-        Ok(Self { goals, reads, restored, on_own_disk: past.on_own_disk.clone() })
+        let here = own_kernel();
+        let disks = past.on_own_disk.iter().map(|name| (name, &here)).chain(&past.on_other_disks);
+        let disks = disks.map(|(&name, &kernel)| Key::OnDisk(name, kernel)).collect();
+        Ok(Self { goals, reads, restored, disks })
     }
 
     /// Comes after the rollback.
@@ -85,15 +91,13 @@ impl Legacy {
         let feeds = Vec::from_iter(feeds.iter().flat_map(|feed| super::names_of(feed)));
         let counts = |name: &Path| !feeds.iter().any(|feed| name.starts_with(feed));
         let here = own_kernel();
-        in_parallel(&Vec::from_iter(&self.on_own_disk), |&&name| {
-            interval.offer(Key::OnDisk(name, here), (), Path::new("/"))
-        })?;
+        in_parallel(&self.disks, |&key| interval.offer(key, (), Path::new("/")))?;
         let answers = self.reads.answers.iter().filter(|((name, _), _)| counts(name));
         let mut names =
             in_parallel(&Vec::from_iter(answers), |&(&(ref name, question), &answer)| {
                 // The rollback may have moved a file's time of change.
                 let answer = match answer {
-                    Answer::File(version) => {
+                    Answer::File(version) if version.host.is_none_or(|host| host == here) => {
                         let changed = looks::look(name)?
                             .and_then(|it| looks::time_of_change(&it, &interval.store()));
                         Answer::File(Version { changed, timeline: interval.timeline.0, ..version })
