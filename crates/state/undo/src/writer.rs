@@ -18,7 +18,7 @@ use crate::inputs::{self, Noter, Seen};
 use crate::interval::Interval;
 use crate::ledger::WriterId;
 use crate::page::{Page, Source};
-use crate::places::Places;
+use crate::places::{Places, is_software};
 use crate::recorder::{Caller, Refusal};
 use crate::room::{self, Gauge};
 use crate::store::{NOTICE_AGE_MAX, Notice, Store, is_store};
@@ -286,8 +286,7 @@ impl Writer {
         let Some(near) = found.cloned().or_else(|| nearest_directory(name)) else { return Ok(()) };
         let beside = self.with_store().find(|&at| self.shelves[at].device == near.device());
         let is_on_disk = beside.is_none() && inputs::is_on_a_hosts_disk(&self.places, name, &near);
-        // The console could not tell whether it has changed.
-        if is_on_disk && !self.places.shares_consoles_kernel() {
+        if is_on_disk && is_software(name) && !self.places.shares_consoles_kernel() {
             return Ok(());
         }
         let note = |noter: &mut Noter| {
