@@ -39,7 +39,8 @@ Its ranks start behind five kinds of wrapper, and have helpers in six shapes. Ea
 - Helpers inherit every descriptor that is not closed on `exec`. The first rule, no sockets in a relative, was too strict. And a grandchild with the rank's memfd counted as an outsider.
 - A forked helper kept the library's sockets and rings. A handler of `fork` now drops them, under the library's lock.
 - A forked helper also kept `/proc/self/task`, which the library's thread had open at that moment. The survey was blamed first and then the binding to cores, and the failure stayed. It was the periodic look at the team. All three now wait for forks.
-- Five other tests had used a child or a wrapper to keep moves or snapshots away, and needed another obstacle.
+- Without root, an ended child's status was 0 after its second copy. It was read from `/proc`, which shows zero to a reader that may not trace the process, and the remade child still had the restorer's capabilities. Its parent now asks `waitid`.
+- Several other tests had used a child or a wrapper to keep moves or snapshots away, and needed another obstacle.
 
 ## What is left
 

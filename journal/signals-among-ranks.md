@@ -36,3 +36,14 @@ If the stand-in cannot get the pid, it queues the signal with the right sender, 
 
 In the seeded test of groups, random pairs send real-time signals by `kill`, `sigqueue` and raw calls. Each stays pending for a step, so every stop meets some. A lost one hangs its receiver and a second one is left over.
 Senders, codes and values go into the digest that is compared with an undisturbed run's.
+
+`tests/nuopc/run` and `tests/adios2/run` took 8 ranks on two hosts through two bursts, a lost node and two returns, at 60 ms and 0.1% loss. Each ran once in its final form, on a crowded machine, so speed was not judged.
+Memory is the ranks' proportional set size, the larger of one reading in the cloud and one back at home. It leaves out wrappers, keepers and agents, and Hydra for stock MPICH.
+
+| Model | Data equal to stock MPICH's | Memory, MiB | With stock MPICH |
+|---|---|---|---|
+| ESMF 8.6.1, with node-shared arrays and its own threading | 204 files | 295 | 400 |
+| ESMF 8.9.1, the same behind a shell that waits | 166 files | 306 | 396 |
+| ADIOS2 2.12, with one aggregator a host | 214 steps | 97 | 183 |
+
+The first ESMF runs differed in their last files. That was the model's own fault: its shared table had state that its restart files lacked.

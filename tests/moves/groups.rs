@@ -101,3 +101,33 @@ fn a_rollback_reunites_ranks_that_shared_memory_in_its_snapshot() {
     lab.write("stop", "");
     job.wait().succeeded().said("ok");
 }
+
+#[test]
+fn a_timed_rank_behind_tee_that_is_nearly_always_in_a_command_bursts_and_rolls_back() {
+    let lab = Lab::up_for_faults(
+        "--domain home:2 --domain east:2 --relays 1 --registrars 1 --rtt-ms 4 --private-files .",
+    );
+    let wrapper = r#"TIMEFORMAT='spent %0U'; set -o pipefail
+        { time "$@" 2>&3 | tee "log.$MPI_LOCALRANKID"; echo "status $?" >&2; } 3>&2 2>"after.$MPI_LOCALRANKID""#;
+    lab.write("wrapper", wrapper);
+    let options =
+        "--name j --snapshots 3600 --feed stop --output live --hosts home-0:2,home-1 -n 2";
+    let job = lab.run(&format!("{options} bash wrapper {}", program("commander")));
+    job.wait_for("step ");
+    lab.resize("move j 0-1:east-0").done();
+    lab.causeway("snapshot j").succeeded();
+    job.wait_for_more("step ", 4);
+    lab.kill("east-0");
+    job.wait_for("runs again");
+    lab.resize("move j 0-1:home-1").done();
+    lab.write("stop", "");
+    job.wait().succeeded();
+
+    for rank in 0..2 {
+        let log = lab.read(&format!("log.{rank}"));
+        assert!(log.lines().eq((0..log.lines().count()).map(|it| format!("step {it}"))), "{log}");
+        let after = lab.read(&format!("after.{rank}"));
+        let spent = after.strip_prefix("spent ").and_then(|it| it.strip_suffix("\nstatus 7\n"));
+        assert!(spent.is_some_and(|seconds| seconds.parse::<u32>().unwrap() >= 2), "{after}");
+    }
+}

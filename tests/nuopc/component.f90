@@ -56,7 +56,7 @@ contains
       end do
     end if
     call ESMF_ArrayGet(p%table, farrayPtr=piece, rc=rc); call check(rc)
-    piece(::4096) = 0.5d0 * piece(::4096) + own
+    piece(::4096) = own
     call ESMF_VMBarrier(vm)
     call ESMF_ArrayGet(p%table, ssiLocalDeCount=count, rc=rc); call check(rc)
     if (count < 2) error stop 'the node has no other piece'

@@ -60,7 +60,8 @@ impl Tree {
                 true => None,
                 false => stop(Relative(pid), deadline, Relative::check)?,
             };
-            let (record, place) = (listing::describe(pid)?, tree.0.len());
+            let (record, place) =
+                (listing::describe(pid, |parent| tree.exit_status(parent, pid))?, tree.0.len());
             channel.iter().for_each(|it| CHANNELS[place].store(it.number(), Relaxed));
             let spent = channel
                 .as_ref()
@@ -69,6 +70,15 @@ impl Tree {
             tree.0[place].borrow_descriptors()
         })?;
         Ok(tree)
+    }
+
+    fn exit_status(&self, parent: u32, child: u32) -> Result<i32, Failure> {
+        let Some((_, channel)) = self.relatives().find(|(it, _)| it.record.pid == parent) else {
+            return listing::exit_status(child);
+        };
+        channel.order(Order::Examine)?;
+        channel.send(&u64::from(child))?;
+        channel.outcome().and_then(|()| channel.receive::<u64>()).map(|status| status as i32)
     }
 
     fn relatives(&self) -> impl Iterator<Item = (&Process, &Channel)> {

@@ -22,6 +22,8 @@ pub enum Order {
     /// Send the processor time so far, the number of descriptors, and the inode of each. This order again asks for
     /// that descriptor.
     Lend,
+    /// Send the exit status of the child whose pid follows.
+    Examine,
     /// Note the kernel's state. What each child has spent follows.
     Seal,
     /// Write an image to the descriptor that follows.
@@ -102,10 +104,12 @@ impl Channel {
 
     /// Nothing, if the rank has gone.
     pub fn next_order(&self) -> Option<Order> {
-        use Order::{Finish, Lend, Resume, Seal, Watch, Write};
+        use Order::{Examine, Finish, Lend, Resume, Seal, Watch, Write};
         let mut byte = [0];
         self.read(&mut byte).ok()?;
-        [Resume, Watch, Lend, Seal, Write, Finish].into_iter().find(|&it| [it as u8] == byte)
+        [Resume, Watch, Lend, Examine, Seal, Write, Finish]
+            .into_iter()
+            .find(|&it| [it as u8] == byte)
     }
 
     pub fn report_success(&self) -> Result<(), Failure> {

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use rustix::fs::{FileType, OFlags};
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 
 use crate::descriptors::{self, Descriptor};
 use crate::inventory::{Inventory, Usage};
@@ -23,7 +24,6 @@ const GROUP: usize = 5;
 const SESSION: usize = 6;
 const THREADS: usize = 20;
 const EXIT_SIGNAL: usize = 38;
-const EXIT_STATUS: usize = 52;
 
 /// Zero for the rank itself. Once the tree has moved, there is no keeper in sight.
 static WRAPPER: AtomicU32 = AtomicU32::new(0);
@@ -66,14 +66,17 @@ pub fn relatives() -> Result<List<Relative>, Failure> {
     Ok(all)
 }
 
-/// A process's place in the tree. Its parent must stand still.
-pub fn describe(pid: u32) -> Result<Process, Failure> {
-    let read = |pid| procfs::stat(pid, [PARENT, GROUP, SESSION, EXIT_SIGNAL, EXIT_STATUS]);
+/// A process's place in the tree. Its parent must stand still, and is asked for its `exit_status`.
+pub fn describe(
+    pid: u32,
+    exit_status: impl Fn(u32) -> Result<i32, Failure>,
+) -> Result<Process, Failure> {
+    let read = |pid| procfs::stat(pid, [PARENT, GROUP, SESSION, EXIT_SIGNAL]);
     let gone = || failure!("one of its processes has just ended");
     if pid == root() {
         return Ok(Process { pid, parent: 0, leads: Process::GROUP, status: Process::ALIVE });
     }
-    let [parent, group, session, exit_signal, status] = read(pid).ok_or_else(gone)?;
+    let [parent, group, session, exit_signal] = read(pid).ok_or_else(gone)?;
     let [_, parents_group, parents_session, ..] = read(parent as u32).ok_or_else(gone)?;
     let has_ended = Relative(pid).state() == State::Ended;
     let leads = match () {
@@ -84,8 +87,17 @@ pub fn describe(pid: u32) -> Result<Process, Failure> {
         () => Err(failure!("its process group is neither its own nor its parent's")),
     };
     let leads = leads.map_err(|cause| Relative(pid).blame(cause))?;
-    let status = if has_ended { status as i32 } else { Process::ALIVE };
+    let status = if has_ended { exit_status(parent as u32)? } else { Process::ALIVE };
     Ok(Process { pid, parent: parent as u32, leads, status })
+}
+
+/// What `wait` will give for a child of the caller's that has ended. /proc shows zero to whoever may not trace it.
+pub fn exit_status(child: u32) -> Result<i32, Failure> {
+    let how = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    let ending = Pid::from_raw(child as i32).and_then(|pid| waitid(WaitId::Pid(pid), how).ok()?);
+    let status =
+        ending.and_then(|it| it.terminating_signal().or(it.exit_status().map(|code| code << 8)));
+    status.ok_or_else(|| failure!("one of its processes is just ending"))
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -9,7 +9,7 @@ use rustix::io::FdFlags;
 
 use super::channel::{Channel, Order};
 use super::injection;
-use super::listing::is_launchers;
+use super::listing::{exit_status, is_launchers};
 use crate::directory::Directory;
 use crate::identity::Identities;
 use crate::list::List;
@@ -48,6 +48,10 @@ fn obey(channel: &Channel, parking: &Parking, vdso: Vdso) -> Result<(), Failure>
                 Some(lent) => numbers = lent,
                 None => return Ok(()),
             },
+            Order::Examine => {
+                let status = exit_status(channel.receive::<u64>()? as u32)?;
+                channel.report_success().and_then(|()| channel.send(&(status as u64)))?;
+            }
             Order::Seal => return copy(channel, parking, vdso, &numbers),
             _ => return Ok(()),
         }

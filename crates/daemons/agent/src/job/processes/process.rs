@@ -111,9 +111,6 @@ impl Process {
             }
             Some(FromKeeper::Ended(ending)) => {
                 self.pid = None;
-                if self.killed && !self.tag.restored {
-                    self.tag.sharing.remove_made_objects();
-                }
                 self.ending = Some(match ending {
                     Ending::Exited(code) => Exit::Code(code),
                     Ending::Signalled(signal) => Exit::Signal(signal),
@@ -202,6 +199,9 @@ impl Process {
     /// Ends a process that has no keeper, or no longer one.
     pub fn end(&mut self, exit: Exit) {
         self.ending.get_or_insert(exit);
+        if self.killed && !self.finished && !self.tag.restored {
+            self.tag.sharing.remove_made_objects();
+        }
         (self.finished, self.unknown, self.pid) = (true, false, None);
         // The connection may be held by a process that has outlived its keeper.
         self.link.iter().for_each(Link::hang_up);
