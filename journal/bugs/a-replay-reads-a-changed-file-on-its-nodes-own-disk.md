@@ -11,7 +11,7 @@
 ## The fix
 
 They are noted, and the console leaves them alone. The replay's read set begins with them, so a second answer stops the job as for any input. That also covers a lost console's disk.
-Times of change are compared only on one host, since copies never share one.
+Times of change are compared only on one host, since copies never share one. An open file counts as opened at each snapshot and restore, since its reads are not seen.
 
 | Other option | Why not |
 |---|---|

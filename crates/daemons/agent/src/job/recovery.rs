@@ -293,6 +293,7 @@ impl Recovery {
                     job.processes.with(copy, |process| process.baggage = Some(baggage));
                     return Ok(());
                 }
+                job.note_restored_inputs(copy).await?;
                 job.temporary.note_restored(copy).await.map_err(|error| format!("{error:#}"))
             };
             let progress = tokio::select! {

@@ -1,9 +1,12 @@
 //! Tells the console which files a snapshot's ranks use, so that it notices if the user takes one away.
 
 use std::io;
+use std::path::PathBuf;
 
-use causeway_membership::Snapshot;
+use causeway_keeper::note_open_on_own_disk;
+use causeway_membership::{CopyId, Snapshot};
 use causeway_wire::{Lane, SnapshotId};
+use tokio::task::spawn_blocking;
 
 use super::Recovery;
 use crate::console::{InUse, OPEN_FILES_SERVICE, OpenFiles};
@@ -21,6 +24,7 @@ impl Recovery {
         let job =
             self.scope.replica_when(|job| !job.snapshot(snapshot).is_some_and(Snapshot::is_frozen));
         let list = OpenFiles { timeline: job.await.timeline(), snapshot, files };
+        self.note_own_inputs(list.files.readable.iter().map(PathBuf::from).collect()).await?;
         let tell = async |console| -> io::Result<Result<(), String>> {
             let stream = self.scope.node.mesh.connect(console, OPEN_FILES_SERVICE, Lane::Small);
             let (mut reader, mut writer) = stream.messages();
@@ -30,5 +34,22 @@ impl Recovery {
         let noted =
             self.scope.with_console(tell).await.map_err(|error| error.to_string()).flatten();
         noted.map_err(|cause| format!("the console cannot note its open files: {cause}"))
+    }
+
+    pub(super) async fn note_restored_inputs(&self, copy: CopyId) -> Result<(), String> {
+        let list = |pid| std::fs::read_dir(format!("/proc/{pid}/fd")).ok();
+        let descriptors = self.processes.rank_pid(copy).and_then(list).into_iter().flatten();
+        self.note_own_inputs(descriptors.flatten().flat_map(|it| it.path().read_link()).collect())
+            .await
+    }
+
+    async fn note_own_inputs(&self, names: Vec<PathBuf>) -> Result<(), String> {
+        let places = self.setup.known_setting().ok_or("its node is not ready")?.direct_places();
+        if places.roots.is_empty() {
+            return Ok(());
+        }
+        let timeline = self.scope.replica().await.timeline();
+        let noting = spawn_blocking(move || note_open_on_own_disk(places, timeline, names));
+        noting.await.map_err(|error| error.to_string())?
     }
 }
