@@ -34,3 +34,8 @@ With all eight it finds no fault, and without any one it finds one.
 - We had listed a direct read of the sender's buffer as needing a gate. It needs none, since the buffer changes only after the reader has confirmed.
 
 The model has no faults, since a fault drops the snapshot.
+
+## It is not built
+
+The copy already runs beside the round trips. By the lab's times for it, 0.11 to 0.19 s for 500 MB, such a rank would gain nothing on a link of 60 ms, and one of 200 MB about 0.07 s.
+[Other terms](what-losses-still-cost.md) are ten times that.

@@ -69,7 +69,7 @@ the time of day, writes a shorter one, or stores through a mapping, where nothin
 
 **Moved files.** A file that the job has renamed, alone or with its directory, is still an input. Its answers are noted under the name that the rollback would give it.
 
-**A console's own disk.** A cloud rank's command looks at `/usr` as the console has it, and the next console has another. Such a note carries the kernel's identity, and only that kernel judges it.
+**A console's own disk.** A cloud rank's command looks at `/usr` as the console has it, and the next console has another. Such a note carries the kernel's identity, and only that kernel judges it. On other disks [the replay does](bugs/a-replay-reads-a-changed-file-on-its-nodes-own-disk.md).
 
 ## Wrong guesses
 
