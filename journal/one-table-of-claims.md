@@ -95,7 +95,28 @@ One gap is known: a file that is changed and then removed before the agent first
 
 **Listings.** A keeper notes the names that the user's other processes have in a listed directory, and a rollback compares them. The job's own names are left out, since the undo takes those back.
 A moved rank's looks had been noted nowhere, though its replay may run at home, where it asks nobody. The first node now notes them as it answers.
-A staged file that the job has used and a script has then removed still comes back with the image, and the replay lists it.
+
+## Seals
+
+The author of the section above (a model) read four more wrong answers out of the code. All four showed at the first try, with status 0.
+
+| A script | The rank found |
+|---|---|
+| Writes and removes an open file just after the move | The old bytes |
+| Rewrites a file and sets its time back, as `cp -p` may | The old bytes. A move home then put those in place of the script's |
+| Changes, removes or makes a name that the moved rank has written | Its own bytes |
+| Removes a file that the job has read, before a rollback or a move home | The file |
+
+**The rule now:** a name that a moved rank uses must be, on its first node, as the rank left it or took it over. That is judged by a *seal*, the inode number and time of change, which no program can set. A removal is a change.
+
+The image notes the seal while the rank stands still, so no time passes unwatched. That replaced the agent's held descriptors, with their thread and their limit. The price is a stop where none was needed: for a `chmod`, or for
+the removal or replacement of a file that is open or was within two seconds. A digest would tell those apart, but only by holding the file again and reading it at each question.
+
+A rank's own names are checked afterwards too, so a `write` waits for nobody. An overwrite takes a new seal, at one round trip unless the name was used in the last two seconds. Its image and its exit wait for one round trip if it has lately used any temporary file. With a dead first node that first cost 10 s at the exit, and 10 more for the delivery, which now gives a silent node 2.
+
+The job breaks seals itself when a rank comes home or delivers, and a rollback makes the rank forget that. So the first node keeps a mark with the attempt. After a later mark, or if the image is a snapshot from that node, only a file that is not the job's counts as a change.
+
+Read from the code and not closed: a script's write into, or removal of, the job's own file goes unseen in just those two cases, and a rollback on the first node overwrites it.
 
 ## Who may deliver
 

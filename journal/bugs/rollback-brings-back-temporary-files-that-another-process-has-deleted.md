@@ -22,7 +22,7 @@
 
 Taking an image opens each of these files, and `open` cannot pass the filter, so the second snapshot would have marked them all. The library spells those paths with a prefix that the keeper knows.
 
-## What remains
+## How it ended
 
-A file still comes back if a rank has moved away with a copy, since its first node does not see what it uses there, and if the node has restarted, since the directory then counts as another. In both cases a wrong
-answer was judged worse than a file too many. The first could be closed by keeping the copy in the store until a rank names it.
+The mark for each use gave wrong answers of its own: a replay found a flag that a script had taken away. Once a rollback compared what the job had looked at, the objection to the second way was gone, since that replay is now stopped.
+So only the job's changes and removals are marked. Everything still comes back if the node has restarted, since the directory then counts as another.

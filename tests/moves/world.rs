@@ -203,10 +203,13 @@ fn ranks_that_share_a_temporary_file_move_together_and_overwrite_no_other() {
     world.refuses("1:east", "common with rank 0");
     world.move_and_look("0-1:east-0");
 
+    // By this the keepers know that the file was closed in time.
+    world.lab.causeway("snapshot j").succeeded();
     let at_home = world.temporary.path().join("common");
     fs::write(&at_home, "another job's").unwrap();
     world.refuses("0-1:home-0", "common on the target: already in use");
     assert_eq!(fs::read_to_string(&at_home).unwrap(), "another job's");
+    world.lab.causeway("snapshot j").succeeded();
     fs::remove_file(at_home).unwrap();
     world.move_and_look("0-1:home-0");
     world.finish();

@@ -49,7 +49,7 @@ pub enum Request {
     Forward { member: u32, made_by: u32, call: SignalCall },
     /// The answer says whether a rank's first node has a process with this pid.
     HasProcess(Box<Origin>, u32),
-    /// The answer has the [`OriginalState`](crate::OriginalState) of each, unless the first node is switched off.
+    /// The answer is that of [`Journal::find_changed`], or nothing if the first node is switched off.
     Originals(Box<Origin>, Vec<Original>),
 }
 

@@ -11,7 +11,7 @@ use causeway_checkpoint::temporary::{Deed, USES};
 use causeway_wire::codec;
 
 use crate::Journal;
-use crate::counted::{PathHash, hash};
+use crate::counted::{PathHash, hash, seal};
 use crate::journal::{identity, is_users, link_name};
 use crate::report::Found;
 
@@ -22,6 +22,9 @@ const ANSWERS: &str = "answers";
 const LISTINGS: &str = "listings";
 
 const ABSENT: u64 = 0;
+
+/// These bits of a file's answer come from its seal, and the others from its version.
+const SEAL_BITS: u64 = u64::MAX << 32;
 
 /// The names that the user's other processes have in a directory.
 type Listing = BTreeSet<OsString>;
@@ -36,7 +39,9 @@ impl Journal {
         let is_jobs = self.author(path, &status).is_some_and(|it| it.deed != Deed::Placed);
         (!is_jobs).then(|| match Found::of(&status) {
             Found::Directory { .. } => 1,
-            Found::File { version } => hash(&version.to_le_bytes()) | 2,
+            Found::File { version } => {
+                hash(&seal(&status).to_le_bytes()) & SEAL_BITS | version & !SEAL_BITS | 2
+            }
         })
     }
 
@@ -88,7 +93,7 @@ impl Journal {
     ) -> io::Result<()> {
         let (mut checked, mut changed) = (Vec::new(), Vec::new());
         for store in self.stores() {
-            // The job has removed it itself, or an image brings it back.
+            // The job has removed it itself, and an image brings it back.
             let comes_back = |path: &Path| {
                 let used = store.join(USES).join(link_name(path));
                 self.read(path).is_some() || used.symlink_metadata().is_ok()
@@ -97,6 +102,7 @@ impl Journal {
                 let Ok(path) = note.read_link() else { continue };
                 let is_same = self.answer_for(&path).is_none_or(|now| {
                     now == answer
+                        || (now ^ answer) & !SEAL_BITS == 0 && self.unsealed_after(&path).is_some()
                         || now == ABSENT && comes_back(&path)
                         || answer == ABSENT && self.has_placed_directory(&path)
                 });

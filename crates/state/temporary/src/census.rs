@@ -11,7 +11,7 @@ use std::time::SystemTime;
 
 use causeway_checkpoint::temporary::{Deed, Entry, Gate, INPUT_BYTES_MAX, LEDGER_NAME, Site};
 
-use crate::counted::{Counted, Kind, PathHash, links, version};
+use crate::counted::{Counted, Kind, PathHash, links, seal, version};
 use crate::journal::{is_users, may_leave_node};
 use crate::{Journal, Origin};
 
@@ -322,6 +322,7 @@ impl Name {
                 parent,
                 version,
                 links: links(status),
+                seal: seal(status),
             },
             writers,
             offered_bytes: is_offered.then(|| status.size()),

@@ -27,6 +27,10 @@ pub fn version(status: &Metadata) -> u64 {
     hash(parts.map(i64::to_le_bytes).as_flattened())
 }
 
+pub fn seal(status: &Metadata) -> u64 {
+    causeway_checkpoint::temporary::seal(status.ino(), (status.ctime(), status.ctime_nsec()))
+}
+
 /// How many names a regular file has. Anything else has none.
 pub fn links(status: &Metadata) -> u64 {
     if status.is_file() { status.nlink() } else { 0 }
@@ -64,14 +68,23 @@ pub struct Counted {
     pub version: u64,
     /// See [`links`].
     pub links: u64,
+    pub seal: u64,
 }
 
 impl Counted {
     /// As a record of a rank's ledger.
     pub fn record(&self) -> Vec<u8> {
-        let Self { site, kind, is_users, is_written, name, parent, version, links } = *self;
-        let numbers =
-            [kind as u64, is_users.into(), is_written.into(), name.0, parent.0, version, links];
+        let Self { site, kind, is_users, is_written, name, parent, version, links, seal } = *self;
+        let numbers = [
+            kind as u64,
+            is_users.into(),
+            is_written.into(),
+            name.0,
+            parent.0,
+            version,
+            links,
+            seal,
+        ];
         let text = numbers.map(|number| format!("{number:x}")).join(" ");
         [&[Entry::Counted as u8], site.bytes(), text.as_bytes()].concat()
     }
@@ -89,6 +102,7 @@ impl Counted {
             parent: PathHash(next()?),
             version: next()?,
             links: next()?,
+            seal: next()?,
         })
     }
 }

@@ -153,6 +153,9 @@ impl Journal {
             let name = format!("delivery-{}-{:016x}", sender.host, PathHash::of(path).0);
             Ok(self.make_store(path)?.join(name))
         };
+        if may_replace && found.is_some() && !is_directory {
+            self.unseal(path, u32::MAX)?;
+        }
         let draft = match content {
             Content::Nothing if found.is_none() || !may_replace => return Ok(()),
             // It stays if others have files in it.

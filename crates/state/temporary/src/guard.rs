@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `claiming` | The claims that the console's table has granted |
 //! | `staged` | What a job script has left on the rank's first node |
+//! | `seals` | What that node had under the names that the rank has taken along |
 //! | `recording` | The rank's records in the node's journal, for a rollback |
 //! | `pids` | The pids of the host's other ranks |
 
@@ -13,6 +14,7 @@ mod claiming;
 mod manifest;
 mod pids;
 mod recording;
+mod seals;
 mod staged;
 mod uses;
 
@@ -34,16 +36,18 @@ use self::claiming::Claimer;
 use self::manifest::Manifest;
 use self::pids::Pids;
 use self::recording::JournalWriter;
+use self::seals::Seals;
 use self::staged::StagedFiles;
 use self::uses::Use;
 use crate::agent::Request;
-use crate::counted::{PathHash, version};
+use crate::counted::PathHash;
 use crate::left_behind::Need;
 use crate::open_files::{open_files, path_of_descriptor};
 use crate::origin::site_of;
-use crate::report::{self, digest};
+use crate::originals::Provenance;
+use crate::report::digest;
 use crate::resolver::Resolver;
-use crate::{AgentPlan, Covered, Directories, Instances, OpenCopies, Origin, Original, Topic};
+use crate::{AgentPlan, Covered, Directories, Instances, OpenCopies, Origin, Topic};
 
 /// The names of the library's own thread, which looks at a rank's files for its image.
 const LIBRARY_THREAD: [&[u8]; 2] = [b"causeway\n", b"causeway-frozen\n"];
@@ -81,6 +85,7 @@ pub struct Guard {
     resolver: Resolver,
     claimer: Claimer,
     staged: StagedFiles,
+    seals: Seals,
     writer: JournalWriter,
     pids: Pids,
     /// The names that its image holds of files that have several.
@@ -95,6 +100,7 @@ impl Guard {
             resolver: Resolver::new(plan.is_remote),
             claimer: Claimer::new(&plan),
             staged: StagedFiles::default(),
+            seals: Seals::default(),
             writer: JournalWriter::new(&plan),
             pids: Pids::default(),
             linked: Vec::new(),
@@ -109,7 +115,7 @@ impl Guard {
         self
     }
 
-    /// It adds the staged files that the rank opens away from its first node.
+    /// It adds the files that the rank uses away from its first node.
     pub fn filling(self, open_copies: Arc<OpenCopies>) -> Self {
         Self { open_copies, ..self }
     }
@@ -143,9 +149,7 @@ impl Guard {
         }
         let is_restoring = self.writer.is_arriving() && call.kind == CallKind::Open;
         let is_recorded = match call.intent {
-            Intent::Look | Intent::List => {
-                self.writer.awaits_uses() || self.writer.notes_answers() || is_restoring
-            }
+            Intent::Look | Intent::List => self.writer.notes_answers() || is_restoring,
             Intent::Write => self.writer.awaits_writes(),
             Intent::Lock { .. } => false,
             _ => true,
@@ -156,10 +160,6 @@ impl Guard {
             return Ok(());
         };
         let other = call.intent.second_path().map(|path| self.resolve(path, false));
-        if !is_for_image && self.writer.awaits_uses() {
-            let link = self.resolve(&call.path, false);
-            [&link, &name].into_iter().for_each(|name| self.writer.before_use(name));
-        }
         let directories = &self.plan.directories;
         let root = directories.root_of(&name).map(Path::to_owned);
         if root.is_some() || other.as_ref().is_some_and(|it| directories.root_of(it).is_some()) {
@@ -212,32 +212,54 @@ impl Guard {
         let held = manifest.paths(Entry::HeldInput).chain(manifest.paths(Entry::HeldOutput));
         self.linked =
             held.filter(|path| uses::linked_inode(path).is_some()).map(Into::into).collect();
+        let is_temporary = |path: &Path| self.plan.directories.root_of(path).is_some();
+        let mut used = manifest.paths(Entry::Read).chain(manifest.paths(Entry::Written));
+        // It could use these with no call.
+        let open = match placed.is_some() || self.writer.notes_answers() && used.next().is_some() {
+            true => open_files(thread, is_temporary),
+            false => Default::default(),
+        };
+        open.keys().for_each(|path| self.writer.before_look(path));
         let Some(placed) = placed else { return Ok(()) };
         self.origin = manifest.records().find_map(Origin::parse).map(Arc::new);
         let Some(origin) = self.origin.clone() else { return Ok(()) };
-        // It could use these with no call, and a move may have parted it from a rank that has them too.
-        let open = open_files(thread, |path| self.plan.directories.root_of(path).is_some());
+        // A move may have parted it from a rank that has its open files too.
         let access = |mode| if mode == ClaimMode::Write { Access::Write } else { Access::Read };
         let opened = open.iter().map(|(path, &mode)| (path.as_path(), access(mode)));
         let uses = placed.into_iter().map(|path| (path, Access::Bring)).chain(opened);
         let wishes =
             uses.filter_map(|(path, access)| self.claimer.wish(&origin, path, access)).collect();
         let (grant, _) = self.claimer.apply(&origin, wishes, None, |_| false)?;
+        self.seals = Seals::new(manifest, &origin);
         let (inputs, outputs) =
             (manifest.hashes(Entry::HeldInput), manifest.hashes(Entry::HeldOutput));
-        for path in open.keys().filter(|path| !grant.written.iter().any(|it| it == *path)) {
-            let (root, hash) = (self.plan.directories.checked_root_of(path), PathHash::of(path));
-            if let Some(root) = root.filter(|root| self.has_left(&origin, root))
-                && let Some(status) = path.metadata().ok().filter(|it| it.is_file())
-                && !outputs.contains(&hash)
-            {
-                let brought = inputs.contains(&hash).then(|| version(&status));
-                let version = brought.or_else(|| self.staged.counted_version(path));
-                let original = Original { path: path.into(), site: origin.site(root), version };
-                self.open_copies.add(&origin, original, false);
+        let root_of = |path| self.plan.directories.checked_root_of(path);
+        for path in self.seals.paths().filter(|path| !inputs.contains(&PathHash::of(path))) {
+            if root_of(path).is_some_and(|root| origin.site(root) == site_of(root)) {
+                self.writer.unseal(path);
+            }
+        }
+        for path in open.keys().filter(|path| path.is_file()) {
+            if let Some(root) = root_of(path).filter(|root| self.has_left(&origin, root)) {
+                let is_written = outputs.contains(&PathHash::of(path))
+                    || grant.written.iter().any(|it| it == path);
+                self.hold_against_original(&origin, (root, path), is_written, None);
             }
         }
         Ok(())
+    }
+
+    /// `reported` is the seal that the first node has just given.
+    fn hold_against_original(
+        &self,
+        origin: &Origin,
+        (root, name): (&Path, &Path),
+        is_written: bool,
+        reported: Option<u64>,
+    ) {
+        let provenance = if is_written { Provenance::Unknown } else { Provenance::Staged };
+        let otherwise = (reported.or(self.staged.counted_seal(name)), provenance);
+        self.open_copies.add(origin, self.seals.original((name, origin.site(root)), otherwise));
     }
 
     /// Whether the rank began with another directory at this path, in which a job script may have files.
@@ -304,11 +326,24 @@ impl Guard {
         let is_own =
             need != Need::Listing && (name == root || self.claimer.has_written(origin, name));
         let first_site = origin.site(&root);
-        let has_left = !is_own && self.has_left(origin, &root);
+        let is_away = self.has_left(origin, &root);
+        let has_left = is_away && !is_own;
+        if is_away && is_own && !name.is_dir() && !call.is_for_directory {
+            // What it overwrites does not matter. A name in steady use costs no round trip for that.
+            if need == Need::Way && self.seals.has(name) && !self.open_copies.has(name) {
+                let topic = Topic { path: name.into(), ..Topic::default() };
+                let (_, report) = self.claimer.apply(origin, Vec::new(), Some(topic), |_| true)?;
+                self.seals.note_replaced(
+                    name,
+                    report.and_then(|it| it.seal),
+                    self.writer.moment().1,
+                );
+            }
+            self.hold_against_original(origin, (&root, name), true, None);
+        }
         let opens = call.kind.opens() && need == Need::Content;
         let moment = (need != Need::Way).then(|| self.writer.moment());
-        let topic =
-            Topic { path: name.into(), lists: need == Need::Listing, digest: None, opens, moment };
+        let topic = Topic { path: name.into(), lists: need == Need::Listing, digest: None, moment };
         // A job script does not take a directory away from under its job.
         let question = Some(topic.clone()).filter(|it| has_left && (it.lists || !name.is_dir()));
         let (grant, report) = match wish.is_some() || question.is_some() {
@@ -337,22 +372,28 @@ impl Guard {
             let topic = Topic { digest: digest(name).ok(), ..topic };
             let (_, report) = self.claimer.apply(origin, Vec::new(), Some(topic), |_| true)?;
             self.staged.take_proof(name, report.as_ref())?;
+            self.seals.note_equal(name, report.and_then(|it| Some(it.sighting(name)?.seal)));
         }
-        if !grant.written.iter().any(|it| it == name) {
+        let is_written = grant.written.iter().any(|it| it == name);
+        if !is_written {
             let changes_file = call.intent == Intent::Overwrite
                 || need == Need::Content && call.intent != Intent::Remove;
             if one.access == Access::Write && changes_file {
                 let known = uses::known_links(name, &self.linked);
                 self.staged.check_links(name, known, report.as_ref())?;
             }
-            let sighting = report.as_ref().and_then(|it| it.sighting(name)).filter(|_| opens);
-            if let Some(report::Found::File { version }) =
-                sighting.filter(|it| it.links > 0).map(|it| it.found)
-            {
-                let original =
-                    Original { path: name.into(), site: first_site, version: Some(version) };
-                self.open_copies.add(origin, original, true);
+        }
+        let reported = report.as_ref().and_then(|it| Some(it.sighting(name)?.seal));
+        if need == Need::Listing {
+            let own = grant.written.iter().map(Path::new);
+            for path in own.filter(|it| it.parent() == Some(name) && it.is_file()) {
+                self.hold_against_original(origin, (&root, path), true, None);
             }
+        } else if one.access == Access::Write && (need != Need::Content || !name.exists()) {
+            self.seals.note_replaced(name, report.and_then(|it| it.seal), self.writer.moment().1);
+        } else if (opens || is_written) && name.is_file() {
+            let reported = reported.filter(|_| !is_written);
+            self.hold_against_original(origin, (&root, name), reported.is_none(), reported);
         }
         if one.access == Access::Write && !name.is_dir() {
             self.staged.settle(name);
@@ -406,11 +447,18 @@ impl Guard {
                 }
             }
             (Intent::Remove, _) | (_, None) => writer.before_removal(thread, name),
-            (Intent::LinkAs(_), Some(new)) => writer.before_link(
-                thread,
-                name.symlink_metadata().or_else(|_| call.path.metadata()),
-                new,
-            ),
+            (Intent::LinkAs(_), Some(new)) => {
+                if writer.journal.directories.contain(name)
+                    && writer.journal.answer_for(name).is_some()
+                {
+                    writer.unseal(name);
+                }
+                writer.before_link(
+                    thread,
+                    name.symlink_metadata().or_else(|_| call.path.metadata()),
+                    new,
+                )
+            }
             (Intent::RenameToFree(_), Some(new)) if new.symlink_metadata().is_ok() => {}
             (intent, Some(new)) => {
                 writer.before_rename(thread, name, new);

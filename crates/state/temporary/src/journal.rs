@@ -218,7 +218,7 @@ impl Journal {
             && causeway_watch::is_local(&path)
     }
 
-    /// Notes that the job has used a file which it has not made. Unlike a record, this lasts through rollbacks.
+    /// Notes that the job changes or removes a file that an image may hold. Unlike a record, this lasts through rollbacks.
     pub(crate) fn mark_used(&self, path: &Path) -> io::Result<()> {
         let marks = self.make_store(path)?.join(USES);
         fs::create_dir_all(&marks)?;
@@ -240,12 +240,8 @@ impl Journal {
     }
 
     /// Keeps what a mover has written, so that the versions that it leaves are not taken for staged inputs.
-    /// This node will not see which of those it uses, so all count as used.
     pub fn keep_ledger(&self, member: u32, mut ledger: Ledger) -> io::Result<()> {
         let bytes = ledger.lock_and_read()?;
-        let sites: Vec<_> = self.sites().into_iter().map(|(_, site)| site).collect();
-        // A full disk must not keep a rank here. Without a mark, a rollback leaves the file as it finds it.
-        offered(&bytes, &sites).for_each(|path| _ = self.mark_used(path));
         let written = |record| Entry::Written.of(record).or(Entry::Tree.of(record));
         let mut paths = records(&bytes).filter_map(written).map(path_of);
         let Some(path) = paths.find(|path| self.holder(path).is_some()) else { return Ok(()) };
@@ -327,12 +323,6 @@ fn record_in(store: &Path, path: &Path) -> PathBuf {
 
 pub(crate) fn link_name(path: &Path) -> String {
     format!("{:016x}", PathHash::of(path).0)
-}
-
-/// The files that a ledger offers from these sites.
-pub(crate) fn offered<'a>(ledger: &'a [u8], sites: &'a [Site]) -> impl Iterator<Item = &'a Path> {
-    let offered = records(ledger).filter_map(|record| Site::split(Entry::Offered.of(record)?));
-    offered.filter(|(site, _)| sites.contains(site)).map(|(_, path)| path_of(path))
 }
 
 pub fn is_users(status: &Metadata) -> bool {

@@ -38,5 +38,5 @@ pub use instance::{Covered, Instances};
 pub use journal::Journal;
 pub use open_copies::OpenCopies;
 pub use origin::{Origin, Ticket};
-pub use originals::{Original, OriginalState};
+pub use originals::Original;
 pub use report::{Report, Topic};

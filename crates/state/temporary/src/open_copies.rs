@@ -1,17 +1,21 @@
-//! Holds the staged files that a moved rank has open against their originals on its first node.
+//! Holds the temporary files that a moved rank uses against their originals on its first node.
 //!
 //! A keeper sees no `read` and no load from a mapping. So it asks after the fact: at intervals, and before the rank's
 //! image or its success counts. A file is forgotten only after an answer to a question that followed its closing.
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::sync::{Condvar, Mutex};
 use std::time::Duration;
 
 use crate::open_files::open_files;
-use crate::{AgentPlan, Origin, Original, OriginalState, Request};
+use crate::{AgentPlan, Origin, Original, Request};
 
 const CHECK_PERIOD: Duration = Duration::from_secs(1);
+
+/// The first node is asked about this many files at once.
+const ASKED_MAX: usize = 1024;
 
 #[derive(Default)]
 pub struct OpenCopies {
@@ -31,20 +35,23 @@ struct State {
 
 struct OpenCopy {
     original: Original,
-    /// Whether the first node has had it in this process's time. A rollback brings back files that have gone there.
-    was_seen: bool,
     /// The latest check that had begun when it was last opened.
     opened_in: u64,
 }
 
 impl OpenCopies {
-    pub(crate) fn add(&self, origin: &Origin, original: Original, was_seen: bool) {
+    pub(crate) fn add(&self, origin: &Origin, original: Original) {
         let mut state = self.state.lock().unwrap();
         state.origin.get_or_insert_with(|| origin.clone());
         let (path, opened_in) = (original.path.clone().into(), state.begun);
-        let new = OpenCopy { original, was_seen, opened_in };
-        state.copies.entry(path).or_insert(new).opened_in = opened_in;
-        self.changed.notify_one();
+        if state.copies.is_empty() {
+            self.changed.notify_one();
+        }
+        state.copies.entry(path).or_insert(OpenCopy { original, opened_in }).opened_in = opened_in;
+    }
+
+    pub(crate) fn has(&self, path: &Path) -> bool {
+        self.state.lock().unwrap().copies.contains_key(path)
     }
 
     /// Has all that the rank has read so far checked at once. It must stand still, or have ended.
@@ -67,20 +74,19 @@ impl OpenCopies {
         let (origin, originals) = self.begin_check();
         let is_asked = |path: &Path| originals.contains_key(path);
         let open = open_files(std::process::id(), is_asked);
-        let request = Request::Originals(origin.into(), originals.values().cloned().collect());
-        // No script runs on a node that is switched off.
-        let answers: Option<Vec<OriginalState>> = agent.ask(&request);
-        let answers = answers.unwrap_or_else(|| vec![OriginalState::NotStaged; originals.len()]);
-        let mut state = self.state.lock().unwrap();
-        let (check, stands_still) = (state.begun, state.demanded == state.begun);
-        for (path, answer) in originals.keys().zip(answers) {
-            let copy = state.copies.get_mut(path).expect("only a check forgets a file");
-            if !copy.agrees_with(answer) {
+        for some in Vec::from_iter(originals.values().cloned()).chunks(ASKED_MAX) {
+            let request = Request::Originals(origin.clone().into(), some.into());
+            if let Some(path) = agent.ask::<Option<OsString>>(&request) {
                 return Err(format!(
-                    "it had {path:?} open when, or just before, another process changed that on the \
-                     node that it has left; put it in the job's directory or under --files"
+                    "it used {path:?}, which another process has changed or removed on the node \
+                     that it has left; put that in the job's directory or under --files"
                 ));
             }
+        }
+        let mut state = self.state.lock().unwrap();
+        let (check, stands_still) = (state.begun, state.demanded == state.begun);
+        for path in originals.keys() {
+            let copy = state.copies.get(path).expect("only a check forgets a file");
             // Unless the rank stands still, an `open` that was allowed just before this check may not have run yet.
             if !open.contains_key(path) && copy.opened_in + u64::from(!stands_still) < check {
                 state.copies.remove(path);
@@ -99,18 +105,5 @@ impl OpenCopies {
         state.begun += 1;
         let originals = state.copies.iter().map(|(path, it)| (path.clone(), it.original.clone()));
         (state.origin.clone().expect("it came with the first file"), originals.collect())
-    }
-}
-
-impl OpenCopy {
-    fn agrees_with(&mut self, answer: OriginalState) -> bool {
-        match answer {
-            OriginalState::Version(now) => {
-                self.was_seen = true;
-                *self.original.version.get_or_insert(now) == now
-            }
-            OriginalState::Missing => !self.was_seen,
-            OriginalState::NotStaged => true,
-        }
     }
 }

@@ -1,101 +1,80 @@
-//! On a first node: the staged files of which moved ranks have copies open.
-//!
-//! A descriptor outlives its name. So the agent holds each such file in the rank's place, and can tell a change to the
-//! file, which the rank would have seen, from its removal or replacement, which it would not.
+//! On a first node: whether another process has touched a name that a moved rank uses.
 
-use std::collections::BTreeMap;
 use std::ffi::OsString;
-use std::fs::File;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
-use std::sync::{Mutex, Once};
-use std::time::{Duration, Instant};
+use std::fs;
+use std::io;
+use std::path::Path;
 
 use causeway_checkpoint::temporary::Site;
-use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
-use crate::counted::version;
-use crate::report::Found;
+use crate::counted::seal;
+use crate::journal::link_name;
 use crate::{Journal, Topic};
 
-/// A file is let go when nobody has asked about it for this long.
-const HOLD_TIME: Duration = Duration::from_secs(30);
+/// In a store. Each is named by a path, and holds the latest attempt after which the job may have broken its seal.
+const UNSEALED: &str = "unsealed";
 
-/// Each costs the agent a descriptor. The removal of a file that is not held counts as a change.
-const HELD_MAX: usize = 512;
-
-/// A file's path, its version when it was opened, and its inode number.
-type Key = (PathBuf, u64, u64);
-
-static HELD: Mutex<BTreeMap<Key, (File, Instant)>> = Mutex::new(BTreeMap::new());
-
-/// A staged file as a rank's copy has it.
+/// What a moved rank takes its first node to have under a name.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Original {
     pub(crate) path: OsString,
     pub(crate) site: Option<Site>,
-    /// Unknown for a file that no census has counted and no image has brought, until the first node has told it.
-    pub(crate) version: Option<u64>,
+    /// A file with this [seal](causeway_checkpoint::temporary::seal) is as the rank knows it.
+    pub(crate) seal: Option<u64>,
+    pub(crate) provenance: Provenance,
 }
 
-/// What has become of an [`Original`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum OriginalState {
-    Version(u64),
-    /// It has lost its name while it was not held.
-    Missing,
-    /// Its directory has gone with its disk, or a rank has written it, which is for the table of claims to judge.
-    NotStaged,
+pub(crate) enum Provenance {
+    Staged,
+    /// The rank has written it, and this attempt has moved the rank away.
+    LeftIn(u32),
+    /// The name is the rank's own, and the job may have left anything or nothing there.
+    Unknown,
 }
 
 impl Journal {
-    pub fn states_of(&self, originals: &[Original]) -> Vec<OriginalState> {
-        originals.iter().map(|original| self.state_of(original)).collect()
+    /// The first that another process has made, changed or removed.
+    pub fn find_changed(&self, originals: &[Original]) -> Option<OsString> {
+        originals.iter().find(|it| self.is_changed(it)).map(|it| it.path.clone())
     }
 
-    fn state_of(&self, original: &Original) -> OriginalState {
+    fn is_changed(&self, original: &Original) -> bool {
         let path = Path::new(&original.path);
-        let report = self.report(&Topic { path: path.into(), opens: true, ..Topic::default() });
-        if report.site != original.site || report.is_written(path) {
-            return OriginalState::NotStaged;
+        let report = self.report(&Topic { path: path.into(), ..Topic::default() });
+        // Its directory may have gone with its disk.
+        if report.site.is_none() || report.site != original.site {
+            return false;
         }
-        let held = original.version.and_then(|opened| held_version(&self.reach(path), opened));
-        match (held, report.sighting(path).map(|it| it.found)) {
-            (Some(version), _) | (None, Some(Found::File { version })) => {
-                OriginalState::Version(version)
-            }
-            _ => OriginalState::Missing,
+        let is_reached = report.is_written(path) || report.sighting(path).is_some();
+        let status = is_reached.then(|| self.reach(path).symlink_metadata().ok()).flatten();
+        if status.as_ref().is_some_and(|it| original.seal == Some(seal(it))) {
+            return false;
+        }
+        // What another rank does is for the table of claims to judge.
+        let is_jobs = match &status {
+            Some(status) => self.author(path, status).is_some(),
+            None => report.is_written(path) || !report.is_whole,
+        };
+        match original.provenance {
+            _ if status.is_some() && !is_jobs => true,
+            Provenance::Staged => !is_jobs && self.unsealed_after(path).is_none(),
+            Provenance::LeftIn(attempt) => self.unsealed_after(path).is_none_or(|it| it < attempt),
+            Provenance::Unknown => false,
         }
     }
-}
 
-pub(crate) fn hold(path: &Path) {
-    static EXPIRY: Once = Once::new();
-    let how = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-    let Ok(file) = rustix::fs::open(path, how, Mode::empty()).map(File::from) else { return };
-    let Some(status) = file.metadata().ok().filter(|it| it.is_file()) else { return };
-    let mut held = HELD.lock().unwrap();
-    if held.len() < HELD_MAX {
-        held.insert((path.into(), version(&status), status.ino()), (file, Instant::now()));
+    /// Notes that the job itself may touch a file from this attempt on. A rank that is rolled back forgets that.
+    pub(crate) fn unseal(&self, path: &Path, attempt: u32) -> io::Result<()> {
+        let marks = self.make_store(path)?.join(UNSEALED);
+        fs::create_dir_all(&marks)?;
+        fs::write(marks.join(link_name(path)), attempt.to_string())
     }
-    EXPIRY.call_once(|| _ = std::thread::spawn(expire));
-}
 
-fn expire() {
-    loop {
-        std::thread::sleep(HOLD_TIME);
-        HELD.lock().unwrap().retain(|_, (_, asked)| asked.elapsed() < HOLD_TIME);
+    pub(crate) fn unsealed_after(&self, path: &Path) -> Option<u32> {
+        let mark = self.store_of(path)?.join(UNSEALED).join(link_name(path));
+        // It is empty while it is being written.
+        Some(fs::read_to_string(mark).ok()?.parse().unwrap_or(u32::MAX))
     }
-}
-
-/// The present version of the file that had this one when it was `opened`. If several had, a changed one counts.
-fn held_version(path: &Path, opened: u64) -> Option<u64> {
-    let mut held = HELD.lock().unwrap();
-    let files = held.range_mut((path.into(), opened, 0)..=(path.into(), opened, u64::MAX));
-    let versions = files.filter_map(|(_, (file, asked))| {
-        *asked = Instant::now();
-        file.metadata().ok().as_ref().map(version)
-    });
-    versions.max_by_key(|&now| now != opened)
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::Journal;
 use crate::answers::Moment;
 use crate::census::list;
-use crate::counted::{PathHash, links, version};
+use crate::counted::{PathHash, links, seal, version};
 use crate::journal::is_users;
 use crate::origin::site_of;
 
@@ -25,8 +25,6 @@ pub struct Topic {
     pub lists: bool,
     /// What the asker's node has under that name, if it is to stand in for a file that stayed.
     pub digest: Option<[u8; 32]>,
-    /// Whether the rank is about to open its copy of the file.
-    pub opens: bool,
     /// When the rank looks, if a replay must find the same. That may run on this node, where it asks nobody.
     pub moment: Option<Moment>,
 }
@@ -48,6 +46,7 @@ pub struct Sighting {
     pub found: Found,
     pub is_users: bool,
     pub links: u64,
+    pub seal: u64,
 }
 
 /// What the node has on the way to a name, under it, and perhaps in it. Like a census, it holds only hashes.
@@ -57,6 +56,8 @@ pub struct Report {
     pub(crate) sightings: Vec<Sighting>,
     /// The names that a rank has written or removed there, perhaps in a timeline that was rolled back.
     pub(crate) written: Vec<PathHash>,
+    /// That of the file with the name, whoever has written it.
+    pub(crate) seal: Option<u64>,
     /// Whether the file there holds what the digest says.
     pub(crate) is_equal: bool,
     /// Whether a name that it does not tell of is absent there.
@@ -109,14 +110,14 @@ impl Journal {
         let mut report = Report { site, is_whole: site.is_some(), ..Report::default() };
         for step in way(root, path) {
             let is_directory = self.sight(step, &mut report);
-            if topic.opens && step == path && report.sighting(path).is_some() {
-                crate::originals::hold(&self.reach(path));
-            }
             if let Some(moment) = topic.moment.filter(|_| step == path || !is_directory)
                 && let Some(answer) = self.answer_for(step)
             {
                 report.unrecorded =
                     self.note_answer(step, moment, answer).err().map(|it| it.to_string());
+            }
+            if step == path {
+                report.seal = self.reach(path).symlink_metadata().ok().as_ref().map(seal);
             }
             if let Some(theirs) = topic.digest.filter(|_| step == path) {
                 report.is_equal = holds(&self.reach(path), theirs);
@@ -161,7 +162,13 @@ impl Journal {
             report.written.push(name);
         } else if let Some(status) = &status {
             let (found, is_users) = (Found::of(status), is_users(status));
-            report.sightings.push(Sighting { name, found, is_users, links: links(status) });
+            report.sightings.push(Sighting {
+                name,
+                found,
+                is_users,
+                links: links(status),
+                seal: seal(status),
+            });
         }
         status.is_some_and(|status| status.is_dir())
     }

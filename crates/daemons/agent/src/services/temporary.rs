@@ -31,7 +31,7 @@ pub enum Question {
     Lives(u32),
     /// The answer says whether the node has a process with this pid.
     HasProcess(Ticket, u32),
-    /// The answer is that of [`Journal::states_of`].
+    /// The answer is that of [`Journal::find_changed`].
     Originals(Ticket, Vec<Original>),
 }
 
@@ -101,9 +101,7 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
         }
         Question::Originals(ticket, originals) => {
             let journal = redeem(ticket)?;
-            codec::encode(
-                &spawn_blocking(move || journal.map(|it| it.states_of(&originals))).await?,
-            )
+            codec::encode(&spawn_blocking(move || journal?.find_changed(&originals)).await?)
         }
         Question::HasProcess(ticket, pid) => {
             let may_ask = ticket.redeem(&agent.node.state.ticket_key()?).is_some();

@@ -72,6 +72,8 @@ pub enum Entry {
     PipeMade,
     PipeRead,
     PipeWritten,
+    /// A file that an image has taken from a site: that, its seal, the attempt, one word for how, and its path.
+    Seal,
 }
 
 impl Entry {

@@ -35,6 +35,7 @@ pub use self::roots::{Site, environment};
 pub use self::saved::INPUT_BYTES_MAX;
 pub(crate) use self::saved::TemporaryFiles;
 pub use self::store::{RECORDS, USES, each_store, find_store};
+pub use self::version::seal;
 use crate::procfs::{self, DELETED};
 use crate::shared::text::PathText;
 pub use version::{Stamp, has_no_writer};

@@ -42,6 +42,8 @@ struct Name {
     own_from: usize,
     /// Where an input was found. An offered one keeps that through all moves.
     site: Option<Site>,
+    /// Where this image has read it.
+    source: Option<Site>,
 }
 
 impl Name {
@@ -70,6 +72,7 @@ pub struct TemporaryFiles {
     names: List<Name>,
     bytes: List<u8>,
     records: Records,
+    is_restored: Cell<bool>,
     is_rolled_back: Cell<bool>,
 }
 
@@ -79,6 +82,7 @@ impl TemporaryFiles {
             names: List::new(),
             bytes: List::new(),
             records: Records::NONE,
+            is_restored: Cell::new(false),
             is_rolled_back: Cell::new(false),
         }
     }
@@ -208,6 +212,7 @@ impl TemporaryFiles {
                 is_anothers: false,
                 is_unplaced: Cell::new(false),
                 site: None,
+                source: None,
                 path,
                 content: 0..0,
                 attributes: 0..0,
@@ -314,6 +319,7 @@ impl TemporaryFiles {
     pub fn note_versions(&mut self) -> Result<(), Failure> {
         for name in self.names.iter_mut().filter(|name| name.is_carried) {
             let path = PathText::from_bytes(&self.bytes[name.path.clone()]);
+            name.source = Site::around(path.bytes());
             let entry = if name.is_written() { Entry::Version } else { Entry::Input };
             ledger::append(entry, &[Stamp::of(&name.status).bytes(), path.bytes()])?;
             if let Some(identity) = Identity::at(path.bytes()) {

@@ -47,6 +47,11 @@ impl Stamp {
     }
 }
 
+/// Tells every state of a file on one disk from every other. Unlike a [`Stamp`], no program can set it back.
+pub fn seal(inode: u64, (seconds, nanoseconds): (i64, i64)) -> u64 {
+    inode.rotate_left(32) ^ seconds.wrapping_mul(1_000_000_000).wrapping_add(nanoseconds) as u64
+}
+
 /// Whether no process has the file open for writing. In doubt, one has.
 pub fn has_no_writer(file: BorrowedFd) -> bool {
     const F_SETSIG: libc::c_int = 10;

@@ -13,7 +13,7 @@ use super::manifest::Manifest;
 use crate::Journal;
 use crate::answers::Moment;
 use crate::counted::PathHash;
-use crate::journal::{identity, offered};
+use crate::journal::identity;
 
 /// A command's last call has no next one. Past this many, the calls of ended threads are looked for.
 const UNFINISHED_MAX: usize = 64;
@@ -38,8 +38,6 @@ pub struct JournalWriter {
     outputs: HashSet<PathHash>,
     /// The inputs that every image of this copy has held. Absent before the first.
     inputs: Option<HashSet<PathHash>>,
-    /// The files here that its images have been offered, and that it has not used since.
-    unused: HashSet<PathHash>,
     /// The files that it has opened for writing, and has not changed yet.
     unchanged: HashSet<PathHash>,
     /// What it has found under others' names since it was last copied. Only a node's own directory has others.
@@ -61,7 +59,6 @@ impl JournalWriter {
             is_arriving: plan.is_restored,
             outputs: HashSet::new(),
             inputs: None,
-            unused: HashSet::new(),
             unchanged: HashSet::new(),
             answers: None,
             has_instances: !plan.instances.is_empty(),
@@ -72,10 +69,6 @@ impl JournalWriter {
 
     pub fn is_arriving(&self) -> bool {
         self.is_arriving
-    }
-
-    pub fn awaits_uses(&self) -> bool {
-        !self.unused.is_empty()
     }
 
     pub fn notes_answers(&self) -> bool {
@@ -136,8 +129,6 @@ impl JournalWriter {
         if std::mem::take(&mut self.is_arriving) {
             self.take_over(manifest);
         }
-        let sites = self.journal.directories.sites();
-        self.unused.extend(offered(&manifest.0, &sites).map(PathHash::of));
         self.outputs = manifest.hashes(Entry::HeldOutput);
         let mut inputs = manifest.hashes(Entry::HeldInput);
         inputs.retain(|hash| self.inputs.as_ref().is_none_or(|earlier| earlier.contains(hash)));
@@ -206,12 +197,9 @@ impl JournalWriter {
         }
     }
 
-    /// Marks an offered file at its first use.
-    pub fn before_use(&mut self, name: &Path) {
-        // A look must work on a full disk. Without a mark, a rollback leaves the file as it finds it.
-        if self.unused.contains(&PathHash::of(name)) && self.journal.mark_used(name).is_ok() {
-            self.unused.remove(&PathHash::of(name));
-        }
+    /// For a file whose time of change the job itself may alter. Without the mark, that passes for another's change.
+    pub fn unseal(&self, name: &Path) {
+        let _ = self.journal.unseal(name, self.since);
     }
 
     /// Fortran opens its inputs for writing, so a file that is not the job's own changes only at its first write.
@@ -232,7 +220,9 @@ impl JournalWriter {
     /// Another rank's image may hold the file, and the change's own record goes with the name's next file.
     fn mark_change(&mut self, name: &Path) {
         let status = self.journal.directories.contain(name).then(|| name.symlink_metadata().ok());
-        if status.flatten().is_some_and(|status| self.journal.author(name, &status).is_none())
+        let is_new =
+            |it: JournalRecord| self.is_arriving || it.deed == Deed::Made && it.since >= self.since;
+        if status.flatten().is_some_and(|it| !self.journal.author(name, &it).is_some_and(is_new))
             && let Err(error) = self.journal.mark_used(name)
         {
             self.fail_to_record(name, &error);
@@ -258,6 +248,10 @@ impl JournalWriter {
 
     pub fn before_change(&mut self, name: &Path) {
         self.mark_change(name);
+        // The rank's old copy still holds the file against its seal, and runs on if the move is broken off.
+        if self.is_arriving && !self.has_instances && self.status(name).is_some() {
+            self.unseal(name);
+        }
         let Some(status) = self.status(name).filter(|_| !self.is_arriving) else { return };
         let (record, hash) = (self.journal.author(name, &status), PathHash::of(name));
         let is_own = |record: &JournalRecord| record.member == self.member;

@@ -89,8 +89,8 @@ impl StagedFiles {
         Ok(())
     }
 
-    pub fn counted_version(&self, name: &Path) -> Option<u64> {
-        self.left_behind.staged(name).map(|counted| counted.version)
+    pub fn counted_seal(&self, name: &Path) -> Option<u64> {
+        self.left_behind.staged(name).map(|counted| counted.seal)
     }
 
     /// For the first change to a staged file, of which the rank has brought `known` names. On the first node it would

@@ -2,12 +2,13 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use causeway_membership::{Job, Phase};
-use causeway_temporary::{Origin, Original, OriginalState, Report, Topic};
+use causeway_temporary::{Origin, Original, Report, Topic};
 use causeway_wire::{Change, DomainId, Lane, MemberId, NodeId, codec};
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
@@ -19,6 +20,8 @@ use crate::services::temporary::{Question, SERVICE, has_process};
 /// A node that the job has left may have been switched off. It is taken to be after this silence, which is longer
 /// than a cut takes to show.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
+/// After that, it is waited for only this long each time.
+const FURTHER_SILENCE_MAX: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// The nodes that are taken to be switched off, until they answer.
@@ -36,15 +39,17 @@ impl Temporary {
         self.ask_while_there(origin.node, Question::Name(origin.ticket, topic)).await
     }
 
-    /// Nothing, if their node is switched off.
+    /// The first that another process has changed. No script runs on a node that is switched off.
     pub async fn ask_about_originals(
         self: &Rc<Self>,
         origin: Origin,
         originals: Vec<Original>,
-    ) -> Option<Vec<OriginalState>> {
+    ) -> Option<OsString> {
         if origin.node == self.scope.node.follower.node() {
             let journal = self.journal(self.setup.known_setting()?, &Default::default());
-            return tokio::task::spawn_blocking(move || journal.states_of(&originals)).await.ok();
+            return tokio::task::spawn_blocking(move || journal.find_changed(&originals))
+                .await
+                .ok()?;
         } else if self.silent.borrow().contains(&origin.node) {
             return None;
         }
@@ -90,7 +95,8 @@ impl Temporary {
         question: Question,
     ) -> Option<T> {
         let (mut answer, mut since) = (pin!(self.ask_node(node, &question)), Instant::now());
-        while since.elapsed() < SILENCE_MAX {
+        let is_silent = || self.silent.borrow().contains(&node);
+        while since.elapsed() < if is_silent() { FURTHER_SILENCE_MAX } else { SILENCE_MAX } {
             if let Ok(report) = timeout(RETRY_DELAY, &mut answer).await {
                 return Some(report);
             }

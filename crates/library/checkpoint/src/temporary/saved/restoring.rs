@@ -7,7 +7,7 @@ use rustix::fs;
 use super::{Name, TemporaryFiles, is_listed, kind};
 use crate::list::List;
 use crate::shared::sys::Attempt;
-use crate::shared::text::{Failure, Lossy, PathText};
+use crate::shared::text::{Failure, Lossy, PathText, Text};
 use crate::temporary::journal::{self, Deed, UNKNOWN};
 use crate::temporary::keeper;
 use crate::temporary::ledger::{self, Entry};
@@ -30,7 +30,7 @@ struct Claims<'a> {
     records: List<&'a [u8]>,
     /// In the order of their places in the byte store.
     traces: List<Trace>,
-    /// The places there of the names that the job has used on this node, in order.
+    /// The places there of the names that the job has changed or removed on this node, in order.
     used: List<usize>,
     is_rollback: bool,
 }
@@ -63,13 +63,25 @@ impl Claims<'_> {
         self.is_rollback && (name.is_written() || is_changed)
     }
 
-    /// Whether a rollback may run into the same call on it again, or must undo one.
+    /// Whether a rollback must undo its removal.
     fn is_wanted_again(&self, name: &Name) -> bool {
         self.is_rollback && self.used.binary_search(&name.path.start).is_ok()
     }
 
+    /// Whether an earlier image has taken the file from this very directory.
+    fn has_taken(&self, site: Site, path: &[u8]) -> bool {
+        let seals = self.records.iter().filter_map(|it| Site::split(Entry::Seal.of(it)?));
+        seals.filter(|it| it.0 == site).filter_map(|it| version::split(it.1)).any(|it| it.1 == path)
+    }
+
     fn may_replace(&self, name: &Name, path: &[u8]) -> bool {
         let Some((identity, stamp)) = Identity::at(path).zip(Stamp::at(path)) else { return false };
+        // It differs from an input of the same size and time, so another process has rewritten it.
+        let is_same_stamp = stamp.bytes() == Stamp::of(&name.status).bytes();
+        let is_input = !name.is_written() && kind(&name.status).is_file();
+        if is_input && is_same_stamp && self.trace(name).is_none() {
+            return false;
+        }
         // A move that was broken off has left it, perhaps half made. A companion's has a version of this rank's.
         let is_leftover = |trace: &Trace| {
             // Its keeper may have ended with the call that made it, when it held nothing yet.
@@ -97,6 +109,7 @@ impl TemporaryFiles {
             return Ok(());
         }
         keeper::require_watch()?;
+        self.is_restored.set(true);
         self.is_rolled_back.set(is_rollback);
         let (records, traces, used) = (self.records.distinct()?, self.traces()?, self.used()?);
         let claims = Claims { records, traces, used, is_rollback };
@@ -131,11 +144,14 @@ impl TemporaryFiles {
 
     fn put_back(&self, name: &Name, claims: &Claims) -> Result<(), Failure> {
         let (path, content) = (&self.bytes[name.path.clone()], &self.bytes[name.content.clone()]);
-        // The original of an input stays as others have left it. One that has gone comes back only if the job uses it.
+        // The original of an input stays as others have left it. One that has gone comes back only if the job has removed it.
         let is_original = || {
             let is_there = || fs::lstat(PathText::from_bytes(path).as_c_str()).is_ok();
-            let is_spare = name.entry == Entry::Offered && !claims.is_wanted_again(name);
-            (is_spare || claims.is_rollback && is_there()) && name.site == Site::around(path)
+            let (here, is_wanted) = (Site::around(path), claims.is_wanted_again(name));
+            let is_spare = name.entry == Entry::Offered && !is_wanted;
+            let has_gone = kind(&name.status).is_file() && !is_wanted && !is_there();
+            (is_spare || has_gone || claims.is_rollback && is_there()) && name.site == here
+                || has_gone && here.is_some_and(|site| claims.has_taken(site, path))
         };
         if !claims.is_undone(name)
             && !name.is_written()
@@ -192,7 +208,7 @@ impl TemporaryFiles {
         if !roots::are_known() {
             return Ok(());
         }
-        self.carried().try_for_each(|name| self.note_outcome(name))?;
+        self.carried().try_for_each(|name| self.note_outcome(name, token))?;
         let is_in_place = |name: &&Name| {
             let is_same = |found: Stamp| found.bytes() == Stamp::of(&name.status).bytes();
             name.entry != Entry::Offered
@@ -205,13 +221,26 @@ impl TemporaryFiles {
         });
         let unplaced = self.carried().filter(|name| name.is_unplaced.get());
         let unplaced = unplaced.map(|name| (Entry::Unplaced, &self.bytes[name.path.clone()]));
-        self.records.announce(token, held.chain(unplaced))
+        // The keeper needs the seals that were noted just now.
+        let newer = self.is_restored.get().then(ledger::Records::read).transpose()?;
+        newer.as_ref().unwrap_or(&self.records).announce(token, held.chain(unplaced))
     }
 
     /// Notes what a restore has found. The ledger had no descriptor then.
-    fn note_outcome(&self, name: &Name) -> Result<(), Failure> {
+    fn note_outcome(&self, name: &Name, token: u32) -> Result<(), Failure> {
         let (path, identity) = (&self.bytes[name.path.clone()], &self.bytes[name.identity.clone()]);
         let is_elsewhere = || Identity::at(path).is_none_or(|here| here.bytes() != identity);
+        if let Some(site) = name.source.filter(|_| self.is_restored.get() && is_elsewhere()) {
+            let how = match (name.is_written(), self.is_rolled_back.get()) {
+                (false, _) => "read",
+                (true, false) => "moved",
+                (true, true) => "undone",
+            };
+            let changed = (name.status.st_ctime, name.status.st_ctime_nsec as i64);
+            let seal = version::seal(name.status.st_ino, changed);
+            let head = Text::<64>::format(format_args!("{seal} {token} {how}"));
+            ledger::append(Entry::Seal, &[site.bytes(), head.bytes(), path])?;
+        }
         if self.is_rolled_back.get() && name.is_written() && is_elsewhere() {
             ledger::append(Entry::Abandoned, &[identity, path])
         } else if name.is_unplaced.get()
