@@ -35,3 +35,10 @@ The direct copy stays, for jobs without snapshots and for moves that are sure to
 1 Gbit/s, the first move over a slow link would have gone unprotected.
 
 Pages that go ahead of a rank save up to a third of a stall, and a stored image names none. So a supplier packs the image anew without them, and the target packs it anew with them.
+
+## What went wrong
+
+- A target fetched every mapped file, as a holder must. For 14 ranks of 4 MB that made 155 MB cross, where 75 had. A staged target now takes none, and eight ranks of 8 MB cross as 108 MB, against 109 directly.
+- The first model check passed with 398,156 states, and proved nothing: its job had snapshots off, so the move went directly. A planted bug that it did not find showed that.
+- A move that was planned again just after a rollback got no answers from its ranks, took them for empty, went directly, and was refused at the next loss. A silent rank now counts as long.
+- A move first gave way only to notices that came after its start. One that came a second before was still being gathered, and waited for the whole move. Now each notice may interrupt one move.

@@ -16,7 +16,7 @@ Checks across images store least, but send as much as replicas, and no node can 
 on one-core virtual machines with a tunnel of about 400 Mbit/s, 24 ranks of 500 MB took 30 s to be safe with replicas. So each image is coded by itself, with `reed-solomon-simd`. Its owner keeps it whole, which
 stands for the first shard and lets every surviving rank restart from its own node. The second row is arithmetic, and was not built.
 
-A group has at most six nodes. Eight would send 1.17 in place of 1.25, and make a fatal triple twice as likely.
+A group has at most six nodes. Eight would send 1.17 in place of 1.25, and make a fatal triple twice as likely. Clouds later got [wider groups with more checks](mass-loss.md).
 
 ## Measured
 

@@ -92,7 +92,9 @@ fn open_netcdf_files_stay_locked_wherever_their_ranks_go() {
     let job = lab.run(&format!("--name j -n 2 {history}"));
     job.wait_for("ready");
     let open = |name| std::fs::File::open(lab.path(name)).unwrap();
-    for place in ["home-1", "east-0", "east-1", "home-0", "east-0"] {
+    // The last two seem long, and so go by a snapshot.
+    let long = ["home-1 --link-mbit 1", "east-1 --link-mbit 1"];
+    for place in ["home-1", "east-0", "east-1", "home-0", "east-0"].into_iter().chain(long) {
         lab.resize(&format!("move j 0:{place}")).done();
         assert!(open("output-0.nc").try_lock_shared().is_err(), "unlocked on {place}");
         assert!(open("input-0.nc").try_lock().is_err(), "unlocked on {place}");

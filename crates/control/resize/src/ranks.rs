@@ -188,7 +188,14 @@ impl<'a> Ranks<'a> {
         });
         let feared =
             self.consider(|it| Situation { links: &self.links_feared, ..*it }.transfer(&moves));
-        let by_snapshot = feared.wide_area_bytes > 0 && feared.stall >= LONG_STALL;
+        // A rank that gave no answer, as during a slow snapshot, may be of any size.
+        let targets = BTreeMap::from_iter(moves.iter().copied());
+        let is_unknown =
+            self.scene.job.map().seats().iter().zip(&self.surveys).any(|(seat, survey)| {
+                survey.bytes == 0
+                    && targets.get(&seat.member).is_some_and(|to| to.domain() != seat.node.domain())
+            });
+        let by_snapshot = is_unknown || feared.wide_area_bytes > 0 && feared.stall >= LONG_STALL;
         Ok(Plan {
             transfer,
             stall_min,

@@ -52,6 +52,21 @@ pub const LINK_HOPED: Link = Link { bytes_per_second: 1e10 / 8.0, ..LINK_ASSUMED
 /// And how slow it may be. No move is taken to be short on an assumption.
 pub const LINK_FEARED: Link = Link { bytes_per_second: 5e7 / 8.0, ..LINK_ASSUMED };
 
+/// The bytes a second between two domains, in the direction that was last full. Connections that were not full
+/// then are taken to be like those that were.
+fn present_limit(links: &[LinkStatistics], a: DomainId, b: DomainId) -> Option<f64> {
+    const SAME_SPELL: Duration = Duration::from_secs(2);
+    let way = |link: &LinkStatistics| (link.from.domain(), link.to.domain());
+    let between = links.iter().filter(|link| link.up && [(a, b), (b, a)].contains(&way(link)));
+    let full = between.clone().filter(|link| link.bytes_per_second_when_full.is_some());
+    let last = full.min_by_key(|link| link.time_since_full)?;
+    let parallel = between.filter(|link| way(link) == way(last));
+    let recent =
+        parallel.clone().filter(|it| it.time_since_full <= last.time_since_full + SAME_SPELL);
+    let rates = Vec::from_iter(recent.filter_map(|link| link.bytes_per_second_when_full));
+    Some(rates.iter().sum::<u64>() as f64 * parallel.count() as f64 / rates.len() as f64)
+}
+
 /// Puts a question to all of a job's ranks on one node. It waits for as long as the node is silent.
 pub async fn inquire(
     mesh: &Mesh,
@@ -179,12 +194,13 @@ impl<'a> Scene<'a> {
         self.processors.get(&node).is_none_or(|platform| platform.admit(survey.needs).is_ok())
     }
 
-    /// Each pair of domains' shortest round trip, and the rate that its relays have reached together.
+    /// Each pair of domains' shortest round trip, and the rate that its relays have reached together, or are limited to now.
     /// A link that has never been full is taken to be no slower than `unknown`.
     pub async fn link_model(&self, unknown: Link) -> Links {
         let given = self.options.link_mbit.map(|mbit| f64::from(mbit) * 1e6 / 8.0);
         let mut seen: BTreeMap<_, (Link, bool)> = BTreeMap::new();
-        for link in self.links().await.iter().filter(|link| link.up) {
+        let all = self.links().await;
+        for link in all.iter().filter(|link| link.up) {
             let idle = Link { round_trip: link.round_trip, bytes_per_second: 0.0 };
             let (total, full) =
                 seen.entry((link.from.domain(), link.to.domain())).or_insert((idle, false));
@@ -202,6 +218,7 @@ impl<'a> Scene<'a> {
             };
             let peak = link.bytes_per_second.max(back.bytes_per_second);
             let measured = if is_known { peak } else { peak.max(assumed) };
+            let measured = present_limit(&all, from, to).map_or(measured, |it| measured.min(it));
             links.insert(from, to, Link { bytes_per_second: given.unwrap_or(measured), ..link });
         }
         links

@@ -23,6 +23,11 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 const FULL_DELAY: Duration = Duration::from_millis(1);
 const FULL_SAMPLES: u32 = 3;
 
+/// A link's present limit is the best of so many full samples, and is believed for ten minutes. A deadline that it
+/// refuses for good would never let it be measured again.
+const LIMIT_SAMPLES: usize = 4;
+const LIMIT_LIFE_SAMPLES: u32 = 1200;
+
 /// Rates within this ratio of each other are taken for one transfer's.
 const ALIKE_RATIO: u64 = 8;
 
@@ -43,6 +48,10 @@ pub struct LinkStatistics {
     pub bytes_per_second_peak: u64,
     /// Whether this connection has had more to send than it could for a second, so that the other end's peak is its capacity.
     pub has_been_full: bool,
+    /// What it sent a second when it was last full for two, if that was lately and it has sent no faster since.
+    pub bytes_per_second_when_full: Option<u64>,
+    /// How long ago that was.
+    pub time_since_full: Duration,
     pub queue_bytes: u64,
     /// How long the oldest queued packet has waited.
     pub queue_delay: Duration,
@@ -107,8 +116,34 @@ struct Rate {
     held: u64,
     /// How many samples in a row have found a backlog, until that is enough.
     backlogs: u32,
+    limit: Limit,
     /// The connection on which they did. The end of a new one may have restarted, and know no rate.
     hop: Weak<HopIo>,
+}
+
+/// What a link can send now. Only a backlog shows that, since a link that carries less may have had no more to carry.
+#[derive(Default)]
+struct Limit {
+    /// The latest samples in a row that found one.
+    full: Vec<u64>,
+    rate: Option<u64>,
+    samples_since: u32,
+}
+
+impl Limit {
+    fn add(&mut self, sent: u64, has_backlog: bool) {
+        self.samples_since = self.samples_since.saturating_add(1);
+        self.rate.take_if(|rate| sent > *rate * 2 || self.samples_since > LIMIT_LIFE_SAMPLES);
+        if !has_backlog {
+            return self.full.clear();
+        }
+        self.full.push(sent);
+        // The first may have begun before the backlog.
+        if self.full.len() > LIMIT_SAMPLES {
+            self.full.remove(0);
+            (self.rate, self.samples_since) = (self.full.iter().copied().max(), 0);
+        }
+    }
 }
 
 impl Rate {
@@ -150,6 +185,8 @@ pub fn links(host: &Host) -> Vec<LinkStatistics> {
             bytes_per_second: rate.recent,
             bytes_per_second_peak: rate.best(),
             has_been_full: false,
+            bytes_per_second_when_full: rate.limit.rate,
+            time_since_full: SAMPLE_INTERVAL * rate.limit.samples_since,
             queue_bytes: 0,
             queue_delay: Duration::ZERO,
             sent_bytes: gauges.meter.sent_bytes.load(Relaxed),
@@ -197,8 +234,10 @@ pub async fn sample(host: Arc<Host>) {
             rate.add(a_second(arrived));
             let hop = hop.as_ref().map_or_else(Weak::new, Arc::downgrade);
             if !hop.ptr_eq(&rate.hop) {
-                (rate.hop, rate.backlogs) = (hop, 0);
+                (rate.hop, rate.backlogs, rate.limit) = (hop, 0, Limit::default());
             }
+            let recent = rate.recent;
+            rate.limit.add(recent, backlog && recent > 0);
             if rate.backlogs < FULL_SAMPLES {
                 rate.backlogs = if backlog && rate.recent > 0 { rate.backlogs + 1 } else { 0 };
             }
@@ -241,6 +280,21 @@ pub async fn ask(host: &Arc<Host>, relay: HostId, wait: Duration) -> Option<Rela
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_limit_needs_a_lasting_backlog_and_ends_with_a_faster_sample_or_with_age() {
+        let after = |spells: &[(u64, bool, u32)]| {
+            let mut limit = Limit::default();
+            for &(sent, has_backlog, samples) in spells {
+                (0..samples).for_each(|_| limit.add(sent, has_backlog));
+            }
+            limit.rate
+        };
+        assert_eq!(after(&[(1000, true, 9), (100, true, 9), (5, false, 99)]), Some(100));
+        assert_eq!(after(&[(1000, true, 9), (5, false, 9), (100, true, 4)]), Some(1000));
+        assert_eq!(after(&[(100, true, 9), (900, false, 1)]), None);
+        assert_eq!(after(&[(100, true, 9), (5, false, LIMIT_LIFE_SAMPLES + 1)]), None);
+    }
 
     #[test]
     fn a_cold_links_overshoot_is_not_its_rate_but_a_short_burst_is() {

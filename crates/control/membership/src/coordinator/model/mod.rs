@@ -102,6 +102,7 @@ impl State {
             Event::Protect(event) => self.judge_protection(event, &job),
             Event::Lost(nodes) => self.ghost.lost.extend(nodes),
             Event::Settle { .. } | Event::SettleAndForget { .. } => {
+                self.ghost.is_thinned |= !self.job().departing_holders().is_empty();
                 self.ghost.judge_done(&self.log[self.log.len() - 1].0, &job, &self.nodes);
             }
             _ => {}
@@ -212,7 +213,7 @@ impl Model for Protocol {
             Program { path: "p".into(), arguments: vec![], directory: "/".into(), number: 0 };
         let settings = RankSettings { elastic: self.is_elastic, ..RankSettings::default() };
         let spec = JobSpec {
-            snapshots: Default::default(),
+            snapshots: causeway_wire::SnapshotPolicy::Auto,
             allocation: Default::default(),
             allowances: Default::default(),
             name: "job".into(),
@@ -324,7 +325,11 @@ impl Model for Protocol {
             }),
             Property::always(
                 "only a fault fails a job, and no loss of a node fails a protected one",
-                |_, state: &State| state.ghost.is_excused || state.job().exit_code() == 0,
+                |_, state: &State| {
+                    state.ghost.is_excused
+                        || state.ghost.is_thinned && state.faults > 0
+                        || state.job().exit_code() == 0
+                },
             ),
             Property::eventually("the job closes and leaves no process", |_, state: &State| {
                 state.job().is_closed() && state.nodes.iter().all(|node| node.processes.is_empty())

@@ -41,6 +41,8 @@ pub struct Ghost {
     pub images: Images,
     /// Whether there has been a fault that the job need not outlive.
     pub is_excused: bool,
+    /// Whether a move has let holders go. The snapshot that a real leader takes first is not modelled.
+    pub is_thinned: bool,
     pub broken: Option<&'static str>,
 }
 
@@ -59,6 +61,8 @@ impl Ghost {
             _ if attempt.spawn.is_some() => true,
             _ => members.all(|member| self.stopped.contains(&member)),
         };
+        let is_stale = before.transit().is_some_and(|id| self.images.thawed.contains(&id));
+        self.require(!is_stale, "no rank runs between a move's snapshot and its commit");
         let joiners_exist = before.joiners().iter().all(|seat| self.started.contains(&seat.member));
         self.require(is_prepared && joiners_exist, "a commit follows every vote");
     }

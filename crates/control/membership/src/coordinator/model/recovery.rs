@@ -25,7 +25,7 @@ pub struct Images {
     /// The snapshots of which one rank ran on before another was frozen.
     torn: BTreeSet<SnapshotId>,
     /// Those of which some rank has run on.
-    thawed: BTreeSet<SnapshotId>,
+    pub thawed: BTreeSet<SnapshotId>,
     /// The members and joiners that the last rollback found.
     taken_back: BTreeSet<MemberId>,
 }
