@@ -54,6 +54,13 @@ impl Work {
 }
 
 impl Progress {
+    /// For sums over all names: what is left to do, or nothing once this has gone further than the goal.
+    pub fn short_of_sum(self, goal: Self) -> Option<Self> {
+        let work = Work::writing(goal.work.bytes.saturating_sub(self.work.bytes));
+        (self.turns <= goal.turns || work.bytes > 0)
+            .then_some(Self { turns: goal.turns.saturating_sub(self.turns), work })
+    }
+
     /// What is left to do, if anything.
     pub fn short_of(self, goal: Self) -> Option<Self> {
         let turns = goal.turns.checked_sub(self.turns)?;

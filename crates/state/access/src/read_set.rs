@@ -249,8 +249,13 @@ impl ReadSet {
             let then = self.answers.get(&(name.into(), question));
             then.is_some_and(|then| !Question::Open.is_same(then, &replay.answer(name, question)))
         };
-        let has_built_on =
-            self.originals.contains_key(name) || self.edited.values().any(|it| it.name == name);
+        // A file that was taken away once the job had written it was still there for the job.
+        let mut asked =
+            self.answers.range((name.into(), Question::Kind)..=(name.into(), Question::Open));
+        let is_archived =
+            asked.any(|(&(_, question), _)| replay.answer(name, question) == Answer::Absent);
+        let has_built_on = self.originals.contains_key(name)
+            || !is_archived && self.edited.values().any(|it| it.name == name);
         self.answers_disagree(name)
             || has_built_on
             || self.unsteady.contains(name)

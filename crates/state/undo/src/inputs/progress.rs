@@ -13,6 +13,7 @@ use crate::identity::Volumes;
 use crate::record::{NameId, Was};
 use crate::rollback::Rollback;
 
+/// By name. The store's own name has the sum over all, which a replay passes even if it writes other names or lengths.
 pub type Goals = BTreeMap<PathBuf, Progress>;
 
 /// How often the job has filled and emptied a name, and its work on the file that is there, if any is.
@@ -28,6 +29,16 @@ fn measure(since: &Rollback, name: &Path) -> io::Result<((u64, u64), Option<Work
         (turns.0.max(is_new.into()), turns.1),
         Some(tally.map_or(Work::default(), |it| it.work_on(&file))),
     ))
+}
+
+fn sum(since: &Rollback, start: Progress) -> Progress {
+    let account = &since.past.account;
+    let turns = account.names.values().map(|history| history.turns());
+    let works = account.files.values().map(|tally| tally.work.1);
+    Progress {
+        turns: turns.fold(start.turns, |sum, (arrivals, removals)| sum + arrivals + removals),
+        work: works.filter(|it| *it != Work::UNCOUNTED).fold(start.work, Work::and),
+    }
 }
 
 /// All that a rollback undoes, followed by what was `left` of an earlier replay.
@@ -47,15 +58,29 @@ pub fn goals(rollback: &Rollback, left: &Goals) -> io::Result<Goals> {
         };
         Ok(goal.map(|goal| (name.clone(), goal)))
     })?;
-    Ok(goals.into_iter().flatten().collect())
+    let (mut goals, all) =
+        (Goals::from_iter(goals.into_iter().flatten()), &rollback.store.directory);
+    goals.insert(all.clone(), sum(rollback, left.get(all).copied().unwrap_or_default()));
+    Ok(goals)
 }
 
 /// What a replay has still to do. It began where `since` would go back to.
 pub fn left(since: &Rollback, goals: &Goals) -> io::Result<Goals> {
-    let left = in_parallel(&Vec::from_iter(goals), |&(name, &goal)| {
-        let ((arrivals, removals), work) = measure(since, name)?;
-        let done = Progress { turns: arrivals + removals, work: work.unwrap_or(Work::COMPLETE) };
-        Ok(done.short_of(goal).map(|rest| (name.clone(), rest)))
-    })?;
-    Ok(left.into_iter().flatten().collect())
+    let all = &since.store.directory;
+    let goal = goals.get(all).copied().unwrap_or_default();
+    let Some(rest) = sum(since, Progress::default()).short_of_sum(goal) else {
+        return Ok(Goals::new());
+    };
+    let left =
+        in_parallel(&Vec::from_iter(goals.iter().filter(|it| it.0 != all)), |&(name, &goal)| {
+            let ((arrivals, removals), work) = measure(since, name)?;
+            let done =
+                Progress { turns: arrivals + removals, work: work.unwrap_or(Work::COMPLETE) };
+            Ok(done.short_of(goal).map(|rest| (name.clone(), rest)))
+        })?;
+    let mut left = Goals::from_iter(left.into_iter().flatten());
+    if !left.is_empty() {
+        left.insert(all.clone(), rest);
+    }
+    Ok(left)
 }

@@ -129,6 +129,7 @@ fn an_input_that_changes_during_the_replay_shows() {
         ("test -e flag", "!rm flag | test -e flag", Some("flag")),
         ("echo 1/*; touch 1/h", "!touch 1/g | echo 1/*", Some("1/g")),
         ("cat day", "cat day | !gzip day", None),
+        ("echo 1 1<> day", "echo 1 1<> day | !gzip day", None),
         ("cat day; echo 1 > day", "cat day; echo 1 > day | cat day | echo 2 > day | cat day", None),
         ("echo 1/*; touch 1/h; echo 1/*", "echo 1/*; touch 1/h | rm 1/f | echo 1/*", None),
         ("cat day; test -e STOP", "!touch STOP | test -e STOP", Some("STOP")),
@@ -185,6 +186,20 @@ fn a_replay_has_caught_up_with_its_last_step_and_no_sooner() {
             }
             assert!(job.journal.has_caught_up().unwrap(), "{course}: {count}, {goes_to_start}");
         }
+    }
+}
+
+#[test]
+fn a_replay_with_other_names_or_lengths_has_caught_up_once_it_has_done_more() {
+    for (lost, replay) in [("echo 10.5 > log1", "echo 9.5 > log1"), ("echo 1 > $$", "echo 1 > $$")]
+    {
+        let mut job = Job::new(INPUTS);
+        play(&mut job, lost, false);
+        job.roll_back(1).unwrap();
+        play(&mut job, replay, false);
+        assert!(!job.journal.has_caught_up().unwrap(), "{lost}");
+        play(&mut job, "echo 9.5 > log2", false);
+        assert!(job.journal.has_caught_up().unwrap(), "{lost}");
     }
 }
 
