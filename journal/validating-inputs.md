@@ -62,8 +62,11 @@ may hold the early answer, which is what `resume --feed` accepts. A job that has
 "As much" is `causeway_access::Progress`: the files put under the name and taken away, and then the bytes written to the last. Both ride in ledger lines that were written anyway. A replay that is lost too hands on what it had left.
 Names that the job made and removed again are left out, since `mkstemp` gives others.
 
-The price is a stop for a `STOP` file that the job sees while it is still behind: no check can tell it from a flag that changes the physics. And a replay that does less is watched until the job ends. That is so if it names a file by
-the time of day, writes a shorter one, or stores through a mapping, where nothing is counted.
+The price is a stop for a `STOP` file that the job sees while it is still behind: no check can tell it from a flag that changes the physics.
+
+Going by each name alone was wrong. A tester (a model) found three ordinary jobs that never caught up: a timing line one digit shorter, restarts written by the clock, and a loss during `sed -i`. So a replay has also caught up once its sums over all names
+are further than the lost course had come. That is no proof if ranks run apart and print nothing, or if output goes by the clock. Demanding too that each surviving rank has made more MPI calls than before would narrow that gap. It needs those counts from
+the ranks that a rollback stops, and was not tried.
 
 **Descriptors.** `fstat`, `fgetxattr` and a seek to the end count as a `stat` of the file's present name. The C library calls `fstat` in every `fopen`, so replacing such an input by an equal copy now calls for a snapshot too.
 
