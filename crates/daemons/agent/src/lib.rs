@@ -38,4 +38,4 @@ pub use gauges::Gauges;
 pub use node::Options;
 pub use node::images::{Order as ImageOrder, SERVICE as IMAGE_SERVICE};
 pub use node::shelf::{Order as ShelfOrder, SERVICE as SHELF_SERVICE};
-pub use state::default_library_directory;
+pub use state::{default_library_directory, library_directory};

@@ -76,8 +76,11 @@ impl Node {
         state: State,
         recalled: Vec<Bookmark>,
     ) -> anyhow::Result<Self> {
-        let library_directory = state::private_directory(&options.library_directory)?;
-        let mover = Mover::new(state.directory(), options.allows_tracing)
+        let library_directory = state::library_directory(&options.library_directory)?;
+        let restorer_directory = Some(state.directory())
+            .filter(|it| state::allows_programs(it))
+            .unwrap_or(&library_directory);
+        let mover = Mover::new(state.directory(), restorer_directory, options.allows_tracing)
             .context("cannot install the restorer")?;
         // A node that can run no rank must not be offered any.
         causeway_shared_memory::Hub::create().context("cannot make the node's shared memory")?;

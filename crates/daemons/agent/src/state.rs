@@ -13,8 +13,30 @@ use causeway_wire::{AttemptId, JobId, MemberId};
 /// Leaves room for a keeper's name within the 107 bytes of a Unix socket's path.
 const PATH_BYTES_MAX: usize = 80;
 
+/// Hardened hosts mount their temporary directories with `noexec`.
 pub fn default_library_directory() -> PathBuf {
-    format!("/var/tmp/causeway-{}", rustix::process::getuid().as_raw()).into()
+    let user = nix::unistd::getuid();
+    let cache = || Some(nix::unistd::User::from_uid(user).ok()??.dir.join(".cache"));
+    let usual = ["/var/tmp", "/tmp"].map(PathBuf::from);
+    let mut parents = usual.iter().cloned().chain(std::iter::once_with(cache).flatten());
+    let parent = parents.find(|parent| allows_programs(parent));
+    parent.as_ref().unwrap_or(&usual[0]).join(format!("causeway-{user}"))
+}
+
+/// Whether code may run from this directory, which need not exist yet.
+pub fn allows_programs(directory: &Path) -> bool {
+    let disk = directory.ancestors().find_map(|path| rustix::fs::statvfs(path).ok());
+    !disk.is_some_and(|disk| disk.f_flag.contains(rustix::fs::StatVfsMountFlags::NOEXEC))
+}
+
+/// A [`private_directory`] for the MPI library.
+pub fn library_directory(path: &Path) -> anyhow::Result<PathBuf> {
+    let shown = path.display();
+    ensure!(
+        allows_programs(path),
+        "{shown} is mounted with noexec; give the agent another --library"
+    );
+    private_directory(path)
 }
 
 /// Makes a directory that only this user can enter, or checks that it is one. Whoever could write

@@ -162,7 +162,7 @@ mod tests {
     async fn divided() -> [Seat; 3] {
         let state = tempfile::tempdir().unwrap();
         let (mover, company) =
-            (Mover::new(state.path(), true).unwrap(), Company::new(vec![1, 2, 3]));
+            (Mover::new(state.path(), state.path(), true).unwrap(), Company::new(vec![1, 2, 3]));
         let [mut carrier, mut taker, mut other] = [1, 2, 3].map(|pid| company.clone().seat(pid));
         let held = Holding::decode_all(&[0; size_of::<Holding>()]);
         let (first, second, _) = tokio::try_join!(

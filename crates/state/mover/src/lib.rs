@@ -102,12 +102,12 @@ struct Shared {
 }
 
 impl Mover {
-    /// Installs the restorer under the agent's state directory. Without [`allows_tracing`] it takes no rank.
-    pub fn new(state: &Path, allows_tracing: bool) -> io::Result<Self> {
+    /// Installs the restorer in `programs`, and keeps all else under the agent's `state`. Without [`allows_tracing`] it takes no rank.
+    pub fn new(state: &Path, programs: &Path, allows_tracing: bool) -> io::Result<Self> {
         let state = std::path::absolute(state)?;
-        let restorer = state.join("restorer");
+        let restorer = std::path::absolute(programs)?.join("restorer");
         // Moved ranks may be running the old one, so it is replaced and not rewritten.
-        let mut file = tempfile::NamedTempFile::new_in(&state)?;
+        let mut file = tempfile::NamedTempFile::new_in(programs)?;
         file.write_all(carrier::RESTORER)?;
         file.as_file().set_permissions(std::fs::Permissions::from_mode(0o755))?;
         file.into_temp_path().persist(&restorer)?;

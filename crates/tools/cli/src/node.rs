@@ -39,7 +39,7 @@ pub struct Agent {
     /// A directory of this agent's own, on a local disk
     #[arg(long, value_name = "DIR")]
     state: PathBuf,
-    /// Where to install the MPI library; use the same path on every node [default: /var/tmp/causeway-UID]
+    /// Where to install the MPI library; use the same path on every node [default: causeway-UID in /var/tmp, or if that is noexec in /tmp or ~/.cache]
     #[arg(long, value_name = "DIR")]
     library: Option<PathBuf>,
     /// The cores to offer [default: all that the agent may use]

@@ -67,7 +67,7 @@ impl Subject {
             std::fs::set_permissions(path, std::fs::Permissions::from_mode(0o777)).unwrap();
         }
         Subject {
-            mover: Mover::new(directory.path(), true).unwrap(),
+            mover: Mover::new(directory.path(), directory.path(), true).unwrap(),
             directory,
             conditions: Conditions::default(),
             unprivileged,
@@ -100,7 +100,7 @@ impl Subject {
             let set =
                 unsafe { libc::prctl(libc::PR_SET_SECCOMP, libc::SECCOMP_MODE_FILTER, &filter) };
             assert_eq!(set, 0);
-            Mover::new(&state, true).unwrap()
+            Mover::new(&state, &state, true).unwrap()
         });
         self.mover = confined.join().unwrap();
     }

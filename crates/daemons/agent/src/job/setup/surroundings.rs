@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::Setting;
 use super::Setup;
 use crate::job::processes::Tag;
-use crate::state::private_directory;
+use crate::state::library_directory;
 
 #[derive(Serialize, Deserialize)]
 pub struct Surroundings {
@@ -71,7 +71,7 @@ impl Setup {
             ensure!(!is_hidden, "ranks there see home's files at that path");
             // The rank's instance of a temporary directory was mounted before it named this path. Later ones show the node's.
             for place in [library, &journal.reach(library)] {
-                causeway_embedded_library::install(&private_directory(place)?)?;
+                causeway_embedded_library::install(&library_directory(place)?)?;
             }
             Ok(())
         };
