@@ -47,4 +47,5 @@ A test shows that such a relay is named. The steps that this wins back have not 
 
 - The simulator's first 300 seeds found that `shrink --abandon` restarted ranks on the spares of the very domain that it gave up.
 - On the lab a machine that came back still drained was started and stopped four times in 25 s. One that is never of use now counts as a failed start, and the pause doubles.
+- `grow` plans twice when it starts machines, and set `--spares` aside both times. The job got one node too few for each spare.
 - The benchmark first reported that the output differed after a rollback. The example prints times, so a live replay comes again below a marker. It now counts and compares only new lines.

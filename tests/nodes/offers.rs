@@ -51,7 +51,8 @@ fn a_lost_or_drained_nodes_ranks_go_straight_to_a_spare_and_replacements_are_use
 fn nodes_are_started_and_stopped_for_an_offer_but_never_more_than_it_names() {
     let lab = lab_with_fleet(100);
     let job = ensemble(&lab, "--name j --feed stop", 3);
-    lab.resize("grow j east:3 --spread").done();
+    let grown = lab.resize("grow j east:3 --spread --spares 1").0.succeeded();
+    assert_eq!(nodes(&lab, "j"), ["home-0", "east-0", "east-1"], "{grown}\n{:?}", calls(&lab));
     eventually("a spare is started", || spares(&lab, "j").len() == 1);
 
     // Another supplier takes over from the one that `grow` left, and finds all that it needs in the log.

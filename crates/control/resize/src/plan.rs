@@ -66,7 +66,7 @@ impl Plan {
 
     pub async fn grow(scene: &Scene<'_>, shares: &[Share], request: &Grow) -> anyhow::Result<Self> {
         let mut offered = fits(scene.pool.offered(scene.job.map(), shares))?;
-        crate::standing::set_spares_aside(&mut offered, request.spares.unwrap_or(0), scene);
+        crate::standing::set_spares_aside(&mut offered, request, scene);
         if request.spread {
             spread(scene, offered).await
         } else {

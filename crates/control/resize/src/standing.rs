@@ -83,15 +83,17 @@ fn terms(grow: &Grow, plan: &Plan, scene: &Scene) -> BTreeMap<DomainId, Terms> {
     all
 }
 
-/// Takes the last `count` nodes without a rank out of each domain's offer, but leaves the job one there.
-pub fn set_spares_aside(offered: &mut Vec<NodeId>, count: u32, scene: &Scene) {
+/// Takes the last nodes without a rank out of each domain's offer, for `--spares`, but leaves the job one there.
+pub fn set_spares_aside(offered: &mut Vec<NodeId>, grow: &Grow, scene: &Scene) {
     let used = nodes_by_domain(scene.job.map());
     let mut spares = BTreeSet::new();
     for nodes in offered.chunk_by(|a, b| a.domain() == b.domain()) {
         let used = used.get(&nodes[0].domain());
         let unused = nodes.iter().filter(|node| used.is_none_or(|used| !used.contains(node)));
         let unused = Vec::from_iter(unused.copied().skip(usize::from(used.is_none())));
-        spares.extend(unused.into_iter().rev().take(count as usize));
+        let off = grow.gathered.unstarted.iter().filter(|node| node.domain() == nodes[0].domain());
+        let count = (grow.spares.unwrap_or(0) as usize).saturating_sub(off.count());
+        spares.extend(unused.into_iter().rev().take(count));
     }
     offered.retain(|node| !spares.contains(node));
 }

@@ -27,6 +27,8 @@ pub struct Gathered {
     pub shares: Vec<Share>,
     /// Those that were started, and came.
     pub started: BTreeSet<NodeId>,
+    /// Those that were offered and left off, which can be the spares.
+    pub unstarted: BTreeSet<NodeId>,
     /// If some did not come, how many nodes the job would have had in their domains.
     pub wanted: BTreeMap<DomainId, usize>,
 }
@@ -102,7 +104,13 @@ pub async fn gather(
     let started = report.started_nodes.ids().filter(|&node| !report.missing_nodes.contains(node));
     let planned = crate::standing::nodes_by_domain(&plan.map);
     let wanted = report.missing_nodes.ids().map(|at| (at.domain(), planned[&at.domain()].len()));
-    Ok(Some(Gathered { shares: came, started: started.collect(), wanted: wanted.collect() }))
+    let unstarted = stopped.into_iter().filter(|&node| !needed.contains(node)).collect();
+    Ok(Some(Gathered {
+        shares: came,
+        started: started.collect(),
+        unstarted,
+        wanted: wanted.collect(),
+    }))
 }
 
 /// The nodes that a start command could add. One that a job holds is only silent, and one that is

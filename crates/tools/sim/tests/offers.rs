@@ -1,0 +1,15 @@
+//! Standing offers under random faults, with controllers that are killed and machines that never come.
+
+use causeway_sim::{Scenario, sweep};
+
+#[test]
+fn standing_offers_are_met_and_never_rent_too_much_or_for_too_long() {
+    let (summary, failures) = sweep(0..300, 2, Scenario::offered);
+    assert_eq!(
+        failures,
+        [],
+        "replay with `cargo run -p causeway-sim -- --offers --seed N --trace`"
+    );
+    let reached = [summary.starts, summary.widenings, summary.rollbacks];
+    assert!(reached.iter().all(|&count| count > 50), "{summary:?}");
+}
