@@ -42,3 +42,20 @@ Pages that go ahead of a rank save up to a third of a stall, and a stored image 
 - The first model check passed with 398,156 states, and proved nothing: its job had snapshots off, so the move went directly. A planted bug that it did not find showed that.
 - A move that was planned again just after a rollback got no answers from its ranks, took them for empty, went directly, and was refused at the next loss. A silent rank now counts as long.
 - A move first gave way only to notices that came after its start. One that came a second before was still being gathered, and waited for the whole move. Now each notice may interrupt one move.
+- A move waits for a snapshot that is in progress. In a cloud of one node that crosses the link too, and a `shrink` missed its deadline. Such a move now goes directly.
+
+## Measured
+
+`bench/move-losses --megabytes 10 --mbit 30` moves 16 ranks, and pauses a node after a quarter, half and three quarters of the calm stall. These are development builds on four overloaded cores.
+
+| | Calm stall, s | With three losses, s | Later by |
+|---|---|---|---|
+| Out | 57.8, 61.2, 56.2 | 71.0, 69.3, 64.9 | 23, 13, 15% |
+
+The aim was 15%. A lost node's part-sent image crosses again, which is 9% here by arithmetic. Going on from its last stripe would save that for sources, and was not built.
+
+The way back missed the aim in all three runs. Its first loss came 13 s in, before the move's snapshot was safe, and so the move began again. In the run that was watched it had spent about 8 s before any image crossed,
+probably waiting for the snapshot that follows a rollback. Dropping that one would shorten this window. With eight ranks the way back outlived all three losses, 37% later on a stall of 23 s.
+
+A calm move of eight ranks of 8 MB at 60 Mbit/s stood for 14.3 s out and 12.6 back, against 13.0 and 11.6 directly. An image is packed whole before it is sent, and arrives whole before it is restored.
+That cost has not been timed on a fast link.

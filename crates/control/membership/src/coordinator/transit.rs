@@ -6,7 +6,7 @@ use std::time::Duration;
 use causeway_wire::{DomainId, NodeId};
 
 use super::Coordinator;
-use crate::{Attempt, Event, Job, NodeEntry, NodeInfo, Phase};
+use crate::{Attempt, Event, ImageSet, Job, NodeEntry, NodeInfo, Phase};
 
 /// After this many snapshots have failed, a move copies its ranks directly. The cause may be a rank that stays.
 const SNAPSHOTS_MAX: u8 = 2;
@@ -27,7 +27,10 @@ pub(super) fn wants_snapshot(job: &Job) -> bool {
     let wants = |at: &Attempt| {
         at.resize.by_snapshot && !at.moves().is_empty() && at.transit.tries < SNAPSHOTS_MAX
     };
-    job.takes_snapshots() && job.undecided().is_some_and(wants)
+    // The images of a cloud with one or two nodes go home, and waiting for that would take as long as the move.
+    let crosses = |set: &ImageSet| set.nodes().any(|node| node.domain() != set.owner.domain());
+    let is_in_the_way = job.unsafe_snapshot().is_some_and(|it| it.sets.iter().any(crosses));
+    job.takes_snapshots() && !is_in_the_way && job.undecided().is_some_and(wants)
 }
 
 /// Gives the ranks of each target that is `gone` to the node of its domain that would have the fewest for each
