@@ -50,11 +50,12 @@ Pages that go ahead of a rank save up to a third of a stall, and a stored image 
 
 | | Calm stall, s | With three losses, s | Later by |
 |---|---|---|---|
-| Out | 57.8, 61.2, 56.2 | 71.0, 69.3, 64.9 | 23, 13, 15% |
+| Out | 57.8, 61.2, 56.2, 54.8 | 71.0, 69.3, 64.9, 67.7 | 23, 13, 15, 23% |
+| Back | 53.3, 54.8, 50.8, 54.4 | Refused twice, before the fix for silent ranks; begun again three times; 59.4 | 9% in the last |
 
 The aim was 15%. A lost node's part-sent image crosses again, which is 9% here by arithmetic. Going on from its last stripe would save that for sources, and was not built.
 
-The way back missed the aim in all three runs. Its first loss came 13 s in, before the move's snapshot was safe, and so the move began again. In the run that was watched it had spent about 8 s before any image crossed,
+The way back missed the aim in the first three runs. Its first loss came 13 s in, before the move's snapshot was safe, and so the move began again. In the run that was watched it had spent about 8 s before any image crossed,
 probably waiting for the snapshot that follows a rollback. Dropping that one would shorten this window. With eight ranks the way back outlived all three losses, 37% later on a stall of 23 s.
 
 A calm move of eight ranks of 8 MB at 60 Mbit/s stood for 14.3 s out and 12.6 back, against 13.0 and 11.6 directly. An image is packed whole before it is sent, and arrives whole before it is restored.
