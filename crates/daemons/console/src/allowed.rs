@@ -8,7 +8,7 @@ use super::contacts::parse_destination;
 
 #[derive(clap::Args)]
 pub struct Allowed {
-    /// Others change this file or directory while the job runs, and its result may depend on when it sees that [also: $CAUSEWAY_FEED]
+    /// Others change this file or directory while the job runs, and its result may depend on when it sees that. For a file that the job writes, it says that no other process does [also: $CAUSEWAY_FEED]
     #[arg(long, value_name = "PATH")]
     feed: Vec<PathBuf>,
     /// A replay may send again what the job has sent to this HOST[:PORT], socket or named pipe, or anywhere
