@@ -64,9 +64,10 @@ Names that the job made and removed again are left out, since `mkstemp` gives ot
 
 The price is a stop for a `STOP` file that the job sees while it is still behind: no check can tell it from a flag that changes the physics.
 
-Going by each name alone was wrong. A tester (a model) found three ordinary jobs that never caught up: a timing line one digit shorter, restarts written by the clock, and a loss during `sed -i`. So a replay has also caught up once its sums over all names
-are further than the lost course had come. That is no proof if ranks run apart and print nothing, or if output goes by the clock. Demanding too that each surviving rank has made more MPI calls than before would narrow that gap. It needs those counts from
-the ranks that a rollback stops, and was not tried.
+Going by each name alone was wrong. A tester (a model) found three ordinary jobs that never caught up: a timing line one digit shorter, restarts written by the clock, and a loss during `sed -i`. So we let a replay also catch up once its sums over all names
+were further than the lost course had come. That was a guess, and within ten minutes the same tester had [a wrong answer](bugs/a-fast-rank-ends-the-watch-over-a-slow-ranks-replay.md) from it. Sums for each rank do not exist, since the console writes for all the clouds,
+and counts of MPI calls would not have helped, since those ranks make none. Now each name must be reached, and the sum only lets a count of writes stand for one of bytes. That mends the timing line.
+The other two are [needless stops](bugs/a-loss-during-a-write-under-a-random-name-keeps-a-replay-behind.md) again: nothing tells a name that the replay will never write from one that it has yet to.
 
 **Descriptors.** `fstat`, `fgetxattr` and a seek to the end count as a `stat` of the file's present name. The C library calls `fstat` in every `fopen`, so replacing such an input by an equal copy now calls for a snapshot too.
 

@@ -16,13 +16,12 @@ pub struct Progress {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Work {
     bytes: u64,
-    /// The other changes of a file that got no bytes. Otherwise they are left out, since a mount makes other calls
-    /// than its rank.
-    touches: u64,
+    /// Its writes. Other changes count only for a file that got no bytes, since a mount makes other calls than its rank.
+    calls: u64,
 }
 
 impl Work {
-    pub const TOUCH: Self = Self { bytes: 0, touches: 1 };
+    pub const TOUCH: Self = Self { bytes: 0, calls: 1 };
 
     /// Stores through a mapping, which no replay is known to have repeated.
     pub const UNCOUNTED: Self = Self::writing(u64::MAX);
@@ -31,23 +30,25 @@ impl Work {
     pub const COMPLETE: Self = Self::writing(u64::MAX - 1);
 
     pub const fn writing(bytes: u64) -> Self {
-        Self { bytes, touches: 0 }
+        Self { bytes, calls: (bytes > 0) as u64 }
     }
 
     pub fn and(self, more: Self) -> Self {
-        match self.bytes.saturating_add(more.bytes) {
-            0 => Self { bytes: 0, touches: self.touches + more.touches },
-            bytes => Self::writing(bytes),
+        let bytes = self.bytes.saturating_add(more.bytes);
+        let counted = [self, more].into_iter().filter(|part| bytes == 0 || part.bytes > 0);
+        match bytes {
+            u64::MAX => Self::UNCOUNTED,
+            _ => Self { bytes, calls: counted.map(|part| part.calls).sum() },
         }
     }
 
     fn short_of(self, goal: Self) -> Self {
         match goal {
             Self::UNCOUNTED => goal,
-            _ if self >= goal => Self::default(),
+            _ if self >= goal || (1..=self.bytes).contains(&goal.bytes) => Self::default(),
             _ => Self {
                 bytes: goal.bytes - self.bytes,
-                touches: goal.touches.saturating_sub(self.touches),
+                calls: goal.calls.saturating_sub(self.calls),
             },
         }
     }
@@ -66,6 +67,12 @@ impl Progress {
         let turns = goal.turns.checked_sub(self.turns)?;
         let work = if turns > 0 { goal.work } else { self.work.short_of(goal.work) };
         Some(Self { turns, work }).filter(|rest| *rest != Self::default())
+    }
+
+    /// Whether the job has written there as often as the goal says, if perhaps fewer bytes.
+    pub fn has_written_as_often(self, goal: Self) -> bool {
+        let is_counted = self.work.bytes > 0 && goal.work != Work::UNCOUNTED;
+        is_counted && self.turns == goal.turns && self.work.calls >= goal.work.calls
     }
 
     /// A replay that is lost too hands on what it has done, followed by what it had left to do.

@@ -13,7 +13,7 @@ use crate::identity::Volumes;
 use crate::record::{NameId, Was};
 use crate::rollback::Rollback;
 
-/// By name. The store's own name has the sum over all, which a replay passes even if it writes other names or lengths.
+/// By name. The store's own name has the sum over all.
 pub type Goals = BTreeMap<PathBuf, Progress>;
 
 /// How often the job has filled and emptied a name, and its work on the file that is there, if any is.
@@ -68,19 +68,19 @@ pub fn goals(rollback: &Rollback, left: &Goals) -> io::Result<Goals> {
 pub fn left(since: &Rollback, goals: &Goals) -> io::Result<Goals> {
     let all = &since.store.directory;
     let goal = goals.get(all).copied().unwrap_or_default();
-    let Some(rest) = sum(since, Progress::default()).short_of_sum(goal) else {
-        return Ok(Goals::new());
-    };
+    let rest_of_sum = sum(since, Progress::default()).short_of_sum(goal);
     let left =
         in_parallel(&Vec::from_iter(goals.iter().filter(|it| it.0 != all)), |&(name, &goal)| {
             let ((arrivals, removals), work) = measure(since, name)?;
             let done =
                 Progress { turns: arrivals + removals, work: work.unwrap_or(Work::COMPLETE) };
-            Ok(done.short_of(goal).map(|rest| (name.clone(), rest)))
+            // A timing line may be a digit shorter. But a mount joins and splits writes, so their count alone proves little.
+            let is_only_shorter = rest_of_sum.is_none() && done.has_written_as_often(goal);
+            Ok(done.short_of(goal).filter(|_| !is_only_shorter).map(|rest| (name.clone(), rest)))
         })?;
     let mut left = Goals::from_iter(left.into_iter().flatten());
     if !left.is_empty() {
-        left.insert(all.clone(), rest);
+        left.insert(all.clone(), rest_of_sum.unwrap_or_default());
     }
     Ok(left)
 }

@@ -190,16 +190,19 @@ fn a_replay_has_caught_up_with_its_last_step_and_no_sooner() {
 }
 
 #[test]
-fn a_replay_with_other_names_or_lengths_has_caught_up_once_it_has_done_more() {
-    for (lost, replay) in [("echo 10.5 > log1", "echo 9.5 > log1"), ("echo 1 > $$", "echo 1 > $$")]
-    {
+fn a_replay_that_has_done_more_has_caught_up_with_a_shorter_file_but_not_with_an_unfinished_one() {
+    for (lost, replay, catches_up) in [
+        ("echo 10.5 > log1", "echo 9.5 > log1", true),
+        ("echo 1 > result", "echo 1 > log1", false),
+        ("echo 1 > log1; echo 2 >> log1", "echo 1 > log1", false),
+    ] {
         let mut job = Job::new(INPUTS);
         play(&mut job, lost, false);
         job.roll_back(1).unwrap();
         play(&mut job, replay, false);
         assert!(!job.journal.has_caught_up().unwrap(), "{lost}");
         play(&mut job, "echo 9.5 > log2", false);
-        assert!(job.journal.has_caught_up().unwrap(), "{lost}");
+        assert_eq!(job.journal.has_caught_up().unwrap(), catches_up, "{lost}");
     }
 }
 
