@@ -232,7 +232,9 @@ def receive_from_an_abandoned_timeline(record: Record) -> None:
     abandoned = {entry.values[0]: entry for _, entries in record.abandoned for entry in entries if entry.kind == "post"}
     # The shortest messages have no room for anything that differs.
     abandoned = {tag: post for tag, post in abandoned.items() if post.values[3] > 16}
-    entry = next(entry for entry in facts.of["received"] if entry.values[0] in abandoned)
+    repeated = (entry for entry in facts.of["received"] if entry.values[0] in abandoned)
+    # With a message that is the same in both timelines, nothing would be forged.
+    entry = next(entry for entry in repeated if entry.words[5:] != abandoned[entry.values[0]].words[3:5])
     words = [*entry.words[:5], *abandoned[entry.values[0]].words[3:5]]
     record.entries[record.entries.index(entry)] = entry._replace(words=words)
 
