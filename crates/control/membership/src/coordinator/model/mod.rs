@@ -325,9 +325,11 @@ impl Model for Protocol {
             }),
             Property::always(
                 "only a fault fails a job, and no loss of a node fails a protected one",
-                |_, state: &State| {
+                |model: &Self, state: &State| {
+                    let is_long =
+                        model.script.iter().any(|ask| matches!(ask, Ask::MoveBySnapshot(_)));
                     state.ghost.is_excused
-                        || state.ghost.is_thinned && state.faults > 0
+                        || is_long && state.ghost.is_thinned && state.faults > 0
                         || state.job().exit_code() == 0
                 },
             ),
