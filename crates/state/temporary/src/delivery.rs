@@ -145,6 +145,7 @@ impl Journal {
         }
         let found = place.symlink_metadata().ok();
         let may_replace = found.as_ref().is_none_or(|status| match self.author(path, status) {
+            Some(_) if self.was_changed_while_kept(path) => false,
             Some(record) => !sender.is_small || record.member == sender.host,
             None => !sender.is_small && is_users(status) && self.is_untouched(path, sender.began),
         });

@@ -28,6 +28,9 @@ const CALL_TIME_MAX: Duration = Duration::from_secs(2);
 /// In a store, the member's number follows this in the name of a mover's last ledger.
 const LEDGER_PREFIX: &str = "ledger-";
 
+/// In a store, a file that was written when the job was last kept.
+const SUSPENSION: &str = "suspension";
+
 /// The time of birth tells a file from a removed one that had its number. It is zero where none is kept.
 pub fn identity(status: &Metadata) -> (u64, u64) {
     let birth = status.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
@@ -303,14 +306,32 @@ impl Journal {
         Ok(())
     }
 
-    /// For when the job is over.
-    pub fn discard(&self) {
-        store::note_discarded(&self.directories.store);
+    /// Whether a file has changed since the job that recorded it was kept.
+    pub(crate) fn was_changed_while_kept(&self, path: &Path) -> bool {
+        let changed =
+            |path: PathBuf| path.symlink_metadata().ok().map(|it| (it.ctime(), it.ctime_nsec()));
+        let kept = self.store_of(path).and_then(|store| changed(store.join(SUSPENSION)));
+        kept.is_some()
+            && self.place(path).and_then(changed) <= kept
+            && kept < changed(self.reach(path))
+    }
+
+    /// For when the job is over. One that `may_resume` leaves its records, by which it will know its own files.
+    pub fn discard(&self, may_resume: bool) {
+        if !may_resume {
+            store::note_discarded(&self.directories.store);
+        }
         let series = |root| store::series(root, &self.directories.store).unwrap_or_default();
         for store in self.directories.roots().flat_map(series) {
             let entries = store.read_dir().into_iter().flatten().flatten().map(|it| it.path());
-            for entry in entries.filter(|it| !it.with_extension(crate::delivery::KEPT).exists()) {
-                let _ = fs::remove_dir_all(&entry).or_else(|_| fs::remove_file(&entry));
+            let unkept = entries.filter(|it| !it.with_extension(crate::delivery::KEPT).exists());
+            for entry in Vec::from_iter(unkept) {
+                let _ = match may_resume && entry.ends_with(RECORDS) {
+                    true => {
+                        fs::remove_dir(&entry).or_else(|_| fs::write(store.join(SUSPENSION), "\n"))
+                    }
+                    false => fs::remove_dir_all(&entry).or_else(|_| fs::remove_file(&entry)),
+                };
             }
             let _ = fs::remove_dir(store);
         }

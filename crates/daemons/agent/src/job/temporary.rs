@@ -15,7 +15,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use causeway_membership::{CopyId, Job};
+use causeway_membership::{CopyId, Job, KEPT_STATUS};
 use causeway_temporary::{AgentPlan, Census, Directories, Instances, Journal, Ledger};
 use causeway_wire::{AttemptId, MemberId};
 use futures::FutureExt;
@@ -262,7 +262,9 @@ impl Temporary {
             self.setup.known_setting().filter(|_| is_over && !self.scope.is_abandoned())
         {
             let journal = Journal::new(self.directories(setting));
-            spawn_blocking(move || journal.discard());
+            let may_resume =
+                self.scope.known_replica().is_some_and(|job| job.exit_code() == KEPT_STATUS);
+            spawn_blocking(move || journal.discard(may_resume));
         }
     }
 }
