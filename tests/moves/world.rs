@@ -180,6 +180,8 @@ fn a_temporary_name_of_one_of_the_jobs_files_holds_its_rank() {
 #[test]
 fn a_mapping_that_is_made_writable_after_a_snapshot_goes_back() {
     let world = World::start("home-0,home-1", 2, "unprotects");
+    // A home rank stores to it through a mapping.
+    world.lab.causeway("set j --feed table").succeeded();
     world.lab.causeway("snapshot j").succeeded();
     world.look();
     world.lab.kill("home-0");
