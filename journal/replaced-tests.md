@@ -142,3 +142,8 @@ These keep their checks, but the product promises less than it did.
 ### The independent judge must not allow status 75
 
 Only a job with a snapshot is kept. The jobs that are meant to fail with a node have none, and those that have one must outlive every loss. So 75 there is a failure to recover.
+
+### Two later changes
+
+- `receive_from_an_abandoned_timeline` is as strict: it skips only receipts that the forgery would leave unchanged. That one of those caused its miss is not shown: payloads are salted with the clock's microseconds, so two posts should differ.
+- `a_mapping_that_is_made_writable_after_a_snapshot_goes_back` now needs `--feed`, like the six above. It has had no second reading.
