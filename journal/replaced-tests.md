@@ -147,3 +147,7 @@ Only a job with a snapshot is kept. The jobs that are meant to fail with a node 
 
 - `receive_from_an_abandoned_timeline` is as strict: it skips only receipts that the forgery would leave unchanged. That one of those caused its miss is not shown: payloads are salted with the clock's microseconds, so two posts should differ.
 - `a_mapping_that_is_made_writable_after_a_snapshot_goes_back` now needs `--feed`, like the six above. It has had no second reading.
+
+## Cancelling a send whose receive is posted
+
+The test demanded that such a cancel fail, and once under load it succeeded. That is right for a send that has not left yet, which we infer was the case. The test now proves the match first, with a later synchronous send.
