@@ -151,3 +151,6 @@ Only a job with a snapshot is kept. The jobs that are meant to fail with a node 
 ## Cancelling a send whose receive is posted
 
 The test demanded that such a cancel fail, and once under load it succeeded. That is right for a send that has not left yet, which we infer was the case. The test now proves the match first, with a later synchronous send.
+A model that did not write that found it weaker, since the receiver no longer had to refuse. So the race is back too, and must end with the message received exactly if it was not cancelled.
+
+The same reader finds the model of a long move excused too widely, since its spare is let go in every run, and would like a twin of the mapped table's test that demands the stop.

@@ -14,11 +14,13 @@ static int was_cancelled(MPI_Request *request) {
 
 int main(void) {
     start(MPI_THREAD_SINGLE);
-    unsigned char *bytes = malloc(LARGE);
-    MPI_Request request, witness;
+    unsigned char *bytes = malloc(LARGE), *raced = malloc(LARGE);
+    int cancelled;
+    MPI_Request request, witness, race;
     MPI_Status status;
     if (rank > 0) MPI_Irecv(bytes, LARGE, MPI_BYTE, 0, 2, MPI_COMM_WORLD, &request);
     if (rank > 0) MPI_Irecv(NULL, 0, MPI_BYTE, 0, 4, MPI_COMM_WORLD, &witness);
+    if (rank > 0) MPI_Irecv(raced, LARGE, MPI_BYTE, 0, 5, MPI_COMM_WORLD, &race);
     MPI_Barrier(MPI_COMM_WORLD);
     if (rank == 0) {
         fill(bytes, LARGE, 1);
@@ -31,7 +33,10 @@ int main(void) {
             /* Messages keep their order, so that one has matched once this has. */
             MPI_Ssend(NULL, 0, MPI_BYTE, peer, 4, MPI_COMM_WORLD);
             CHECK(!was_cancelled(&request));
-            MPI_Send(NULL, 0, MPI_BYTE, peer, 3, MPI_COMM_WORLD);
+            /* The receiver refuses this cancel, unless the send has not left yet. */
+            MPI_Issend(bytes, LARGE, MPI_BYTE, peer, 5, MPI_COMM_WORLD, &race);
+            cancelled = was_cancelled(&race);
+            MPI_Send(&cancelled, 1, MPI_INT, peer, 3, MPI_COMM_WORLD);
         }
         fclose(fopen("wake", "w"));
     } else {
@@ -41,7 +46,9 @@ int main(void) {
         CHECK(is_filled(bytes, LARGE, 1));
         MPI_Probe(0, MPI_ANY_TAG, MPI_COMM_WORLD, &status);
         CHECK(status.MPI_TAG == 3);
-        MPI_Recv(NULL, 0, MPI_BYTE, 0, 3, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        MPI_Recv(&cancelled, 1, MPI_INT, 0, 3, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        CHECK(was_cancelled(&race) == cancelled);
+        CHECK(cancelled || is_filled(raced, LARGE, 1));
     }
     MPI_Finalize();
 }
