@@ -59,7 +59,11 @@ fn the_operators_day_goes_as_its_page_says() {
     stop_east(&lab);
     let model = format!("{} --groups 8 --work 20", example("patterns"));
     write_script(&lab.path("model"), &format!("exec {model} --stop-file stop"));
-    write_script(&outside(&lab, "east-nodes"), &cloud_script(&lab));
+    // The offer stops a drained node at once, and would cut its watcher short. So the cloud waits for that.
+    let watching = outside(&lab, "watching");
+    let wait =
+        format!("while [ \"$1\" = down ] && [ -e {} ]; do sleep 0.05; done", watching.display());
+    write_script(&outside(&lab, "east-nodes"), &format!("{wait}\n{}", cloud_script(&lab)));
     write_script(&outside(&lab, "sbatch"), r#"shift 2; SLURM_JOB_ID=1 exec bash "$@""#);
     write_script(&outside(&lab, "srun"), "exec sleep 900");
     write_script(&outside(&lab, "scontrol"), "echo home-0; echo home-1");
@@ -78,8 +82,10 @@ fn the_operators_day_goes_as_its_page_says() {
 
     let _mock = start_mock(&lab, "east-1");
     let watcher = page.start("watch-spot");
+    std::fs::write(&watching, "").unwrap();
     give_notice(&lab, "east-1");
     watcher.wait().succeeded().said("free to switch off: east-1");
+    std::fs::remove_file(watching).unwrap();
     let is_replaced = |node| {
         job.stderr().contains(&format!("starting 1 node ({node})")) && live(&lab, "east").len() == 6
     };
