@@ -154,3 +154,8 @@ The test demanded that such a cancel fail, and once under load it succeeded. Tha
 A model that did not write that found it weaker, since the receiver no longer had to refuse. So the race is back too, and must end with the message received exactly if it was not cancelled.
 
 The same reader finds the model of a long move excused too widely, since its spare is let go in every run, and would like a twin of the mapped table's test that demands the stop.
+
+## The operator's day and its drained node
+
+`watch-spot` was once killed before it had printed, by all signs because the standing offer had already stopped its empty node. The test's cloud now waits for the watcher. A model that did not write this found the assertions unchanged, and the cancel's test as strict as before.
+It noted that the wait would also hide a stop that came too soon, and that `shrink` may still race with `supply`, which nine runs did not show.
