@@ -11,6 +11,7 @@ mod pace;
 mod parity;
 mod snapshots;
 mod spawns;
+mod verbs;
 
 use std::fs;
 

@@ -153,8 +153,7 @@ impl Book {
         if let Some((journal, saved)) = &mut *self.saved_effects.lock().unwrap() {
             let effects = self.open().lasting_effects();
             if saved.as_ref() != Some(&effects) {
-                // A failure leaves no file, and `resume` then refuses the job.
-                *saved = effects.save(journal).is_ok().then_some(effects);
+                *saved = effects.save_or_remove(journal).then_some(effects);
             }
         }
     }

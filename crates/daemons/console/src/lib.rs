@@ -24,6 +24,7 @@ mod kept;
 mod libraries;
 mod meter;
 mod options;
+mod outage;
 mod outlook;
 mod output;
 mod patient;

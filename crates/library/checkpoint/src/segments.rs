@@ -19,6 +19,7 @@ use crate::descriptors::{Descriptors, Metadata, Room, open_as_owner, unnamed_fil
 use crate::list::List;
 use crate::shared::sys::{Attempt, PAGE, syscall};
 use crate::shared::text::{Failure, PathText, failure};
+use crate::system_v::stamps::Shown;
 use crate::temporary::TemporaryFiles;
 use crate::views::Views;
 use crate::{procfs, system_v};
@@ -63,14 +64,14 @@ enum Cargo {
 }
 
 /// Those that a stopped process holds, in the order of their inodes.
-pub struct Segments(List<Segment>);
+pub struct Segments(List<Segment>, Shown);
 
 /// A new copy's descriptors for the segments that the program has open, under numbers that the program does not use.
 pub struct Opened(List<(Inode, Option<OwnedFd>)>);
 
 impl Segments {
     pub fn none() -> Segments {
-        Segments(List::new())
+        Segments(List::new(), Shown::none())
     }
 
     /// Agrees with the process's company on who carries what.
@@ -113,7 +114,7 @@ impl Segments {
                 cargo: None,
             })?;
         }
-        Ok(Segments(segments))
+        Ok(Segments(segments, Shown::save()?))
     }
 
     /// Maps what the process carries. Call this once its own mappings have been listed.
@@ -175,6 +176,7 @@ impl Segments {
                 metadata.apply(opened.file(segment.inode)).or_cannot("seal its shared memory")?;
             }
         }
+        self.1.restore();
         Ok(())
     }
 }

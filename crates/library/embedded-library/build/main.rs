@@ -1,6 +1,7 @@
 //! Builds the MPI library, which is a shared object and so cannot be an ordinary dependency.
 
 mod constants;
+mod foreign;
 mod fortran;
 
 use std::env;

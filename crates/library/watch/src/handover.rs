@@ -15,6 +15,7 @@ use rustix::net::{
     SendAncillaryMessage, SendFlags,
 };
 
+use crate::container;
 use crate::decode::Decoder;
 use crate::filter::{self, Watched};
 use crate::kept::Stores;
@@ -108,13 +109,27 @@ impl Watcher {
         Self { mounts, ..self }
     }
 
-    /// Never returns. Each filter gets a thread, and their calls wait for `observer` one at a time.
-    pub fn serve(self, watched: Watched, observer: impl Observer) {
+    /// It is readable while a process waits at the [`Self::door`].
+    pub fn socket(&self) -> io::Result<OwnedFd> {
+        self.socket.as_fd().try_clone_to_owned()
+    }
+
+    pub fn serve(self, watched: Watched, observer: impl Observer) -> ! {
+        let mut answer = self.door(watched, observer);
+        loop {
+            answer();
+        }
+    }
+
+    /// A function that answers one process, and says whether any is watched by then. Each filter gets a thread, and
+    /// their calls wait for `observer` one at a time.
+    pub fn door(self, watched: Watched, observer: impl Observer) -> impl FnMut() -> bool {
         let (observer, mut is_first) =
             (Arc::new(Mutex::new((Decoder::new(watched), observer))), true);
         let wish = watched as u8 | if self.mounts.is_empty() { 0 } else { HAS_MOUNTS };
-        for mut caller in self.socket.incoming().flatten() {
+        move || {
             let mut answer = || {
+                let (mut caller, _) = self.socket.accept()?;
                 let credentials = rustix::net::sockopt::socket_peercred(&caller)?;
                 let (asker, mut named) = (credentials.pid.as_raw_pid() as u32, [0; 4]);
                 let descendants = descendants();
@@ -133,6 +148,7 @@ impl Watcher {
                 if let Some(refusal) = refusal {
                     return write!(caller, "its keeper may not read its memory: {refusal}");
                 }
+                container::note_watched(pid);
                 if is_wanted {
                     let (listener, observer) = (receive(&caller)?, observer.clone());
                     is_first = false;
@@ -146,6 +162,7 @@ impl Watcher {
             };
             // The caller has the error too, or has gone.
             let _ = answer();
+            !is_first
         }
     }
 }
@@ -188,6 +205,8 @@ pub fn is_watched(pid: u32) -> bool {
 
 /// The name of a descendant that is not.
 fn unwatched() -> Option<String> {
-    let pid = descendants().into_iter().find(|&pid| !is_watched(pid))?;
+    let pid = descendants()
+        .into_iter()
+        .find(|&pid| !is_watched(pid) && container::monitored(pid).is_none())?;
     Some(std::fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default().trim().into())
 }

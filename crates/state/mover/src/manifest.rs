@@ -19,7 +19,7 @@ use crate::Refusal;
 /// A larger file that is only read counts as the same if its size and its time of change are.
 const HASHED_INPUT_BYTES_MAX: u64 = 256 << 20;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
     pub bytes: u64,
     pub needs: Needs,
@@ -28,6 +28,7 @@ pub struct Manifest {
     pub mapped: Vec<Entry>,
     /// The files on which the rank has an exclusive lock.
     pub locked: Vec<OsString>,
+    pub container: Option<causeway_watch::container::Container>,
 }
 
 /// A file on the source.
@@ -165,6 +166,7 @@ impl Manifest {
             directory: directory.map(|directory| needed(directory, directory)).transpose()?,
             open: open.collect::<Result<_, _>>()?,
             locked: files.locked.clone(),
+            container: None,
             mapped: mapped.collect::<Result<_, _>>()?,
         })
     }

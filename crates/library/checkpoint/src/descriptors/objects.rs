@@ -1,14 +1,21 @@
 //! The kernel's objects that have no name and no content but their state. Each kind stands behind [`Carried`].
 
+mod accounts;
 mod event;
+mod notify;
+mod options;
 mod pair;
 mod poll;
 mod signal;
+mod socket;
+mod status;
 mod timer;
 
 use std::os::fd::{OwnedFd, RawFd};
 
+pub use self::accounts::is_account_cache;
 pub use self::pair::may_be_pair;
+pub use self::socket::{ALLOWED, allowance, refuse_connection};
 use super::Descriptor;
 use crate::list::List;
 use crate::shared::text::Failure;
@@ -92,10 +99,13 @@ macro_rules! kinds {
 }
 
 kinds! {
+    Accounts: accounts::Accounts,
     Event: event::Event,
-    Pair: pair::Pair,
+    Notify: notify::Notify,
     Poll: poll::Poll,
     Signal: signal::Signal,
+    Socket: socket::Socket,
+    Status: status::Status,
     Timer: timer::Timer,
 }
 

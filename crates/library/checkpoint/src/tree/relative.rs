@@ -23,7 +23,7 @@ use crate::shared::text::{Failure, failure};
 use crate::temporary::TemporaryFiles;
 use crate::usage::{self, Spent};
 use crate::views::Views;
-use crate::{birth, descriptors, dump, handlers, mappings, thread};
+use crate::{birth, descriptors, dump, handlers, mappings};
 
 /// The rank's tracer holds the main thread until this has connected, and then lets it take the stop signal.
 pub extern "C" fn serve(name: u64, rank: u32) {
@@ -81,6 +81,7 @@ fn lend(channel: &Channel, parking: &Parking) -> Result<Option<Numbers>, Failure
     crate::identity::check_loader()?;
     mappings::each(|region| match region.classify()? {
         Kind::File { shared: true } if !crate::temporary::is_temporary(region.name) => Ok(()),
+        Kind::Copied if descriptors::is_account_cache(region.name) => Ok(()),
         _ if region.is_shared => Err(failure!("it has shared memory")),
         _ => Ok(()),
     })?;
@@ -111,11 +112,11 @@ fn copy(
     vdso: Vdso,
     numbers: &Numbers,
 ) -> Result<(), Failure> {
-    let mut children = List::new();
+    let mut tree = List::new();
     for _ in 0..channel.receive::<u64>()? {
-        children.push((channel.receive::<u64>()? as u32, channel.receive()?))?;
+        tree.push((channel.receive::<u64>()? as u32, channel.receive()?))?;
     }
-    usage::note_children(children.iter().copied());
+    usage::note_tree(tree.iter().copied());
     let (directory, no_files) = (Directory::save()?, TemporaryFiles::none());
     let identities = Identities::save(channel.number(), &no_files)?;
     let state = ProcessState::save(parking)?;
@@ -157,7 +158,7 @@ fn copy(
         identities.restore(&no_files)?;
         state.restore_signals(parking)?;
         channel.report_success()?;
-        thread::return_capabilities(&handoff);
+        state.return_capabilities(&handoff);
         next_order(channel);
         state.start()
     };

@@ -21,6 +21,7 @@ const LIGHT: Route = Route {
     urgent: false,
     light: true,
     after_loss: false,
+    long: false,
 };
 
 fn direct(member: MemberId) -> Direct {
@@ -127,7 +128,7 @@ fn a_pair_that_seldom_waits_opens_no_socket() {
         direct.turn();
         direct.tick();
     }
-    assert!(direct.socket().is_none());
+    assert!(direct.carriers.is_none());
 }
 
 #[test]

@@ -13,7 +13,8 @@ use fuser::INodeNo;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 use tokio::sync::oneshot;
 
-use super::by_number::DIRECTORY_NAME;
+/// Of the [directory of files by number](super::by_number).
+pub const DIRECTORY_NAME: &str = ".causeway-by-number";
 
 /// The kernel passes over a size if a write or another `stat` ends while it asks, and throughout an `fallocate`.
 const SIZE_TRIES_MAX: usize = 64;

@@ -1,15 +1,17 @@
 //! Reading a directory, a page of entries at a time.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
 
 use fuser::{INodeNo, ReplyDirectory};
 
 use super::replies::{errno, kind};
 use super::volume::Volume;
+use super::{following, mappings};
 use crate::protocol::{Answer, Entry, Handle, Request};
 
 /// The entries that home last sent for an open directory.
-pub struct Page {
+struct Page {
     entries: Vec<Entry>,
     more: bool,
 }
@@ -33,7 +35,21 @@ fn answer(entries: &[Entry], mut reply: ReplyDirectory) {
     reply.ok();
 }
 
-impl Volume {
+/// Those that are under way in one volume.
+pub struct Listings {
+    volume: Arc<Volume>,
+    pages: Mutex<HashMap<Handle, Page>>,
+}
+
+impl Listings {
+    pub fn new(volume: Arc<Volume>) -> Arc<Self> {
+        Arc::new(Self { volume, pages: Mutex::default() })
+    }
+
+    pub fn close(&self, handle: Handle) {
+        self.pages.lock().unwrap().remove(&handle);
+    }
+
     pub fn list(
         self: &Arc<Self>,
         inode: INodeNo,
@@ -41,21 +57,21 @@ impl Volume {
         position: u64,
         reply: ReplyDirectory,
     ) {
-        let state = self.state();
-        if let Some(entries) = state.listings.get(&handle).and_then(|page| page.from(position)) {
+        let pages = self.pages.lock().unwrap();
+        if let Some(entries) = pages.get(&handle).and_then(|page| page.from(position)) {
             return answer(entries, reply);
         }
-        let volume = self.clone();
-        drop(state);
+        let listings = self.clone();
+        drop(pages);
         let request = move |target| Request::List { target, position };
-        self.call_about(inode, request, move |outcome| match outcome {
+        following::call_about(&self.volume, inode, request, move |outcome| match outcome {
             Ok(Answer::Entries { entries, more }) => {
                 // A name that has come or gone may be a sign that other files are ready.
-                volume.session.fence.doubt();
-                volume.clone().with_fresh_pages(move || {
-                    let mut state = volume.state();
+                listings.volume.session.fence.doubt();
+                mappings::with_fresh_pages(&listings.volume.clone(), move || {
+                    let mut pages = listings.pages.lock().unwrap();
                     answer(&entries, reply);
-                    state.listings.insert(handle, Page { entries, more });
+                    pages.insert(handle, Page { entries, more });
                 });
             }
             other => reply.error(errno(other)),

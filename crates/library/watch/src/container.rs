@@ -1,0 +1,334 @@
+//! The mounts and user ids that a rank has of its own, in a form from which another node can make them again.
+//!
+//! Agents, keepers and the library know a file by its path. So whatever a rank can change has one path inside and
+//! outside, and only what is read-only may lie elsewhere. See `journal/containers.md`.
+
+mod building;
+pub mod table;
+
+use std::ffi::OsString;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::time::SystemTime;
+use std::{fs, io};
+
+use serde::{Deserialize, Serialize};
+
+use self::table::{Mount, MountTable, join};
+use crate::Call;
+
+/// What a container has in memory travels with each description of its rank.
+const OWN_BYTES_MAX: u64 = 1 << 20;
+const PARTS_MAX: usize = 4096;
+
+/// Every node has these for itself, and they hold no file of the job's.
+const KERNELS: [&str; 3] = ["/proc", "/sys", "/dev"];
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Container {
+    /// The user and group that it takes itself to be, if it has a user namespace.
+    ids: Option<(u32, u32)>,
+    /// By their paths inside. Each comes before any below it.
+    parts: Vec<(OsString, Part)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum Part {
+    /// What is at this path outside, with all mounts below it.
+    Bind {
+        source: OsString,
+        is_read_only: bool,
+    },
+    /// A new tmpfs. The kinds below are its content.
+    Memory {
+        mode: u32,
+        is_read_only: bool,
+    },
+    Directory {
+        mode: u32,
+    },
+    Link(OsString),
+    /// Outside a tmpfs, this is a mounted file that has lost its name, as a runtime's `/etc/passwd` is.
+    File {
+        mode: u32,
+        modified: SystemTime,
+        content: Vec<u8>,
+    },
+}
+
+impl Container {
+    /// That of the process `inside`, for one that sees what `outside` does. The container must show each of the `shared`
+    /// directories at its own path. An error is a clause about the rank.
+    pub fn of(inside: u32, outside: u32, shared: &[&Path]) -> Result<Self, String> {
+        let unreadable = |error| format!("its container cannot be examined: {error}");
+        let (inner, outer) = (
+            MountTable::of(inside).map_err(unreadable)?,
+            MountTable::of(outside).map_err(unreadable)?,
+        );
+        if inner.holder(Path::new("/")).is_none() {
+            return Err(
+                "it has a root directory of its own that is no mount, as after `chroot`".into()
+            );
+        }
+        let is_missing = |path: &&&Path| {
+            !KERNELS.iter().any(|it| **path == Path::new(it))
+                && !inner.shows_same(path, &outer, path)
+        };
+        let missing =
+            Vec::from_iter(shared.iter().filter(is_missing).map(|it| it.display().to_string()));
+        if !missing.is_empty() {
+            let missing = missing.join(", ");
+            return Err(format!(
+                "its container does not show the node's {missing}; bind each at its own path"
+            ));
+        }
+        let mut this = Self { ids: inner_ids(inside, outside)?, parts: Vec::new() };
+        let root = PathBuf::from(format!("/proc/{inside}/root"));
+        for mount in inner.visible() {
+            if !this.implies(mount, &inner, &outer) {
+                this.add(mount, (&root, &inner), &outer)?;
+            }
+        }
+        Ok(this)
+    }
+
+    /// For one that was made from `first`. What it shows at its own paths stays as there, since a node may have made
+    /// that read-only, or mounted more in it.
+    pub fn made_from(mut self, first: &Self) -> Self {
+        let is_common = |(point, part): &(OsString, Part)| matches!(part, Part::Bind { source, .. } if source == point);
+        self.parts.retain(|part| !is_common(part));
+        self.parts.splice(..0, first.parts.iter().filter(|part| is_common(part)).cloned());
+        self.parts.sort_by(|one, other| Path::new(&one.0).cmp(other.0.as_ref()));
+        Self { ids: first.ids, ..self }
+    }
+
+    /// Whether the parts so far bring this mount along.
+    fn implies(&self, mount: &Mount, inner: &MountTable, outer: &MountTable) -> bool {
+        let point = &mount.point;
+        // A runtime that binds the directory above its image gets a second copy of all that it has mounted.
+        let image = self.outside(Path::new("/")).filter(|image| image.parent().is_some());
+        let is_below = |top: &str| point.starts_with(top) && point != Path::new(top);
+        image.is_some_and(|image| point.starts_with(image))
+            || is_below("/proc")
+            || self.bound(point).is_some_and(|(source, is_read_only)| {
+                let is_read_only =
+                    is_read_only || outer.holder(&source).is_some_and(|it| it.is_read_only);
+                inner.shows_same(point, outer, &source) && mount.is_read_only == is_read_only
+            })
+    }
+
+    fn add(
+        &mut self,
+        mount: &Mount,
+        inside: (&Path, &MountTable),
+        outer: &MountTable,
+    ) -> Result<(), String> {
+        let Mount { ref point, is_read_only, ref kind, .. } = *mount;
+        let shown = point.display();
+        let cannot_copy = |error| format!("its container's own {shown} cannot be copied: {error}");
+        let is_kernels = ["proc", "sysfs", "devpts", "mqueue"].contains(&kind.as_str());
+        match is_kernels.then(|| point.clone()).or_else(|| outer.source_of(mount)) {
+            Some(source) if source != *point && !is_read_only => Err(format!(
+                "its container can write to {} as {shown}; bind that read-only, or at its own path",
+                source.display()
+            )),
+            Some(source) => {
+                self.parts.push((point.into(), Part::Bind { source: source.into(), is_read_only }));
+                Ok(())
+            }
+            None => {
+                let found = reach(inside.0, point).metadata().map_err(cannot_copy)?;
+                if found.is_dir() && kind == "tmpfs" {
+                    self.parts
+                        .push((point.into(), Part::Memory { mode: found.mode(), is_read_only }));
+                    self.copy_entries(point, inside).map_err(cannot_copy)
+                } else if found.is_file() {
+                    self.copy(point, inside).map_err(cannot_copy)
+                } else {
+                    Err(format!(
+                        "its container has a file system of its own ({kind}) at {shown}; use an unpacked, read-only image"
+                    ))
+                }
+            }
+        }
+    }
+
+    fn copy_entries(
+        &mut self,
+        directory: &Path,
+        (root, inner): (&Path, &MountTable),
+    ) -> io::Result<()> {
+        for entry in reach(root, directory).read_dir()? {
+            let path = directory.join(entry?.file_name());
+            if inner.holder(&path).is_some_and(|mount| mount.point != path) {
+                self.copy(&path, (root, inner))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn copy(&mut self, path: &Path, inside: (&Path, &MountTable)) -> io::Result<()> {
+        let place = reach(inside.0, path);
+        let found = place.symlink_metadata()?;
+        let size = |(_, part): &(_, Part)| {
+            if let Part::File { content, .. } = part { content.len() as u64 } else { 0 }
+        };
+        if self.parts.len() >= PARTS_MAX
+            || self.parts.iter().map(size).sum::<u64>() + found.len() > OWN_BYTES_MAX
+        {
+            let limit = OWN_BYTES_MAX >> 20;
+            return Err(io::Error::other(format!(
+                "it holds over {limit} MiB or {PARTS_MAX} names"
+            )));
+        }
+        let part = match found.file_type() {
+            kind if kind.is_dir() => Part::Directory { mode: found.mode() },
+            kind if kind.is_symlink() => Part::Link(place.read_link()?.into()),
+            kind if kind.is_file() && found.nlink() <= 1 => Part::File {
+                mode: found.mode(),
+                modified: found.modified()?,
+                content: fs::read(place)?,
+            },
+            _ => return Err(io::Error::other(format!("{} is no plain file", path.display()))),
+        };
+        self.parts.push((path.into(), part));
+        if found.is_dir() { self.copy_entries(path, inside) } else { Ok(()) }
+    }
+
+    /// The path outside for one with no links inside. What the container has for itself has none.
+    pub fn outside(&self, path: &Path) -> Option<PathBuf> {
+        self.bound(path).map(|(source, _)| source)
+    }
+
+    /// The same, and whether its bind is read-only.
+    fn bound(&self, path: &Path) -> Option<(PathBuf, bool)> {
+        match self.holder(path)? {
+            (Part::Bind { source, is_read_only }, rest) => {
+                Some((join(source.as_ref(), rest), *is_read_only))
+            }
+            _ => None,
+        }
+    }
+
+    /// The last part on the way to a path, and the rest of that way.
+    fn holder<'a>(&self, path: &'a Path) -> Option<(&Part, &'a Path)> {
+        self.parts
+            .iter()
+            .rev()
+            .find_map(|(point, part)| Some((part, path.strip_prefix(point).ok()?)))
+    }
+
+    /// What it shows at other paths than their own, such as its image. A target must have the same.
+    pub fn sources(&self) -> impl Iterator<Item = &OsString> {
+        self.parts.iter().filter_map(|(point, part)| match part {
+            Part::Bind { source, .. } if source != point => Some(source),
+            _ => None,
+        })
+    }
+}
+
+fn reach(root: &Path, path: &Path) -> PathBuf {
+    join(root, path.strip_prefix("/").unwrap_or(path))
+}
+
+/// Whether two processes are known to have different namespaces of a kind.
+pub fn have_different(kind: &str, pids: [u32; 2]) -> bool {
+    let link = |pid| fs::read_link(format!("/proc/{pid}/ns/{kind}"));
+    matches!(pids.map(link), [Ok(one), Ok(other)] if one != other)
+}
+
+fn inner_ids(inside: u32, outside: u32) -> Result<Option<(u32, u32)>, String> {
+    let only_id = |map: &str| {
+        let text = fs::read_to_string(format!("/proc/{inside}/{map}")).ok()?;
+        let [id, _, "1"] = Vec::from_iter(text.split_whitespace())[..] else { return None };
+        id.parse().ok()
+    };
+    let ids = || {
+        only_id("uid_map")
+            .zip(only_id("gid_map"))
+            .ok_or("its container maps several user ids, or none".into())
+    };
+    have_different("user", [inside, outside]).then(ids).transpose()
+}
+
+/// The name of bubblewrap's first process, which stays outside and only passes an exit status on. No copy needs it.
+pub const MONITOR_NAME: &str = "bwrap";
+
+/// The child of a process, if that is such a monitor.
+pub fn monitored(pid: u32) -> Option<u32> {
+    let read = |name: &str| fs::read_to_string(format!("/proc/{pid}/{name}")).ok();
+    read("comm").filter(|name| name.trim_end() == MONITOR_NAME)?;
+    read(&format!("task/{pid}/children"))?.trim().parse().ok()
+}
+
+/// That of this process's descendants, if it is their watcher.
+static WATCHED: OnceLock<Container> = OnceLock::new();
+
+/// For a watcher, when it hears from a descendant.
+pub(crate) fn note_watched(pid: u32) {
+    let own = std::process::id();
+    if WATCHED.get().is_none()
+        && have_different("mnt", [pid, own])
+        // Otherwise it has a restorer's, and its watcher has seen it before that.
+        && !have_different("pid", [pid, own])
+        && let Ok(container) = Container::of(pid, own, &[])
+    {
+        let _ = WATCHED.set(container);
+    }
+}
+
+fn around(thread: u32) -> Option<&'static Container> {
+    WATCHED.get().filter(|_| have_different("mnt", [thread, std::process::id()]))
+}
+
+/// A watcher's name for the file that it has reached by this `way`, for which the kernel gives the `name` inside.
+pub fn name_outside(way: &Path, name: PathBuf) -> PathBuf {
+    let find = || {
+        let thread = way.strip_prefix("/proc").ok()?.iter().next()?.to_str()?.parse().ok()?;
+        around(thread)?.outside(&name)
+    };
+    WATCHED.get().and_then(|_| find()).unwrap_or(name)
+}
+
+/// The name inside, if this link in a watched thread's `/proc` leads to what only its container has. A snapshot holds that
+/// whole, so no journal needs it.
+pub(crate) fn private_name(thread: u32, link: &Path) -> Option<PathBuf> {
+    let depth = link.iter().count();
+    let is_kernels = depth == 4 || depth == 5 && link.parent().is_some_and(|it| it.ends_with("fd"));
+    let container = around(thread).filter(|_| link.starts_with("/proc") && is_kernels)?;
+    link.read_link().ok().filter(|name| name.is_absolute() && container.outside(name).is_none())
+}
+
+pub(crate) fn is_private(thread: u32, call: &Call) -> bool {
+    let (Call::Edit(file, _) | Call::List(file) | Call::Lock { file, .. }) = call else {
+        return false;
+    };
+    private_name(thread, &file.path).is_some()
+}
+
+/// What a watched thread's path means to its watcher.
+pub(crate) fn for_watcher(thread: u32, path: PathBuf) -> Option<PathBuf> {
+    let Some(container) = around(thread).filter(|_| path.is_absolute()) else { return Some(path) };
+    // Links in the image or in memory are followed as the thread does, up to what has one path on both sides.
+    let (root, mut reached) = (PathBuf::from(format!("/proc/{thread}/root")), PathBuf::from("/"));
+    let (mut rest, mut links) =
+        (Vec::from_iter(path.iter().rev().map(OsString::from)), 0..crate::thread::LINKS_MAX);
+    while let Some(name) = rest.pop() {
+        let is_common = container.outside(&reached).is_some_and(|outer| outer == reached);
+        if name == ".." && !is_common {
+            reached.pop();
+            continue;
+        }
+        reached.push(name);
+        if !is_common
+            && let Ok(target) = reach(&root, &reached).read_link()
+            && reached.pop()
+        {
+            links.next()?;
+            rest.extend(target.iter().rev().map(OsString::from));
+        }
+    }
+    // The given text may end in a slash or a dot, which matter.
+    container.outside(&reached).map(|outer| if outer == path { path } else { outer })
+}
