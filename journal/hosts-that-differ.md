@@ -83,20 +83,3 @@ cable, name and address, and everything else stays outside, at full speed.
 
 It boots in 9 s without `/dev/kvm`. The test took 59 s on two cores, and 80 s on four that other work was using. Beside ten more labs on those four, its first move missed
 the 31 s deadline. It found no fault in the product: the one refusal, of an agent with another `--library`, was right.
-
-## The lab's own speed
-
-`bench/lab` measures the lab itself. These are two runs of a development build on a 32-core AMD EPYC virtual
-machine that other work had loaded three to four times over, the second at `nice -10`. A quiet machine was not measured.
-
-| What | Run 1 | Run 2 |
-|---|---|---|
-| `up`, 6 nodes | 0.9 s | 1.0 s |
-| `up`, 501 nodes | 4.3 s | 5.5 s |
-| Round trip of a 60 ms link, median of 100 | 60.6 ms | 60.6 ms |
-| The worst of them | 88 ms | 67 ms |
-| 16 GB over one TCP connection, on a link of 10 Gbit/s and 60 ms | 5.4 Gbit/s | 6.5 Gbit/s |
-| The same at 100 Gbit/s and 2 ms | 3.5 Gbit/s | 6.3 Gbit/s |
-
-Each direction has one thread that reads and three that write. At 9 Gbit/s of relays' traffic the reader used 60% of a core, and each
-writer 40%. A reader that waits for a processor passes packets on in a bunch, which overflows a queue of 2 ms, so such queues need an idle machine.

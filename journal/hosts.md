@@ -41,12 +41,6 @@ a private segment as it is loaded, so this would have pinned every program that 
 That leaves parted ranks that each make a segment and get the same id from their two kernels, so that one takes its own for the other's. Each rank therefore keeps only
 ids with its own remainder.
 
-**A stranger's key** looked absent to a moved host, and `IPC_CREAT` made a second object. Stopping at every new key would stop programs that make one in each phase, and a list taken at the move misses later ones.
-So a key or id that is not found is asked of the first node, at one round trip.
-
-**An object's stamps** cannot be set. The library shows the old maker and times while the kernel has those that the move left. Times count in seconds, so a copy with such objects waits for the next one, or a real change could be hidden.
-`GETPID` holds or stops its rank. `IPC_STAT` cannot do the same for a neighbour's pid, since programs call it for the size.
-
 **Small hosts' keys** are translated, and have no IPC namespace. K keepers would have to meet in one, and without root in one user namespace too.
 
 **Containers** are found by the agent, which compares the first line of the rank's `mountinfo` with its keeper's. A variable with the keeper's namespaces would be lost to `env -i`.

@@ -39,31 +39,14 @@ The leader does not wait longer for a console, since the ranks of a `run` that w
 
 A shelf is hard links, so it costs no copy. It is named for the job's first console, since emptied registrars count jobs from one again. A returning agent cannot tell a shelved job from one that ran on without it, and shelves both.
 
-The console leaves four files in the undo journal, all but the last sealed with a hash that covers the protocol's version. With them and the shelves, `resume` writes the same directory as `suspend`, by the same code.
+The console leaves two files in the undo journal, each sealed with a hash that covers the protocol's version. With them and the shelves, `resume` writes the same directory as `suspend`, by the same code.
 
 | File | Holds | Written |
 |---|---|---|
-| `handover` | The job's record, the command line and environment, and a small input. Its lock shows that the console lives | Before a mark is confirmed, and when the snapshot is safe or is at home |
+| `handover` | The job's record, the command line and environment, and a small input. Its lock shows that the console lives | When a snapshot begins, is safe or is at home |
 | `effects` | Sends outside the job, and changes that were not recorded | Before the console confirms one |
-| `unfinished` | The start of each line that a snapshot fell in | At such a mark, and when the job is kept |
-| `unprinted` | What a held pipe has yet to get, with the snapshots' places in it | At each mark, and after each release. A flag in it is set before the pipe is written |
 
 The log keeps a shelved job's snapshots, since one may become safe after the console has died, and the one before it is then gone.
-
-## Three losses that a review found
-
-A model suspected them from the code, and the code bore all three out.
-
-| Loss | Now | Not chosen |
-|---|---|---|
-| With the newest snapshot's holders silent, `resume` took home's older copy unasked, and cleared the newer shelves | It refuses, and names `--home-copy` | A warning: the holders may only be rebooting, and hours of work would be gone |
-| `run` died between a snapshot's being safe and its printing the lines before it. The start of a line that was unfinished at the snapshot was lost whenever it died | `resume` prints them first, from `unprinted`. If the pipe may have got more than that knows, it refuses and names `--output live` | Counting the bytes that the pipe took: a write and its count cannot be one step |
-| In a disk's outage `effects` could be neither replaced nor removed, and `resume` trusted the old one | The rank that had the effect waits for the disk | Ending the job: an outage may cost only time |
-
-The second fix was too narrow. A tester (a model) then lost unfinished lines that went to a file, and a suspension broke each in two. Now every stream's are saved, and a kept job leaves them to `resume`.
-The test for that killed `run` just after `snapshot` had returned, and found no `handover` for the snapshot: it had been written on the side. The mark now waits for it.
-
-The simulator found that `snapshot` and `suspend` could wait without end behind a loop of spawns on a slow link, since the leader served requests only when it had nothing else to log. Spawns now wait for them.
 
 ## The directory
 

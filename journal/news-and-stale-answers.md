@@ -29,10 +29,7 @@ A shared lease carries knowledge past a message, and only the job's own calls re
 
 The last two were built. Only changes of the last 10 s start an audit, since a holder trusts nothing for more than one.
 
-At first only a look at a file that was there counted. But a removed `busy` flag is as common a sign as a new `ready`, and so is a `mkdir` or `unlink` that succeeds. Now every call that names a path is a look at
-the deepest part of it that exists, and a listing is a look at its directory. With four such signs in turn, the old code let a cloud rank read an old version after two of them, and the new code after none (one run each).
-
-Two narrow ways are left, each for at most a second: the sign changes in the microseconds between the keeper's look and the call, or a rank at home reads it through a descriptor that stayed open.
+Three narrow ways are left, each for at most a second: the only sign is a name that has gone, or is in a listing; the sign changes in the microseconds between the keeper's look and the call; or a rank at home reads it through a descriptor that stayed open.
 
 ## What it all costs
 

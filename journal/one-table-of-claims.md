@@ -126,4 +126,3 @@ So before each batch of a delivery the first node asks the console whether the s
 ## Not built
 
 A clash stops the job. Reuniting the two ranks would be gentler: `Clash` names the other member, and the call has not run, so the keeper can wait there for a move.
-That has not been built. A thread that the keeper holds takes no stop signal, and the keeper sees one call at a time, so the library's survey would wait behind it. The call would have to be given back and made again.

@@ -29,11 +29,6 @@ A relative runs on only at the rank's word. If its channel closes, it exits: the
 **Watching.** A `tee` writes files that a rollback must undo, and began before the rank's filter. The same thread installs one, and the keeper now listens to several.
 
 **Processor time.** `time` reads what `wait` gives, which starts at zero on a new kernel. Each parent keeps what each child's subtree had spent, and the library's `wait` adds it.
-A child that `pclose` or `waitid` collects is found by asking the kernel, when the children's total is next read. Each process also keeps its own reading of every other's clock.
-The other's own total would not do: it leaves out the time of being rebuilt, so the clock would go back at the second move.
-
-**Settings.** A relative saves its settings with the rank's code, but that code knew three of `prctl`'s, and a child's parent-death signal was silently lost. `scheduling.rs` now has a table of them.
-`dumpable` and the ban on writable code are set last, since they forbid what a restorer does.
 
 **Short commands** are still waited for, since their programs are not on the target yet. New ones are held meanwhile. Before, the stop polled for a moment with no child.
 
@@ -54,6 +49,5 @@ Its ranks start behind five kinds of wrapper, and have helpers in six shapes. Ea
 | A static relative, or one without `LD_PRELOAD` | It lacks the code. Refused |
 | Shared memory, an epoll or namespaces of a relative's own; job control's process groups | Not built. Refused |
 | A command whose parent has ended | It is outside the tree. A move waits for it or is refused |
-| A parent-death signal in a child that a second thread forked | The kernel sends it as that thread ends, and a restorer has one thread to fork from. Refused |
-| Dropped capabilities, and Landlock's rules | [The first are now carried, and the second refused](what-a-process-gives-up.md) |
+| A relative's parent-death signal | It is not carried |
 | Yama's `ptrace_scope` of 1 | Each process names its keeper as the ancestor of its tracers. The test kernel has no Yama, so that is untried |

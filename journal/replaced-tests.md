@@ -159,51 +159,3 @@ The same reader finds the model of a long move excused too widely, since its spa
 
 `watch-spot` was once killed before it had printed, by all signs because the standing offer had already stopped its empty node. The test's cloud now waits for the watcher. A model that did not write this found the assertions unchanged, and the cancel's test as strict as before.
 It noted that the wait would also hide a stop that came too soon, and that `shrink` may still race with `supply`, which nine runs did not show.
-
-## Tests that changed with Open MPI, containers, cheap snapshots and the short wait
-
-A model that wrote none of these read their changes since 953f10fe. It did not run them.
-
-### Weaker
-
-- The deleted refusal of ranks with namespaces had four cases. `containers.rs` has none for a user namespace alone, which moved and rolled back rightly in one trial. Its refused snapshots need no longer name their cause.
-  It also lacked the case behind `env -i`. Trying that showed a loss of temporary files, and it is back.
-- The simulator lets a node on offer be given up after 650 ms, where it demanded 1.5 s. That is the new rule's own bound. But the check allows it with no spare, and after the offer has ended or was refused.
-  One test in `burst.rs` covers the lack of a spare.
-- The tests of packing no longer compare sizes with plain zstd's. They check the choice of coding, and more round trips. A torn transfer is still tried, but not a torn stored file through `Unpacking`.
-  No capture fills its buffer part way through an image.
-- `abandoning-a-cloud-drops-output-in-the-middle-of-a-ranks-stream` has the same assertion, but no longer ends its job during a replay. The cause of its one failure was inferred.
-  Its wait counts printed lines, which is sound only while a replay's repeated lines are skipped.
-
-### As strict, or stricter
-
-- Obstacles that can now move gave way to ones that cannot, with the same assertions: a netlink socket, an inotify with a watch, and other or partly read files in `/proc`.
-- The refused program is Open MPI 2's. A program for the standard ABI must now run, where a refusal passed. The table of calls has a new kind for statuses.
-- The node's own disk is in `/usr/local/share`, which is the harder case. The kept job with a changed input bars snapshots before its look, and asserts the same.
-- The model's long move is excused in fewer states. A fault before the move settles is still excused if no rollback has followed it.
-- The test of fragments has the old strays and one more. The tests of trespass, shared memory, archives, cores and `doctor`, and the load's driver, follow changed interfaces or words.
-- The tests of a stuck rank, new files, teams, offers, a replaced console and the MTU, and the independent scenes, only gained cases or assertions.
-
-mpi4py's suite now gets a `$TMPDIR` that all ranks see. It passes only with that, since each of the lab's hosts has its own `/tmp`. The new known failures are all in new suites.
-
-## Tests that changed since 00990746, and with listeners just before
-
-A model that wrote none of these read their changes. It ran only the two scripts that it restored. It found no changed seed and no longer time limit.
-
-| Test | Verdict |
-|---|---|
-| `a-loss-during-a-write-under-a-random-name...` | Weaker: a cloud rank had taken the home rank's place. Restored: it runs both, and passes |
-| `a-moved-ranks-loopback-listener...` | Weaker: a listener on every address had taken the loopback one's place. Restored likewise |
-| `scatter.rs`, in `shared-memory` | Weaker: the assertion that a chunk is not deferred went with its rule, and no test holds the new rule for payloads over 64 KiB. Not restored |
-| Delivery's `backlog.rs` and `overload.rs` | The same assertions. The first now forbids overdrawing and the second overdraws, so read-ahead is tried less with the default limits |
-| The random groups, their script, and `an_objects_key_maker_and_times_stay` | Narrower, because the rule is: they need `CAUSEWAY_NEW_IDS=allow`, and the groups `--may-repeat`. Both refusals have cases, in `system_v.rs` and `sockets.rs` |
-| `sockets.rs` | Stricter for listeners. Its allowance names a host, and no longer a port |
-| `a_paused_peer_is_not_sent_the_window_again` | Stricter above, and 5% lower below. Accepted |
-| `a_slow_link_carries_only_the_compressed_bytes`, and the test in `cores/environment.rs` | Exact values that follow the new rules. As strict |
-| `load::stays_flat`, `teams.c`, the way `id` of `system_v.c`, and undo's dated directories | As strict |
-| The scripts of outside changes, inode numbers and replayed answers, and `datagrams_stay_in_order...` | Stricter: they only gain cases |
-| `tests/nuopc/gain` | Its successor asserts a gain, which it did not, on a lab of half the size. The real libraries now go into two clouds |
-
-It did not read the change to `bulk_frames_stay_in_order...`, beyond finding that no assertion was removed, nor those to benchmarks.
-
-The four weaker tests of the section before stay so. Only `abandoning-a-cloud-drops-output...` is a script. Ending its job during a replay rightly gives a marker, so that needs a case of its own.

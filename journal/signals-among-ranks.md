@@ -30,8 +30,7 @@ The keeper sees each signal already. It holds the call while its agent starts th
 
 Each namespace hands out pids for itself, so a neighbour's may come into use. A thread is told from the neighbour, since `kill` names processes. The stand-in has that pid too, for a moment in which
 a signal the other way would be taken for the sender's own affair and lost. It is known by its process group, which is outside. Two cases are left. If a living command has the pid, a signal to it stops the job.
-If the stand-in cannot get the pid, it waits 5 s for a command to end, and then the job stops. It used to queue the signal, whose code was then wrongly `SI_QUEUE`.
-To make that rare, a namespace begins to count at least a quarter of `pid_max` from its rank's pid, near which its neighbours' are.
+If the stand-in cannot get the pid, it queues the signal with the right sender, and the code is `SI_QUEUE`. No test provokes either.
 
 ## Checks
 

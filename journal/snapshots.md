@@ -43,7 +43,7 @@ On a virtual machine the first touch of a page can go to the hypervisor, and the
 which the agent touches its buffer while the rank runs. Splicing would save 0.05 s more. It is not built: `splice` raises `SIGPIPE` in the
 program if the agent dies, and the keeper's watch traps each call. At first the buffer was not kept between snapshots, which [cost seconds](what-a-snapshot-costs.md).
 
-`bench/recovery --ranks 4 --memory 500 --rounds 2` then ran three times on an idle machine of 32 AMD EPYC virtual cores. [The record](earlier-figures/recovery.md#on-the-lab) has each run.
+`bench/recovery --ranks 4 --memory 500 --rounds 2` then ran three times on an idle machine of 32 AMD EPYC virtual cores. [The manual](../docs/performance/recovery.md#on-the-lab) has each run.
 
 | Seconds | No staging: a development build, loaded machine | Staging: a release build of `75feef8`, idle machine | Aim |
 |---|---|---|---|
@@ -92,7 +92,7 @@ now waits up to 20 s after such a signal, and a `SIGKILL` still ends it at once.
 ## On 130 machines
 
 The first run, on a development build of `8c84d18`, had 96 ranks of 50 MB. A snapshot was safe after 3.7 s. Rollbacks took 3.2 s after a power loss, 6.2 s with a second loss during the first, 3.5 s after a
-pause and 12.9 s for an abandoned cloud, and the job ended with the checksum and all 43,299 files of an undisturbed one. [The record](earlier-figures/recovery.md) has a later run. The first was rehearsed on 13, where a rollback took 1.2 s and an abandoned cloud 3.7 s. On 130 the move out took 15.0 s with its first snapshot,
+pause and 12.9 s for an abandoned cloud, and the job ended with the checksum and all 43,299 files of an undisturbed one. [The manual](../docs/performance/recovery.md) has a later run. The first was rehearsed on 13, where a rollback took 1.2 s and an abandoned cloud 3.7 s. On 130 the move out took 15.0 s with its first snapshot,
 of which the job stood still for 10.1 s, and 2.1 GB crossed. Each step with output took 4.5 s in place of 0.2. That looked like the file server's
 fault, and was the model's 110 MB of output through a 0.7 Gbit/s port.
 
@@ -141,7 +141,7 @@ A registrar that waits over 6 s leaves a command *pending*. Answering heartbeats
 
 ## The hours
 
-[The runs that lose nodes for an hour](earlier-figures/recovery.md#an-hour-of-losses) found nothing. MITgcm is slow across the reference link and often went back, so it made most of its steps afterwards.
+[The runs that lose nodes for an hour](../docs/performance/recovery.md#an-hour-of-losses) found nothing. MITgcm is slow across the reference link and often went back, so it made most of its steps afterwards.
 
 | Soak, one hour | Jobs | Faults | Resizes done | |
 |---|---|---|---|---|

@@ -103,8 +103,3 @@ Those about inputs and old kernels have pages of their own.
 | A lock that only a mapping keeps is not waited for | Fixed: a claim lasts while its file is mapped. **Left** if its descriptor was closed before the first snapshot | A test of the crate |
 | A paused console's one late call | Fixed for removing, moving and linking. **Left**: making an empty directory or putting a renamed one back, a mode or a time, a name on a disk that has none of the job's directories, and the notice that begins a rollback | A test of the crate |
 | A renamed directory costs a record for each name in it | Only a cost | |
-
-## Temporary files that pile up
-
-Each rollback sets a copy aside of a temporary file that the job changes through a mapping or names at random, and no replay clears those. Dropping the oldest would destroy bytes that may be another's.
-So a node refuses a rollback once they take more room than is left free, and names the directory. A test of the crate checks that refusal; no lab has filled a disk with them.

@@ -67,7 +67,7 @@ The price is a stop for a `STOP` file that the job sees while it is still behind
 Going by each name alone was wrong. A tester (a model) found three ordinary jobs that never caught up: a timing line one digit shorter, restarts written by the clock, and a loss during `sed -i`. So we let a replay also catch up once its sums over all names
 were further than the lost course had come. That was a guess, and within ten minutes the same tester had [a wrong answer](bugs/a-fast-rank-ends-the-watch-over-a-slow-ranks-replay.md) from it. Sums for each rank do not exist, since the console writes for all the clouds,
 and counts of MPI calls would not have helped, since those ranks make none. Now each name must be reached, and the sum only lets a count of writes stand for one of bytes. That mends the timing line.
-The other two needed [series](#names-that-a-replay-never-uses).
+The other two are [needless stops](bugs/a-loss-during-a-write-under-a-random-name-keeps-a-replay-behind.md) again: nothing tells a name that the replay will never write from one that it has yet to.
 
 **Descriptors.** `fstat`, `fgetxattr` and a seek to the end count as a `stat` of the file's present name. The C library calls `fstat` in every `fopen`, so replacing such an input by an equal copy now calls for a snapshot too.
 
@@ -75,49 +75,14 @@ The other two needed [series](#names-that-a-replay-never-uses).
 
 **A console's own disk.** A cloud rank's command looks at `/usr` as the console has it, and the next console has another. Such a note carries the kernel's identity, and only that kernel judges it. On other disks [the replay does](bugs/a-replay-reads-a-changed-file-on-its-nodes-own-disk.md).
 
-## Names that a replay never uses
-
-After a loss during `mkstemp`, or after a restart that is written by the clock, the replay [never caught up](bugs/a-loss-during-a-write-under-a-random-name-keeps-a-replay-behind.md), and `STOP` needed `--feed` for good.
-
-| Option | Verdict, by reasoning |
-|---|---|
-| Stop only if the replay makes the name after all | A `STOP` that is seen too soon ends the job before that |
-| Count each rank's collectives, or its processor time | The lost node's are unknown, and some ranks make no calls |
-| Let any new name of the replay stand in | A model that removes each day's file as it writes the next would pass its last day with its first |
-| Count all names that a rank has made | The rollback's pause itself makes a restart fall due, which would stand in for a day's output |
-| **Count each rank's names of one series** | Chosen |
-
-A series is the names of one directory that are equal but for their digits, or equally long. A rank that repeats its names has made the very name when it has made as many, so for it nothing is guessed.
-Only a replay that makes other names than the lost course passes sooner. A keeper knows its rank, and a mount now sends one unawaited message before each new name.
-The first version let lengths count from one byte. A test then failed once, most likely because a scratch file that is named by a pid had four digits in the replay, and stood in for `done`. Lengths now count from six.
-
-## A directory's time
-
-It was no input, so a replay could silently see a later one. The difficulty is that `stat` is also how programs ask whether a directory exists.
-
-| Option | Verdict, by reasoning |
-|---|---|
-| Every `stat` counts | `makedirs` before each output would make all archiving a changed input, and `realpath` every new file in `/scratch` |
-| Always set the time back until the replay has caught up | Python would miss a module that came meanwhile, and a change that the lost course saw would come late |
-| Give the replay the recorded answers | Ranks that poll do not repeat their calls |
-| **It counts until the job's own first change there** | Chosen. It is the rule for files |
-
-If the job did change the directory, the rollback sets the time that the job was told, whatever the size and whatever was archived since. The replay's own change moves it again, so no cache misses anything.
-From that change on the time is a reading of the clock, which no replay repeats. So a program that both writes in a directory and watches it by its time alone, without ever listing it or asking for the new name, is not covered.
-Nor are the job's directories themselves, those outside them, or a shell's look at its working directory, which every `system` call makes.
-
-The seeded property of the undo crate found a false stop at once: the job had put a directory where a file had been.
-MITgcm among random losses found a worse one within three minutes, which 27 scripts had missed. The first version counted the job's directory too. Restoring a rank looks at that, a new node's marker then moved its time, and the job was kept.
-A keeper's `stat` for `getcwd` had counted as well.
-
 ## Wrong guesses
 
 - **That the inode's time of change could simply be compared.** The journal keeps a removed or renamed file by a hard link, so freeing an old interval moves that time, and so does any rollback. Counting it only for files with one link then missed `cp -p` onto a file with two. It now counts unless the journal has a link, and such a file is hashed whatever its size.
-- **That `stat` of a directory should count as a listing.** `mkdir -p out` and `realpath` would then have made every archived file, and every new file in `/scratch`, a changed input.
+- **That `stat` of a directory should count as a listing.** `mkdir -p out` and `realpath` would then have made every archived file, and every new file in `/scratch`, a changed input. A directory's times are a limit.
 - **That a replay depends only on what the lost course asked.** The property found an exclusive create, which had asked nothing, failing in the replay on an outsider's file.
 - **That open files could be stamped at leisure.** Nodes report them after the ranks run again. A file on the journal's disk whose times are later than the snapshot's mark now counts as changed.
 
 ## What it is held to
 
 The seeded property in `crates/state/access/tests/one_kernel` replays every call after each rollback that the read set allows, with outsiders' changes among them, and demands its first answer or a stop until the last change is redone. It also demands that only an outsider's change can cause a stop. Each of four faults that were put into
-the read set failed it within 58 seeds. `crates/state/undo/tests/rollbacks/inputs.rs` plays shell scripts under a real filter, and `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system` plays its stories at home and in a cloud.
+the read set failed it within 58 seeds. `crates/state/undo/tests/rollbacks/inputs.rs` plays shell scripts under a real filter, and `tests/bugs/rollback/a-replay-gets-other-answers-from-the-file-system` plays 34 stories at home and in a cloud.

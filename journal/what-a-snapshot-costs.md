@@ -1,7 +1,5 @@
 # What a snapshot costs a resize
 
-The buffer and the coding of this page have since been [replaced](cheap-snapshots.md).
-
 With snapshots on by default, a `shrink` took several times as long, and nobody knew why. The registrar's log of each step told. The job is 16 ranks of
 `coupled --real-memory --memory 200`, on two home nodes of two cores, and it moves to two clouds over 4 Gbit/s and back. Figures are from three release runs on an idle machine of 32 AMD EPYC virtual cores. The first of each
 had memory that its virtual machine had never touched. The two commits did not run in turn, and other changes lie between them.
@@ -87,7 +85,7 @@ and the first blocks get parity. By that, a move passes 1.06 below about 7 GB.
 
 ## The shorter pause on an idle machine
 
-Release builds of `aa910a4` and `ee89b14` each ran `bench/recovery --ranks 6 --work 10 --rounds 2` three times, on two machines of one kind and not in turn. [The record](earlier-figures/recovery.md) has the later runs.
+Release builds of `aa910a4` and `ee89b14` each ran `bench/recovery --ranks 6 --work 10 --rounds 2` three times, on two machines of one kind and not in turn. [The manual](../docs/performance/recovery.md) has the later runs.
 
 | Seconds | `aa910a4` | `ee89b14` |
 |---|---|---|

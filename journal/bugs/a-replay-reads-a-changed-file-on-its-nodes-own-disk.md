@@ -18,4 +18,4 @@ Times of change are compared only on one host, since copies never share one. An 
 | Ask the node before the rollback | It may be the one that is lost, and what matters is what the rank's next node has |
 | Let every such look rule a rollback out | In a container all files are the node's own, so an ordinary job would need an option |
 
-At first a node's `/usr` and `/lib` did not count, since nodes of one cluster differ there, if only in the times of compiled Python files. That left the same wrong answer for a table in `/usr/local/share`, where the test now has it. Only the caches that each node derives from other files are left out: Python's, and the C library's of locales and character sets.
+A node's `/usr` and `/lib` count no more than its `/etc`. Nodes of one cluster differ there, if only in the times of compiled Python files.

@@ -19,7 +19,6 @@ The owners of links, and the attributes of pipes and sockets, are taken back (`t
 So is a directory's time (`a_directorys_time_goes_back_unless_another_process_has_changed_its_names`). Before the job's first change in an interval, a writer saves it with a sum over the names and inodes. The rollback
 puts it back if the sum is the same again. Otherwise a cache that goes by that time, such as Python's of its modules, would miss another process's file. It costs one listing of each changed directory in an interval.
 All ranks may make that at once, so a directory of over 4,096 entries keeps its new time.
-A time that the job has asked for is [an input](../validating-inputs.md#a-directorys-time), and goes back in those cases too, or stops the rollback.
 
 ## Still open: the inode
 

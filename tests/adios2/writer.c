@@ -1,4 +1,4 @@
-/* writer write|read LAST [heavy]
+/* writer write|read LAST
  *
  * Writes a chaotic field with BP5, each node through one aggregator and its shared memory, until step LAST or until a file
  * STOP appears. `read` prints a digest of every step in the file. */
@@ -17,7 +17,7 @@ enum { CELLS = 1 << 20, WRITTEN = 1 << 13, STEPS_A_WRITE = 2 };
 
 static double field[CELLS];
 
-static void write_steps(adios2_io *io, int last, int sweeps) {
+static void write_steps(adios2_io *io, int last) {
     int rank, size, stops = 0;
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);
@@ -30,8 +30,7 @@ static void write_steps(adios2_io *io, int last, int sweeps) {
     for (int step = 1; step <= last && !stops; step++) {
         double highest;
         MPI_Allreduce(field, &highest, 1, MPI_DOUBLE, MPI_MAX, MPI_COMM_WORLD);
-        for (int sweep = 0; sweep < sweeps; sweep++)
-            for (int at = 0; at < CELLS; at++) field[at] = sin(13 * field[at] + highest);
+        for (int at = 0; at < CELLS; at++) field[at] = sin(13 * field[at] + highest);
         if (step % STEPS_A_WRITE == 0) {
             CHECK(adios2_begin_step(file, adios2_step_mode_append, -1, &(adios2_step_status){0}));
             CHECK(adios2_put(file, variable, field, adios2_mode_deferred) || adios2_end_step(file));
@@ -60,7 +59,7 @@ int main(int count, char **words) {
     adios2_adios *adios = adios2_init_mpi(MPI_COMM_WORLD);
     adios2_io *io = adios2_declare_io(adios, "history");
     CHECK(adios2_set_engine(io, "BP5"));
-    if (strcmp(words[1], "read")) write_steps(io, atoi(words[2]), strcmp(words[count - 1], "heavy") ? 1 : 6);
+    if (strcmp(words[1], "read")) write_steps(io, atoi(words[2]));
     else read_steps(io);
     CHECK(adios2_finalize(adios));
     return MPI_Finalize();

@@ -400,10 +400,3 @@ fn served_libraries_are_on_the_node_before_their_rank_and_keep_their_content() {
     }
     rank.end().succeeded();
 }
-
-#[test]
-fn a_served_file_is_written_from_memory_that_a_driver_has_mapped() {
-    let lab = lab_after(LAB, "");
-    fs::copy(&*compile("tests/files/programs/ring.c"), lab.path("job/ring")).unwrap();
-    in_east(&lab, "--snapshots off", "./ring").succeeded();
-}

@@ -24,9 +24,6 @@ fn waits_seldom(lab: &Lab, case: &str) {
 fn small_files_are_made_renamed_reread_and_removed_without_waiting_for_each() {
     let lab = lab_with_program();
     waits_seldom(&lab, "small_files");
-    fs::create_dir_all(lab.path("output/day")).unwrap();
-    waits_seldom(&lab, "exclusive");
-    assert_eq!(lab.path("output/day").read_dir().unwrap().count(), 22);
     for number in 0..200_i32 {
         let last =
             fs::read(lab.path(format!("field.{number}.1"))).ok().map(|all| all[11996..].to_vec());

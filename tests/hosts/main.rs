@@ -1,12 +1,8 @@
 //! What ranks are told about who shares their machine, and what becomes of those that act on it.
 
 mod answers;
-mod confinement;
-mod containers;
 mod outlook;
 mod races;
-mod sockets;
-mod system_v;
 mod ties;
 
 use causeway_harness::{Lab, Process, compile_with};

@@ -27,15 +27,10 @@ fn random_groups_see_what_an_undisturbed_run_sees() {
         "--domain home:2 --domain east:3 --relays 1 --registrars 1 --rtt-ms 4 --private-files .",
     );
     lab.write("wrapper", WRAPPER);
-    // It asks for its segments' modes and sizes. A rank with a wrapper keeps its ids all the same.
-    let (groups, seeds) = (
-        format!("env CAUSEWAY_NEW_IDS=allow bash wrapper {}", program("groups")),
-        std::env::var("GROUP_SEEDS"),
-    );
+    let (groups, seeds) =
+        (format!("bash wrapper {}", program("groups")), std::env::var("GROUP_SEEDS"));
     for seed in seeds.as_deref().unwrap_or("1,2,3").split(',') {
-        let job = lab.run(&format!(
-            "--name j{seed} --snapshots 3600 --may-repeat 0.0.0.0 {HOSTS} {groups} {seed}"
-        ));
+        let job = lab.run(&format!("--name j{seed} --snapshots 3600 {HOSTS} {groups} {seed}"));
         job.wait_for("phase 0");
         // The first loss takes one host back where it is, and the second takes both to one node.
         for (phase, ranks, node) in [(0, "0-3", "east-0"), (1, "0-5", "east-1")] {

@@ -102,21 +102,6 @@ fn the_kernels_settings_stay_and_an_undoable_semaphore_holds_its_rank() {
 }
 
 #[test]
-fn relatives_keep_their_settings_and_clocks_and_die_with_their_parents() {
-    let world = World::start("home-0", 1, "relatives");
-    ["0:east", "0:home"].into_iter().for_each(|moves| world.move_and_look(moves));
-    world.finish();
-}
-
-#[test]
-fn a_child_that_dies_with_a_thread_holds_its_rank() {
-    let world = World::start("home-0", 1, "bound");
-    world.refuses("0:east", "parent-death signal");
-    world.move_and_look("0:east");
-    world.finish();
-}
-
-#[test]
 fn temporary_files_follow_their_rank() {
     let world = World::start("home-0", 2, "temporary");
     for place in ["east-0", "home-0", "home-1", "east-0", "east-1", "home-0"] {

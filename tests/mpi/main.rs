@@ -2,7 +2,6 @@
 
 mod corners;
 mod elastic;
-mod foreign;
 mod fortran;
 mod sites;
 mod surface;

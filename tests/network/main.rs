@@ -113,9 +113,8 @@ fn doctor_names_what_is_wrong_from_any_domain() {
     lab.causeway(&format!("doctor {}", example("coupled")))
         .succeeded()
         .said("MPI calls are provided");
-    lab.causeway(&format!("doctor {}", compile("tests/network/programs/connector.c"))).said(
-        "it calls socket, and a rank cannot move while it has a connection that --may-repeat",
-    );
+    lab.causeway(&format!("doctor {}", compile("tests/network/programs/connector.c")))
+        .said("it calls socket, and a rank cannot move while it has a socket");
     lab.causeway("doctor no-such-program").exited(1).said("cannot read no-such-program");
 
     lab.kill("east-relay-1");

@@ -13,13 +13,8 @@ fn a_kernel_that_lacks_a_call_gets_the_advice_that_fits() {
     assert!(!healthy.contains("for lack of"), "{healthy}");
     let advice = run("clone3 causeway doctor").succeeded().said("for lack of clone3").stdout;
     assert!(!advice.contains("max_user_namespaces"), "{advice}");
-    for call in ["seccomp", "ptrace", "pidfd_getfd", "rseq"] {
+    for call in ["seccomp", "ptrace", "pidfd_getfd"] {
         run(&format!("{call} causeway doctor")).succeeded().said(&format!("for lack of {call}"));
-    }
-    for (form, lack) in
-        [("ipc", "IPC namespaces"), ("gso", "GSO"), ("wake-up", "synchronous wake-up")]
-    {
-        run(&format!("{form} causeway doctor")).succeeded().said(lack);
     }
     run("openat2 causeway doctor").exited(1).said("for lack of openat2");
     run("openat2 causeway run -n 1 true").exited(1).said("for lack of openat2");

@@ -55,17 +55,6 @@ fn nodes_are_started_and_stopped_for_an_offer_but_never_more_than_it_names() {
     assert_eq!(nodes(&lab, "j"), ["home-0", "east-0", "east-1"], "{grown}\n{:?}", calls(&lab));
     eventually("a spare is started", || spares(&lab, "j").len() == 1);
 
-    let is_supplied =
-        || lab.causeway("--json status j").json()["jobs"][0]["offer"]["supplied"] == true;
-    let find = || {
-        let listed =
-            lab.exec("home-login", "sh -c 'grep -lszxe --background /proc/[0-9]*/cmdline'");
-        listed.stdout.split('/').nth(2).map(String::from)
-    };
-    let first = find().expect("`grow` has left a supplier");
-    lab.exec("home-login", &format!("sh -c 'kill -KILL {first}'")).succeeded();
-    eventually("it is started again", || find().is_some_and(|it| it != first) && is_supplied());
-
     // Another supplier takes over from the one that `grow` left, and finds all that it needs in the log.
     let supplier = lab.spawn_causeway("supply j");
     let spare = spares(&lab, "j");

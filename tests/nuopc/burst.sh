@@ -1,10 +1,8 @@
 # shellcheck shell=bash
 # What the checks of real libraries share. A model is built as $model, prints `step N`, and ends when a file STOP appears.
-# With GAIN=heavy a check only measures what `grow` gains, from one node of one core to four. That needs six quiet cores.
-# The word tells a light model to compute for longer.
 # shellcheck source=tests/bugs/lab.sh
 . "$(dirname "${BASH_SOURCE[0]}")/../bugs/lab.sh"
-RANKS=8 PATIENCE=300 GAIN=${GAIN:-}
+RANKS=8 PATIENCE=300
 model=$OUTSIDE/model
 
 step() { sed -n 's/^step //p' "$TOP/out" | tail -n 1 | grep . || echo 0; }
@@ -18,11 +16,10 @@ rollbacks() { grep -c 'runs again' "$TOP/err"; }
 burst() {
   # All nodes share this machine's cores, so no forecast would show a gain.
   resize grow earth east --spread
-  resize move earth "0-$((RANKS / 2 - 1)):west"
-  [[ $(nodes) == *east* && $(nodes) == *west* ]] || fail "the ranks are on $(nodes)"
+  [[ $(nodes) == *east* ]] || fail "the ranks are on $(nodes)"
 }
 come_home() {
-  resize shrink earth east west
+  resize shrink earth east
   [[ $(nodes) != *st-* ]] || fail "the ranks are on $(nodes)"
 }
 # The MiB of all the model's processes, with each shared page counted once.
@@ -32,51 +29,11 @@ memory() {
   done 2>/dev/null | awk '/^Pss:/ { sum += $2 } END { print int(sum / 1024) }'
 }
 
-start_lab() {
-  if [[ $GAIN ]]; then
-    up --domain home:1 --domain east:4 --cores-per-node 1 --loss-percent 0.1
-    hosts=home-0:$RANKS
-  else
-    up --domain home:2 --domain east:4 --domain west:3 --loss-percent 0.1
-    hosts=home-0:4,home-1:4
-  fi
-}
-
-steps_in_a_while() {
-  local first
-  first=$(step)
-  sleep 30
-  echo $(($(step) - first))
-}
-
-measure_gain() {
-  local before after
-  goes_on
-  before=$(steps_in_a_while)
-  resize grow earth east
-  cat "$TOP/said"
-  after=$(steps_in_a_while)
-  say "$before steps in 30 s at home, and $after on $(nodes)"
-  ((after > before)) || fail "it has gained nothing"
-  right
-}
-
-# a_day WORDS OF `causeway run`: runs the model through `two_bursts`. Sets $stopped to the last step.
+# a_day WORDS OF `causeway run`: two bursts, a lost node and two returns. Sets $stopped to the last step.
 a_day() {
-  start_lab
-  cw run --name earth --hosts "$hosts" -n $RANKS "$@" >"$TOP/out" 2>"$TOP/err" </dev/null &
+  up --domain home:2 --domain east:6 --loss-percent 0.1
+  cw run --name earth --hosts home-0:4,home-1:4 -n $RANKS "$@" >"$TOP/out" 2>"$TOP/err" </dev/null &
   job=$!
-  two_bursts
-  touch STOP
-  ends $job $PATIENCE || fail "it has ended with $?"
-  rm STOP
-  stopped=$(step)
-  diff <(seq -f 'step %g' "$stopped") "$TOP/out" >/dev/null || fail "its output has not every step once"
-}
-
-# With a lost node and two returns.
-two_bursts() {
-  [[ $GAIN ]] && measure_gain
   goes_on
   burst
   come_home
@@ -93,6 +50,11 @@ two_bursts() {
   memory_max=$(memory)
   come_home
   memory_max=$(printf '%s\n' "$memory_max" "$(memory)" | sort -n | tail -n 1)
+  touch STOP
+  ends $job $PATIENCE || fail "it has ended with $?"
+  rm STOP
+  stopped=$(step)
+  diff <(seq -f 'step %g' "$stopped") "$TOP/out" >/dev/null || fail "its output has not every step once"
 }
 
 # with_stock PREFIX ARGUMENTS... runs the model on that prefix's MPICH in $TOP/stock, and compares its memory.

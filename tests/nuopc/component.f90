@@ -168,7 +168,7 @@ contains
     ! Column physics. It is chaotic, so that one wrong bit shows in all later files.
     !$omp parallel do private(sweep) if(has_feature('threads') .and. p%name == 'atm')
     do row = l(2), h(2)
-      do sweep = 1, merge(100, 1, has_feature('heavy')) * sweeps
+      do sweep = 1, sweeps
         s(l(1):h(1), row) = s(l(1):h(1), row) + 0.02d0 * sin(130 * s(l(1):h(1), row))
       end do
     end do

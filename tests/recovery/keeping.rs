@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use causeway_harness::{Lab, causeway, eventually, repository};
+use causeway_harness::{Lab, causeway, repository};
 
 use crate::chain::Chain;
 use crate::{SPREAD, images, lab};
@@ -53,8 +53,9 @@ fn a_rollback_across_a_changed_input_keeps_the_job_until_that_is_named_as_a_feed
     run.write_input(&format!("{record}\n"));
     run.wait_for("step 1 done");
     lab.causeway("snapshot job").succeeded();
-    // No snapshot can follow the look at the flag, since the command runs. The replay ends it.
-    let wait = r#"rank or (child := subprocess.Popen(["/bin/sleep", "1000"], env={}), os.path.exists("GO") or (os.system("touch waiting"), child.wait()), child.kill(), child.wait())"#;
+    // No snapshot can follow while the command runs, and the replay does not run it.
+    let wait =
+        r#"rank or os.path.exists("GO") or os.system("touch waiting; env -i /bin/sleep 1000")"#;
     run.write_input(&format!("{record}; {wait}\n{record}\n"));
     run.wait_until("it waits", || lab.path("waiting").exists());
     lab.write("GO", "");
@@ -219,80 +220,4 @@ fn a_job_whose_login_node_is_lost_is_gathered_from_its_rebooted_nodes_and_runs_o
     let output = lab.causeway("attach job").succeeded().stdout;
     assert_eq!(output, String::from_iter((2..=6).map(|step| format!("step {step} done\n"))));
     assert_eq!(lab.read("results"), "1\n2\n3\n");
-}
-
-#[test]
-fn resume_goes_back_to_homes_copy_only_when_asked_and_knows_that_piped_lines_then_repeat() {
-    let lab = lab();
-    fs::copy(repository().join("tests/bugs/programs/statements.py"), lab.path("statements.py"))
-        .unwrap();
-    let wait = |name| format!("while not os.path.exists('{name}'): time.sleep(0.05)");
-    let grow = "noise = os.urandom(20 << 20); open(f'grown-{rank}', 'w').close()";
-    lab.write("input", &[&wait("go"), grow, &wait("again")].join("\n"));
-    let run = "run --name job --output safe --snapshots 3600 --feed go --feed again --on east:4 -n 4 \
-        /usr/bin/python3 statements.py <input";
-    let run = lab.spawn("home-login", &format!("sh -c '{} {run}'", causeway().display()));
-    run.wait_until("home has a copy", || {
-        let status = lab.causeway("--json status").succeeded().json();
-        !status["jobs"][0]["snapshots"]["at_home"].is_null()
-    });
-    // The noise would take five minutes to go home.
-    lab.control("set --mbit 4").succeeded();
-    lab.write("go", "");
-    run.wait_until("the ranks have grown", || lab.path("grown-3").exists());
-    lab.causeway("snapshot job").succeeded();
-    run.wait_for("step 1 done");
-    lab.kill("home-login");
-    lab.causeway("attach job").exited(75);
-    lab.control("set --mbit 10000").succeeded();
-
-    (0..4).for_each(|number| lab.kill(&format!("east-{number}")));
-    lab.write("again", "");
-    lab.causeway("resume job").exited(1).said("does not answer").said("`--home-copy`");
-    assert_eq!(shelved_jobs(&lab, "home-0"), 1);
-    lab.causeway("resume job --home-copy --output safe").exited(1).said("`--output live`");
-    let resumed = lab.causeway("resume job --output live --on home:4").succeeded();
-    assert_eq!(resumed.stdout, "step 1 done\nstep 2 done\nstep 3 done\n");
-}
-
-#[test]
-fn lines_that_a_snapshot_falls_in_stay_whole_through_a_suspension_and_a_lost_run() {
-    let lab = Lab::up_for_faults(SMALL);
-    let program = r#"import ctypes, os, time
-mpi = ctypes.CDLL("libmpich.so.12", ctypes.RTLD_GLOBAL)
-mpi.MPI_Init(None, None)
-for word in "one", "two", "three":
-    [os.write(stream, f"{word} ".encode()) for stream in (1, 2)]
-    open(f"{word}-{os.environ['PMI_RANK']}", "w").close()
-    while not os.path.exists(f"go/{word}"): time.sleep(0.05)
-[os.write(stream, b"end\n") for stream in (1, 2)]
-mpi.MPI_Finalize()"#;
-    lab.write("words.py", program);
-    fs::create_dir(lab.path("go")).unwrap();
-    let have_said =
-        |word| eventually(word, || (0..2).all(|it| lab.path(format!("{word}-{it}")).exists()));
-    let piped = lab.run("--name job --output safe --feed go -n 2 /usr/bin/python3 words.py");
-    piped.close_input();
-    have_said("one");
-    lab.causeway("suspend job --to first").succeeded();
-    assert_eq!(piped.wait().exited(75).stdout, "");
-
-    lab.write("go/one", "");
-    lab.causeway("resume first --detach").succeeded();
-    have_said("two");
-    lab.causeway("suspend job --to second").succeeded();
-    assert_eq!(lab.causeway("attach job").exited(75).stdout, "");
-
-    lab.write("go/two", "");
-    let resume = format!("sh -c '{} resume second >log </dev/null'", causeway().display());
-    let _lost = lab.spawn("home-login", &resume);
-    have_said("three");
-    lab.causeway("snapshot job").succeeded();
-    lab.kill("home-login");
-    lab.causeway("attach job").exited(75);
-    lab.write("go/three", "");
-    let lines = "one two three end\n".repeat(2);
-    let last = lab.causeway("resume job").succeeded();
-    assert_eq!(last.stderr.matches("one two three end\n").count(), 2, "{last}");
-    assert_eq!(lab.read("log") + &last.stdout, lines);
 }

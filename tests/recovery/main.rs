@@ -11,7 +11,6 @@ mod pace;
 mod parity;
 mod snapshots;
 mod spawns;
-mod verbs;
 
 use std::fs;
 

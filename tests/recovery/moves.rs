@@ -1,8 +1,6 @@
 //! Long moves go by a snapshot, and outlive losses and notices.
 
-use std::collections::BTreeSet;
-
-use causeway_harness::{Lab, Process, Resize, eventually, example};
+use causeway_harness::{Lab, Process, Resize, eventually};
 
 use crate::chain::Chain;
 
@@ -30,13 +28,6 @@ fn begin(lab: &Lab, chain: &Chain, command: &str) -> Process {
 fn end(lab: &Lab, moving: &Process) {
     lab.control(FAST).succeeded();
     Resize(moving.wait()).done();
-}
-
-fn files_at_home(lab: &Lab, prefix: &str) -> BTreeSet<String> {
-    let folders = (0..5).map(|node| lab.directory().state(&format!("home-{node}")));
-    let files = folders.flat_map(|state| state.join("images").read_dir()).flatten().flatten();
-    let names = files.map(|file| file.file_name().into_string().unwrap());
-    BTreeSet::from_iter(names.filter(|name| name.starts_with(prefix)))
 }
 
 fn nodes_in_east(lab: &Lab) -> Vec<String> {
@@ -100,49 +91,6 @@ fn what_has_crossed_does_not_cross_again_after_a_source_is_lost() {
     assert!(crossed[1] < crossed[0] * 5 / 4, "{crossed:?}");
     assert_eq!(chain.rollbacks(), 1);
     chain.finish();
-}
-
-#[test]
-fn the_way_back_takes_the_place_of_a_copy_that_is_on_its_way_home() {
-    let lab = lab();
-    let chain = Chain::start(&lab, "--snapshots 1000", 10);
-    chain.is_protected();
-    lab.resize("move job 2-9:east --link-mbit 4").done();
-    lab.control(SLOW).succeeded();
-    lab.causeway("snapshot job").succeeded();
-    let safe = format!("1-{}-", chain.status()["snapshots"]["safe"]);
-    let files_at_home = |prefix| files_at_home(&lab, prefix);
-    eventually("home's copy is being sent", || files_at_home(".tmp").len() >= 8);
-    let drafts = files_at_home(".tmp");
-    let moving = lab.spawn_causeway("--json shrink job east --link-mbit 4");
-    eventually("the copy has ended", || files_at_home(".tmp").is_disjoint(&drafts));
-    let images = files_at_home(&safe).iter().filter(|name| name.ends_with(".image")).count();
-    assert!((2..10).contains(&images), "home has {images} of the ten images");
-    end(&lab, &moving);
-    chain.finish();
-}
-
-/// The images are much larger than the queues on their way, whose contents cross in any case.
-#[test]
-fn each_image_crosses_once_though_its_copy_was_on_its_way_home() {
-    let lab = lab();
-    let model = format!("{} --work 4 --memory 20 --stop-file stop", example("coupled"));
-    let job = lab.run(&format!("--name job --snapshots off --on east:3 -n 3 {model}"));
-    job.wait_for("step 3");
-    lab.control(SLOW).succeeded();
-    lab.causeway("set job --snapshots 1000").succeeded();
-    eventually("home's copy is being sent", || files_at_home(&lab, ".tmp").len() >= 3);
-    let drafts = files_at_home(&lab, ".tmp");
-    let moving = lab.spawn_causeway("--json shrink job east --link-mbit 4 --deadline 600");
-    eventually("the copy has ended", || files_at_home(&lab, ".tmp").is_disjoint(&drafts));
-    let before = lab.wide_area_bytes();
-    // A link that could overflow would add repairs.
-    lab.control("set --mbit 10000").succeeded();
-    Resize(moving.wait()).done();
-    let crossed = lab.wide_area_bytes() - before;
-    assert!(crossed < 100_000_000, "{crossed} bytes crossed for 60 MB");
-    lab.write("stop", "");
-    job.wait().succeeded();
 }
 
 #[test]

@@ -31,7 +31,6 @@ fn status_and_top_show_a_stuck_rank_and_then_a_cut() {
     eventually("rank 0 is seen to wait", || {
         row(&show("top j1 --count 1"), "0 ").contains("rank 3 of MPI_COMM_WORLD, tag 7")
     });
-    eventually("it is named", || show("status j1").contains("rank 0 on home-0 is behind: 200"));
     let status = lab.causeway("status").succeeded().said("Wide-area bytes sent").stdout;
     assert_eq!(row(&status, NAME), format!("{NAME} j1 running 0 4 east 2/1, home 2/2"));
 
@@ -69,7 +68,6 @@ fn an_agent_tells_prometheus_what_a_stuck_rank_waits_for() {
     eventually("rank 0 is stuck", || scrape().stdout.contains(&stuck));
     let age = row(&scrape().stdout, &format!("causeway_rank_waiting_seconds{rank}"));
     assert!(age.split_once(' ').unwrap().1.parse::<f64>().unwrap() >= 5.0);
-    scrape().said(&format!(r#"causeway_rank_messages{rank},queue="unreceived"}} 200"#));
 }
 
 #[test]

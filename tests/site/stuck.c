@@ -1,4 +1,4 @@
-/* Rank 0 waits for a message that rank 3 never sends, and leaves those of rank 1 waiting. */
+/* Rank 0 waits for a message that rank 3 never sends. */
 #include <mpi.h>
 #include <stdio.h>
 
@@ -6,7 +6,6 @@ int main(int argc, char **argv) {
     int rank, value;
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-    for (int sent = 0; rank == 1 && sent < 2000; sent++) MPI_Send(&sent, 1, MPI_INT, 0, 8, MPI_COMM_WORLD);
     puts("ready");
     fflush(stdout);
     if (rank == 0) MPI_Recv(&value, 1, MPI_INT, 3, 7, MPI_COMM_WORLD, MPI_STATUS_IGNORE);

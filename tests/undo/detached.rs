@@ -48,13 +48,10 @@ fn a_console_that_served_files_is_replaced_by_way_of_a_rollback() {
     lab.causeway("snapshot job").succeeded();
     lab.write("job/outsider/3", "");
     attached.wait_for_lines("step 6 ", 4);
-    for count in 1..=2 {
-        let paused = console(&lab);
-        lab.pause(&paused);
-        attached.wait_for_lines("the console that served its files stopped answering", count);
-        lab.resume(&paused);
-        attached.wait_for_lines("the job runs again", count);
-    }
+    let paused = console(&lab);
+    lab.pause(&paused);
+    attached.wait_for("the console that served its files stopped answering");
+    lab.resume(&paused);
     lab.write("job/outsider/7", "");
     let finished = attached.wait().succeeded();
     lab.exec("home-login", "sh -c 'rm -r job/.causeway-job-*'").succeeded();

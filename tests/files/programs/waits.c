@@ -52,15 +52,6 @@ static void small_files(void) {
     }
 }
 
-/* Each file is of another family, so that it has no lease and must wait. Its path must not. */
-static void exclusive(void) {
-    char name[32];
-    for (int number = 0; number < 22 && rank == 0; number++) {
-        sprintf(name, "output/day/field.%d", number);
-        REQUIRE(close(open(name, O_WRONLY | O_CREAT | O_EXCL, 0644)) == 0);
-    }
-}
-
 /* The test has filled the file with ones. */
 static void records(void) {
     long record[100];
@@ -182,7 +173,7 @@ int main(int argc, char **argv) {
 #define CASE(name) {#name, name}
     struct { const char *name; void (*run)(void); } cases[] = {CASE(small_files), CASE(records), CASE(steps), CASE(reopened), CASE(onlooker),
         CASE(outsider), CASE(replaced), CASE(eager), CASE(since_start),
-        CASE(overwritten), CASE(exclusive)};
+        CASE(overwritten)};
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);

@@ -1,5 +1,5 @@
 /* client FOLDER BYTES_MAX [hand-over] [collect] [ping-pong] [halo] [parts] [thread] [window] [spawn] [baton] [notes]
- *        [trees] [forcing] [ties] [steer]
+ *        [trees] [forcing]
  *
  * Logs to FOLDER, and steps until the file FOLDER/order says how to end. A step that meets an error is given up,
  * and the next barrier begins a new one. */
@@ -137,8 +137,6 @@ static void step(void) {
     read_archives();
     read_clocks();
     churn_memory();
-    if (has("ties")) count_together();
-    if (has("steer")) record("steered %d %d", world.step, !access("steer", F_OK));
     try_the_disk();
     rewrite_temporary_file();
     if (world.step % 4 == 1) identify_files();
@@ -148,7 +146,6 @@ static void step(void) {
     if (passes_baton) write_baton();
     linger("linger", exchange_once);
     linger("murmur", murmur_once);
-    linger("crowd", crowd_once);
     if (passes_notes && world.rank == noter) leave_a_note("barrier");
     if (races && world.rank == noter) post_a_task();
     if (!succeeded("Ibarrier", MPI_Ibarrier(MPI_COMM_WORLD, &request))) return;
@@ -184,7 +181,6 @@ int main(int count, char **arguments) {
         start_messages(bytes_max, has("collect"));
         open_streams();
         if (has("window")) open_window();
-        if (has("ties")) tie_pairs();
         while (!finishes)
             if (meet(&finishes) && !finishes) step();
         finish_messages();

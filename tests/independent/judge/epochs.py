@@ -1,14 +1,11 @@
 """Promise 2, and what the outcome of a resize means."""
 
-import re
 from collections.abc import Iterator
 from itertools import pairwise
 from typing import Any
 
 from lab import DONE, ERROR, KILLED, PENDING, REFUSED
 from record import Facts
-
-from .rollbacks import time_of
 
 CHANGES = {"move": "move", "grow": "move", "shrink": "move", "join": "join", "leave": "leave"}
 
@@ -96,33 +93,8 @@ def fits(facts: Facts, resize: dict[str, Any], number: int) -> bool:
     )
 
 
-def own_epoch(facts: Facts, resize: dict[str, Any]) -> int:
-    """A long `shrink` may name the rollback that completed it, which must leave the domain empty too."""
-    number: int = resize["answer"]["epoch"]
-    is_empty = all(seat["domain"] != resize["words"][1] for seat in facts.seats[number])
-    is_long = facts.plan.get("bursts") and resize["words"][0] == "shrink"
-    return number - bool(is_long and is_empty and facts.epochs[number]["change"] == "rollback")
-
-
-def comes_of_an_offer(facts: Facts, number: int) -> bool:
-    """`run` says so, and a `grow` that was not refused has offered each new node since its domain's last `shrink`."""
-    time = time_of(facts.epochs[number])
-
-    def is_on_offer(seat: dict[str, Any]) -> bool:
-        named = [resize for resize in facts.resizes if resize["began"] < time]
-        named = [it for it in named if {seat["domain"], seat["node"]} & {word.split(":")[0] for word in it["words"]}]
-        ends = [it["began"] for it in named if (it["words"][0], it["status"]) == ("shrink", DONE) and it["ended"] < time]
-        grows = [it["ended"] for it in named if it["words"][0] == "grow" and it["status"] != REFUSED]
-        return max(grows, default=0) > max(ends, default=0)
-
-    old = {seat["node"] for seat in facts.seats[number - 1]}
-    taken = [seat for seat in facts.seats[number] if seat["node"] not in old]
-    is_announced = any(re.match(f"causeway: epoch {number} takes .* from the offer", it) for it in facts.record.stderr)
-    return is_announced and bool(taken) and all(map(is_on_offer, taken))
-
-
 def outcomes_are_true(facts: Facts) -> Iterator[str]:
-    """Each *done* has its epoch. Any other needs a command of its own that was not refused, or an offer."""
+    """Each *done* has its epoch. Any other needs a command of its own that was not refused."""
     unclaimed = {number for number, epoch in enumerate(facts.epochs) if epoch["change"] in CHANGES.values()}
     # The end of a spawned world is a leave too.
     unclaimed -= {
@@ -137,12 +109,12 @@ def outcomes_are_true(facts: Facts) -> Iterator[str]:
         ) != outcome:
             yield f"{resize}: the exit status is not that of the outcome"
         elif resize["status"] == DONE:
-            number = own_epoch(facts, resize)
+            number = resize["answer"]["epoch"]
             if (number not in unclaimed and "--abandon" not in resize["words"]) or not fits(facts, resize, number):
                 yield f"{resize}, but that epoch is something else"
             unclaimed.discard(number)
     unsettled = [resize for resize in facts.resizes if resize["status"] in (PENDING, ERROR, KILLED)]
-    for number in sorted(number for number in unclaimed if not comes_of_an_offer(facts, number)):
+    for number in sorted(unclaimed):
         if resize := next((resize for resize in unsettled if fits(facts, resize, number)), None):
             unsettled.remove(resize)
         else:

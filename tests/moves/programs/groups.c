@@ -5,7 +5,6 @@
  * The digest depends only on the seed and the steps. */
 #include "check.h"
 #include <fcntl.h>
-#include <netinet/in.h>
 #include <poll.h>
 #include <semaphore.h>
 #include <spawn.h>
@@ -14,7 +13,6 @@
 #include <stdint.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
-#include <sys/inotify.h>
 #include <sys/mman.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
@@ -103,8 +101,6 @@ static void forget(struct object *object) {
     if (object->kind == HELPER && object->child) close(object->ends[0]), close(object->ends[1]);
 }
 
-static void forget_idlers(void);
-
 static void start_helper(struct object *object) {
     const char *scripts[] = {"exec $0 helper", "$0 helper; exit $(($? + 1))", "cat | $0 helper | cat", "exec setsid $0 helper",
                              "(timeout 3000 $0 helper; exit $?); exit $?"};
@@ -119,7 +115,6 @@ static void start_helper(struct object *object) {
     object->child = way < 5 ? start(scripts[way], &actions) : fork();
     if (object->child == 0) {
         for (int at = 0; at < OBJECTS; at++) forget(&objects[at]);
-        forget_idlers();
         CHECK(dup2(to[0], 0) == 0 && dup2(from[1], 1) == 1 && dup2(object->tape, TAPE) == TAPE);
         for (int at = 0; at < 2; at++) close(to[at]), close(from[at]);
         _exit(be_helper());
@@ -369,45 +364,6 @@ static void use_passing_window(void) {
     MPI_Win_free(&window);
 }
 
-/* Descriptors that carry nothing, with random settings. They draw from a state of their own. */
-enum idler { UNIX_SOCKET, DATAGRAM_SOCKET, STREAM_SOCKET, LISTENER, NOTIFIER, STATUS, IDLERS };
-static struct { enum idler kind; int number, port; } idlers[IDLERS];
-
-static void make_idlers(uint64_t *state) {
-    for (int at = 0; at < IDLERS; at++) {
-        if (idlers[at].number) CHECK(close(idlers[at].number) == 0);
-        int kind = idlers[at].kind = draw(state, IDLERS), flags = O_CLOEXEC | draw(state, 2) * O_NONBLOCK;
-        int number = idlers[at].number = kind == STATUS ? open("/proc/self/stat", flags) : kind == NOTIFIER ? inotify_init1(flags)
-            : socket(kind == UNIX_SOCKET ? AF_UNIX : AF_INET, flags | (kind == DATAGRAM_SOCKET ? SOCK_DGRAM : SOCK_STREAM), 0);
-        CHECK(number >= 0);
-        if (kind <= LISTENER) CHECK(!setsockopt(number, SOL_SOCKET, SO_RCVBUF, &(int){9000 + draw(state, 9000)}, sizeof(int)));
-        if (kind <= LISTENER) CHECK(!setsockopt(number, SOL_SOCKET, SO_KEEPALIVE, &(int){draw(state, 2)}, sizeof(int)));
-        static int ports;
-        struct sockaddr_in place = {AF_INET, htons(idlers[at].port = 20000 + 100 * rank + ports++)};
-        if (kind == LISTENER) CHECK(!bind(number, (void *)&place, sizeof place) && !listen(number, 1 + draw(state, 9)));
-    }
-}
-
-static void look_at_idlers(void) {
-    for (int at = 0, value; at < IDLERS; at++) {
-        int number = idlers[at].number, kind = idlers[at].kind, names[] = {SO_DOMAIN, SO_TYPE, SO_RCVBUF, SO_KEEPALIVE, SO_ACCEPTCONN};
-        struct pollfd polled = {number, POLLIN | POLLOUT};
-        struct sockaddr_in place;
-        char text[16] = {0};
-        poll(&polled, 1, 0), see(polled.revents), see(fcntl(number, F_GETFL)), see(fcntl(number, F_GETFD));
-        for (int name = 0; kind <= LISTENER && name < 5; name++) {
-            CHECK(!getsockopt(number, SOL_SOCKET, names[name], &value, &(socklen_t){sizeof value}));
-            see(value);
-        }
-        if (kind == LISTENER) CHECK(!getsockname(number, (void *)&place, &(socklen_t){sizeof place}) && ntohs(place.sin_port) == idlers[at].port);
-        if (kind == STATUS) CHECK(pread(number, text, 15, 0) > 0 && atoi(text) == getpid());
-    }
-}
-
-static void forget_idlers(void) {
-    for (int at = 0; at < IDLERS; at++) if (idlers[at].number) close(idlers[at].number);
-}
-
 static int has_line(void) {
     char byte;
     return poll(&(struct pollfd){0, POLLIN}, 1, 5) == 1 && read(0, &byte, 1) == 1;
@@ -423,7 +379,6 @@ int main(int count, char **arguments) {
     MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &host);
     MPI_Comm_rank(host, &host_rank);
     common = atol(arguments[1]) * 1000 + rank - host_rank, own = ~(common * 1000 + rank);
-    uint64_t idling = ~own;
     long steps[PHASES] = {0};
     for (int phase = 0; phase < PHASES; phase++) {
         for (int at = 0; at < OBJECTS; at++) {
@@ -431,9 +386,7 @@ int main(int count, char **arguments) {
             if (phase > 0) unmake(&objects[at]);
             make(&objects[at], phase * OBJECTS + at);
         }
-        make_idlers(&idling);
         for (int has_ended = 0; !has_ended;) {
-            look_at_idlers();
             use_passing_window();
             take_signals();
             send_signals();

@@ -2,7 +2,6 @@
  * Rank 0 prints "ready" and waits for a line of input, or for its end, between the looks. */
 #include "check.h"
 #include <fcntl.h>
-#include <pthread.h>
 #include <signal.h>
 #include <sched.h>
 #include <sys/mman.h>
@@ -11,7 +10,6 @@
 #include <sys/resource.h>
 #include <sys/sem.h>
 #include <sys/stat.h>
-#include <sys/wait.h>
 #include <sys/xattr.h>
 
 static int rank, size, looks;
@@ -195,83 +193,6 @@ static void settings(void) {
     CHECK(prctl(PR_GET_CHILD_SUBREAPER, &adopts) == 0 && adopts && personality(0xffffffff) == ADDR_NO_RANDOMIZE);
 }
 
-/* Sets each of prctl's settings that this kernel has, or checks that it has stayed. */
-static void controls(int is_first) {
-    enum { SET_MDWE = 65, GET_MDWE, SET_MERGE, GET_MERGE };
-    static int stored;
-    static struct { long set[3], get[2], value; } rows[] = {
-        {{PR_SET_PDEATHSIG, SIGUSR2}, {PR_GET_PDEATHSIG, (long)&stored}},
-        {{PR_SET_CHILD_SUBREAPER, 1}, {PR_GET_CHILD_SUBREAPER, (long)&stored}},
-        {{PR_SET_NO_NEW_PRIVS, 1}, {PR_GET_NO_NEW_PRIVS}},
-        {{PR_SET_KEEPCAPS, 1}, {PR_GET_KEEPCAPS}},
-        {{PR_SET_THP_DISABLE, 1}, {PR_GET_THP_DISABLE}},
-        {{PR_SET_TIMERSLACK, 4321}, {PR_GET_TIMERSLACK}},
-        {{PR_MCE_KILL, PR_MCE_KILL_SET, PR_MCE_KILL_EARLY}, {PR_MCE_KILL_GET}},
-        {{PR_SET_SPECULATION_CTRL, PR_SPEC_STORE_BYPASS, PR_SPEC_DISABLE}, {PR_GET_SPECULATION_CTRL, PR_SPEC_STORE_BYPASS}},
-        {{SET_MDWE, 1}, {GET_MDWE}},
-        {{SET_MERGE, 1}, {GET_MERGE}},
-    };
-    for (unsigned at = 0; at < sizeof rows / sizeof *rows; at++) {
-        if (is_first) prctl(rows[at].set[0], rows[at].set[1], rows[at].set[2], 0L, 0L);
-        stored = 0;
-        long value = prctl(rows[at].get[0], rows[at].get[1], 0L, 0L, 0L);
-        if (is_first) rows[at].value = value + stored;
-        if (rows[at].value != value + stored) fprintf(stderr, "row %u\n", at);
-        CHECK(rows[at].value == value + stored);
-    }
-    if (is_first) prctl(PR_SET_NAME, "renamed"), put("/proc/self/coredump_filter", "w", "0x17");
-    CHECK(!strcmp(content("/proc/self/comm"), "renamed\n") && !strcmp(content("/proc/self/coredump_filter"), "00000017\n"));
-}
-
-static double seconds(clockid_t clock) {
-    struct timespec time;
-    CHECK(clock_gettime(clock, &time) == 0);
-    return time.tv_sec + time.tv_nsec / 1e9;
-}
-
-/* A child and a grandchild check their settings at each look. At the third the child ends, and takes the other with it. */
-static void relatives(void) {
-    static int orders[2][2], answers[2];
-    static pid_t child;
-    static double spent = 0.3;
-    controls(!looks);
-    if (!looks) CHECK(pipe(orders[0]) == 0 && pipe(orders[1]) == 0 && pipe(answers) == 0);
-    if (!looks && (child = fork()) == 0) {
-        int depth = fork() == 0;
-        while (!depth && seconds(CLOCK_PROCESS_CPUTIME_ID) < spent) continue;
-        for (controls(1); read(orders[depth][0], text, 1) == 1 && text[0] == '?'; write(answers[1], "!", 1)) controls(0);
-        _exit(0);
-    }
-    if (!looks) close(answers[1]);
-    for (int depth = 0; depth < 2; depth++) CHECK(write(orders[depth][1], "?", 1) == 1 && read(answers[0], text, 1) == 1);
-    clockid_t clock;
-    CHECK(clock_getcpuclockid(child, &clock) == 0 && seconds(clock) >= spent);
-    spent = seconds(clock);
-    if (looks < 2) return;
-    int status;
-    struct rusage usage;
-    CHECK(write(orders[0][1], ".", 1) == 1 && waitid(P_PID, child, &(siginfo_t){0}, WEXITED) == 0);
-    CHECK(getrusage(RUSAGE_CHILDREN, &usage) == 0);
-    CHECK(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec + (usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6 > 0.29);
-    CHECK(wait(&status) > 0 && WIFSIGNALED(status) && WTERMSIG(status) == SIGUSR2);
-}
-
-static void *fork_bound_child(void *started) {
-    if (fork() == 0) {
-        CHECK(prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && write(((int *)started)[1], "", 1) == 1);
-        for (;;) pause();
-    }
-    for (;;) pause();
-}
-
-/* Until the second look, a child lives as long as the thread that forked it. */
-static void bound(void) {
-    static pthread_t thread;
-    static int started[2];
-    if (looks == 0) CHECK(!pipe(started) && !pthread_create(&thread, NULL, fork_bound_child, started) && read(started[0], text, 1) == 1);
-    if (looks == 1) CHECK(!pthread_cancel(thread) && !pthread_join(thread, NULL) && wait(NULL) > 0);
-}
-
 /* The last rank maps a file for reading, and adds to its first byte at its second look. */
 static void unprotects(void) {
     static volatile char *table;
@@ -295,10 +216,6 @@ static void polls(void) {
     for (int call = 0; call < CALLS; call += 3)
         CHECK(stat("table", &status) == 0 && stat("STOP", &status) != 0 && fstat(file, &status) == 0);
     CHECK(getrusage(THREAD, &after) == 0 && after.ru_nvcsw - before.ru_nvcsw < CALLS / 10 && close(file) == 0);
-    /* At rest a keeper has its main thread and its watcher. A directory has two links more than it has folders. */
-    sprintf(text, "/proc/%d/task", getppid());
-    do CHECK(usleep(1000) == 0 && stat(text, &status) == 0);
-    while (status.st_nlink > 2 + 2);
 }
 
 /* Rank 0 rewrites a temporary file, and the others read it. */
@@ -358,8 +275,6 @@ int main(int count, char **arguments) {
         PART(probes);
         PART(kinds);
         PART(settings);
-        PART(relatives);
-        PART(bound);
         PART(unprotects);
         PART(polls);
         PART(common);

@@ -56,7 +56,6 @@ pub async fn run_aggregator(mesh: Mesh) {
             }
         }
         let output = aggregator.poll();
-        mesh.ping(output.pings.iter().map(|node| node.0));
         agents.post(output.to_agents);
         registrars.post(output.to_registrars);
     }

@@ -124,7 +124,6 @@ impl Job {
             _ if self.is_closed() => return Err(Misfit::Ending),
             (Event::Begin { token, resize, spawn, nodes }, _) => {
                 self.begin(*token, resize, spawn, nodes)?;
-                self.supersede_home_copy();
             }
             (Event::Prepare(site), Some(Phase::Staging)) if !self.stands_still() => {
                 self.enter(Phase::Preparing(*site))

@@ -44,7 +44,6 @@ mod replica;
 mod report;
 mod requester;
 mod rewinding;
-mod roll_call;
 mod snapshot;
 pub mod timing;
 mod transit;

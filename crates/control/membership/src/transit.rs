@@ -11,10 +11,10 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use causeway_wire::{Change, DomainId, MemberId, NodeId, SnapshotId};
+use causeway_wire::{Change, MemberId, NodeId, SnapshotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attempt, HomeCopy, Job, Misfit, NodeEntry, Phase, Protect, Snapshot};
+use crate::{Attempt, Job, Misfit, NodeEntry, Phase, Protect};
 
 /// How far an attempt has come with [`Resize::by_snapshot`](crate::Resize::by_snapshot).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -59,20 +59,6 @@ impl Job {
         attempt.phase = Phase::Preparing(None);
         attempt.transit = Transit { snapshot, tries: attempt.transit.tries.saturating_add(1) };
         Ok(())
-    }
-
-    /// For an attempt that has just begun. A long move that brings every rank home needs the link, and has newer images.
-    pub(crate) fn supersede_home_copy(&mut self) {
-        let long = self.undecided().filter(|attempt| attempt.resize.by_snapshot);
-        let planned = long.and_then(|it| self.map().apply(&it.resize.change).ok());
-        if planned
-            .is_some_and(|map| map.seats().iter().all(|it| it.node.domain() == DomainId::HOME))
-        {
-            let snapshots = self.protection.snapshots.iter_mut();
-            snapshots
-                .filter(|it| it.home == HomeCopy::Sending)
-                .for_each(Snapshot::stop_sending_home);
-        }
     }
 
     /// A rank whose new target is its own node stays there.

@@ -79,8 +79,6 @@ pub struct Profile {
     pub processor: Duration,
     /// The time for which its main thread was ready to run and had no core.
     pub queued: Duration,
-    /// Its page faults beyond those that its most memory explains. Only an answer to `Question::Clocks` has them.
-    pub repeated_faults: u64,
     /// How many cores it can keep busy: its team, whatever it has to run on now.
     pub cores: u32,
     /// How often it has lately turned from computing to its files.

@@ -4,15 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use causeway_checkpoint::Survey;
-use causeway_membership::Account;
 use causeway_placement::{BURST_USUAL, Cargo, GAIN_MIN, Links, Node, Pool, Situation, Workload};
 use causeway_wire::inquiry::NodeQuestion;
 use causeway_wire::{Change, MemberId, NodeId};
 use futures::FutureExt;
 
 use super::plan::{Moves, Plan};
+use super::refuse;
 use super::scene::{LINK_ASSUMED, LINK_FEARED, LINK_HOPED, Scene};
-use super::{precedent, refuse};
 
 pub struct Ranks<'a> {
     scene: &'a Scene<'a>,
@@ -21,7 +20,6 @@ pub struct Ranks<'a> {
     links: Links,
     links_hoped: Links,
     links_feared: Links,
-    account: Option<Account>,
     pub surveys: Vec<Survey>,
     pub workload: Option<Workload>,
     pub burst: Duration,
@@ -45,8 +43,7 @@ impl<'a> Ranks<'a> {
         watch: bool,
     ) -> anyhow::Result<Self> {
         let free_bytes = scene.ask_agents(targets, NodeQuestion::FreeBytes).map(Ok);
-        let (surveys, free_bytes, account) =
-            tokio::try_join!(scene.survey(sources), free_bytes, scene.account().map(Ok))?;
+        let (surveys, free_bytes) = tokio::try_join!(scene.survey(sources), free_bytes)?;
         let (links, links_hoped) =
             (scene.link_model(LINK_ASSUMED).await, scene.link_model(LINK_HOPED).await);
         let links_feared = scene.link_model(LINK_FEARED).await;
@@ -57,7 +54,6 @@ impl<'a> Ranks<'a> {
             links,
             links_hoped,
             links_feared,
-            account,
             surveys,
             workload,
             burst,
@@ -184,7 +180,7 @@ impl<'a> Ranks<'a> {
 
     pub fn plan(&self, moves: Moves) -> anyhow::Result<Plan> {
         self.require_movable(&moves)?;
-        let (mut transfer, stall_min, forecast) = self.consider(|situation| {
+        let (transfer, stall_min, forecast) = self.consider(|situation| {
             let forecast =
                 self.workload.as_ref().map(|workload| situation.forecast(workload, &moves));
             let hoped = Situation { links: &self.links_hoped, ..*situation };
@@ -200,14 +196,12 @@ impl<'a> Ranks<'a> {
                     && targets.get(&seat.member).is_some_and(|to| to.domain() != seat.node.domain())
             });
         let by_snapshot = is_unknown || feared.wide_area_bytes > 0 && feared.stall >= LONG_STALL;
-        let plan = Plan::of(self.scene, Change::Move(moves))?;
-        if let Some(account) =
-            self.account.as_ref().filter(|_| self.scene.options.link_mbit.is_none())
-            && let Some(stall) = precedent::stall(account.phases(), self.scene.job.map(), &plan.map)
-        {
-            // The links tell if they have become slower since.
-            transfer.stall = transfer.stall.max(stall);
-        }
-        Ok(Plan { transfer, stall_min, forecast, by_snapshot, ..plan })
+        Ok(Plan {
+            transfer,
+            stall_min,
+            forecast,
+            by_snapshot,
+            ..Plan::of(self.scene, Change::Move(moves))?
+        })
     }
 }

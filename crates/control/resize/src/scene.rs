@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use causeway_checkpoint::Survey;
 use causeway_fleet::NodeList;
-use causeway_membership::{Account, DomainView, Job, OfferView};
+use causeway_membership::{DomainView, Job, OfferView};
 use causeway_membership_driver::Client;
 use causeway_mesh::{LinkStatistics, Mesh};
 use causeway_mover::Platform;
@@ -74,12 +74,8 @@ pub async fn inquire(
     node: NodeId,
     question: Question,
 ) -> std::io::Result<Answers> {
-    put(mesh, node, Inquiry::new(job, question)).await
-}
-
-async fn put(mesh: &Mesh, node: NodeId, inquiry: Inquiry) -> std::io::Result<Answers> {
     let (mut reader, mut writer) = mesh.connect(node.0, inquiry::SERVICE, Lane::Control).messages();
-    writer.send(&inquiry).await?;
+    writer.send(&Inquiry { job, question }).await?;
     reader.expect().await
 }
 
@@ -173,11 +169,6 @@ impl<'a> Scene<'a> {
 
     pub async fn links(&self) -> Arc<[LinkStatistics]> {
         self.links.clone().await
-    }
-
-    /// What the job has done so far. A plan can do without.
-    pub async fn account(&self) -> Option<Account> {
-        self.client.account(self.job.id()).await.ok()?
     }
 
     pub fn node_name(&self, node: NodeId) -> &str {
@@ -331,8 +322,7 @@ impl<'a> Scene<'a> {
     }
 
     async fn ask_node(&self, node: NodeId, question: Question) -> anyhow::Result<Answers> {
-        let inquiry = Inquiry { job: self.job.id(), question, samples_memory: true };
-        let exchange = put(self.mesh, node, inquiry);
+        let exchange = inquire(self.mesh, self.job.id(), node, question);
         let cut = async {
             tokio::time::sleep(REACH_WAIT).await;
             self.mesh

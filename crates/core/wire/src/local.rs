@@ -94,14 +94,6 @@ pub enum Shared {
     Made(u8, i32),
 }
 
-/// What a moved rank has named, and its first node may have. A System V object's kind comes first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Resident {
-    Process(u32),
-    SystemVKey(u8, i32),
-    SystemVId(u8, i32),
-}
-
 /// The answer to [`ToAgent::Tie`]. It takes one byte.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TieAnswer {

@@ -12,23 +12,16 @@ use tokio::sync::Notify;
 
 use crate::job::LocalJob;
 use crate::node::Node;
-use crate::priority::Priority;
 
 pub struct Agent {
     pub node: Rc<Node>,
     jobs: RefCell<BTreeMap<JobId, Rc<LocalJob>>>,
     job_added: Notify,
-    priority: Priority,
 }
 
 impl Agent {
     pub fn new(node: Node) -> Self {
-        Self {
-            node: Rc::new(node),
-            jobs: RefCell::default(),
-            job_added: Notify::new(),
-            priority: Priority::new(),
-        }
+        Self { node: Rc::new(node), jobs: RefCell::default(), job_added: Notify::new() }
     }
 
     /// Has every job reviewed, because a fact of the node has changed.
@@ -117,7 +110,6 @@ impl Agent {
             .filter(|process| !process.has_ended())
             .filter_map(|process| Some((process.demand?, process.link.as_mut())))
             .unzip();
-        self.priority.follow(demands.len(), self.node.cores as usize);
         for (allotment, link) in
             causeway_cores::deal(&self.node.topology, &demands).into_iter().zip(links)
         {

@@ -22,7 +22,6 @@ pub async fn run(
     let recalled = job::recall_bookmarks(&state).await?;
     let agent = Rc::new(Agent::new(Node::start(options, state, recalled).await?));
     let node = &agent.node;
-    causeway_mover::add_workers(node.cores as usize);
     started(&node.mesh, Gauges::start(agent.clone())).await?;
     node.recover_images().await;
     for (job, kept) in node.state.keepers()? {
@@ -31,10 +30,11 @@ pub async fn run(
             Kept::Mount => agent.job(job).adopt_old_mount()?,
         }
     }
-    node.switch.clone().connect(node.mesh.clone());
+    let data_path = tokio::spawn(node.switch.clone().pump(node.mesh.clone()));
     tokio::select! {
         result = serve(&agent) => result,
         cause = node.mesh.name_clash() => bail!("{cause}; give each agent of a domain its own --name"),
+        ended = data_path => bail!("the data path stopped: {ended:?}"),
         () = ending::catch(&agent)? => bail!("a signal has ended the agent"),
     }
 }

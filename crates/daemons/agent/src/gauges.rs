@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use causeway_membership::Job;
 use causeway_mesh::metrics::Metrics;
-use causeway_wire::inquiry::{Answers, DirectPeers, Inquiry, Queues};
+use causeway_wire::inquiry::{Answers, Inquiry};
 use causeway_wire::local::{Question, Wait};
 use causeway_wire::{NodeId, codec};
 use futures::future::join_all;
@@ -48,7 +48,7 @@ impl Gauges {
 async fn measure(agent: &Agent) -> Metrics {
     let node = &agent.node;
     let jobs = node.follower.jobs().borrow().clone().unwrap_or_default();
-    let ask = |&job| inquiry::ask(agent, Inquiry::new(job, Question::Waits));
+    let ask = |&job| inquiry::ask(agent, Inquiry { job, question: Question::Waits });
     let mut metrics = Metrics::default();
     for (job, answers) in jobs.values().zip(join_all(jobs.keys().map(ask)).await) {
         add_job(&mut metrics, job, node.follower.node(), answers);
@@ -65,8 +65,8 @@ fn add_job(metrics: &mut Metrics, job: &Job, node: NodeId, answers: Answers) {
     let epoch = job.epoch().0.into();
     metrics.add("node_epoch", "The job's epoch, as this node knows it", &labels, epoch);
     for (member, answer) in answers {
-        let (Some(rank), Ok((Wait { age, description }, queues, _))) =
-            (job.map().rank(member), codec::decode::<(Wait, Queues, DirectPeers)>(&answer))
+        let (Some(rank), Ok(Wait { age, description })) =
+            (job.map().rank(member), codec::decode(&answer))
         else {
             continue;
         };
@@ -74,16 +74,6 @@ fn add_job(metrics: &mut Metrics, job: &Job, node: NodeId, answers: Answers) {
         let labels = [labels[0], labels[1], ("member", &member), ("rank", &rank)];
         let help = "How long the rank has been in a blocking MPI call";
         metrics.add("rank_waiting_seconds", help, &labels, age.as_secs_f64());
-        for (queue, messages) in [
-            ("unreceived", queues.unreceived),
-            ("unsent", queues.unsent),
-            ("unconfirmed", queues.unconfirmed),
-            ("paced", queues.paced),
-            ("congested", queues.congested),
-        ] {
-            let labels = [&labels[..], &[("queue", queue)]].concat();
-            metrics.add("rank_messages", "Messages in a rank's queue", &labels, messages as f64);
-        }
         if age >= STUCK_AFTER {
             let labels = [&labels[..], &[("waits_for", &description)]].concat();
             metrics.add("rank_stuck", "1 for a rank that has waited for 5 s", &labels, 1.0);

@@ -44,8 +44,7 @@ pub async fn serve_node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> 
     Ok(writer.send(&answer).await?)
 }
 
-pub async fn ask(agent: &Agent, inquiry: Inquiry) -> Answers {
-    let Inquiry { job, question, samples_memory } = inquiry;
+pub async fn ask(agent: &Agent, Inquiry { job, question }: Inquiry) -> Answers {
     let mut asked = Vec::new();
     if let Some(job) = agent.find(job) {
         job.scope.touch();
@@ -69,7 +68,7 @@ pub async fn ask(agent: &Agent, inquiry: Inquiry) -> Answers {
         let answer: Result<Vec<u8>, _> =
             tokio::time::timeout(ANSWER_TIME_MAX, answer).await.ok()?;
         let answer = answer.ok()?;
-        if question != Question::Survey || !samples_memory {
+        if question != Question::Survey {
             return Some((member, answer));
         }
         let mut survey: Survey = codec::decode(&answer).ok()?;
@@ -80,12 +79,7 @@ pub async fn ask(agent: &Agent, inquiry: Inquiry) -> Answers {
     let mut answers: Answers =
         join_all(asked.into_iter().map(wait)).await.into_iter().flatten().collect();
     if let Some(job) = agent.find(job).filter(|_| question == Question::Survey) {
-        let setting = job.setup.known_setting().map(|it| (it, job.temporary.directories(it)));
-        let obstacle = async |copy| {
-            let (setting, temporary) = setting.as_ref()?;
-            job.processes.container(copy, setting, temporary).await.err()
-        };
-        job.processes.add_ties(&mut answers, obstacle).await;
+        job.processes.add_ties(&mut answers).await;
     }
     answers
 }

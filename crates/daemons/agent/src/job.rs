@@ -34,7 +34,7 @@ mod turns;
 
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use causeway_keeper::ToKeeper;
 use causeway_membership::{Action, Ending, Facts, Finding, ImageAction, Job, review};
@@ -62,12 +62,6 @@ use crate::node::Node;
 
 /// How often to repeat what nothing confirms at once: a release, or a look at a silent console.
 const REPEAT_DELAY: Duration = Duration::from_millis(100);
-
-/// A review looks at all of the node's ranks and images, and each of those asks for one. So a long review is followed
-/// by a rest, in which their news gathers. The least is about what a timer can keep.
-const REST_PER_REVIEW: u32 = 4;
-const REST_MIN: Duration = Duration::from_micros(500);
-const REST_MAX: Duration = Duration::from_millis(5);
 
 /// How long the console of a job that is over here may be silent before its output and writes are dropped.
 const CONSOLE_SILENCE_MAX: Duration = Duration::from_secs(10);
@@ -131,7 +125,6 @@ impl LocalJob {
             recovery,
         });
         job.scope.spawn(job.clone().follow());
-        job.scope.spawn(job.setup.clone().prepare_for_rollback());
         job.scope.spawn(follower.follow_leases());
         job
     }
@@ -154,12 +147,9 @@ impl LocalJob {
         let mut repeat = false;
         while !self.scope.is_disowned() {
             let replica = self.scope.known_replica();
-            let mut rested_at = Instant::now();
             let recovered = self.processes.table().values().all(|process| !process.unknown);
             if let Some(job) = replica.filter(|_| recovered) {
-                let began = Instant::now();
                 repeat = self.reconcile(&job);
-                rested_at = Instant::now() + (began.elapsed() * REST_PER_REVIEW).min(REST_MAX);
                 if job.is_doomed() && self.console_is_gone(&job) {
                     // A process that waits for a file cannot die until its mount does.
                     self.mount.stop();
@@ -173,9 +163,6 @@ impl LocalJob {
             }
             // A review can ask for the next one. The tasks that change its facts share this thread.
             tokio::task::yield_now().await;
-            if rested_at > Instant::now() + REST_MIN {
-                tokio::time::sleep_until(rested_at.into()).await;
-            }
         }
         // What a joiner printed before it failed may be the only clue to why.
         let last_words = || self.processes.have_finished().then_some(());

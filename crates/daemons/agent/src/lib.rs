@@ -27,7 +27,6 @@ mod gauges;
 mod inquiry;
 mod job;
 mod node;
-mod priority;
 mod services;
 mod starts;
 mod state;

@@ -1,5 +1,5 @@
 //! Tells the user of `run`, once each, if the job spends its time waiting for sends to be confirmed,
-//! for its files, or for memory that it has just freed.
+//! or for its files.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,8 +8,7 @@ use causeway_files::Server;
 use causeway_membership::Job;
 use causeway_mesh::Mesh;
 use causeway_placement::{Observation, Profile};
-use causeway_resize::{LINKS_WAIT, answers, profiles};
-use causeway_wire::local::Question;
+use causeway_resize::{LINKS_WAIT, profiles};
 use causeway_wire::{DomainId, MemberId, NodeId, Rank, SendMode};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -26,9 +25,6 @@ const DOMINANT_SHARE: f64 = 0.6;
 /// A forecast only guesses at waits for files, so a smaller share of those is worth a note.
 const FILES_SHARE: f64 = 0.3;
 
-/// A fault takes 1 to 2 µs with the clearing of its page.
-const FAULTS_A_SECOND_COSTLY: f64 = 50_000.0;
-
 /// The shares of one rank's time.
 struct Waits {
     rank: Rank,
@@ -38,50 +34,14 @@ struct Waits {
 
 /// Runs until it has no advice left to give, or is dropped.
 pub async fn watch(mesh: Mesh, job: watch::Receiver<Arc<Job>>, files: Server) {
-    tokio::join!(watch_waits(&mesh, &job, &files), look_at_faults(&mesh, &job));
-}
-
-/// Only once and early, since snapshots cause faults of their own.
-async fn look_at_faults(mesh: &Mesh, job: &watch::Receiver<Arc<Job>>) {
-    sleep(PAUSE_FIRST).await;
-    let then = job.borrow().clone();
-    let nodes = Vec::from_iter(then.map().seats().first().map(|seat| seat.node));
-    let before = answers(mesh, &then, &nodes, Question::Clocks).await;
-    sleep(WATCH).await;
-    let rate = |(member, after): (MemberId, Profile)| {
-        let before = before.get(&member)?;
-        let seconds =
-            after.processor.saturating_sub(before.processor).max(WATCH / 10).as_secs_f64();
-        Some(after.repeated_faults.saturating_sub(before.repeated_faults) as f64 / seconds)
-    };
-    let worst = answers(mesh, &then, &nodes, Question::Clocks)
-        .await
-        .into_iter()
-        .filter_map(rate)
-        .fold(0.0, f64::max);
-    if worst > FAULTS_A_SECOND_COSTLY && job.borrow().snapshots().is_empty() {
-        eprintln!(
-            "causeway: note: a rank has {worst:.0} page faults a second in memory that it frees and takes again. \
-             It may run faster with --keep-heap"
-        );
-    }
-}
-
-async fn watch_waits(mesh: &Mesh, job: &watch::Receiver<Arc<Job>>, files: &Server) {
     let mut pause = PAUSE_FIRST;
     let mut told_of_sends = job.borrow().spec().settings.sends != SendMode::Confirmed;
     let mut told_of_files = false;
     while !told_of_sends || !told_of_files {
         sleep(pause).await;
-        let before = job.borrow().clone();
-        let waits = look(mesh, &before, files).await;
-        // A snapshot or a move has each rank look at its files, and those calls are not the program's.
-        let was_calm = before.version() == job.borrow().version()
-            && before.attempt().is_none()
-            && before.unsafe_snapshot().is_none();
-        if was_calm {
-            pause = PAUSE_MAX.min(2 * pause);
-        }
+        pause = PAUSE_MAX.min(2 * pause);
+        let job = job.borrow().clone();
+        let waits = look(&mesh, &job, &files).await;
         let worst = |share: fn(&Waits) -> f64, least: f64| {
             let worst = waits.iter().max_by(|a, b| share(a).total_cmp(&share(b)))?;
             (share(worst) > least).then(|| {
@@ -95,10 +55,7 @@ async fn watch_waits(mesh: &Mesh, job: &watch::Receiver<Arc<Job>>, files: &Serve
                  Post more sends before waiting for them, or use `causeway set JOB --sends buffered`"
             );
         }
-        if was_calm
-            && !told_of_files
-            && let Some(rank) = worst(|waits| waits.files, FILES_SHARE)
-        {
+        if !told_of_files && let Some(rank) = worst(|waits| waits.files, FILES_SHARE) {
             told_of_files = true;
             eprintln!(
                 "causeway: note: {rank} waiting for home to open, close or look at files. \

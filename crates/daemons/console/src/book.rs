@@ -153,7 +153,8 @@ impl Book {
         if let Some((journal, saved)) = &mut *self.saved_effects.lock().unwrap() {
             let effects = self.open().lasting_effects();
             if saved.as_ref() != Some(&effects) {
-                *saved = effects.save_or_remove(journal).then_some(effects);
+                // A failure leaves no file, and `resume` then refuses the job.
+                *saved = effects.save(journal).is_ok().then_some(effects);
             }
         }
     }

@@ -17,7 +17,7 @@ use causeway_mesh::{Mesh, Stream};
 use causeway_undo::Journal;
 use causeway_wire::{DomainId, NodeId};
 use rustix::fs::Access;
-use tokio::sync::{Notify, Semaphore, mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::spawn_blocking;
 
 use super::book::Book;
@@ -34,20 +34,6 @@ const LOG_DELAY_MAX: Duration = Duration::from_secs(60);
 /// A healthy node is never silent for this long.
 const NODE_SILENCE_MAX: Duration = Duration::from_secs(5);
 const POLL_PERIOD: Duration = Duration::from_millis(20);
-
-/// The threads that each kind of request may take. Hundreds of nodes ask at once, mostly to wait for one lock, and would
-/// take all that the runtime has. A reader of the output that stalls would then stop the file service too.
-const THREADS_MAX: usize = 32;
-static PRINTERS: Semaphore = Semaphore::const_new(THREADS_MAX);
-static CLERKS: Semaphore = Semaphore::const_new(THREADS_MAX);
-
-async fn on_one_of<T: Send + 'static>(
-    threads: &'static Semaphore,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> io::Result<T> {
-    let thread = threads.acquire().await;
-    Ok(spawn_blocking(move || (work(), thread).0).await?)
-}
 
 pub struct Console {
     client: Client,
@@ -210,7 +196,7 @@ impl Console {
 
     async fn serve_targets(self: Arc<Self>, stream: Stream) -> io::Result<()> {
         let (mut reader, mut writer) = stream.messages::<(), _>();
-        writer.send(&on_one_of(&CLERKS, move || self.files.link_targets()).await?).await?;
+        writer.send(&spawn_blocking(move || self.files.link_targets()).await?).await?;
         while reader.receive().await?.is_some() {}
         Ok(())
     }
@@ -219,7 +205,7 @@ impl Console {
         let (mut reader, mut writer) = stream.messages();
         let OpenFiles { timeline, snapshot, files } = reader.expect().await?;
         let journal = Journal::new(&self.context.places);
-        let noted = on_one_of(&CLERKS, move || {
+        let noted = spawn_blocking(move || {
             journal.note_open(timeline, snapshot, files.named, files.readable)
         })
         .await?;
@@ -229,10 +215,9 @@ impl Console {
     }
 
     async fn serve_replaced(self: Arc<Self>, stream: Stream) -> io::Result<()> {
-        let (mut reader, mut writer) = stream.messages();
-        self.files.await_timeline(reader.expect().await?).await;
+        let (mut reader, mut writer) = stream.messages::<(), _>();
         let journal = Journal::new(&self.context.places);
-        writer.send(&on_one_of(&CLERKS, move || journal.replaced()).await??).await?;
+        writer.send(&spawn_blocking(move || journal.replaced()).await??).await?;
         while reader.receive().await?.is_some() {}
         Ok(())
     }
@@ -259,15 +244,10 @@ impl Console {
 
     async fn serve_files(self: Arc<Self>, stream: Stream) -> io::Result<()> {
         let (node, book) = (NodeId(stream.peer()), self.book.clone());
-        // A mount may call during a rollback, whose own entry wipes out those before it.
-        let on_record = async {
-            if book.is_stored() {
-                on_one_of(&PRINTERS, move || book.enter(Entry::Serving(node))).await?;
-            }
-            Ok(())
-        };
-        let admitted = || self.nodes.borrow().hosts.contains(&node);
-        self.files.serve_session(node, stream, on_record, admitted).await
+        if book.is_stored() {
+            spawn_blocking(move || book.enter(Entry::Serving(node))).await?;
+        }
+        self.files.serve_session(node, stream, || self.nodes.borrow().hosts.contains(&node)).await
     }
 
     async fn serve_leases(self: Arc<Self>, stream: Stream) -> io::Result<()> {
@@ -286,7 +266,7 @@ impl Console {
                 Some(input) = inputs.recv() => writer.send(&input).await?,
                 message = reader.expect() => match message? {
                     ToConsole::Output(copy, chunk) => {
-                        let next = on_one_of(&PRINTERS, move || console.book.print(copy, chunk)).await?;
+                        let next = spawn_blocking(move || console.book.print(copy, chunk)).await?;
                         self.book.until_any_break_is_logged().await;
                         writer.send(&FromConsole::Taken(copy, next)).await?;
                     }

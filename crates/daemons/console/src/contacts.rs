@@ -3,9 +3,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::path::Path;
 
 use anyhow::Context;
-use causeway_watch::covers;
 use causeway_wire::{MemberId, SnapshotId};
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,13 @@ impl Contacts {
             )
         })
     }
+}
+
+/// A host covers all its ports, and a directory all that is below it.
+fn covers(allowed: &str, address: &str) -> bool {
+    [ALL, address].contains(&allowed)
+        || allowed.starts_with('/') && Path::new(address).starts_with(allowed)
+        || address.parse().is_ok_and(|it: SocketAddr| allowed.parse() == Ok(it.ip()))
 }
 
 /// Turns a value of `--may-repeat` into the forms in which keepers report addresses.

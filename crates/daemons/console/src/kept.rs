@@ -28,8 +28,8 @@ use tokio::task::block_in_place;
 use self::claim::Claim;
 use self::directory::Directory;
 pub use self::directory::Invocation;
+pub use self::handover::Effects;
 use self::handover::Handover;
-pub use self::handover::{Effects, UnfinishedLines};
 use self::images::Source;
 pub use self::resuming::{KeptJob, ResumeOptions, Resumption};
 pub use self::shelved::ShelvedJob;
@@ -150,24 +150,18 @@ impl Custodian {
     }
 
     fn hand_over(&self, job: &Arc<Job>) {
-        // The journal exists from the first mark.
-        if !job.snapshots().iter().all(Snapshot::is_frozen) {
-            self.hand_over_marked(job);
-        }
-    }
-
-    /// Comes before a mark is confirmed, so that `resume` knows of every snapshot that may be safe.
-    pub fn hand_over_marked(&self, job: &Arc<Job>) {
         let mut last = self.handed_over.lock().unwrap();
         let outline = |job: &Job| {
             let steps = job.snapshots().iter().map(|it| (it.id, it.is_safe(), it.home));
             (Vec::from_iter(steps), job.timeline(), job.spec().allowances.clone())
         };
+        // The journal exists from the first mark.
+        let is_marked = !job.snapshots().iter().all(Snapshot::is_frozen) && job.is_past_resuming();
         if let Ok(journal) = self.invocation.journal()
-            && job.is_past_resuming()
-            && last.as_ref().is_none_or(|(last, _)| {
-                !last.is_closed() && last.version() < job.version() && outline(last) != outline(job)
-            })
+            && is_marked
+            && last
+                .as_ref()
+                .is_none_or(|(last, _)| !last.is_closed() && outline(last) != outline(job))
         {
             // Without it the job only does not outlive this console, and the next snapshot brings another try.
             *last = Some((job.clone(), self.handover(job).save(journal).ok()));
@@ -227,9 +221,8 @@ impl Custodian {
         snapshots: &[Snapshot],
         cause: &str,
     ) -> anyhow::Result<(SnapshotId, PathBuf)> {
-        let (newest, source) = (shelved::newest(snapshots)?, (self.client.mesh(), source));
-        let input = async |file: &mut File| self.save_input(newest.id, file).await;
-        Ok((newest.id, self.handover(job).gather(source, (newest, snapshots), cause, input).await?))
+        let input = async |snapshot, file: &mut File| self.save_input(snapshot, file).await;
+        self.handover(job).gather(self.client.mesh(), source, snapshots, cause, input).await
     }
 
     /// Ranks that run change the files, so no directory from before can be resumed any more.

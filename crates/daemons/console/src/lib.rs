@@ -24,7 +24,6 @@ mod kept;
 mod libraries;
 mod meter;
 mod options;
-mod outage;
 mod outlook;
 mod output;
 mod patient;

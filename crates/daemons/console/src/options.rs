@@ -18,12 +18,6 @@ use super::allowed::Allowed;
 use super::hosts::Host;
 use super::output::OutputMode;
 
-/// The C library's settings under `--keep-heap`. A model that allocates its work arrays in each step gains up to half.
-/// It is off by default because it changes the answer of one that reads memory which it has not set, and enlarges
-/// images. Turn it on when `run` suggests it. See `journal/quiet-nodes.md`.
-const KEPT_HEAP: [(&str, usize); 2] =
-    [("MALLOC_TRIM_THRESHOLD_", 1 << 30), ("MALLOC_MMAP_THRESHOLD_", 32 << 20)];
-
 #[derive(clap::Args)]
 pub struct Options {
     /// The job's name [default: the program's]
@@ -61,9 +55,6 @@ pub struct Options {
     /// Bind each rank, on every node that it comes to: none, hwthread, core, l2cache, l3cache, numa or socket
     #[arg(long, value_name = "LEVEL[:N]")]
     bind_to: Option<causeway_wire::cores::Binding>,
-    /// Keep freed memory in each rank, to save page faults. New memory is then less often zero by chance
-    #[arg(long)]
-    keep_heap: bool,
     /// Send ranks' datagrams over this interface, such as ib0, on each node that has it [default: the agent's]
     #[arg(long, value_name = "NAME")]
     pub interface: Option<String>,
@@ -170,12 +161,6 @@ impl Options {
         cores
             .into_iter()
             .chain(binding)
-            .chain(
-                KEPT_HEAP
-                    .map(|(name, bytes)| (name, bytes.to_string()))
-                    .into_iter()
-                    .filter(|_| self.keep_heap),
-            )
             .chain(barriers)
             .chain(self.interface.clone().map(|name| (INTERFACE_VARIABLE, name)))
             .map(|(name, value)| (name.into(), value.into()))

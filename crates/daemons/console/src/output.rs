@@ -14,7 +14,6 @@ mod outlet;
 mod property;
 #[cfg(test)]
 mod tests;
-mod unprinted;
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -29,9 +28,8 @@ use causeway_wire::SnapshotId;
 use rustix::fs::fstat;
 
 use self::arrears::Arrears;
-pub use self::lines::Source;
+use self::lines::Source;
 use self::outlet::{Destination, Outlet};
-pub use self::unprinted::Unprinted;
 
 const SPOILT_NOTE: &str = "a rollback went back past lines that standard output had given, and their replay \
     differs. The job's files are right, and a marker there says which lines no longer count. \
@@ -107,36 +105,6 @@ impl<W: Write> Printer<W> {
     /// From now on, held output that is too much for memory goes there.
     pub fn spill_to(&mut self, directory: &Path) {
         self.outlets[0].spill_to(directory);
-    }
-
-    /// From now on, the undo journal says whether standard output has got more than it has there.
-    pub fn keep_unprinted_in(&mut self, journal: &Path) -> io::Result<()> {
-        self.outlets[0].keep_unprinted_in(journal)
-    }
-
-    /// Comes after a mark, and before its snapshot can be safe.
-    pub fn save_unprinted(&mut self) -> io::Result<()> {
-        self.outlets[0].save_unprinted()
-    }
-
-    /// For output that an earlier console died without printing.
-    pub fn inherit(&mut self, source: Source, bytes: &[u8]) -> io::Result<()> {
-        match source.channel {
-            Channel::Error => self.errors().add(source, bytes),
-            _ => self.outlets[0].add(source, bytes),
-        }
-    }
-
-    /// What each source had written of its last line, at each snapshot that its stream has reached.
-    pub fn unfinished_lines(&self) -> Vec<(SnapshotId, Source, Vec<u8>)> {
-        self.outlets.iter().flat_map(|outlet| outlet.lines.unfinished_at_marks()).collect()
-    }
-
-    /// For a kept job. `resume` prints those lines whole.
-    pub fn drop_unfinished_lines(&mut self) -> io::Result<()> {
-        let printed = self.let_go();
-        self.outlets.iter_mut().for_each(|outlet| outlet.lines.drop_unfinished());
-        printed
     }
 
     /// The number of the chunk that a copy is to send next.

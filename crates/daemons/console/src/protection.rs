@@ -1,11 +1,9 @@
 //! The console's part in snapshots and rollbacks: the job's files and standard streams.
 
-mod consent;
 mod effects;
 mod replay;
 
 use std::collections::BTreeSet;
-use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -24,8 +22,8 @@ use tokio::time::sleep;
 
 use super::book::Book;
 use super::input::Feeder;
-use super::kept::{Custodian, UnfinishedLines};
-use super::output::{Unprinted, delays};
+use super::kept::Custodian;
+use super::output::delays;
 use super::tenure::Tenure;
 use super::transcript::Entry;
 
@@ -134,7 +132,6 @@ impl Protector {
         tokio::spawn(self.clone().watch_replays(client.clone(), versions.clone()));
         tokio::spawn(self.clone().audit_effects(versions.clone()));
         tokio::spawn(self.clone().audit_home_copy(client.clone(), versions.clone()));
-        tokio::spawn(self.clone().consent_to_rollbacks(client.clone(), versions.clone()));
         tokio::spawn(self.clone().renew_snapshot(client.clone(), versions.clone()));
         let (book, feeder) = (self.book.clone(), self.feeder.clone());
         tokio::spawn(delays::explain(book.clone(), versions.clone()));
@@ -143,14 +140,7 @@ impl Protector {
         loop {
             let (this, job) = (self.clone(), versions.borrow_and_update().clone());
             let id = job.id();
-            let own_custodian = custodian.clone();
-            let step = move || {
-                let report = this.step(&job, &mut progress);
-                if let Some(ProtectionRequest::Marked(_, Ok(()))) = report {
-                    own_custodian.hand_over_marked(&job);
-                }
-                (report, progress)
-            };
+            let step = move || (this.step(&job, &mut progress), progress);
             let Ok((mut report, after)) = spawn_blocking(step).await else { return };
             progress = after;
             if let Some(ProtectionRequest::Undone(timeline, outcome @ Ok(()))) = &mut report {
@@ -191,8 +181,9 @@ impl Protector {
         if progress.kept != needed {
             self.feeder.retain_marks(&needed);
             self.book.enter(Entry::Keep(needed.clone()));
-            // The watch over a replay needs the recording too.
-            if needed.is_empty() && !is_closed() && !self.journal.is_replaying() {
+            if needed.is_empty() && !is_closed() {
+                // The watch over a replay ends with the recording, and that with the job.
+                self.check_replay(job);
                 // If this fails, ranks only go on saving what nobody needs.
                 let _ = self.journal.rest(job.timeline());
             }
@@ -444,50 +435,18 @@ impl Protector {
         self.book.confirm_tenure();
         self.journal.mark(timeline, snapshot).map_err(|error| error.to_string())?;
         self.files.pause_recording();
-        self.mark_streams(snapshot).map_err(|error| format!("cannot save its output: {error}"))
+        self.mark_streams(snapshot);
+        Ok(())
     }
 
-    /// The streams of a resumed job begin at its snapshot, after what its last console had yet to print.
-    pub fn resume_streams(&self, snapshot: SnapshotId) -> anyhow::Result<()> {
-        for store in self.journal.directories().take(1) {
-            let UnfinishedLines(unfinished) = UnfinishedLines::load(store)?;
-            self.book.open().printer.keep_unprinted_in(store)?;
-            let enter = |source, bytes| self.book.enter(Entry::Inherited(source, bytes));
-            let has_all_output = Unprinted::open(store)?.read(snapshot, enter)?;
-            for (at, source, bytes) in unfinished {
-                if at == snapshot && !(has_all_output && source.channel == Channel::Output) {
-                    enter(source, bytes);
-                }
-            }
-        }
-        Ok(self.mark_streams(snapshot)?)
-    }
-
-    /// For a kept job. Lines that cannot be saved are printed as far as they go.
-    pub fn leave_unfinished_lines(&self) {
-        self.book.let_output_go();
-        if self.save_unfinished_lines().is_ok() {
-            self.book.enter(Entry::Kept);
-        }
-    }
-
-    fn save_unfinished_lines(&self) -> io::Result<()> {
-        let lines = UnfinishedLines(self.book.open().printer.unfinished_lines());
-        self.journal.directories().next().map_or(Ok(()), |store| lines.save(store))
-    }
-
-    fn mark_streams(&self, snapshot: SnapshotId) -> io::Result<()> {
+    /// The streams of a resumed job begin at its snapshot.
+    pub fn mark_streams(&self, snapshot: SnapshotId) {
         let store = self.journal.directories().next();
         let spare = store.map_or_else(std::env::temp_dir, Into::into);
-        if let Some(store) = store {
-            self.book.save_effects_in(store);
-            self.book.open().printer.keep_unprinted_in(store)?;
-        }
+        store.into_iter().for_each(|store| self.book.save_effects_in(store));
         self.book.open().printer.spill_to(&spare);
         self.feeder.mark(snapshot, spare);
         self.book.enter(Entry::Mark(snapshot));
-        self.save_unfinished_lines()?;
-        self.book.open().printer.save_unprinted()
     }
 
     fn undo(

@@ -176,7 +176,7 @@ async fn run(
     let places = Places::new(tenure.store.clone(), files.roots().map(Into::into).collect());
     let protector = Protector::new(tenure, files.clone(), places.clone());
     let origin = resumed.as_ref().map(|kept| kept.origin(&Journal::new(&places))).transpose()?;
-    origin.iter().try_for_each(|origin| protector.resume_streams(origin.snapshot))?;
+    origin.iter().for_each(|origin| protector.mark_streams(origin.snapshot));
     let invocation = Invocation {
         arguments,
         environment: std::env::vars_os().collect(),

@@ -69,9 +69,6 @@ pub async fn until_closed(
     if let Some(snapshot) = shelved.or(refused) {
         protector.leave_streams_at(job.timeline(), snapshot);
     }
-    if job.keeping_advice().is_some() || !job.is_past_resuming() {
-        protector.leave_unfinished_lines();
-    }
     console.book.enter(Entry::Closed(Vec::new()));
     let have_files_failed = console.book.open().have_files_failed;
     protector.close(|| custodian.finish(&job));

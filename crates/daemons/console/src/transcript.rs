@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::contacts::Contacts;
 use super::kept::Effects;
-use super::output::{Printer, Source};
+use super::output::Printer;
 
 /// Of each kind, this many effects are kept for each snapshot, and named by a rollback.
 const EFFECTS_KEPT_MAX: usize = 3;
@@ -45,10 +45,6 @@ pub enum Entry {
     Safe(SnapshotId),
     /// The job was started with `--output live`.
     Live,
-    /// Output that the console from which the job is resumed did not print.
-    Inherited(Source, Vec<u8>),
-    /// The job is kept, and its undo journal has the lines that are unfinished.
-    Kept,
 }
 
 pub type Sink = Box<dyn Write + Send>;
@@ -114,8 +110,6 @@ impl Transcript {
                 }
                 self.printer.print(*copy, chunk)?;
             }
-            Entry::Inherited(source, bytes) => self.printer.inherit(*source, bytes)?,
-            Entry::Kept => self.printer.drop_unfinished_lines()?,
             Entry::Labelled => self.printer.label(),
             Entry::Notice(text) => self.printer.say(text)?,
             Entry::Irreversible(text) => self.note(Channel::Irreversible, text.clone()),

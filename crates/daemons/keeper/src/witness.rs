@@ -2,11 +2,10 @@
 
 use std::ffi::OsString;
 use std::io;
-use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::sync::{Arc, Mutex, OnceLock, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 
 use causeway_checkpoint::temporary::RELEASED;
 use causeway_files::{GuardPlan, LeaseGuard, UNCOVERED};
@@ -14,9 +13,8 @@ use causeway_temporary::{AgentPlan, Covered, Guard, Objection, OpenCopies};
 use causeway_undo::{Caller, Claims, Places, Recorder, Refusal, Snag};
 use causeway_watch::mounted::Mounts;
 use causeway_watch::{Call, Intent, Naming, Peer, Receiver, Signal, SignalCall, Watched, Watcher};
-use causeway_wire::{MemberId, Timeline};
-use rustix::event::epoll::{self, EventData, EventFlags};
-use rustix::event::{EventfdFlags, Timespec};
+use causeway_wire::Timeline;
+use rustix::event::EventfdFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::pipes::Outputs;
@@ -27,9 +25,6 @@ const EFFECTS_TOLD_MAX: usize = 4;
 /// It hears of this many addresses, since each may be the one that the user has not allowed.
 const CONTACTS_TOLD_MAX: usize = 256;
 const EFFECT_CHARACTERS_MAX: usize = 400;
-
-const BELL: u64 = 0;
-const DOOR: u64 = 1;
 
 /// How to watch a rank, once it submits to that.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,15 +68,6 @@ struct Shared {
     has_outdated_copy: AtomicBool,
     /// Readable while some effects are untold, and after a check of the open copies.
     bell: OwnedFd,
-    door: OnceLock<Door>,
-    /// An epoll of the bell, and of the door while no thread answers it.
-    events: OwnedFd,
-}
-
-/// Where processes submit to being watched. That is seldom, so no thread waits there.
-struct Door {
-    socket: OwnedFd,
-    answer: Mutex<Box<dyn FnMut() -> bool + Send>>,
 }
 
 #[derive(Default)]
@@ -93,8 +79,6 @@ struct Effects {
 impl Witness {
     pub fn new() -> io::Result<Self> {
         let bell = rustix::event::eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        let events = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-        epoll::add(&events, &bell, EventData::new_u64(BELL), EventFlags::IN)?;
         let (recorder, claims, effects, has_ended, has_stopped, has_raised_sigterm) =
             Default::default();
         let shared = Shared {
@@ -108,13 +92,11 @@ impl Witness {
             open_copies: Arc::default(),
             has_outdated_copy: false.into(),
             bell,
-            door: OnceLock::new(),
-            events,
         };
         Ok(Self { shared: Arc::new(shared), waiting: Vec::new() })
     }
 
-    /// This may start a thread, which must come after the keeper has entered namespaces and blocked signals.
+    /// Starts a thread, which must come after the keeper has entered namespaces and blocked signals.
     pub fn start(&self, plan: WatchPlan, covered: Covered) -> io::Result<()> {
         let mut hidden = plan.places.stores();
         hidden.0.extend(plan.temporary.directories.stores());
@@ -128,25 +110,11 @@ impl Witness {
         // Only a rank that comes from an image can be away from its first node.
         if plan.temporary.is_restored {
             let (shared, agent) = (self.shared.clone(), plan.temporary.agent.clone());
-            let check = move || shared.check_open_copies(&agent);
-            self.shared.open_copies.at_first(|| drop(causeway_process::thread::spawn(check)));
+            std::thread::Builder::new().spawn(move || shared.check_open_copies(&agent))?;
         }
-        let (socket, at_once) = (watcher.socket()?, plan.at_once);
         let observer = Observer { shared: self.shared.clone(), plan, guard, temporary, mounts };
-        epoll::add(&self.shared.events, &socket, EventData::new_u64(DOOR), EventFlags::empty())?;
-        let answer = Mutex::new(Box::new(watcher.door(watched, observer)) as _);
-        self.shared.door.get_or_init(|| Door { socket, answer });
-        if !at_once {
-            self.shared.await_caller();
-            return Ok(());
-        }
-        // The main thread will be waiting for the very process that calls.
-        let shared = self.shared.clone();
-        let admit_first = move || {
-            while !shared.answer_caller() {}
-            shared.await_caller();
-        };
-        std::thread::Builder::new().spawn(admit_first).map(drop)
+        let serve = move || watcher.serve(watched, observer);
+        std::thread::Builder::new().spawn(serve).map(drop)
     }
 
     /// Tells the console if a rank that was to be watched from its start is not.
@@ -159,7 +127,7 @@ impl Witness {
     }
 
     pub fn bell(&self) -> BorrowedFd<'_> {
-        self.shared.events.as_fd()
+        self.shared.bell.as_fd()
     }
 
     /// For when the rank stands still.
@@ -208,19 +176,7 @@ impl Witness {
         if outputs.is_confirmed() {
             self.waiting.clear();
         }
-        let mut space = [MaybeUninit::uninit(); 2];
-        let ready = epoll::wait(&self.shared.events, &mut space, Some(&Timespec::default()));
-        for event in ready.into_iter().flat_map(|(ready, _)| ready) {
-            if event.data.u64() == BELL {
-                let _ = rustix::io::read(&self.shared.bell, &mut [0; 8]);
-            } else {
-                let shared = self.shared.clone();
-                causeway_process::thread::spawn(move || {
-                    shared.answer_caller();
-                    shared.await_caller();
-                });
-            }
-        }
+        let _ = rustix::io::read(&self.shared.bell, &mut [0; 8]);
         for (channel, text, waiter) in self.shared.effects.lock().unwrap().untold.drain(..) {
             outputs.add(channel, text.into());
             self.waiting.push(waiter);
@@ -229,20 +185,6 @@ impl Witness {
 }
 
 impl Shared {
-    fn door(&self) -> &Door {
-        self.door.get().expect("the watch has been started")
-    }
-
-    fn answer_caller(&self) -> bool {
-        self.door().answer.lock().unwrap()()
-    }
-
-    fn await_caller(&self) {
-        let once = EventFlags::IN | EventFlags::ONESHOT;
-        epoll::modify(&self.events, &self.door().socket, EventData::new_u64(DOOR), once)
-            .expect("the door has been added");
-    }
-
     fn check_open_copies(&self, agent: &AgentPlan) {
         let cause = loop {
             match self.open_copies.check_next(agent) {
@@ -337,10 +279,7 @@ impl causeway_watch::Observer for Observer {
     }
 
     fn forward(&mut self, call: SignalCall) -> io::Result<()> {
-        self.temporary.forward(call).unwrap_or_else(|objection| {
-            self.heed(Err(objection));
-            unreachable!("the rank has been stopped")
-        })
+        self.temporary.forward(call)
     }
 
     fn enter(&mut self, thread: u32) {
@@ -379,9 +318,6 @@ impl causeway_watch::Observer for Observer {
             Call::Contact(peer) if peer.is_below(&self.plan.state_directory) && !peer.is_below(&self.plan.state_directory.join(UNCOVERED)) => {}
             Call::Contact(peer) => self.tell(Channel::Contact, &peer.to_string()),
             _ => self.obey(self.with_recorder(|it| it.before(Caller::Thread(thread), call))),
-        }
-        if let Call::Create(to) | Call::Rename { to, .. } | Call::Link { to, .. } = call {
-            self.with_recorder(|it| it.note_maker(to, MemberId(self.plan.temporary.member)));
         }
         if matches!(call, Call::Lock { .. }) {
             self.before_locking(thread, call);

@@ -46,12 +46,12 @@ impl Relay {
         domain: DomainId,
         name: &str,
         state: &Path,
-        udp_flows: u8,
+        tcp_only: bool,
     ) -> anyhow::Result<Relay> {
         let (mut generations, mut cluster) =
             (Generations::load(state, cluster, domain)?, cluster.clone());
         generations.raise(&mut cluster);
-        let mesh = Mesh::relay(&cluster, (domain, name), POLICY, udp_flows).await?;
+        let mesh = Mesh::relay(&cluster, (domain, name), POLICY, tcp_only).await?;
         let mut clusters = mesh.clusters();
         clusters.mark_changed();
         tokio::spawn(async move {

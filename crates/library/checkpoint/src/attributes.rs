@@ -42,7 +42,7 @@ pub struct Attributes {
     may_use_tiles: bool,
     /// The `membarrier` commands with which it has registered.
     barriers: usize,
-    pub settings: ProcessSettings,
+    settings: ProcessSettings,
 }
 
 impl Attributes {

@@ -1,11 +1,10 @@
 //! Facts about the process from when the library was loaded.
 
 pub(crate) mod loader;
-pub(crate) mod loader_locks;
 
 use std::collections::BTreeMap;
-use std::os::fd::{AsRawFd, BorrowedFd};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::os::fd::BorrowedFd;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, SystemTime};
 
@@ -41,8 +40,7 @@ pub type Inode = (u64, u64);
 /// Neither of these ever changes, so a network file system is told not to ask its server.
 pub fn identify(file: BorrowedFd) -> Option<(Inode, FileType)> {
     let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    let status =
-        procfs::statx_unwatched(file.as_raw_fd(), c"", how, StatxFlags::TYPE | StatxFlags::INO)?;
+    let status = rustix::fs::statx(file, c"", how, StatxFlags::TYPE | StatxFlags::INO).ok()?;
     let device = rustix::fs::makedev(status.stx_dev_major, status.stx_dev_minor);
     Some(((device, status.stx_ino), FileType::from_raw_mode(status.stx_mode.into())))
 }
@@ -55,8 +53,6 @@ static BASELINE: Mutex<Option<Cpu>> = Mutex::new(None);
 static RELIANCE: Mutex<Option<Reliance>> = Mutex::new(None);
 /// How many the launcher had installed.
 static SECCOMP_FILTERS: AtomicU64 = AtomicU64::new(0);
-/// The real, effective and saved ids that the launcher gave it, of its user and its group.
-static OWNER: [AtomicU32; 6] = [const { AtomicU32::new(0) }; _];
 static HAS_LAUNCHER: AtomicBool = AtomicBool::new(false);
 static ALLOWS_NEW_IDS: AtomicBool = AtomicBool::new(false);
 
@@ -66,7 +62,6 @@ static AT_LOAD: extern "C" fn() = at_load;
 
 extern "C" fn at_load() {
     note_launcher();
-    crate::confinement::note_launcher();
     if let Ok(text) = std::env::var(STREAMS_VARIABLE) {
         HAS_LAUNCHER.store(true, Ordering::Relaxed);
         let mut numbers = text.split(' ').map(|number| number.parse().ok());
@@ -79,7 +74,6 @@ extern "C" fn at_load() {
         std::env::var(BASELINE_VARIABLE).ok().and_then(|text| text.parse().ok());
     let allows = std::env::var_os(NEW_IDS_VARIABLE).is_some_and(|value| value == "allow");
     ALLOWS_NEW_IDS.store(allows, Ordering::Relaxed);
-    allows.then(loader_locks::watch);
 }
 
 /// What a launcher that gives a process these streams must put in its environment.
@@ -87,10 +81,6 @@ pub fn streams_variable(streams: [BorrowedFd; 3]) -> (&'static str, String) {
     let numbers =
         streams.map(|stream| identify(stream).map(|(inode, _)| inode).unwrap_or_default());
     (STREAMS_VARIABLE, numbers.map(|(device, inode)| format!("{device} {inode}")).join(" "))
-}
-
-pub fn allows_new_ids() -> bool {
-    ALLOWS_NEW_IDS.load(Ordering::Relaxed)
 }
 
 pub fn has_launcher() -> bool {
@@ -116,7 +106,7 @@ pub fn host_name() -> [u8; HOST_NAME_BYTES] {
     padded
 }
 
-pub fn seccomp_filters() -> u64 {
+fn seccomp_filters() -> u64 {
     procfs::status("Seccomp_filters:", 10).unwrap_or(0)
 }
 
@@ -129,25 +119,8 @@ pub fn note_own_filter() {
     SECCOMP_FILTERS.fetch_add(1, Ordering::Relaxed);
 }
 
-fn owner() -> [u32; 6] {
-    let mut ids = [0; 6];
-    let [user, effective_user, saved_user, group, effective_group, saved_group] = &mut ids;
-    // SAFETY: each call writes three ids.
-    unsafe {
-        libc::getresuid(user, effective_user, saved_user);
-        libc::getresgid(group, effective_group, saved_group);
-    }
-    ids
-}
-
-/// A new copy belongs to whoever its launcher says.
-pub fn has_changed_owner() -> bool {
-    owner() != OWNER.each_ref().map(|id| id.load(Ordering::Relaxed))
-}
-
-/// Takes descriptors 0 to 2, the owner and the seccomp filters to be the launcher's.
+/// Takes descriptors 0 to 2, and the seccomp filters, to be the launcher's.
 pub fn note_launcher() {
-    OWNER.iter().zip(owner()).for_each(|(place, id)| place.store(id, Ordering::Relaxed));
     SECCOMP_FILTERS.store(seccomp_filters(), Ordering::Relaxed);
     let streams = [rustix::stdio::stdin(), rustix::stdio::stdout(), rustix::stdio::stderr()];
     *STREAMS.lock().unwrap() = streams.map(|stream| identify(stream).map(|(inode, _)| inode));
@@ -168,7 +141,7 @@ pub fn needs(relatives: &[u32]) -> Needs {
     known.retain(|pid, _| relatives.contains(pid));
     let theirs = relatives.iter().map(|&pid| known.entry(pid).or_insert_with(here).0);
     let cpu = Cpu(theirs.fold(cpu().0, |all, one| all | one));
-    let same_ids = !relatives.is_empty() || !allows_new_ids();
+    let same_ids = !relatives.is_empty() || !ALLOWS_NEW_IDS.load(Ordering::Relaxed);
     let system_v = system_v::declare_use(same_ids);
     Needs { cpu, same_ids: same_ids || system_v != SystemVUse::None, system_v }
 }

@@ -22,7 +22,7 @@ use crate::shared::text::{Failure, PathText, Text};
 use crate::temporary::TemporaryFiles;
 use crate::tree::Tree;
 use crate::views::Views;
-use crate::{birth, clock, dump, handlers, mappings, verdict};
+use crate::{birth, clock, dump, handlers, mappings, thread, verdict};
 
 /// How often, and how far apart, a thread is given the chance to return from a signal handler or close a file.
 const STOPS_MAX: u32 = 20;
@@ -108,7 +108,6 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     sys::fill(stream.as_raw_fd(), &mut asked).or_cannot("read the image stream")?;
     let mut purposes = [Purpose::Snapshot, Purpose::MoveBySnapshot].into_iter();
     let purpose = purposes.find(|&it| asked == [it as u8]).unwrap_or(Purpose::Move);
-    read_allowances(stream.as_raw_fd())?;
     let vdso = mappings::vdso()?;
     let (parking, tree, in_handler) = stop_at_a_good_moment(vdso.code, stream.as_raw_fd())?;
 
@@ -172,16 +171,6 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     written.map(|()| handoff)
 }
 
-/// The values of `--may-repeat` follow the purpose, after their length. A socket may be newer than the survey.
-fn read_allowances(stream: RawFd) -> Result<(), Failure> {
-    let mut length = [0; 4];
-    sys::fill(stream, &mut length).or_cannot("read the image stream")?;
-    let mut values = vec![0; u32::from_le_bytes(length) as usize];
-    sys::fill(stream, &mut values).or_cannot("read the image stream")?;
-    *descriptors::ALLOWED.lock().unwrap() = PathText::from_bytes(&values);
-    Ok(())
-}
-
 /// Stops every thread and relative, and says whether a thread would not leave a signal handler. Libraries read /proc and list
 /// directories now and then, which is an obstacle for a moment only. So are an HDF5 file that is being created,
 /// and a short command.
@@ -196,7 +185,6 @@ fn stop_at_a_good_moment(vdso: Span, stream: RawFd) -> Result<(Parking, Tree, bo
         let is_busy = in_handler
             || new_file.is_some()
             || crate::temporary::is_locating()
-            || birth::loader_locks::any_is_held()
             || commands.is_due();
         let is_last = tries == STOPS_MAX;
         match (is_last || !is_busy).then(Tree::stop) {
@@ -255,5 +243,5 @@ fn finish_new_copy(carried: &Carried, parking: &Parking, tree: &Tree, handoff: &
     if let Some(Ok(executable)) = executable {
         carried.process.name_executable(executable.as_fd());
     }
-    carried.process.return_capabilities(handoff);
+    thread::return_capabilities(handoff);
 }

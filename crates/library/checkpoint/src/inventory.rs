@@ -40,7 +40,7 @@ pub struct MappedFile {
     pub local_path: OsString,
     /// Its number on this node.
     pub inode: u64,
-    /// Some of it is executable, or it is a library that has only tables, as ICU's.
+    /// Some of it is executable.
     pub is_code: bool,
     /// Some mapping must show what is written to the file later.
     pub is_shared: bool,
@@ -96,9 +96,7 @@ impl Inventory {
         mappings::each_of(pid, |region| match region.classify() {
             _ if ours.iter().any(|range| range.contains(&region.span.start)) => Ok(()),
             Ok(Kind::File { shared }) if !(shared && temporary.carries(region.name)) => {
-                let is_library =
-                    !shared && causeway_watch::is_library(OsStr::from_bytes(region.name).as_ref());
-                let code = if region.protection & EXECUTE != 0 || is_library { CODE } else { 0 };
+                let code = if region.protection & EXECUTE != 0 { CODE } else { 0 };
                 self.add(
                     MAPPED | code | if shared { SHARED } else { 0 },
                     region.inode.1,

@@ -10,11 +10,9 @@
 
 mod attributes;
 mod birth;
-mod capabilities;
 pub mod carrier;
 mod clock;
 mod commands;
-mod confinement;
 mod context;
 mod cpu;
 mod descriptors;
@@ -57,13 +55,11 @@ mod waiters;
 pub use birth::{NEW_IDS_VARIABLE, Needs, note_own_filter, streams_variable};
 pub use clock::{now, program_time, with_raw_offset};
 pub use commands::{Fork, before_command, without_forks};
-pub use confinement::{confinement_variable, note_landlock_rules};
 pub use cpu::{BASELINE_VARIABLE, Cpu, UnknownFeature};
 pub use descriptors::WAITING;
 pub use freeze::{Outcome, freeze};
 pub use identity::{DIRECTORIES_VARIABLE, DISKS_VARIABLE, Place, Translation, is_among_moved};
 pub use inventory::{Files, MappedFile, OpenFile, Usage};
-pub use mappings::mappings_of_same_file;
 pub use process::has_moved;
 pub use segments::holdings::{Holding, Role};
 pub use segments::note_inheriting_mutex;

@@ -46,15 +46,6 @@ pub fn each(mut visit: impl FnMut(&Region) -> Result<(), Failure>) -> Result<(),
     each_line(format_args!("/proc/self/maps"), |line| visit(&Region::parse(line)?))
 }
 
-/// Where the mappings start that show the same file as the one at this address. No move renumbers them meanwhile.
-pub fn mappings_of_same_file(address: usize) -> Vec<usize> {
-    let (mut all, mask) = (crate::list::List::new(), crate::shared::sys::set_signal_mask(!0));
-    let _ = each(|region| all.push((region.span.start, region.inode)));
-    crate::shared::sys::set_signal_mask(mask);
-    let file = all.iter().find(|(start, _)| *start == address).map(|(_, file)| file);
-    all.iter().filter(|(_, other)| Some(other) == file).map(|(start, _)| *start).collect()
-}
-
 pub fn each_of(
     pid: u32,
     mut visit: impl FnMut(&Region) -> Result<(), Failure>,
@@ -150,11 +141,7 @@ impl Region<'_> {
             Ok(Kind::Segment)
         } else if self.is_shared && may_change {
             Err(failure!("it has shared memory ({shown})"))
-        } else if name == b"[vdso]"
-            || name.ends_with(DELETED)
-            || is_replaced(self.inode)
-            || crate::descriptors::is_account_cache(name)
-        {
+        } else if name == b"[vdso]" || name.ends_with(DELETED) || is_replaced(self.inode) {
             Ok(Kind::Copied)
         } else if name == b"[stack]" || name.is_empty() && self.advice & Mapping::GROWS_DOWN != 0 {
             // Advice splits the stack, and only its top part keeps the name.

@@ -15,7 +15,7 @@ use crate::shared::image::{ABANDONED, Handoff, STREAM_DESCRIPTOR, Span};
 use crate::shared::sys::{self, Attempt, SignalInfo};
 use crate::shared::text::{Failure, failure};
 use crate::signals::{self, Action, Pending};
-use crate::thread::{Rseq, Stopped, Thread};
+use crate::thread::{self, Rseq, Stopped, Thread};
 use crate::usage::{self, Account, Spent};
 use crate::vectors::{self, Area, Layout};
 use crate::{birth, clock, context, procfs, stacks, tracer};
@@ -37,8 +37,6 @@ const QUEUEING: u32 = 3;
 /// has from the kernel.
 const AJAR: u32 = 4;
 
-/// The pid of the process while a stop lasts. A child that was forked meanwhile has another.
-pub static STOPPING: AtomicU32 = AtomicU32::new(0);
 static GATE: AtomicU32 = AtomicU32::new(OPEN);
 /// Threads in the handler. Their records are valid until this is zero.
 static INSIDE: AtomicU32 = AtomicU32::new(0);
@@ -127,7 +125,6 @@ impl Parking {
         install_handler()?;
         ANSWERED.store(0, SeqCst);
         GATE.store(CLOSED, SeqCst);
-        STOPPING.store(pid as u32, SeqCst);
         Ok(Parking(()))
     }
 
@@ -221,7 +218,6 @@ impl Drop for Parking {
         set_gate(if threads().any(|thread| thread.id == pid) { AJAR } else { OPEN });
         wait_until(&INSIDE, None, |count| count == 0);
         LAST.store(ptr::null_mut(), SeqCst);
-        STOPPING.store(0, SeqCst);
         PARKED.store(0, SeqCst);
         wake(&PARKED);
     }
@@ -329,7 +325,7 @@ fn park(stopped: Stopped) -> bool {
     });
     if moved {
         arrive(&link.thread);
-        facts().handoff.iter().for_each(|handoff| link.thread.return_capabilities(handoff));
+        facts().handoff.iter().for_each(thread::return_capabilities);
         Account::Thread(0).resume(spent);
         count(&READY);
         wait_until(&GATE, None, |gate| gate == QUEUEING);

@@ -4,7 +4,6 @@ use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use crate::attributes::Attributes;
-use crate::capabilities::Capabilities;
 use crate::parking::Parking;
 use crate::shared::address::RESTORER;
 use crate::shared::image::{self, Handoff, Header, Record, Vdso};
@@ -23,8 +22,6 @@ pub fn has_moved() -> bool {
 
 pub struct ProcessState {
     attributes: Attributes,
-    /// Those of the thread that copies the process, which needs its restorer's for longer than the others.
-    capabilities: Capabilities,
     timers: Timers,
     actions: Actions,
     raw_clock_lead: i64,
@@ -39,15 +36,6 @@ impl ProcessState {
     /// Looks for the obstacles that are not descriptors.
     pub fn check(parking: &Parking) -> Result<(), Failure> {
         survey::check_process()?;
-        if parking.threads().any(|thread| thread.settings.has_parent_death_signal()) {
-            crate::tree::check_parent_thread()?;
-        }
-        if birth::rseq().is_none() && parking.threads().any(|thread| thread.has_sequence_area) {
-            return Err(failure!("a thread has registered restartable sequences by itself"));
-        }
-        if birth::loader_locks::any_is_held() {
-            return Err(failure!("a thread stays in the dynamic loader, and may get a new id"));
-        }
         mappings::each(|region| region.classify().map(drop))?;
         match vectors::can_move(vector_state(parking)) {
             true => Ok(()),
@@ -61,7 +49,6 @@ impl ProcessState {
         timers.note_pending(parking.seal()?)?;
         Ok(Self {
             attributes: Attributes::save()?,
-            capabilities: Capabilities::current(),
             timers,
             actions: Actions::save(),
             raw_clock_lead: clock::raw_lead(),
@@ -110,13 +97,8 @@ impl ProcessState {
         parking.queue_signals()
     }
 
-    pub fn return_capabilities(&self, handoff: &Handoff) {
-        self.capabilities.restore(handoff.borrowed_capabilities);
-    }
-
     /// For the new copy once it has been chosen.
     pub fn start(&self) -> Result<(), Failure> {
-        self.attributes.settings.restrict();
         self.timers.start()?;
         self.spent.into_iter().for_each(|(account, total)| account.resume(total));
         Ok(())

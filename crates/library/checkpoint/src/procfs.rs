@@ -2,13 +2,13 @@
 
 use std::ffi::CStr;
 use std::fmt;
-use std::mem::{MaybeUninit, offset_of};
-use std::os::fd::RawFd;
+use std::mem::MaybeUninit;
+use std::os::fd::AsRawFd;
 
-use rustix::fs::{AtFlags, Statx, StatxFlags};
+use rustix::fs::{Mode, OFlags, RawDir};
 
 use crate::list::List;
-use crate::shared::sys::{Attempt, Errno, File, PAGE, each_line, each_line_in};
+use crate::shared::sys::{Attempt, Errno, PAGE, each_line, each_line_in};
 use crate::shared::text::{Failure, PathText, Text, number, words};
 
 /// What the kernel appends to the path of a file that has none any more.
@@ -38,19 +38,16 @@ pub fn descriptors_of(pid: u32) -> Result<List<i32>, Failure> {
 pub fn children(pid: u32) -> Result<List<u32>, Failure> {
     let (tasks, mut found) = (Text::<32>::format(format_args!("/proc/{pid}/task")), List::new());
     for thread in numbered_entries(tasks.as_c_str(), false).unwrap_or(List::new()).iter() {
-        add_children(pid, *thread as u32, &mut found)?;
+        let mut listed = Ok(());
+        let _ = each_line(format_args!("{tasks}/{thread}/children"), |line| {
+            listed = words(line)
+                .filter_map(|it| number(it, 10))
+                .try_for_each(|it| found.push(it as u32));
+            listed
+        });
+        listed?;
     }
     Ok(found)
-}
-
-pub fn add_children(pid: u32, thread: u32, found: &mut List<u32>) -> Result<(), Failure> {
-    let mut listed = Ok(());
-    let _ = each_line(format_args!("/proc/{pid}/task/{thread}/children"), |line| {
-        listed =
-            words(line).filter_map(|it| number(it, 10)).try_for_each(|it| found.push(it as u32));
-        listed
-    });
-    listed
 }
 
 /// Fields of a process's `stat` file, by their numbers in proc(5). Any that is no number gives zero.
@@ -67,46 +64,20 @@ pub fn stat<const N: usize>(pid: u32, fields: [usize; N]) -> Option<[u64; N]> {
 }
 
 fn numbered_entries(path: &CStr, lists_itself: bool) -> Result<List<i32>, Failure> {
-    let directory = File::open_in_proc(path).or_cannot("list /proc/self")?;
-    let is_ours = |it| lists_itself && (it == directory.0 || crate::tree::is_channel(it));
-    let (mut numbers, mut listed) = (List::new(), Ok(()));
-    each_name(directory.0, |name| {
-        let found = number(name, 10).map(|it| it as i32).filter(|&it| !is_ours(it));
-        listed = listed.and(found.map_or(Ok(()), |it| numbers.push(it)));
-    })
-    .or_cannot("list /proc/self")?;
-    listed.map(|()| numbers)
-}
-
-/// Lists a directory out of the keeper's sight, which would leave the stores out.
-pub fn each_name(directory: RawFd, mut visit: impl FnMut(&[u8])) -> rustix::io::Result<()> {
-    let mut buffer = [0u8; PAGE];
-    loop {
-        let arguments = [directory as usize, buffer.as_mut_ptr() as usize, PAGE, 0, 0];
-        // SAFETY: the kernel writes only inside the buffer.
-        let length = unsafe { causeway_watch::unwatched(libc::SYS_getdents64, arguments) }?;
-        if length == 0 {
-            return Ok(());
-        }
-        let mut entries = &buffer[..length];
-        while !entries.is_empty() {
-            let size_at = offset_of!(libc::dirent64, d_reclen);
-            let size = u16::from_ne_bytes([entries[size_at], entries[size_at + 1]]);
-            let name = CStr::from_bytes_until_nul(&entries[offset_of!(libc::dirent64, d_name)..]);
-            visit(name.unwrap_or_default().to_bytes());
-            entries = &entries[size.into()..];
+    let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
+    let directory = rustix::fs::open(path, flags, Mode::empty()).or_cannot("list /proc/self")?;
+    let is_ours = |it| lists_itself && (it == directory.as_raw_fd() || crate::tree::is_channel(it));
+    let mut buffer = [MaybeUninit::uninit(); PAGE];
+    let mut entries = RawDir::new(&directory, &mut buffer);
+    let mut numbers = List::new();
+    while let Some(entry) = entries.next() {
+        let entry = entry.or_cannot("list /proc/self")?;
+        match number(entry.file_name().to_bytes(), 10) {
+            Some(number) if !is_ours(number as i32) => numbers.push(number as i32)?,
+            _ => {}
         }
     }
-}
-
-pub fn statx_unwatched(at: RawFd, path: &CStr, how: AtFlags, wanted: StatxFlags) -> Option<Statx> {
-    let mut status = MaybeUninit::<Statx>::uninit();
-    let (path, place) = (path.as_ptr() as usize, status.as_mut_ptr() as usize);
-    let arguments = [at as usize, path, how.bits() as usize, wanted.bits() as usize, place];
-    // SAFETY: the kernel reads the path, and has filled the status if it succeeds.
-    unsafe {
-        causeway_watch::unwatched(libc::SYS_statx, arguments).ok().map(|_| status.assume_init())
-    }
+    Ok(numbers)
 }
 
 /// The first word after `name` at the start of a line, if there is such a line.
@@ -140,11 +111,7 @@ pub fn link(path: fmt::Arguments) -> Result<PathText, Errno> {
 /// As [`link`], for a name by which a new copy finds the file.
 pub fn place(path: fmt::Arguments) -> Result<PathText, Errno> {
     let (mut buffer, here) = ([0; PAGE], Text::<64>::format(path));
-    let name = Text::<32>::from_bytes(causeway_watch::mounted::PATH.as_bytes());
-    let [link_at, name_at] = [here.as_c_str(), name.as_c_str()].map(|it| it.as_ptr() as usize);
-    let arguments = [link_at, name_at, buffer.as_mut_ptr() as usize, PAGE, 0];
-    // SAFETY: the kernel reads two strings, and writes only inside the buffer.
-    match unsafe { causeway_watch::unwatched(libc::SYS_getxattr, arguments) } {
+    match rustix::fs::getxattr(here.as_c_str(), causeway_watch::mounted::PATH, &mut buffer[..]) {
         Ok(length) => Ok(Text::from_bytes(&buffer[..length])),
         Err(_) => link(path),
     }
@@ -162,7 +129,6 @@ pub fn directory() -> Result<PathText, Failure> {
 #[cfg(test)]
 mod tests {
     use std::io::Write;
-    use std::os::fd::AsRawFd;
 
     use super::*;
 

@@ -61,32 +61,25 @@ pub fn review() -> Result<(), Failure> {
 
 /// The file that each name leads to. A zero follows each. This uses no heap.
 pub fn look_up(names: &[u8]) -> Result<List<Option<Inode>>, Failure> {
-    look_up_with(names, libc::AT_NO_AUTOMOUNT)
-}
-
-/// `flags` are those of `statx`.
-pub fn look_up_with(names: &[u8], flags: i32) -> Result<List<Option<Inode>>, Failure> {
     let (mut lookups, mut found) = (List::new(), List::new());
     for name in names.split_inclusive(|&byte| byte == 0) {
         // SAFETY: the structure is plain numbers.
-        lookups.push((name, unsafe { std::mem::zeroed::<libc::statx>() }, AsyncSyscall::new()))?;
+        lookups.push((name, unsafe { std::mem::zeroed::<libc::stat>() }, AsyncSyscall::new()))?;
     }
     let mask = sys::set_signal_mask(!0);
     for batch in lookups.chunks_mut(LOOKUPS_MAX) {
         for (name, status, syscall) in batch.iter_mut() {
             // A keeper would take them one at a time, so they carry the mark that passes it.
             let (base, mark) = (libc::AT_FDCWD as usize, causeway_watch::PASS as usize);
-            let (wanted, status) = (libc::STATX_BASIC_STATS as usize, &raw mut *status as usize);
-            let arguments = [base, name.as_ptr() as usize, flags as usize, wanted, status, mark];
+            let arguments = [base, name.as_ptr() as usize, &raw mut *status as usize, 0, 0, mark];
             // SAFETY: signals are blocked, and the name and status stay in place until it is finished below.
-            unsafe { syscall.start(libc::SYS_statx, arguments) };
+            unsafe { syscall.start(libc::SYS_newfstatat, arguments) };
         }
         batch.iter().for_each(|(.., syscall)| _ = syscall.finish());
     }
     sys::set_signal_mask(mask);
     for (_, status, syscall) in lookups.iter() {
-        let device = rustix::fs::makedev(status.stx_dev_major, status.stx_dev_minor);
-        found.push(syscall.finish().ok().map(|_| (device, status.stx_ino)))?;
+        found.push(syscall.finish().ok().map(|_| (status.st_dev, status.st_ino)))?;
     }
     Ok(found)
 }

@@ -19,7 +19,6 @@ use crate::descriptors::{Descriptors, Metadata, Room, open_as_owner, unnamed_fil
 use crate::list::List;
 use crate::shared::sys::{Attempt, PAGE, syscall};
 use crate::shared::text::{Failure, PathText, failure};
-use crate::system_v::stamps::Shown;
 use crate::temporary::TemporaryFiles;
 use crate::views::Views;
 use crate::{procfs, system_v};
@@ -64,14 +63,14 @@ enum Cargo {
 }
 
 /// Those that a stopped process holds, in the order of their inodes.
-pub struct Segments(List<Segment>, Shown);
+pub struct Segments(List<Segment>);
 
 /// A new copy's descriptors for the segments that the program has open, under numbers that the program does not use.
 pub struct Opened(List<(Inode, Option<OwnedFd>)>);
 
 impl Segments {
     pub fn none() -> Segments {
-        Segments(List::new(), Shown::none())
+        Segments(List::new())
     }
 
     /// Agrees with the process's company on who carries what.
@@ -114,7 +113,7 @@ impl Segments {
                 cargo: None,
             })?;
         }
-        Ok(Segments(segments, Shown::save()?))
+        Ok(Segments(segments))
     }
 
     /// Maps what the process carries. Call this once its own mappings have been listed.
@@ -176,7 +175,6 @@ impl Segments {
                 metadata.apply(opened.file(segment.inode)).or_cannot("seal its shared memory")?;
             }
         }
-        self.1.restore();
         Ok(())
     }
 }

@@ -32,8 +32,6 @@ pub struct Survey {
     pub needs: Needs,
     /// Why the process cannot move, each as a clause such as "descriptor 7 is a socket".
     pub obstacles: Vec<String>,
-    /// The addresses of its sockets that only `--may-repeat` lets go. See [`Survey::allow`].
-    pub connections: Vec<String>,
     /// The pid at the top of its tree, unless it has moved before. A restorer passes everything on to that process.
     pub first_pid: Option<u32>,
     pub files: Files,
@@ -78,7 +76,6 @@ pub fn survey(review: Review, our_descriptors: &[RawFd], our_ranges: &[Range<usi
         found.as_ref().map(drop).map_err(|failure| *failure),
         survey.add_relatives(relatives),
         check_process(),
-        crate::confinement::check_wrappers_filters(),
         tracer::check(),
         stacks::check(),
         birth::loader::check(),
@@ -114,7 +111,6 @@ fn each_living(
 pub(crate) fn check_process() -> Result<(), Failure> {
     crate::system_v::check()?;
     crate::segments::check()?;
-    crate::confinement::check()?;
     let says = |name, value: &[u8]| {
         procfs::word(format_args!("/proc/self/status"), name)
             .is_some_and(|word| word.bytes() == value)
@@ -129,8 +125,6 @@ pub(crate) fn check_process() -> Result<(), Failure> {
         Err(failure!("it has a memory protection key"))
     } else if birth::has_confined_itself() {
         Err(failure!("it has installed a seccomp filter"))
-    } else if birth::has_changed_owner() {
-        Err(failure!("it has changed its user or group"))
     } else if procfs::directory_place()?.bytes().ends_with(procfs::DELETED) {
         Err(failure!("its working directory has been deleted"))
     } else {
@@ -150,17 +144,7 @@ impl Survey {
     /// The obstacle, if its tree does not reach up to the process that its keeper has `started`.
     pub fn waiting_wrapper(&self, started: u32) -> Option<String> {
         let cause = "it has lost sight of its wrapper, as in a container or in the background; start it with `exec`";
-        let started = causeway_watch::container::monitored(started).unwrap_or(started);
         self.first_pid.filter(|&pid| pid != started).map(|_| cause.into())
-    }
-
-    /// Makes an obstacle of each connection that these values of `--may-repeat` do not cover.
-    pub fn allow(&mut self, allowed: &std::collections::BTreeSet<String>) {
-        for address in std::mem::take(&mut self.connections) {
-            if !allowed.iter().any(|value| causeway_watch::covers(value, &address)) {
-                self.add_obstacle(&descriptors::refuse_connection(address.as_bytes()));
-            }
-        }
     }
 
     fn add_obstacle(&mut self, failure: &Failure) {
@@ -184,16 +168,10 @@ impl Survey {
         let (mut all, mut named) = (descriptors::list(our_descriptors)?, Vec::new());
         let own_count = all.len();
         each_living(relatives, |relative| relative.add_ends(&mut all))?;
-        each_living(relatives, |relative| {
-            relative.check_sockets(&all, |it| self.connections.push(it))
-        })?;
+        each_living(relatives, |relative| relative.check_sockets(&all))?;
         let deadline = clock::now() + descriptors::CREATION_PATIENCE;
         for descriptor in &all[..own_count] {
             let Some(path) = descriptor.path() else { continue };
-            if let Some(address) = descriptor.connection() {
-                self.connections.push(address);
-                continue;
-            }
             let lock = || Lock::once_created(descriptor.number, &path, deadline);
             let noted = descriptor.classify(&path, &all).and_then(|kind| match kind {
                 descriptors::Kind::Named => lock().map(|lock| named.push((descriptor, path, lock))),

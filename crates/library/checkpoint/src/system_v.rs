@@ -1,14 +1,12 @@
 //! The System V objects that a process has asked for. No descriptor shows them.
 
 pub mod saved;
-pub mod stamps;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use serde::{Deserialize, Serialize};
 
-use crate::birth::{self, Inode, NEW_IDS_VARIABLE};
-use crate::shared::image::HOSTS_SYSTEM_V;
+use crate::birth::Inode;
 use crate::shared::sys::{self, syscall};
 use crate::shared::text::{Failure, failure, number};
 
@@ -33,49 +31,32 @@ pub enum SystemVUse {
 const MADE: u64 = 1 << 63;
 /// It has used `SEM_UNDO` on it. No call tells what the kernel would undo.
 const UNDOES: u64 = 1 << 62;
-/// It has asked which process used it last. No call sets that, and a moved rank sees 0 for a neighbour.
-const ASKS_PID: u64 = 1 << 61;
-const MARKS: u64 = MADE | UNDOES | ASKS_PID;
+const MARKS: u64 = MADE | UNDOES;
 
 /// A program that has had an object will again, perhaps between a survey and the stop.
 static HAS_USED: AtomicBool = AtomicBool::new(false);
 static HAS_DECLARED_USE: AtomicBool = AtomicBool::new(false);
-/// It has asked for the status of another process's segment, and may do so for a new one in each step. Asking after
-/// its own holds it only while that lasts: UCX does so whenever it is loaded.
-static ASKS_AFTER_NEIGHBOURS: AtomicBool = AtomicBool::new(false);
 static IS_WITH_HOST: AtomicBool = AtomicBool::new(false);
 
-const OBJECTS_MAX: usize = 1024;
-
 /// Each is zero, or marks above a kind above an id.
-static OBJECTS: [AtomicU64; OBJECTS_MAX] = [const { AtomicU64::new(0) }; _];
+static OBJECTS: [AtomicU64; 1024] = [const { AtomicU64::new(0) }; 1024];
 /// One did not fit, and may still exist.
 static HAS_OVERFLOWED: AtomicBool = AtomicBool::new(false);
 
-/// What `IPC_STAT` gives.
-fn status(kind: SystemV, id: i32) -> Option<[u64; 16]> {
-    let mut status = [0; 16];
-    let room = status.as_mut_ptr();
-    // SAFETY: each kind's status fits.
-    let found = unsafe {
-        match kind {
-            SystemV::Semaphores => syscall!(libc::SYS_semctl, id, 0, libc::IPC_STAT, room),
-            SystemV::Queue => syscall!(libc::SYS_msgctl, id, libc::IPC_STAT, room),
-            SystemV::Segment => syscall!(libc::SYS_shmctl, id, libc::IPC_STAT, room),
-        }
-    };
-    found.ok().map(|_| status)
-}
-
 /// The kind's name, if the object in a slot still exists.
 fn living(object: u64) -> Option<&'static str> {
-    let (kind, id) = split(object);
-    status(kind?, id)?;
-    kind.map(|kind| match kind {
-        SystemV::Semaphores => "semaphore set",
-        SystemV::Queue => "message queue",
-        SystemV::Segment => "memory segment",
-    })
+    let (id, mut status) = (object as u32, [0u64; 16]);
+    let status = status.as_mut_ptr();
+    // SAFETY: each kind's status fits.
+    let (name, found) = unsafe {
+        match (object & !MARKS) >> u32::BITS {
+            0 => return None,
+            1 => ("semaphore set", syscall!(libc::SYS_semctl, id, 0, libc::IPC_STAT, status)),
+            2 => ("message queue", syscall!(libc::SYS_msgctl, id, libc::IPC_STAT, status)),
+            _ => ("memory segment", syscall!(libc::SYS_shmctl, id, libc::IPC_STAT, status)),
+        }
+    };
+    found.ok().map(|_| name)
 }
 
 impl SystemV {
@@ -85,30 +66,9 @@ impl SystemV {
             .find(|&kind| kind as u8 == number)
     }
 
-    /// Whether a moved process, or its command, has the objects of all its host's ranks within reach.
+    /// Whether a moved process has the objects of all its host's ranks within reach.
     pub fn is_with_host() -> bool {
-        // The first process of its pid namespace has the restorer's arguments.
-        let is_commands = || {
-            let mut found = false;
-            let _ = sys::each_line(format_args!("/proc/1/cmdline"), |line| {
-                found |= line.split(|&byte| byte == 0).nth(1) == Some(HOSTS_SYSTEM_V.as_bytes());
-                Ok(())
-            });
-            found
-        };
-        IS_WITH_HOST.load(Ordering::Relaxed) || !crate::has_moved() && is_commands()
-    }
-
-    /// The id of the object that has this key.
-    pub fn find(self, key: i32) -> Option<i32> {
-        let call = match self {
-            _ if key == libc::IPC_PRIVATE => return None,
-            Self::Semaphores => libc::SYS_semget,
-            Self::Queue => libc::SYS_msgget,
-            Self::Segment => libc::SYS_shmget,
-        };
-        // SAFETY: the call takes no pointer.
-        unsafe { syscall!(call, key, 0, 0) }.ok().map(|id| id as i32)
+        IS_WITH_HOST.load(Ordering::Relaxed)
     }
 
     fn object(self, id: i32) -> u64 {
@@ -150,22 +110,6 @@ impl SystemV {
 
     pub fn note_undoing(id: i32) {
         Self::Semaphores.note_marked(id, UNDOES);
-    }
-
-    pub fn note_asking_pid(id: i32) {
-        Self::Semaphores.note_marked(id, ASKS_PID);
-    }
-
-    /// For a process that is about to ask for a segment's status. Fails if a move would have changed the answer.
-    pub fn note_asking_status(id: i32) -> Result<(), Failure> {
-        let status = saved::segment_status(id).ok().filter(|_| !birth::allows_new_ids());
-        let Some(status) = status else { return Ok(()) };
-        Self::Segment.note_marked(id, ASKS_PID);
-        let is_own = objects().any(|it| it == (Self::Segment, id, true));
-        ASKS_AFTER_NEIGHBOURS.fetch_or(!is_own, Ordering::Relaxed);
-        let hides_user = status.shm_atime != 0 && status.shm_lpid == 0;
-        let is_exact = is_own && !hides_user && !stamps::has_moved(Self::Segment.object(id));
-        if is_exact { Ok(()) } else { Err(refuse_status()) }
     }
 
     fn note_marked(self, id: i32, marks: u64) {
@@ -236,17 +180,7 @@ pub fn identity(pid: u32, kind: SystemV, id: u64) -> Inode {
     (1 << 63 | space.unwrap_or(0) << u8::BITS | kind as u64, id)
 }
 
-fn refuse_status() -> Failure {
-    failure!(
-        "it uses IPC_STAT on a System V segment, whose pids and times a move or rollback changes; \
-         if it ignores those, start the job with {NEW_IDS_VARIABLE}=allow"
-    )
-}
-
 pub fn check() -> Result<(), Failure> {
-    if ASKS_AFTER_NEIGHBOURS.load(Ordering::Relaxed) {
-        return Err(refuse_status());
-    }
     for slot in &OBJECTS {
         let object = slot.load(Ordering::Relaxed);
         let (kind, id) = split(object);
@@ -258,12 +192,6 @@ pub fn check() -> Result<(), Failure> {
             }
             Some(name) if object & UNDOES != 0 => {
                 return Err(failure!("it uses SEM_UNDO on a System V {name} ({id})"));
-            }
-            Some(_) if object & ASKS_PID != 0 && kind == Some(SystemV::Segment) => {
-                return Err(refuse_status());
-            }
-            Some(name) if object & ASKS_PID != 0 => {
-                return Err(failure!("it uses GETPID on a System V {name} ({id})"));
             }
             Some(_) => {}
         }

@@ -3,7 +3,6 @@
 use std::ffi::c_char;
 use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering};
 
-use crate::capabilities::Capabilities;
 use crate::context;
 use crate::scheduling::ThreadSettings;
 use crate::shared::image::Handoff;
@@ -59,9 +58,7 @@ pub struct Thread {
     robust_list: [usize; 2],
     name: [c_char; 16],
     signal_stack: libc::stack_t,
-    pub settings: ThreadSettings,
-    capabilities: Capabilities,
-    pub has_sequence_area: bool,
+    settings: ThreadSettings,
 }
 
 impl Thread {
@@ -79,8 +76,6 @@ impl Thread {
             name: [0; 16],
             signal_stack: libc::stack_t { ss_sp: std::ptr::null_mut(), ss_flags: 0, ss_size: 0 },
             settings: ThreadSettings::current(),
-            capabilities: Capabilities::current(),
-            has_sequence_area: has_sequence_area(),
         };
         let [head, length] = &mut thread.robust_list;
         // SAFETY: each call writes to a field of the type that it expects.
@@ -164,17 +159,12 @@ impl Thread {
         }
         Ok(())
     }
-
-    /// The thread itself calls this, once it has done its part in rebuilding the process.
-    pub fn return_capabilities(&self, handoff: &Handoff) {
-        self.capabilities.restore(handoff.borrowed_capabilities);
-    }
 }
 
-/// The kernel finds that the thread has an area before it finds that this address is none of the process's.
-fn has_sequence_area() -> bool {
-    const BYTES: usize = 32;
-    // SAFETY: the call fails either way.
-    let outcome = unsafe { syscall!(libc::SYS_rseq, 1usize << 63, BYTES, 0, RSEQ_SIGNATURE) };
-    outcome == Err(Errno(libc::EINVAL))
+/// Gives up the calling thread's capabilities, if they were only borrowed to rebuild the process.
+pub fn return_capabilities(handoff: &Handoff) {
+    if handoff.borrowed_capabilities {
+        // Giving up is always allowed.
+        let _ = sys::drop_capabilities();
+    }
 }

@@ -185,34 +185,27 @@ pub fn check() -> Result<(), Failure> {
     seized.map(drop)
 }
 
-fn as_tracer<T>(mut work: impl FnMut() -> Result<T, Failure>) -> Result<T, Failure> {
-    const WHAT: &str = "start a tracer";
-    // Yama then admits this process's descendants. A kernel without it needs no leave, and refuses the call.
-    let _ = rustix::process::set_ptracer(PTracer::ProcessID(rustix::process::getpid()));
-    let outcome = in_child(WHAT, || {
-        rustix::process::set_parent_process_death_signal(Some(Signal::KILL))
-            .map_err(Errno::from)
-            // The program may have asked not to hear of stopped children.
-            .and_then(|()| Action::default().set(libc::SIGCHLD))
-            .or_cannot(WHAT)
-            .and_then(|()| work())
-    });
-    crate::tree::admit_tracers();
-    outcome
-}
-
 /// Runs `work` in a child that shares this thread's memory, descriptors and TLS, while the thread waits.
 /// It sends no signal as it ends, so the program's `wait` does not see it.
-pub fn in_child<T>(what: &str, mut work: impl FnMut() -> Result<T, Failure>) -> Result<T, Failure> {
+fn as_tracer<T>(mut work: impl FnMut() -> Result<T, Failure>) -> Result<T, Failure> {
     extern "C" fn begin(task: *mut c_void) -> c_int {
         // SAFETY: this is the closure below, whose thread waits for this process to end.
         unsafe { (*task.cast::<&mut dyn FnMut()>())() };
         0
     }
     let mut outcome = Err(failure!("the tracer that stops it was killed"));
-    let mut task: &mut dyn FnMut() = &mut || outcome = work();
+    let mut task: &mut dyn FnMut() = &mut || {
+        outcome = rustix::process::set_parent_process_death_signal(Some(Signal::KILL))
+            .map_err(Errno::from)
+            // The program may have asked not to hear of stopped children.
+            .and_then(|()| Action::default().set(libc::SIGCHLD))
+            .or_cannot("start a tracer")
+            .and_then(|()| work());
+    };
     let mut stack = List::new();
     stack.grow(STACK_BYTES)?;
+    // Yama then admits this process's descendants. A kernel without it needs no leave, and refuses the call.
+    let _ = rustix::process::set_ptracer(PTracer::ProcessID(rustix::process::getpid()));
     let flags = libc::CLONE_VM | libc::CLONE_VFORK | libc::CLONE_FS | libc::CLONE_FILES;
     // SAFETY: the stack is the child's alone, and the call returns once the child has left it.
     let waited = unsafe {
@@ -222,5 +215,6 @@ pub fn in_child<T>(what: &str, mut work: impl FnMut() -> Result<T, Failure>) -> 
             child => Ok(syscall!(libc::SYS_wait4, child, 0, libc::__WALL)),
         }
     };
-    waited.or_cannot(what).and(outcome)
+    crate::tree::admit_tracers();
+    waited.or_cannot("start a tracer").and(outcome)
 }

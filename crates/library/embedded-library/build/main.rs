@@ -1,7 +1,6 @@
 //! Builds the MPI library, which is a shared object and so cannot be an ordinary dependency.
 
 mod constants;
-mod foreign;
 mod fortran;
 
 use std::env;

@@ -1,4 +1,4 @@
-//! Carries the MPI library inside the `causeway` binary, and substitutes it for the program's at launch.
+//! Carries the MPI library inside the `causeway` binary, and substitutes it for MPICH at launch.
 
 mod program;
 
@@ -32,9 +32,6 @@ const CRAY_COMPILERS: [(&[&str], Fortran); 2] = [
     (&["gnu", "gnu_82", "gnu_91", "gnu_103", "gnu_112", "gnu_123"], GNU_FORTRAN),
 ];
 
-/// The names and contents of the files that stand in for Open MPI's and the standard ABI's.
-const STAND_INS: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/stand_ins.rs"));
-
 /// Debian's name, and the one that mpi4py tries first. They are links, so the loader sees one file.
 const OTHER_NAMES: [&str; 2] = ["libmpich.so.12", "libmpi.so"];
 
@@ -42,7 +39,6 @@ const OTHER_NAMES: [&str; 2] = ["libmpich.so.12", "libmpi.so"];
 pub fn fingerprint() -> &'static str {
     static HASH: LazyLock<String> = LazyLock::new(|| {
         let mut hasher = blake3::Hasher::new();
-        STAND_INS.iter().for_each(|(_, bytes)| _ = hasher.update(bytes));
         hasher.update(LIBRARY).update(ANY_FORTRAN.1).update(GNU_FORTRAN.1).finalize().to_hex()[..16]
             .into()
     });
@@ -71,15 +67,9 @@ pub fn install(parent: &Path) -> io::Result<Installed> {
     Ok(Installed { directory })
 }
 
-/// Where [`install`] puts the library itself.
-pub fn library_under(parent: &Path) -> PathBuf {
-    parent.join(fingerprint()).join(SONAME)
-}
-
 fn write_files(directory: &Path) -> io::Result<()> {
     fs::create_dir_all(directory)?;
     write_file(directory, SONAME, LIBRARY)?;
-    STAND_INS.iter().try_for_each(|(name, bytes)| write_file(directory, name, bytes))?;
     let mut links = Vec::from(OTHER_NAMES.map(|name| (name.to_owned(), SONAME)));
     for (compilers, (file, bytes)) in CRAY_COMPILERS {
         write_file(directory, file, bytes)?;

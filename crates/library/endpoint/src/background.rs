@@ -22,10 +22,7 @@ use crate::conversation::{Conversation, Request};
 use crate::paths::fenced;
 use crate::runtime::Bells;
 use crate::waiting::sleep_on;
-use crate::{Layer, Locked, Runtime, direct, moving, now};
-
-/// This many rounds empty a full inbox.
-const ROUNDS_A_TICK: usize = 16;
+use crate::{Layer, Locked, Runtime, moving, now};
 
 pub fn start<L: Layer>(
     runtime: &'static Runtime<L>,
@@ -93,11 +90,8 @@ impl<L: Layer> Background<L> {
             }
             self.calls = locked.endpoint.threads.calls;
             // A payload that has begun to flow goes on while the program computes, with no more nudges.
-            let direct = &mut locked.endpoint.paths.direct;
+            let direct = &locked.endpoint.paths.direct;
             let datagrams = direct.listening().filter(|_| direct.heard && !busy).cloned();
-            if datagrams.is_some() && !direct.rest() {
-                timeout = Some(Duration::ZERO);
-            }
             let now = now();
             let ticking = locked.endpoint.delivery.needs_tick();
             self.tick_at = ticking.then(|| self.tick_at.unwrap_or(now + TICK));
@@ -130,13 +124,10 @@ impl<L: Layer> Background<L> {
     }
 
     fn work(&mut self, locked: &mut Locked<L>) {
-        locked.endpoint.takes_all = true;
         let mut changed = locked.advance();
         let now = now();
         if self.tick_at.is_some_and(|at| now >= at) {
             self.tick_at = None;
-            // Delivery can confirm, count and pace only what has left the rings.
-            changed |= (0..ROUNDS_A_TICK).take_while(|_| locked.advance()).count() > 0;
             locked.endpoint.delivery.tick(now);
             locked.endpoint.paths.direct.tick();
             changed |= locked.advance();
@@ -144,7 +135,6 @@ impl<L: Layer> Background<L> {
         while locked.endpoint.changed || locked.endpoint.delivery.has_completions() {
             changed |= locked.advance();
         }
-        locked.endpoint.takes_all = false;
         if changed {
             locked.wake_waiters(&self.runtime.turn);
         }
@@ -170,12 +160,6 @@ impl<L: Layer> Background<L> {
                 }
                 Request::Freeze(attempt, image) => self.freeze(locked, attempt, image),
             }
-        }
-        if let Some(address) = locked.endpoint.paths.direct.device_to_open() {
-            // This takes the dynamic linker's lock too.
-            let open = || causeway_checkpoint::without_forks(|| direct::open_device(address));
-            let device = MutexGuard::unlocked(locked, open);
-            locked.endpoint.paths.direct.set_device(address, device);
         }
         let endpoint = &mut locked.endpoint;
         if let Some(port) = endpoint.paths.port.as_mut().filter(|_| endpoint.threads.led) {

@@ -30,16 +30,3 @@ pub(crate) fn queued() -> Duration {
     let counts = std::fs::read_to_string("/proc/self/schedstat").unwrap_or_default();
     Duration::from_nanos(counts.split(' ').nth(1).and_then(|nanos| nanos.parse().ok()).unwrap_or(0))
 }
-
-/// The page faults of memory that was given back to the kernel and taken again, roughly.
-#[allow(unsafe_code)]
-pub(crate) fn repeated_faults() -> u64 {
-    const KIB_A_PAGE: i64 = 4;
-    // SAFETY: the call fills in plain data.
-    let usage = unsafe {
-        let mut usage: libc::rusage = std::mem::zeroed();
-        libc::getrusage(libc::RUSAGE_SELF, &mut usage);
-        usage
-    };
-    (usage.ru_minflt - usage.ru_maxrss / KIB_A_PAGE).max(0) as u64
-}

@@ -165,7 +165,6 @@ impl Conversation {
             }),
             Question::Clocks => codec::encode(&causeway_placement::Profile {
                 cores: self.team.demand().cores,
-                repeated_faults: clock::repeated_faults(),
                 ..endpoint.profiler.clocks(now(), clock::processor(), clock::queued())
             }),
             Question::Calls => codec::encode(&endpoint.profiler.calls()),
@@ -183,8 +182,7 @@ impl Conversation {
                 if endpoint.paths.fenced.as_ref().is_some_and(Fenced::is_holding) {
                     description += "; its messages wait until its node's writes to files are home";
                 }
-                let (age, queues) = (endpoint.profiler.wait_age(now()), endpoint.queues());
-                codec::encode(&(Wait { age, description }, queues, endpoint.paths.direct.peers()))
+                codec::encode(&Wait { age: endpoint.profiler.wait_age(now()), description })
             }
         };
         endpoint.membership.tell(&ToAgent::Answer { question, answer });

@@ -6,25 +6,20 @@
 //! A session is only a short cut. Bursts and recovery stay with the agents, and the first loss closes it.
 
 mod bundling;
-mod carriers;
 mod cipher;
 mod datagram;
 mod replay;
 
 use std::io;
-use std::net::IpAddr;
-use std::sync::LazyLock;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::sync::{Arc, LazyLock};
 
 use bundling::{Bundles, Holding};
-pub use carriers::open_device;
-use carriers::{Addresses, Carriers, Ear, Way};
 use causeway_delivery::Route;
-use causeway_verbs::Device;
 use causeway_wire::direct::{Cipher, KeyRequest, KeyScope, Secret};
-use causeway_wire::inquiry::DirectPeers;
 use causeway_wire::{FRAME_BYTES_MAX, Lane, MemberId};
 use cipher::Key;
-use datagram::Opener;
+use datagram::{Opener, Socket};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -44,16 +39,12 @@ const SESSIONS_MAX: usize = 128;
 /// The ticks between two tries at a session double between these bounds.
 const RETRY_TICKS_MIN: u64 = 8;
 const RETRY_TICKS_MAX: u64 = 2048;
-const SILENT_TICKS: u64 = 40;
-/// When a session by verbs has failed, one by UDP stands in for this long, doubled for each failure.
-const STAND_IN_TICKS: u64 = 64;
-const STAND_IN_DOUBLINGS_MAX: u32 = 8;
+const READS_A_POLL: usize = 2048;
 
 /// The best cipher of this rank, if it may open sessions. The environment and the processor are read once,
 /// before the program or a move can change them.
 pub fn allowed_cipher() -> Option<Cipher> {
     static ALLOWED: LazyLock<Option<Cipher>> = LazyLock::new(|| {
-        carriers::wanted_device();
         let is_off = std::env::var_os("CAUSEWAY_DIRECT").is_some_and(|value| value == "off");
         if is_off { None } else { cipher::best() }
     });
@@ -66,7 +57,8 @@ pub enum Handshake {
     /// The receiver has its key.
     Accept {
         session: u64,
-        addresses: Addresses,
+        address: SocketAddr,
+        roomy: bool,
         /// The better one that both may use.
         cipher: Cipher,
     },
@@ -80,14 +72,12 @@ struct Session {
     id: u64,
     /// The key comes from the agent and the address from the receiver, in either order.
     key: Option<Key>,
-    accepted: Option<(Way, Cipher)>,
+    accepted: Option<(SocketAddr, Cipher)>,
     /// How many pieces have been sealed. The first bundle only tries the path.
     sent: u64,
-    /// The receiver has room for chunks.
+    /// The receiver's socket has room for chunks.
     roomy: bool,
     works: bool,
-    /// The tick in which it gives way to another try by verbs.
-    ends_in: Option<u64>,
 }
 
 /// Counts frames within one period.
@@ -112,15 +102,6 @@ struct Outbound {
     in_turn: Tally,
     offered_in: u64,
     retry_ticks: u64,
-    /// How many of its sessions could have gone by verbs. Every second one did.
-    choices: u32,
-}
-
-struct Inbound {
-    session: u64,
-    opener: Opener,
-    /// An authentic frame has come that way, so none will come by the socket.
-    is_by_verbs: bool,
 }
 
 #[derive(Default)]
@@ -130,23 +111,14 @@ pub struct Direct {
     address: Option<IpAddr>,
     /// The best that this rank may use. Without one there are no sessions either.
     cipher: Option<Cipher>,
-    /// Opened with the node's device, or else for the first session.
-    pub carriers: Option<Carriers>,
-    /// No session begins meanwhile, since it would stay with UDP.
-    awaits_device: bool,
-    /// No inbound session uses the socket.
-    is_all_by_verbs: bool,
-    /// That is so, and the rank has not slept since it last read its socket.
-    skips_socket: bool,
+    /// Opened for the first session.
+    socket: Option<Socket>,
     outbound: FxHashMap<MemberId, Outbound>,
-    inbound: FxHashMap<MemberId, Inbound>,
+    inbound: FxHashMap<MemberId, (u64, Opener)>,
     /// Peers that were sent something urgent, and have not been heard since.
     unheard: Vec<MemberId>,
     peers_offered: usize,
     ticks: u64,
-    /// The ticks in which a datagram last came, and in which the socket was last read.
-    heard_in: u64,
-    read_in: u64,
     turns: u64,
     bundles: Bundles,
     holding: Holding,
@@ -165,8 +137,7 @@ pub struct Direct {
 
 impl Direct {
     pub fn new(member: MemberId, address: Option<IpAddr>) -> Self {
-        let awaits_device = address.is_some() && carriers::may_have_device();
-        Self { member, address, cipher: allowed_cipher(), awaits_device, ..Self::default() }
+        Self { member, address, cipher: allowed_cipher(), ..Self::default() }
     }
 
     /// Sessions outlive an agent, but not a change of address, and so no freeze. Their keys are wiped.
@@ -176,38 +147,14 @@ impl Direct {
         }
     }
 
-    /// The node's address, if the caller is to [open its device](open_device), which it must do without the lock.
-    pub fn device_to_open(&self) -> Option<IpAddr> {
-        self.address.filter(|_| self.awaits_device)
+    pub fn socket(&self) -> Option<&Arc<UdpSocket>> {
+        self.socket.as_ref().map(|socket| &socket.udp)
     }
 
-    pub fn set_device(&mut self, address: IpAddr, device: Option<Device>) {
-        self.awaits_device = false;
-        self.carriers = device.and_then(|device| Carriers::open(address, Some(device)).ok());
-    }
-
-    /// What to sleep on, if anyone may send here.
+    /// The socket, if anyone may send to it.
     #[inline]
-    pub fn listening(&self) -> Option<&Ear> {
-        self.carriers.as_ref().filter(|_| !self.inbound.is_empty()).map(|carriers| &carriers.ear)
-    }
-
-    pub fn peers(&self) -> DirectPeers {
-        let mut peers = DirectPeers::default();
-        for session in self.outbound.values().filter_map(|own| own.session.as_ref()) {
-            match session.accepted.filter(|_| session.works) {
-                Some((Way::Udp(_), _)) => peers.udp += 1,
-                Some((Way::Verbs(_), _)) => peers.verbs += 1,
-                None => {}
-            }
-        }
-        peers
-    }
-
-    /// Whether nothing has come for a second, and this tick has had its read.
-    #[inline]
-    pub fn is_silent(&self) -> bool {
-        self.read_in == self.ticks && self.ticks > self.heard_in + SILENT_TICKS
+    pub fn listening(&self) -> Option<&Arc<UdpSocket>> {
+        self.socket().filter(|_| !self.inbound.is_empty())
     }
 
     pub fn tick(&mut self) {
@@ -225,13 +172,6 @@ impl Direct {
         self.handshakes.extend(self.unheard.drain(..).map(|peer| (peer, Handshake::Nudge)));
     }
 
-    /// Comes before each sleep on [`Self::listening`]. Returns `false` if there is work, so that the caller must not sleep.
-    pub fn rest(&mut self) -> bool {
-        // A stray datagram that nobody read would end every sleep.
-        self.skips_socket = false;
-        self.inbound.is_empty() || self.carriers.as_mut().is_none_or(Carriers::rest)
-    }
-
     /// Forgets the peers that have moved or gone.
     pub fn retain(
         &mut self,
@@ -240,13 +180,7 @@ impl Direct {
     ) {
         self.outbound.retain(|&peer, _| sends_to(peer));
         self.inbound.retain(|&peer, _| hears(peer));
-        self.note_inbound_change();
         self.peers_offered = self.outbound.values().filter(|own| own.retry_ticks > 0).count();
-    }
-
-    fn note_inbound_change(&mut self) {
-        self.is_all_by_verbs = self.inbound.values().all(|it| it.is_by_verbs);
-        self.skips_socket = false;
     }
 
     pub fn takes_chunks(&self, to: MemberId) -> bool {
@@ -264,14 +198,6 @@ impl Direct {
             return false;
         }
         let outbound = self.outbound.entry(route.to).or_default();
-        if outbound
-            .session
-            .take_if(|session| session.ends_in.is_some_and(|tick| self.ticks >= tick))
-            .is_some()
-        {
-            outbound.retry_ticks =
-                RETRY_TICKS_MIN * u64::from(outbound.choices.min(2 * STAND_IN_DOUBLINGS_MAX));
-        }
         let streams = outbound.in_turn.frames > BURST_FRAMES;
         let in_turn = outbound.in_turn.add(self.turns);
         if let Some(session) = outbound.session.as_ref().filter(|session| session.works) {
@@ -303,27 +229,19 @@ impl Direct {
         self.open()?;
         let cipher = self.cipher.ok_or(io::ErrorKind::Unsupported)?;
         let id = u64::from_ne_bytes(random()?);
-        let session = Session {
-            id,
-            key: None,
-            accepted: None,
-            sent: 0,
-            roomy: false,
-            works: false,
-            ends_in: None,
-        };
+        let session =
+            Session { id, key: None, accepted: None, sent: 0, roomy: false, works: false };
         self.outbound.entry(to).or_default().session = Some(Box::new(session));
         self.key_requests.push(KeyRequest { to, session: id, cipher });
         Ok(())
     }
 
-    fn open(&mut self) -> io::Result<&Carriers> {
-        let address = self.address.filter(|_| !self.awaits_device);
-        let carriers = match self.carriers.take() {
-            Some(carriers) => carriers,
-            None => Carriers::open(address.ok_or(io::ErrorKind::AddrNotAvailable)?, None)?,
+    fn open(&mut self) -> io::Result<&Socket> {
+        let socket = match self.socket.take() {
+            Some(socket) => socket,
+            None => Socket::bind(self.address.ok_or(io::ErrorKind::AddrNotAvailable)?)?,
         };
-        Ok(self.carriers.insert(carriers))
+        Ok(self.socket.insert(socket))
     }
 
     /// A frame for `to` was lost, perhaps on its session.
@@ -374,11 +292,11 @@ impl Direct {
         self.holding.end(now);
         self.bundles.drain(|to, sealer| {
             if let Some(session) = self.outbound.get_mut(&to).and_then(|own| own.session.as_mut())
-                && let Session { key: Some(key), accepted: Some((way, _)), sent, .. } =
+                && let Session { key: Some(key), accepted: Some((address, _)), sent, .. } =
                     &mut **session
-                && let Some(carriers) = &mut self.carriers
+                && let Some(socket) = &self.socket
             {
-                carriers.send(*way, sealer.seal(self.member, key, sent, way.piece_bytes()));
+                socket.send(*address, sealer.seal(self.member, key, sent));
             }
         });
     }
@@ -386,33 +304,31 @@ impl Direct {
     /// Passes on the frames that have come, and counts them.
     #[inline]
     pub fn receive(&mut self, mut take: impl FnMut(MemberId, &[u8])) -> usize {
-        let Some(carriers) = self.carriers.as_mut().filter(|_| !self.inbound.is_empty()) else {
+        let Some(socket) = self.socket.as_mut().filter(|_| !self.inbound.is_empty()) else {
             return 0;
         };
-        let (mut frames, mut has_trial) = (0, false);
-        carriers.receive(!self.skips_socket, |stretch, came_by_verbs| {
-            let (from, is_trial) = (stretch.first.from, stretch.first.is_of_first_bundle());
-            let Some(Inbound { session, opener, is_by_verbs }) = self.inbound.get_mut(&from) else {
-                return;
-            };
-            opener.open(stretch, &mut self.spare, |frame| {
-                if is_trial {
-                    (*is_by_verbs, has_trial) = (came_by_verbs, true);
-                    return self.handshakes.push((from, Handshake::Works { session: *session }));
-                }
-                self.unheard.retain(|&peer| peer != from);
-                take(from, frame);
-                frames += 1;
-            });
-        });
-        if has_trial {
-            self.note_inbound_change();
+        let mut frames = 0;
+        for _ in 0..READS_A_POLL {
+            let (stretches, more) = socket.receive();
+            for stretch in stretches {
+                let (from, is_trial) = (stretch.first.from, stretch.first.is_of_first_bundle());
+                let Some((session, opener)) = self.inbound.get_mut(&from) else { continue };
+                opener.open(stretch, &mut self.spare, |frame| {
+                    if is_trial {
+                        return self
+                            .handshakes
+                            .push((from, Handshake::Works { session: *session }));
+                    }
+                    self.unheard.retain(|&peer| peer != from);
+                    take(from, frame);
+                    frames += 1;
+                });
+            }
+            if !more {
+                break;
+            }
         }
-        self.skips_socket = self.is_all_by_verbs;
-        self.read_in = self.ticks;
-        if frames > 0 {
-            (self.heard, self.heard_in) = (true, self.ticks);
-        }
+        self.heard |= frames > 0;
         frames
     }
 
@@ -426,12 +342,12 @@ impl Direct {
             }
         } else if (self.inbound.len() < SESSIONS_MAX || self.inbound.contains_key(&from))
             && let Some(cipher) = self.cipher.min(Some(cipher))
-            && let Ok(addresses) = self.open().and_then(Carriers::addresses)
+            && let Ok(socket) = self.open()
+            && let Ok(address) = socket.udp.local_addr()
         {
-            let opener = Opener::new(Key { cipher, secret });
-            self.inbound.insert(from, Inbound { session, opener, is_by_verbs: false });
-            self.note_inbound_change();
-            self.handshakes.push((from, Handshake::Accept { session, addresses, cipher }));
+            let accept = Handshake::Accept { session, address, roomy: socket.is_roomy(), cipher };
+            self.inbound.insert(from, (session, Opener::new(Key { cipher, secret })));
+            self.handshakes.push((from, accept));
         }
     }
 
@@ -448,23 +364,9 @@ impl Direct {
 
     pub fn on_handshake(&mut self, from: MemberId, handshake: Handshake) {
         match handshake {
-            Handshake::Accept { session, addresses, cipher } => {
-                if let Some(Outbound { session: Some(own), choices, .. }) =
-                    self.outbound.get_mut(&from)
-                    && (own.id, own.sent) == (session, 0)
-                    && let Some(carriers) = &mut self.carriers
-                {
-                    let mut way = carriers.way_to(addresses);
-                    if let Way::Verbs(_) = way {
-                        *choices += 1;
-                        if choices.is_multiple_of(2) {
-                            let doublings = (*choices / 2).min(STAND_IN_DOUBLINGS_MAX);
-                            own.ends_in = Some(self.ticks + (STAND_IN_TICKS << doublings));
-                            way = Way::Udp(addresses.socket);
-                        }
-                    }
-                    own.roomy = addresses.is_roomy || matches!(way, Way::Verbs(_));
-                    own.accepted = Some((way, cipher));
+            Handshake::Accept { session, address, roomy, cipher } => {
+                if let Some(own) = self.session(from, session).filter(|own| own.sent == 0) {
+                    (own.accepted, own.roomy) = (Some((address, cipher)), roomy);
                     self.try_path(from, session);
                 }
             }
@@ -473,7 +375,7 @@ impl Direct {
                     session.works = session.sent > 0;
                 }
             }
-            Handshake::Nudge => self.heard_in = self.ticks,
+            Handshake::Nudge => {}
         }
     }
 

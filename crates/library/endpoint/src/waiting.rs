@@ -100,13 +100,6 @@ pub(crate) fn sleep_on<const N: usize>(
     polled.map(|descriptor| !descriptor.revents().is_empty())
 }
 
-/// The kernel does not know of the team's threads that wait for their turn.
-fn yield_core() {
-    if !causeway_cores::give_way() {
-        std::thread::yield_now();
-    }
-}
-
 impl<B> Endpoint<B> {
     pub(crate) fn set_ranks_on_node(&mut self, ranks: u32) {
         let is_crowded = self.threads.patience.crowded_team.is_some();
@@ -165,12 +158,12 @@ impl<L: Layer> Guard<'_, L> {
             self.locked.endpoint.paths.direct.turn();
         }
         if empty_polls == POLLS_A_SPIN && !self.endpoint.delivery.is_congested() {
-            self.endpoint.paths.port.iter_mut().for_each(Port::note_wait);
+            self.endpoint.paths.port.iter().for_each(Port::note_wait);
         }
         // A loop that tests a few things in turn, and then works or sleeps, is no wait.
         if empty_polls >= POLLS_A_WAIT && empty_polls.is_multiple_of(polls_a_yield) {
             self.locked.endpoint.profiler.wait_began(now());
-            self.unlocked(yield_core);
+            self.unlocked(std::thread::yield_now);
             self.locked.endpoint.profiler.wait_ended(now());
         }
         if empty_polls > 0 {
@@ -239,7 +232,7 @@ impl<L: Layer> Guard<'_, L> {
             Pause::Spin => self.turn.give_way(&mut self.locked),
             Pause::Yield => {
                 let back_at = self.turn.unlocked(&mut self.locked, || {
-                    yield_core();
+                    std::thread::yield_now();
                     crate::now()
                 });
                 self.locked.endpoint.threads.patience.yielded(now..back_at);
@@ -268,11 +261,10 @@ impl<L: Layer> Guard<'_, L> {
             self.locked.endpoint.threads.followers -= 1;
             return;
         };
-        if paths.rest(Sleeper::Waiter, &bell) && paths.direct.rest() {
+        if paths.rest(Sleeper::Waiter, &bell) {
             (threads.leader_asleep, threads.leader_rung) = (true, false);
             let socket = paths.direct.listening().cloned();
             MutexGuard::unlocked(&mut self.locked, move || {
-                causeway_cores::give_way();
                 let socket = socket.as_ref().map(|socket| socket.as_fd());
                 if let [true, _] = sleep_on([Some(bell.as_fd()), socket], None) {
                     bell.clear(false);

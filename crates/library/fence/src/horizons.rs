@@ -132,10 +132,6 @@ impl Fence {
         self.horizons().seats.iter().find(|seat| seat.session.load(SeqCst) == own)
     }
 
-    pub fn member_of(&self, session: Option<u32>) -> Option<MemberId> {
-        self.seat_of(session)?.member.load(SeqCst).checked_sub(1).map(MemberId)
-    }
-
     pub fn count_wait(&self, session: Option<u32>, time: Duration) {
         if let Some(seat) = self.seat_of(session) {
             seat.waits.fetch_add(1, SeqCst);

@@ -20,16 +20,8 @@ pub fn account(clock: clockid_t) -> Option<Account> {
         (libc::CLOCK_THREAD_CPUTIME_ID, ..) => Some(Account::Thread(0)),
         (..0, id, THREAD) => Some(Account::Thread(id)),
         (..0, id, PROCESS) if id == 0 || id == std::process::id() as i32 => Some(Account::Process),
-        (..0, id, PROCESS) => Some(Account::Relative(id)),
         _ => None,
     }
-}
-
-fn exact(account: Account) -> Account {
-    if matches!(account, Account::Thread(_)) {
-        causeway_cores::forbid_turns();
-    }
-    account
 }
 
 #[unsafe(no_mangle)]
@@ -38,7 +30,7 @@ pub unsafe extern "C" fn clock_gettime(clock: clockid_t, time: *mut timespec) ->
     let read = || unsafe { next::clock_gettime()(clock, time) };
     let (result, missing) = match account(clock) {
         Some(account) => {
-            let (result, missing) = exact(account).with_missing(read);
+            let (result, missing) = account.with_missing(read);
             (result, missing.clock_nanoseconds())
         }
         None if clock == libc::CLOCK_MONOTONIC_RAW => causeway_checkpoint::with_raw_offset(read),
@@ -71,8 +63,7 @@ unsafe extern "C" fn getrusage(who: c_int, usage: *mut rusage) -> c_int {
         _ => Account::Process,
     };
     // SAFETY: these are the caller's arguments.
-    let (result, missing) =
-        exact(account).with_missing(|| unsafe { next::getrusage()(who, usage) });
+    let (result, missing) = account.with_missing(|| unsafe { next::getrusage()(who, usage) });
     if result == 0 {
         // SAFETY: the call has just written there.
         missing.add_to(unsafe { &mut *usage });

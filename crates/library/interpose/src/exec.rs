@@ -9,15 +9,12 @@ use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use causeway_checkpoint::BASELINE_VARIABLE;
-use causeway_wire::environment::{
-    OPEN_MPI_TRAP, PMI_VARIABLE, SONAME, has_other_launcher, substitute, withdraw,
-};
+use causeway_wire::environment::{PMI_VARIABLE, SONAME, has_other_launcher, substitute, withdraw};
 use causeway_wire::local::{HOST_VARIABLE, TICKET_VARIABLE};
 use libc::pid_t;
 use smallvec::SmallVec;
 
-use crate::next;
+use crate::{host, next};
 
 /// An array of strings that ends in a null pointer.
 pub type Strings = *const *const c_char;
@@ -29,8 +26,6 @@ unsafe extern "C" {
 static LIBRARY: OnceLock<&'static Path> = OnceLock::new();
 /// The one that this process began with.
 static TICKET: OnceLock<OsString> = OnceLock::new();
-/// The rest of what the launcher has told the library, such as which directories are temporary.
-static SETTINGS: OnceLock<Vec<(String, OsString)>> = OnceLock::new();
 static IS_TICKET_USED: AtomicBool = AtomicBool::new(false);
 
 /// This process is the rank, so no program that it starts may be.
@@ -52,13 +47,6 @@ pub fn prepare() {
     if path.ends_with(SONAME) {
         LIBRARY.get_or_init(|| path);
         std::env::var_os(TICKET_VARIABLE).map(|ticket| TICKET.set(ticket));
-        // A baseline holds only with other libraries' variables, so a rank that loses those must lose it too.
-        let is_setting = |name: &str| {
-            name.starts_with("CAUSEWAY_") && ![TICKET_VARIABLE, BASELINE_VARIABLE].contains(&name)
-        };
-        let all =
-            std::env::vars_os().filter_map(|(name, value)| Some((name.into_string().ok()?, value)));
-        SETTINGS.get_or_init(|| all.filter(|(name, _)| is_setting(name)).collect());
     }
 }
 
@@ -86,32 +74,22 @@ unsafe fn with_environment(given: Strings, start: impl FnOnce(Strings) -> c_int)
     let find = |name: &str| entries().find_map(|entry| value_of(entry, name));
     let look_up = |name: &str| find(name).map(|value| OsStr::from_bytes(value).to_owned());
     // Whoever drops the ticket alone wants a job of one rank. `env -i` drops all, and means no such thing.
-    let is_cleared = [TICKET_VARIABLE, HOST_VARIABLE].iter().all(|name| find(name).is_none());
+    let is_cleared = [TICKET_VARIABLE, "LD_PRELOAD"].iter().all(|name| find(name).is_none());
     let is_used = IS_TICKET_USED.load(Ordering::Relaxed);
     let lost = TICKET.get().filter(|_| is_cleared && !is_used);
     let is_own = TICKET.get().is_some_and(|own| find(TICKET_VARIABLE) == Some(own.as_bytes()));
     let changes: Vec<(&str, OsString)> = match LIBRARY.get() {
-        Some(library) if has_other_launcher(look_up) => {
-            let trap = look_up(OPEN_MPI_TRAP.0).filter(|value| value == OPEN_MPI_TRAP.1);
-            withdraw(library, look_up)
-                .into_iter()
-                .chain(trap.map(|_| (OPEN_MPI_TRAP.0, OsString::new())))
-                .collect()
-        }
+        Some(library) if has_other_launcher(look_up) => withdraw(library, look_up).into(),
         // An interpreter has copied the environment before `MPI_Init` took these out.
-        _ if is_used && is_own => [TICKET_VARIABLE, PMI_VARIABLE, OPEN_MPI_TRAP.0]
-            .map(|name| (name, OsString::new()))
-            .into(),
+        _ if is_used && is_own => {
+            [TICKET_VARIABLE, PMI_VARIABLE].map(|name| (name, OsString::new())).into()
+        }
         Some(library) if find(TICKET_VARIABLE).is_some() || lost.is_some() => {
             let ticket = Vec::from_iter(lost.map(|ticket| (TICKET_VARIABLE, ticket.clone())));
-            // A wrapper that has dropped the host's card has dropped the others unawares.
-            let settings =
-                SETTINGS.get().filter(|_| find(HOST_VARIABLE).is_none()).into_iter().flatten();
-            let settings = settings.filter(|(name, _)| find(name).is_none());
-            let settings = settings.map(|(name, value)| (name.as_str(), value.clone())).collect();
+            let host = Vec::from_iter(host::card().map(|it| (HOST_VARIABLE, it.to_text().into())));
             // A wrapper is also where sites set OpenMP's variables.
             let cores = causeway_cores::environment(look_up);
-            [substitute(library, look_up).into(), cores, ticket, settings].concat()
+            [substitute(library, look_up).into(), cores, ticket, host].concat()
         }
         _ => return start(given),
     };

@@ -4,7 +4,6 @@
 //! No daemon may link it. The tests are `causeway-mover`'s, which move real processes.
 #![allow(unsafe_code)]
 
-mod affinity;
 mod clocks;
 mod commands;
 mod deadlines;
@@ -21,13 +20,10 @@ mod processes;
 mod raw;
 mod restarts;
 mod segments;
-mod semaphores;
 mod signal_stacks;
 mod system_v;
 mod temporary;
 mod ties;
-mod walks;
-mod writes;
 
 pub use causeway_checkpoint::Fork;
 pub use exec::note_ticket_used;
@@ -46,9 +42,6 @@ extern "C" fn at_load() {
     next::timer_settime();
     next::killpg();
     next::sigqueue();
-    next::sched_getcpu();
-    causeway_cores::Apparent::get();
-    writes::prepare();
     host::card();
     ties::prepare();
     listing::prepare();
@@ -57,6 +50,5 @@ extern "C" fn at_load() {
     exec::prepare();
     restarts::prepare();
     commands::prepare();
-    causeway_cores::prepare_turns();
     causeway_checkpoint::note_loaded();
 }

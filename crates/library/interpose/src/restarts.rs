@@ -77,9 +77,7 @@ unsafe extern "C" fn sigaction(
     let (place, ours) = (signal as usize, wrapper as Handler as usize);
     if !causeway_watch::is_shielded() || place >= SIGNALS || FAULTS.contains(&signal) {
         // SAFETY: these are the caller's arguments.
-        return causeway_cores::with_own_handler(signal, || unsafe {
-            next::sigaction()(signal, new, old)
-        });
+        return unsafe { next::sigaction()(signal, new, old) };
     }
     let earlier = (HANDLERS[place].load(Ordering::Relaxed), FLAGS[place].load(Ordering::Relaxed));
     // SAFETY: the caller gives an action or null.

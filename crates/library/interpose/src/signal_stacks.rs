@@ -124,8 +124,7 @@ type Start = (Routine, *mut c_void);
 
 /// Starts a thread with `create`, which returns zero if it did, and equips it before `start` runs.
 fn launch(start: Start, create: impl FnOnce(Routine, *mut c_void) -> c_int) -> c_int {
-    let start =
-        Box::into_raw(Box::new((start, causeway_cores::lead_turns(start.0 as *const c_void))));
+    let start = Box::into_raw(Box::new(start));
     let result = create(begin, start.cast());
     if result != 0 {
         // SAFETY: no thread has taken it.
@@ -137,13 +136,10 @@ fn launch(start: Start, create: impl FnOnce(Routine, *mut c_void) -> c_int) -> c
 unsafe extern "C-unwind" fn begin(start: *mut c_void) -> *mut c_void {
     // SAFETY: `launch` passed this box, and its function takes its argument.
     unsafe {
-        let ((routine, argument), is_in_team) = *Box::from_raw(start.cast::<(Start, bool)>());
+        let (routine, argument) = *Box::from_raw(start.cast::<Start>());
         equip();
         causeway_checkpoint::start_thread_at_zero();
         causeway_cores::bind_new_thread(routine as *const c_void);
-        if is_in_team {
-            causeway_cores::join_turns();
-        }
         routine(argument)
     }
 }

@@ -4,10 +4,8 @@ use std::ffi::{CStr, CString, c_char, c_int, c_long, c_void};
 use std::io::Write;
 use std::sync::atomic::{AtomicBool, AtomicPtr, Ordering};
 
-use causeway_checkpoint::temporary::report_unseen_object;
-use causeway_checkpoint::{SystemV, has_moved};
-use causeway_wire::codec;
-use causeway_wire::local::{Resident, Shared, TieAnswer};
+use causeway_checkpoint::SystemV;
+use causeway_wire::local::{Shared, TieAnswer};
 use libc::{IPC_PRIVATE, key_t, mode_t, mqd_t};
 
 use crate::{host, next, ties};
@@ -18,43 +16,29 @@ fn require_whole_host(call: &str, kind: SystemV) {
     let is_queue = kind == SystemV::Queue;
     let (is_tied, shared) =
         (&ARE_TIED[usize::from(is_queue)], if is_queue { Shared::Queues } else { Shared::SystemV });
-    let is_away = is_away();
-    let is_with_host = || !is_queue && SystemV::is_with_host();
-    let is_whole = if is_away { is_with_host() } else { is_tied.load(Ordering::Relaxed) };
+    let is_whole = match causeway_checkpoint::has_moved() {
+        true => !is_queue && SystemV::is_with_host(),
+        false => is_tied.load(Ordering::Relaxed),
+    };
     let Some(host) = host::card().filter(|_| !is_whole) else { return };
-    // What a whole host's command makes on another node would stay there.
-    let is_own_affair = || host.ranks == 1 && (host.is_small || !is_queue && has_moved());
-    match if is_away { TieAnswer::Parted } else { ties::tie(shared) } {
+    // On a whole node, a lone rank may also mean what a job script has made.
+    let is_own_affair = host.ranks == 1 && host.is_small;
+    match ties::tie(shared) {
         TieAnswer::Tied => is_tied.store(true, Ordering::Relaxed),
-        // A move may have come while it asked.
-        TieAnswer::Parted if is_own_affair() || is_with_host() => {}
-        TieAnswer::Parted => stop(format_args!(
-            "it called {call} after a move or rollback had taken ranks of that host out of each \
-             other's reach; start the job with --ranks-per-host 1"
-        )),
+        // A move has come while it asked.
+        TieAnswer::Parted if !is_queue && SystemV::is_with_host() => {}
+        TieAnswer::Parted if !is_own_affair => {
+            let _ = writeln!(
+                std::io::stderr(),
+                "causeway: a rank of {} is stopped: it called {call} after a move or rollback had taken \
+                 ranks of that host out of each other's reach; start the job with --ranks-per-host 1",
+                host.name
+            );
+            // SAFETY: the call takes no pointer.
+            unsafe { libc::_exit(libc::EXIT_FAILURE) }
+        }
         _ => {}
     }
-}
-
-/// Whether this process, or the rank whose command it is, has been moved or rolled back.
-fn is_away() -> bool {
-    has_moved() || causeway_checkpoint::is_among_moved()
-}
-
-fn stop(cause: std::fmt::Arguments) -> ! {
-    let host = host::card().map_or("its host", |host| &host.name);
-    let _ = writeln!(std::io::stderr(), "causeway: a rank of {host} is stopped: {cause}");
-    // A command's end would not end the job.
-    if !has_moved() {
-        report_unseen_object(&[]);
-    }
-    // SAFETY: the call takes no pointer.
-    unsafe { libc::_exit(libc::EXIT_FAILURE) }
-}
-
-/// Returns only if a process that is away has not left this object on its first node.
-fn require_absence_at_home(object: Resident) {
-    report_unseen_object(&codec::encode(&object));
 }
 
 /// What sets a small host's names apart from the others on its node.
@@ -77,16 +61,9 @@ fn get(
         if key == IPC_PRIVATE {
             return (make_private(kind, || make(key, flags)), true);
         }
-        // A lone rank that has come without objects is among its new node's, as a small host is.
-        let is_guest = has_moved() && !SystemV::is_with_host();
-        let own_salt = host::card().filter(|_| is_guest).map(|host| host.id).or(salt());
         // Programs count keys up, and so do hosts their ids. The product scatters those.
-        let mask = own_salt.map_or(0, |salt| salt.wrapping_mul(0x9e37_79b1)) as key_t;
-        let (key_at_home, key) = (key, if key == mask { key } else { key ^ mask });
-        // On a whole node, it may mean what a job script has made.
-        if salt().is_none() && is_away() && kind.find(key).is_none() {
-            require_absence_at_home(Resident::SystemVKey(kind as u8, key_at_home));
-        }
+        let mask = salt().map_or(0, |salt| salt.wrapping_mul(0x9e37_79b1)) as key_t;
+        let key = if key == mask { key } else { key ^ mask };
         let made = (flags & libc::IPC_CREAT != 0).then(|| make(key, flags | libc::IPC_EXCL));
         made.filter(|&id| id >= 0).map_or_else(|| (make(key, flags), false), |id| (id, true))
     });
@@ -119,94 +96,28 @@ macro_rules! by_id {
         unsafe extern "C-unwind" fn $name(id: c_int, a: usize, b: usize, c: usize, d: usize) -> isize {
             static HIDDEN: AtomicPtr<c_void> = AtomicPtr::new(std::ptr::null_mut());
             type Function = unsafe extern "C-unwind" fn(c_int, ...) -> isize;
+            if id >= 0 && !SystemV::$kind.is_noted(id) {
+                require_whole_host(stringify!($name), SystemV::$kind);
+                SystemV::$kind.note(id);
+            }
+            if matches!(stringify!($name), "semop" | "semtimedop") && id >= 0 && a != 0 {
+                // SAFETY: these calls take so many operations there.
+                let operations = unsafe { std::slice::from_raw_parts(a as *const libc::sembuf, b) };
+                if operations.iter().any(|it| c_int::from(it.sem_flg) & libc::SEM_UNDO != 0) {
+                    SystemV::note_undoing(id);
+                }
+            }
             let hidden = next::find(&HIDDEN, concat!(stringify!($name), "\0"));
             // SAFETY: on x86-64 all of these pass their arguments and results in the same registers.
-            unsafe {
-                let hidden = std::mem::transmute::<*mut c_void, Function>(hidden);
-                use_by_id(stringify!($name), (SystemV::$kind, id), [a, b, c], || hidden(id, a, b, c, d))
-            }
+            unsafe { std::mem::transmute::<*mut c_void, Function>(hidden)(id, a, b, c, d) }
         }
     )+)*};
 }
 
 by_id! {
-    Segment: shmat shmctl;
+    Segment: shmat;
     Semaphores: semop semtimedop semctl;
-    Queue: msgsnd msgrcv msgctl;
-}
-
-/// # Safety
-/// `make` must make this `call`, whose `arguments` after the id begin with these.
-unsafe fn use_by_id(
-    call: &str,
-    (kind, id): (SystemV, c_int),
-    arguments: [usize; 3],
-    make: impl FnOnce() -> isize,
-) -> isize {
-    let (request, status) = match (call, arguments) {
-        ("semctl", [_, request, status]) | ("shmctl" | "msgctl", [request, status, _]) => {
-            (Some(request as c_int), status)
-        }
-        _ => (None, 0),
-    };
-    if id < 0 || request.is_some_and(|request| takes_no_id(kind, request)) {
-        return make();
-    }
-    if !kind.is_noted(id) {
-        require_whole_host(call, kind);
-        kind.obtain(|| {
-            if is_away() && !kind.exists(id) {
-                require_absence_at_home(Resident::SystemVId(kind as u8, id));
-            }
-            (id, false)
-        });
-    }
-    if let ("semop" | "semtimedop", [start @ (1..), count, _]) = (call, arguments) {
-        // SAFETY: these calls take so many operations there.
-        let operations = unsafe { std::slice::from_raw_parts(start as *const libc::sembuf, count) };
-        if operations.iter().any(|it| c_int::from(it.sem_flg) & libc::SEM_UNDO != 0) {
-            SystemV::note_undoing(id);
-        }
-    } else if (kind, request) == (SystemV::Semaphores, Some(libc::GETPID)) {
-        SystemV::note_asking_pid(id);
-        if is_away() {
-            stop(format_args!(
-                "it used GETPID after a move or rollback, which loses that pid; leave it where it starts"
-            ));
-        }
-    } else if (kind, request) == (SystemV::Segment, Some(libc::IPC_STAT))
-        && let Err(cause) = SystemV::note_asking_status(id)
-        && is_away()
-    {
-        stop(format_args!("{cause}"));
-    }
-    match request {
-        // SAFETY: the kernel fills the status there.
-        Some(libc::IPC_STAT) => unsafe { kind.describe(id, status, || make() as c_int) as isize },
-        _ => make(),
-    }
-}
-
-/// Whether a request is `IPC_INFO`, or the kind's `_STAT`, `_INFO` or `_STAT_ANY`, which ask about the kernel's table.
-fn takes_no_id(kind: SystemV, request: c_int) -> bool {
-    const SHM_STAT: c_int = 13;
-    let first = match kind {
-        SystemV::Semaphores => libc::SEM_STAT,
-        SystemV::Queue => libc::MSG_STAT & 0xff,
-        SystemV::Segment => SHM_STAT,
-    };
-    request == libc::IPC_INFO || (first..first + 3).contains(&request)
-}
-
-/// The C library's asks the kernel itself, whose device and inode numbers change in a move.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn ftok(path: *const c_char, project: c_int) -> key_t {
-    // SAFETY: the status is plain numbers, and the path is the caller's.
-    let status = unsafe {
-        let mut status = std::mem::zeroed();
-        (libc::stat(path, &mut status) == 0).then_some(status)
-    };
-    status.map_or(-1, |it| (it.st_ino & 0xffff | (it.st_dev & 0xff) << 16) as key_t | project << 24)
+    Queue: msgsnd msgrcv;
 }
 
 #[unsafe(no_mangle)]

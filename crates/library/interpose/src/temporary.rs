@@ -21,8 +21,8 @@ macro_rules! wrap {
 
         /// Looking a function up takes locks, and some of these are called in signal handlers.
         pub fn prepare() {
-            // An older C library lacks the first, and keeps the other in a part that may not be loaded.
-            $($(if !matches!(stringify!($name), "renameat2" | "shm_open") {
+            // An older C library lacks the first, and keeps the others in a part that may not be loaded.
+            $($(if !matches!(stringify!($name), "renameat2" | "shm_open" | "sem_open") {
                 $name::hidden();
             })+)*
         }
@@ -54,6 +54,7 @@ macro_rules! wrap {
 wrap! {
     [open open64] (path: Path, flags: c_int, mode: mode_t) -> c_int { {}; note_opened }
     [shm_open] (name: Path, flags: c_int, mode: mode_t) -> c_int { before_opening("", name, flags); note_opened }
+    [sem_open] (name: Path, flags: c_int, mode: mode_t, value: c_uint) -> *mut c_void { before_opening("sem.", name, flags); ignore }
     [openat openat64] (at: c_int, path: Path, flags: c_int, mode: mode_t) -> c_int { {}; note_opened }
     [__open_2 __open64_2 creat creat64] (path: Path, flags: c_int) -> c_int { {}; note_opened }
     [__openat_2 __openat64_2] (at: c_int, path: Path, flags: c_int) -> c_int { {}; note_opened }

@@ -6,7 +6,6 @@ use std::sync::Once;
 use causeway_mpi::{Result, ending, info, lifecycle, returned, runtime};
 
 use crate::argument::{Comm, Out, items};
-use crate::foreign::{self, Abi, abi};
 
 /// `MPI_MAX_PROCESSOR_NAME` and `MPI_MAX_LIBRARY_VERSION_STRING`.
 const NODE_NAME_BYTES: usize = 128;
@@ -24,7 +23,6 @@ fn set_version([major, minor]: [i32; 2], version: Out<i32>, subversion: Out<i32>
 /// Runs a call that starts MPI. The first to succeed prepares the process as a whole.
 pub fn start<T>(call: impl FnOnce() -> Result<T>) -> Result<T> {
     static DONE: Once = Once::new();
-    foreign::settle();
     crate::launcher::check()?;
     let started = call()?;
     DONE.call_once(|| {
@@ -66,16 +64,12 @@ calls! {
     }
 
     fn MPI_Get_version(version: Out<i32>, subversion: Out<i32>) {
-        let numbers = match abi() {
-            Abi::Mpich => [4, 0],
-            Abi::OpenMpi => [3, 1],
-            Abi::Standard => [5, 0],
-        };
-        set_version(numbers, version, subversion)
+        set_version([4, 0], version, subversion)
     }
 
+    // This is MPICH's ABI, and not the standard one of MPI 5.
     fn MPI_Abi_get_version(version: Out<i32>, subversion: Out<i32>) {
-        set_version(if abi() == Abi::Standard { [1, 0] } else { [-1, -1] }, version, subversion)
+        set_version([-1, -1], version, subversion)
     }
 
     fn MPI_Abi_get_info(hints: Out<InfoHandle>) {
@@ -89,12 +83,7 @@ calls! {
     }
 
     fn MPI_Get_library_version(text: Out<c_char>, length: Out<i32>) {
-        let whose = match abi() {
-            Abi::Mpich => "MPICH",
-            Abi::OpenMpi => "Open MPI",
-            Abi::Standard => "MPI 5",
-        };
-        let version = format!("Causeway {}, with the ABI of {whose}", env!("CARGO_PKG_VERSION"));
+        let version = concat!("Causeway ", env!("CARGO_PKG_VERSION"), ", with the ABI of MPICH");
         length.set(text.set_text(version.as_bytes(), VERSION_BYTES)?)
     }
 
@@ -148,13 +137,12 @@ twins!("MPI_Wtick", fn() -> f64 { TICK_SECONDS });
 // A logger may call this under its own lock, so it never runs a handler for an earlier call's error.
 twins!("MPIX_Causeway_node", fn(name: Out<c_char>, length: Out<i32>) -> i32 {
     let written = name.set_text(causeway_endpoint::node_name().as_bytes(), NODE_NAME_BYTES);
-    written.and_then(|bytes| length.set(bytes)).map_or_else(|error| foreign::outer_code(error.class() as i32), |()| 0)
+    written.and_then(|bytes| length.set(bytes)).map_or_else(|error| error.class() as i32, |()| 0)
 });
 
 // Buffers must be in the host's memory.
 twins!("MPIX_Query_cuda_support", fn() -> i32 { 0 });
 twins!("MPIX_Query_hip_support", fn() -> i32 { 0 });
-twins!("MPIX_Query_rocm_support", fn() -> i32 { 0 });
 twins!("MPIX_Query_ze_support", fn() -> i32 { 0 });
 
 calls! {

@@ -9,7 +9,6 @@ use causeway_mpi::request::{self, Choice, Manner};
 use causeway_mpi::{Class, Error, Result, Status, UNDEFINED};
 
 use crate::argument::{In, Out, StatusOut, length};
-use crate::foreign;
 use crate::point::deliver;
 
 /// Completes whichever request of a list ends first. `flag` is absent from the calls that wait.
@@ -121,16 +120,14 @@ impl Callbacks {
     fn code(&self, call: impl FnOnce(*mut i32) -> i32) -> i32 {
         let mut stored = 0;
         let returned = call(&mut stored);
-        foreign::inner_code(if self.fortran.load(Relaxed) { stored } else { returned })
+        if self.fortran.load(Relaxed) { stored } else { returned }
     }
 }
 
 impl request::Callbacks for Callbacks {
     fn query(&self, status: &mut Status) -> i32 {
-        foreign::status::lend(status, |status| {
-            // SAFETY: the program gave this function for this purpose.
-            self.code(|code| unsafe { (self.query)(self.state, status, code) })
-        })
+        // SAFETY: the program gave this function for this purpose.
+        self.code(|code| unsafe { (self.query)(self.state, status, code) })
     }
 
     fn free(&self) -> i32 {

@@ -69,7 +69,8 @@ macro_rules! calls {
     };
 }
 
-/// Exports each language's way to a function, which takes inner forms and gives a code.
+/// Exports each language's way to a function, which takes inner forms and gives a code. Another ABI
+/// is one more arm here, and a conversion for each kind.
 macro_rules! bindings {
     ([$($language:ident)*] $symbol:expr, $call:ident $parameters:tt) => {
         #[allow(unused_imports)]
@@ -79,7 +80,7 @@ macro_rules! bindings {
         };
     };
     (@c $symbol:expr, $call:ident($($argument:ident: $kind:ty),*)) => {
-        c_call!($symbol, $call($($argument: $kind),*));
+        twins!($symbol, fn($($argument: <$kind as Parameter>::Inner),*) -> i32 { $call($($argument),*) });
         // A test compares these lines with MPICH's header.
         listed!("causeway_calls", concat!($symbol, $(";", stringify!($kind),)* "\0"));
     };

@@ -15,7 +15,6 @@ use rustix::net::{
     SendAncillaryMessage, SendFlags,
 };
 
-use crate::container;
 use crate::decode::Decoder;
 use crate::filter::{self, Watched};
 use crate::kept::Stores;
@@ -109,27 +108,13 @@ impl Watcher {
         Self { mounts, ..self }
     }
 
-    /// It is readable while a process waits at the [`Self::door`].
-    pub fn socket(&self) -> io::Result<OwnedFd> {
-        self.socket.as_fd().try_clone_to_owned()
-    }
-
-    pub fn serve(self, watched: Watched, observer: impl Observer) -> ! {
-        let mut answer = self.door(watched, observer);
-        loop {
-            answer();
-        }
-    }
-
-    /// A function that answers one process, and says whether any is watched by then. Each filter gets a thread, and
-    /// their calls wait for `observer` one at a time.
-    pub fn door(self, watched: Watched, observer: impl Observer) -> impl FnMut() -> bool {
+    /// Never returns. Each filter gets a thread, and their calls wait for `observer` one at a time.
+    pub fn serve(self, watched: Watched, observer: impl Observer) {
         let (observer, mut is_first) =
             (Arc::new(Mutex::new((Decoder::new(watched), observer))), true);
         let wish = watched as u8 | if self.mounts.is_empty() { 0 } else { HAS_MOUNTS };
-        move || {
+        for mut caller in self.socket.incoming().flatten() {
             let mut answer = || {
-                let (mut caller, _) = self.socket.accept()?;
                 let credentials = rustix::net::sockopt::socket_peercred(&caller)?;
                 let (asker, mut named) = (credentials.pid.as_raw_pid() as u32, [0; 4]);
                 let descendants = descendants();
@@ -148,7 +133,6 @@ impl Watcher {
                 if let Some(refusal) = refusal {
                     return write!(caller, "its keeper may not read its memory: {refusal}");
                 }
-                container::note_watched(pid);
                 if is_wanted {
                     let (listener, observer) = (receive(&caller)?, observer.clone());
                     is_first = false;
@@ -162,7 +146,6 @@ impl Watcher {
             };
             // The caller has the error too, or has gone.
             let _ = answer();
-            !is_first
         }
     }
 }
@@ -205,8 +188,6 @@ pub fn is_watched(pid: u32) -> bool {
 
 /// The name of a descendant that is not.
 fn unwatched() -> Option<String> {
-    let pid = descendants()
-        .into_iter()
-        .find(|&pid| !is_watched(pid) && container::monitored(pid).is_none())?;
+    let pid = descendants().into_iter().find(|&pid| !is_watched(pid))?;
     Some(std::fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default().trim().into())
 }

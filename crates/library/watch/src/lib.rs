@@ -9,7 +9,6 @@
 mod call;
 mod caller;
 mod conceal;
-pub mod container;
 mod decode;
 mod disk;
 mod filter;
@@ -28,7 +27,7 @@ mod thread;
 mod trace;
 mod unwatched;
 
-pub use call::contact::{Peer, covers, is_redialled};
+pub use call::contact::Peer;
 pub use call::payload::Payload;
 pub use call::signalling::{Receiver, Signal, SignalCall};
 pub use call::{Call, Edit, Found, handle_of, is_dead_end, is_local, is_unwritable};
@@ -47,9 +46,3 @@ pub use unwatched::{
     OWN_SEND, PASS, bind_unwatched, fstat_unwatched, lstat_unwatched, protect_watched,
     read_link_unwatched, stat_unwatched, unwatched,
 };
-
-/// Whether the name is a shared library's, as in `libm.so.6`.
-pub fn is_library(path: &std::path::Path) -> bool {
-    let name = path.file_name().unwrap_or_default().as_encoded_bytes();
-    name.split(|&byte| byte == b'.').skip(1).any(|part| part == b"so")
-}

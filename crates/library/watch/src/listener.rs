@@ -128,11 +128,7 @@ pub fn listen(
         let [directory, _, address, ..] = notice.data.args;
         let is_question =
             i64::from(notice.data.nr) == libc::SYS_newfstatat && directory as i32 == QUESTION;
-        let mut calls =
-            if is_question { Vec::new() } else { decoder.decode(notice.pid, &notice.data) };
-        if calls.iter().any(|call| crate::container::is_private(notice.pid, call)) {
-            calls.clear();
-        }
+        let calls = if is_question { Vec::new() } else { decoder.decode(notice.pid, &notice.data) };
         loop {
             let began = Instant::now();
             calls.iter().for_each(|call| observer.before(notice.pid, call));

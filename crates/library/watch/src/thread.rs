@@ -10,8 +10,8 @@ use rustix::fs::{AtFlags, OFlags};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use crate::call::{is_dead_end, name_of};
+use crate::filter;
 use crate::process::ProcessStatus;
-use crate::{container, filter};
 
 /// The descriptor that stands for the working directory.
 pub const HERE: u64 = libc::AT_FDCWD as u64;
@@ -22,7 +22,7 @@ const PAGE_BYTES: u64 = 4096;
 const TEXT_BYTES_AT_ONCE: u64 = 512;
 
 /// Linux follows no more links in one path.
-pub const LINKS_MAX: usize = 40;
+const LINKS_MAX: usize = 40;
 
 /// Names whose meaning depends on who asks, and what they mean in a process's directory in `/proc`.
 const OWN_NAMES: [(&str, &str); 5] = [
@@ -179,14 +179,7 @@ impl Thread {
             let rest = given.strip_prefix(name).ok()?;
             Some(join(Path::new(&format!("/proc/{}", self.0)).join(meaning), rest))
         });
-        let other = || {
-            let base = self.descriptor(directory);
-            let given = container::private_name(self.0, &base)
-                .into_iter()
-                .fold(given, |given, it| join(it, &given));
-            Some(join(base, &container::for_watcher(self.0, given)?))
-        };
-        own.or_else(other).ok_or(Unread::Futile)
+        Ok(own.unwrap_or_else(|| join(self.descriptor(directory), &given)))
     }
 
     /// As [`Self::path`], for a call with `AT_` flags, which it gives too. Nothing, if the call names no file.

@@ -5,7 +5,6 @@ mod full_size;
 pub mod handshake;
 mod patience;
 pub mod quic;
-pub mod records;
 pub mod tcp;
 pub mod thread;
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use causeway_undo::{Question, Seen};
-use causeway_wire::{JobId, MemberId};
+use causeway_wire::JobId;
 use serde::{Deserialize, Serialize};
 pub use stat::{FileTime, Identity, Stat, inode_number, is_fresh, now_since_1970};
 pub use stores::Stores;
@@ -308,8 +308,6 @@ pub enum Request {
         question: Question,
         seen: Seen,
     },
-    /// This rank is about to put something under a name.
-    Making(OsString, MemberId),
     /// Home puts this in the place of a call that must be made again.
     Postponed,
 }

@@ -179,19 +179,18 @@ impl LeaseGuard {
                 Touch::of_look(stat.stx_ino, changed)
             }
         };
-        let named =
-            |path: &Path, changes| Found::at(path.into()).ok().map(|found| touch(&found, changes));
-        // That a name has gone shows only in its directory.
-        let seen = |path: &Path| path.ancestors().find_map(|place| named(place, false));
-        let taken = |path: &Path| seen(path).into_iter().chain(named(path, true));
+        let named = |path: &PathBuf, changes| {
+            Found::at(path.clone()).ok().map(|found| touch(&found, changes))
+        };
         let touches = match call {
-            Call::Look(path) | Call::Create(path) => Vec::from_iter(seen(path)),
-            Call::List(directory) => vec![touch(directory, false)],
-            Call::Remove(path) => taken(path).collect(),
-            Call::Rename { from, to } => taken(from).chain(taken(to)).collect(),
-            Call::Link { file, to } => seen(to).into_iter().chain([touch(file, true)]).collect(),
-            Call::Edit(file, _) => vec![touch(file, true)],
+            Call::Look(path) | Call::Create(path) => Vec::from_iter(named(path, false)),
+            Call::Remove(path) => Vec::from_iter(named(path, true)),
+            Call::Rename { from, to } => {
+                [from, to].into_iter().filter_map(|path| named(path, true)).collect()
+            }
+            Call::Link { file, .. } | Call::Edit(file, _) => vec![touch(file, true)],
             Call::Name(_)
+            | Call::List(_)
             | Call::Reopen(_)
             | Call::Lock { .. }
             | Call::Carry(_)

@@ -4,9 +4,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use causeway_program_store::Content;
@@ -15,17 +13,14 @@ use rustix::fs::FallocateFlags;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-use crate::checksum::content_of;
-use crate::fresh::Fresh;
+use crate::Passage;
 use crate::manifest::Manifest;
-use crate::spares::Spares;
-use crate::{Passage, bundle};
 
 /// What stays free on the disk for logs, sockets, the ranks' own files and a registrar's log.
 const DISK_BYTES_SPARED: u64 = 256 << 20;
 
 /// What a restore needs beside the image. An image counts once its label is there.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Label {
     pub manifest: Manifest,
     /// The owner's [`Source::note`](crate::Source::note).
@@ -48,20 +43,13 @@ impl Label {
 
 pub struct Archive {
     directory: PathBuf,
-    pub spares: Arc<Spares>,
     /// Held while mapped files go into the store, so that a node's ranks do not all bring the same.
     pub stocking: tokio::sync::Mutex<()>,
-    pub last_sync: Fresh<Result<(), Arc<io::Error>>>,
 }
 
 impl Archive {
     pub fn new(directory: PathBuf) -> Self {
-        Self {
-            directory,
-            spares: Arc::default(),
-            stocking: Default::default(),
-            last_sync: Default::default(),
-        }
+        Self { directory, stocking: Default::default() }
     }
 
     fn path(&self, Passage { job, attempt, member }: Passage, kind: &str) -> PathBuf {
@@ -72,10 +60,10 @@ impl Archive {
     pub fn recover(&self) -> Vec<Passage> {
         let paths = fs::read_dir(&self.directory).into_iter().flatten().flatten();
         let paths: Vec<_> = paths.map(|entry| entry.path()).collect();
-        let images =
-            paths.iter().filter(|path| path.extension().is_some_and(|kind| kind == "image"));
+        let labels =
+            paths.iter().filter(|path| path.extension().is_some_and(|kind| kind == "label"));
         let whole: Vec<_> =
-            images.filter_map(|path| parse(path)).filter(|&image| self.is_whole(image)).collect();
+            labels.filter_map(|path| parse(path)).filter(|&image| self.is_whole(image)).collect();
         for path in paths.iter().filter(|path| parse(path).is_none_or(|at| !whole.contains(&at))) {
             let _ = fs::remove_file(path);
         }
@@ -83,21 +71,16 @@ impl Archive {
     }
 
     pub fn is_whole(&self, image: Passage) -> bool {
-        let content = self.open(image).and_then(|(label, file)| Ok((label, content_of(file)?)));
+        let content = self.open(image).and_then(|(label, file)| Ok((label, Content::of(&file)?)));
         content.is_ok_and(|(label, content)| label.stored == content)
     }
 
     /// A file for an image of about this size. Its room is set aside at once, since many images arrive
-    /// together, and each would otherwise count on the same free space. A large one may hold old bytes.
+    /// together, and each would otherwise count on the same free space.
     pub fn incoming(&self, bytes: u64) -> io::Result<NamedTempFile> {
         fs::create_dir_all(&self.directory)?;
-        let file =
-            self.spares.take(bytes).map_or_else(|| NamedTempFile::new_in(&self.directory), Ok)?;
-        let lacking = bytes.saturating_sub(file.as_file().metadata()?.len());
-        self.require_room(lacking).or_else(|_| {
-            drop(self.spares.take_all());
-            self.require_room(lacking)
-        })?;
+        self.require_room(bytes)?;
+        let file = NamedTempFile::new_in(&self.directory)?;
         // On tmpfs that would clear every page, and some file systems cannot do it.
         if !is_in_memory(&self.directory)
             && rustix::fs::fallocate(&file, FallocateFlags::KEEP_SIZE, 0, bytes).is_ok()
@@ -146,20 +129,10 @@ impl Archive {
         Ok(())
     }
 
-    /// Names a shard in a [`bundle`] that is on the disk.
-    pub fn keep_link(&self, image: Passage, bundle: &Path) -> io::Result<()> {
-        fs::hard_link(bundle, self.path(image, "image")).or_else(|_| {
-            // What had the name could not be read.
-            self.remove(image);
-            fs::hard_link(bundle, self.path(image, "image"))
-        })
-    }
-
     pub fn link_into(&self, images: impl Iterator<Item = Passage>, other: &Self) -> io::Result<()> {
         fs::create_dir_all(&other.directory)?;
         for (image, kind) in images.flat_map(|image| [(image, "image"), (image, "label")]) {
-            let is_bundled = kind == "label" && !self.path(image, kind).exists();
-            if !is_bundled && !other.path(image, kind).exists() {
+            if !other.path(image, kind).exists() {
                 fs::hard_link(self.path(image, kind), other.path(image, kind))?;
             }
         }
@@ -174,40 +147,17 @@ impl Archive {
     }
 
     pub fn open(&self, image: Passage) -> io::Result<(Label, File)> {
-        let file = File::open(self.path(image, "image"))?;
-        // It must not become a spare while it is read. Where there are no locks, none does.
-        let _ = file.try_lock_shared();
-        match fs::read(self.path(image, "label")) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => bundle::open(file, image),
-            label => Ok((codec::decode(&label?)?, file)),
-        }
+        let label = codec::decode(&fs::read(self.path(image, "label"))?)?;
+        Ok((label, File::open(self.path(image, "image"))?))
     }
 
     /// The names go at once. Freeing the blocks can take a while, and happens when the file is dropped.
     pub fn remove(&self, image: Passage) -> Option<File> {
-        let path = self.path(image, "image");
-        let file = File::open(&path).ok();
-        if fs::remove_file(self.path(image, "label")).is_ok() {
-            let _ = file
-                .as_ref()
-                .filter(|it| Spares::is_worthwhile(it))
-                .map(|_| self.make_spare(&path));
+        let file = File::open(self.path(image, "image")).ok();
+        for kind in ["label", "image"] {
+            let _ = fs::remove_file(self.path(image, kind));
         }
-        let _ = fs::remove_file(path);
         file
-    }
-
-    fn make_spare(&self, path: &Path) -> io::Result<()> {
-        let file = File::options().read(true).write(true).open(path)?;
-        // A shelf may have another name for it.
-        if file.metadata()?.nlink() == 1 && file.try_lock().is_ok() {
-            file.unlock()?;
-            let link = |spare: &Path| fs::hard_link(path, spare);
-            let name = tempfile::Builder::new().make_in(&self.directory, link)?.into_temp_path();
-            fs::remove_file(path)?;
-            self.spares.add(NamedTempFile::from_parts(file, name));
-        }
-        Ok(())
     }
 }
 
@@ -223,7 +173,7 @@ fn is_in_memory(directory: &Path) -> bool {
 }
 
 #[cfg(test)]
-pub mod tests {
+mod tests {
     use std::io::Write;
 
     use causeway_checkpoint::Survey;
@@ -231,22 +181,19 @@ pub mod tests {
 
     use super::*;
 
-    pub fn label_of(content: Content) -> Label {
+    fn keep_one(archive: &Archive, mut file: NamedTempFile, member: u32) -> Passage {
+        let image = Passage { job: JobId(1), attempt: AttemptId(2), member: MemberId(member) };
+        file.write_all(b"image").unwrap();
         let manifest = Manifest::describe(&Survey::default(), true, &Store::new("/none".into()));
-        Label {
+        let content = Content::of(&file.reopen().unwrap()).unwrap();
+        let label = Label {
             manifest: manifest.unwrap(),
             note: vec![],
             image: content,
             shard: None,
             stored: content,
             taken: SystemTime::now(),
-        }
-    }
-
-    fn keep_one(archive: &Archive, mut file: NamedTempFile, member: u32) -> Passage {
-        let image = Passage { job: JobId(1), attempt: AttemptId(2), member: MemberId(member) };
-        file.write_all(b"image").unwrap();
-        let label = label_of(content_of(file.reopen().unwrap()).unwrap());
+        };
         archive.keep(image, archive.sync(file, &label).unwrap()).unwrap();
         image
     }
@@ -275,24 +222,6 @@ pub mod tests {
         assert!(room(file.as_file()) >= 8 << 20 || is_in_memory(directory.path()));
         let image = keep_one(&archive, file, 0);
         assert!(room(&archive.open(image).unwrap().1) < 1 << 20);
-    }
-
-    #[tokio::test]
-    async fn a_file_is_used_again_unless_it_is_being_read_or_is_shelved() {
-        let directory = tempfile::tempdir().unwrap();
-        let [archive, shelf] =
-            ["images", "shelf"].map(|it| Archive::new(directory.path().join(it)));
-        for (is_read, is_shelved) in [(true, false), (false, true), (false, false)] {
-            let file = archive.incoming(0).unwrap();
-            file.as_file().set_len(4 << 20).unwrap();
-            let image = keep_one(&archive, file, 0);
-            let _reader = is_read.then(|| archive.open(image).unwrap());
-            archive.link_into(is_shelved.then_some(image).into_iter(), &shelf).unwrap();
-            archive.remove(image);
-            let old_bytes = archive.incoming(4 << 20).unwrap().as_file().metadata().unwrap().len();
-            assert_eq!(old_bytes > 0, !is_read && !is_shelved);
-            assert!(archive.open(image).is_err());
-        }
     }
 
     #[test]

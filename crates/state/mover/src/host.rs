@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use causeway_program_store::Shown;
-use causeway_watch::container::Container;
 use causeway_wire::{AttemptId, JobId, MemberId};
 use serde::{Deserialize, Serialize};
 
@@ -45,16 +44,6 @@ pub trait Source: Turn {
     /// Whether this node is in the domain that the rank will return to.
     fn is_at_home(&self) -> bool;
 
-    /// The mounts and user ids that the rank has of its own, or why no copy could have them.
-    async fn container(&self) -> Result<Option<Container>, String> {
-        Ok(None)
-    }
-
-    /// The values of `--may-repeat`.
-    fn may_repeat(&self) -> Vec<String> {
-        Vec::new()
-    }
-
     /// The rank's answer to `Question::Survey`.
     async fn survey(&self) -> io::Result<Vec<u8>>;
 
@@ -85,7 +74,6 @@ pub trait Target {
 
     /// Starts the restorer as if it were the rank's program: under a keeper, with new standard
     /// streams, the job's limits and view of files, and a new ticket in `TICKET_VARIABLE`.
-    /// It returns once the restorer runs, or with the keeper's cause.
     async fn start(&self, passage: Passage, restorer: Restorer) -> io::Result<()>;
 
     /// Whether the rank's old copy still lives, as in a move and unlike in a rollback.
@@ -121,7 +109,6 @@ pub trait Target {
 pub struct Restorer {
     pub program: PathBuf,
     pub arguments: Vec<OsString>,
-    pub container: Option<Container>,
     /// Becomes descriptor 3. No other process may keep a copy of it.
     pub image: OwnedFd,
 }

@@ -8,31 +8,22 @@ mod ahead;
 mod archive;
 mod arrivals;
 mod baggage;
-mod bundle;
 mod capture;
-mod checksum;
 mod chunk;
-mod coding;
 mod company;
-mod differences;
-mod draft;
 mod environment;
 mod estimate;
 mod exchange;
 mod fetching;
-mod fresh;
 mod holders;
 mod host;
 mod likeness;
-mod load;
 mod locks;
 mod manifest;
 mod memory;
-mod narrow;
 mod pages;
 mod parallel;
 mod parity;
-mod partial;
 mod platform;
 mod protocol;
 mod saving;
@@ -40,12 +31,8 @@ mod scan;
 mod shelving;
 mod shuffle;
 mod source;
-mod spares;
-mod supplying;
 mod target;
 mod transfer;
-mod vectors;
-mod workers;
 
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
@@ -54,6 +41,7 @@ use std::sync::{Arc, RwLock};
 
 pub use arrivals::Arrivals;
 pub use baggage::Baggage;
+pub use capture::Buffer;
 use causeway_checkpoint::carrier;
 pub use causeway_checkpoint::carrier::{ABANDONED, ROLLBACK_VARIABLE, children, rollback_value};
 pub use causeway_checkpoint::carrier::{SHIPPED_DIRECTORY, allows_tracing, needs_ipc_namespace};
@@ -66,14 +54,10 @@ pub use fetching::Fetch;
 pub use host::{Passage, Restorer, Source, Target};
 pub use platform::Platform;
 pub use protocol::{read as read_message, write as write_message};
-pub use saving::{Captured, Room};
+pub use saving::{Captured, Pause, Room};
 pub use source::Staged;
-pub use supplying::Demand;
 pub use target::Served;
 pub use transfer::{Sent, Turn};
-pub use workers::{add_workers, on_worker};
-
-use crate::fresh::Fresh;
 
 /// The name of the mesh service that [`Mover::serve`] answers.
 pub const SERVICE: &str = "move";
@@ -109,15 +93,9 @@ struct Shared {
     restorer: PathBuf,
     store: Arc<Store>,
     archive: archive::Archive,
-    bundler: bundle::Bundler,
-    last_look: Fresh<Arc<holders::Holders>>,
-    last_probe: Fresh<Platform>,
+    last_look: holders::LastLook,
     /// The check shards of each image that is being supplied.
-    checks: ahead::WeakMap<(Passage, parity::Layout), tokio::sync::OnceCell<supplying::Checks>>,
-    /// The images that are being written: those of this node's ranks, and those that are being fetched.
-    capturing: ahead::WeakMap<Passage, draft::Growing>,
-    arriving: ahead::WeakMap<Passage, draft::Growing>,
-    began: tokio::sync::Notify,
+    checks: ahead::WeakMap<(Passage, parity::Layout), tokio::sync::OnceCell<std::fs::File>>,
     /// The pages of each rank whose move is staged, at its source and at its target.
     sent_ahead: ahead::WeakMap<(JobId, MemberId), pages::Known>,
     came_ahead: ahead::WeakMap<(JobId, MemberId), RwLock<pages::Pool>>,
@@ -138,13 +116,8 @@ impl Mover {
             platform: Platform::detect(&restorer)?,
             allows_tracing,
             restorer,
-            bundler: Default::default(),
             last_look: Default::default(),
-            last_probe: Default::default(),
             checks: Default::default(),
-            capturing: Default::default(),
-            arriving: Default::default(),
-            began: Default::default(),
             sent_ahead: Default::default(),
             came_ahead: Default::default(),
             archive: archive::Archive::new(state.join("images")),
@@ -158,23 +131,13 @@ impl Mover {
             platform: Platform { cpu: Cpu::detect(), keeps_ids: false },
             allows_tracing: false,
             restorer: PathBuf::new(),
-            bundler: Default::default(),
             last_look: Default::default(),
-            last_probe: Default::default(),
             checks: Default::default(),
-            capturing: Default::default(),
-            arriving: Default::default(),
-            began: Default::default(),
             sent_ahead: Default::default(),
             came_ahead: Default::default(),
             archive: archive::Archive::new(directory.join("images")),
             store: Arc::new(Store::new(directory.join(carrier::SHIPPED_DIRECTORY))),
         }))
-    }
-
-    /// Completes when an image next begins to be written.
-    pub fn next_draft(&self) -> impl Future<Output = ()> {
-        self.0.began.notified()
     }
 
     pub fn store(&self) -> Arc<Store> {
@@ -191,7 +154,7 @@ impl Mover {
         work: impl FnOnce(&Shared) -> T + Send + 'static,
     ) -> T {
         let shared = self.0.clone();
-        on_worker(move || work(&shared)).await
+        transfer::joined(tokio::task::spawn_blocking(move || work(&shared))).await
     }
 }
 

@@ -19,7 +19,7 @@ use crate::Refusal;
 /// A larger file that is only read counts as the same if its size and its time of change are.
 const HASHED_INPUT_BYTES_MAX: u64 = 256 << 20;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Manifest {
     pub bytes: u64,
     pub needs: Needs,
@@ -28,7 +28,6 @@ pub struct Manifest {
     pub mapped: Vec<Entry>,
     /// The files on which the rank has an exclusive lock.
     pub locked: Vec<OsString>,
-    pub container: Option<causeway_watch::container::Container>,
 }
 
 /// A file on the source.
@@ -166,7 +165,6 @@ impl Manifest {
             directory: directory.map(|directory| needed(directory, directory)).transpose()?,
             open: open.collect::<Result<_, _>>()?,
             locked: files.locked.clone(),
-            container: None,
             mapped: mapped.collect::<Result<_, _>>()?,
         })
     }

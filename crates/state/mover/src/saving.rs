@@ -2,9 +2,8 @@
 
 use std::ffi::OsString;
 use std::fs::File;
-use std::io::{self, Read};
-use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::io;
+use std::time::SystemTime;
 
 use causeway_checkpoint::Survey;
 use causeway_checkpoint::carrier::Purpose;
@@ -15,28 +14,30 @@ use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::archive::Label;
 use crate::baggage::Inspector;
-use crate::draft::{Draft, Growing, Tail};
+use crate::capture::{Buffer, Capture};
+use crate::chunk::Effort;
 use crate::manifest::{Entry, Manifest};
 use crate::source::{Halted, ImageSocket};
 use crate::{
-    Baggage, Mover, Passage, Refusal, Shared, Source, Target, capture, locks, memory, source,
-    transfer,
+    Baggage, Mover, Passage, Refusal, Shared, Source, Target, locks, memory, source, transfer,
 };
 
 /// Memory and a file for one rank's image.
-pub struct Room {
-    draft: Draft,
-    /// What may wait in memory for the disk.
-    waiting_bytes_max: u64,
-}
+pub struct Room(Capture<NamedTempFile>);
 
-/// The kernel takes a smaller image at once, however slow the disk is.
-const QUEUED_BYTES_MIN: u64 = 16 << 20;
+/// What a capture keeps small.
+pub enum Pause {
+    /// The pause, by copying to a buffer first. The rank's last capture may have left one.
+    Short(Option<Buffer>),
+    /// The work in all, and the time until the snapshot is safe.
+    Long,
+    /// The time until the rank has been read, for which its move waits.
+    BeforeMove,
+}
 
 /// A rank that stands still. It runs again once it is released, and its image has been read.
 pub struct Captured {
-    packing: JoinHandle<io::Result<(NamedTempFile, Content)>>,
-    tail: Tail,
+    packing: JoinHandle<io::Result<(NamedTempFile, Option<Buffer>)>>,
     _socket: ImageSocket,
     manifest: Manifest,
     taken: SystemTime,
@@ -62,33 +63,33 @@ impl Mover {
         tokio::task::spawn_blocking(|| drop(file));
     }
 
-    /// Frees the disk of the files that were kept for the next snapshot.
-    pub fn discard_spares(&self) {
-        let spares = self.0.archive.spares.take_all();
-        tokio::task::spawn_blocking(|| drop(spares));
-    }
-
     /// Checks a running rank and makes room for its image, as one of `ranks` on this node.
-    pub async fn make_room(&self, source: &impl Source, ranks: usize) -> Result<Room, Refusal> {
-        let began = Instant::now();
+    pub async fn make_room(
+        &self,
+        source: &impl Source,
+        ranks: usize,
+        pause: Pause,
+    ) -> Result<Room, Refusal> {
         // The store remembers the hashes, which the capture would otherwise wait for.
         let (_, survey) = self.describe(source, self.survey(source).await?, true).await?;
-        if source.is_at_home() {
-            let probe = self.blocking(|shared| shared.platform.probe_again(&shared.restorer));
-            self.0.last_probe.get(began, probe).await.admit_return(survey.needs)?;
-        }
-        let is_leaving = source.is_leaving();
+        let is_at_home = source.is_at_home();
         self.blocking(move |shared| {
-            let draft = Draft::new(shared.archive.incoming(survey.bytes).map_err(Refusal::new)?);
-            // A mover stays stopped, however soon it is read.
-            if survey.bytes < QUEUED_BYTES_MIN || is_leaving {
-                return Ok(Room { draft, waiting_bytes_max: 0 });
+            if is_at_home {
+                shared.platform.probe_again(&shared.restorer).admit_return(survey.needs)?;
             }
+            let file = shared.archive.incoming(survey.bytes).map_err(Refusal::new)?;
             // Half of the spare memory is left for ranks that grow.
-            let waiting_bytes_max = memory::available_bytes() / 2 / ranks as u64;
-            // Real models pack to half or less.
-            draft.fault_in(waiting_bytes_max.min(survey.bytes / 2)).map_err(cannot_copy)?;
-            Ok(Room { draft, waiting_bytes_max })
+            let memory_bytes_max = memory::available_bytes() / 2 / ranks as u64;
+            // Each byte of an image is sent and stored again, which costs more than the best packing does.
+            let effort =
+                if matches!(pause, Pause::BeforeMove) { Effort::Fast } else { Effort::Best };
+            let buffer = match pause {
+                Pause::Short(kept) => {
+                    Some(Buffer::new(kept, survey.bytes, memory_bytes_max).map_err(cannot_copy)?)
+                }
+                Pause::Long | Pause::BeforeMove => None,
+            };
+            Ok(Room(Capture::new(survey.bytes, buffer, effort, file)))
         })
         .await
     }
@@ -98,22 +99,20 @@ impl Mover {
     pub async fn capture(
         &self,
         source: &impl Source,
-        Room { mut draft, waiting_bytes_max }: Room,
+        Room(mut image): Room,
     ) -> Result<Captured, Refusal> {
         let survey = self.survey(source).await?;
         let purpose = if source.is_leaving() { Purpose::MoveBySnapshot } else { Purpose::Snapshot };
-        let Halted { socket: _socket, image: input, files, segments, seat } =
+        let Halted { socket: _socket, image: mut input, files, segments, seat } =
             self.stop(source, purpose).await?;
         let taken = SystemTime::now();
-        let (runtime, tail) = (Handle::current(), draft.tail().map_err(cannot_copy)?);
-        let at_end = move |input| {
+        let runtime = Handle::current();
+        let packing = spawn_blocking(move || {
+            image.read(&mut input)?;
             seat.note_read();
             runtime.block_on(seat.await_carriers()).map_err(io::Error::other)?;
-            source::accept(input)
-        };
-        let packing = spawn_blocking(move || {
-            capture::pack(input, at_end, waiting_bytes_max, &mut draft)?;
-            draft.finish()
+            source::accept(input)?;
+            image.finish()
         });
         let describe = async {
             let (manifest, survey) =
@@ -126,18 +125,19 @@ impl Mover {
         };
         let note = async { Ok::<_, Refusal>(source.note().await) };
         let ((manifest, mapped, survey), note) = tokio::try_join!(describe, note)?;
-        Ok(Captured { packing, tail, _socket, manifest, taken, mapped, survey, note })
+        Ok(Captured { packing, _socket, manifest, taken, mapped, survey, note })
     }
 
-    /// If it `may_supply` early, other nodes get the image while it is being packed and synced.
+    /// Gives the buffer back, for the rank's next capture.
     pub async fn keep_image(
         &self,
         id: Passage,
         captured: Captured,
-        may_supply: bool,
-    ) -> Result<(), Refusal> {
-        let Captured { packing, tail, _socket, mut manifest, taken, mapped, note, survey } =
-            captured;
+    ) -> Result<Option<Buffer>, Refusal> {
+        let Captured { packing, _socket, mut manifest, taken, mapped, note, .. } = captured;
+        let (file, buffer) = transfer::joined(packing).await.map_err(cannot_copy)?;
+        let hashed = self.blocking(|_| Content::of(&file.reopen()?).map(|content| (file, content)));
+        let (file, image) = hashed.await.map_err(cannot_copy)?;
         let alone = self.0.archive.stocking.lock().await;
         let stocked = self.blocking(|shared| {
             for (entry, mut original) in manifest.mapped.iter_mut().zip(mapped) {
@@ -160,16 +160,8 @@ impl Mover {
         });
         let manifest = stocked.await.map_err(cannot_copy)?;
         drop(alone);
-        let bound = Content { size: survey.bytes, hash: Default::default() };
-        let label = Label { manifest, note, image: bound, shard: None, stored: bound, taken };
-        let growing = Arc::new(Growing { label, tail });
-        if may_supply {
-            self.0.capturing.insert(id, &growing);
-            self.0.began.notify_waiters();
-        }
-        let (file, image) = transfer::joined(packing).await.map_err(cannot_copy)?;
-        let label = Label { image, stored: image, ..growing.label.clone() };
-        self.keep_synced(id, file, label).await.map_err(cannot_copy)
+        let label = Label { manifest, note, image, shard: None, stored: image, taken };
+        self.keep_synced(id, file, label).await.map(|()| buffer).map_err(cannot_copy)
     }
 
     /// Only the names are given on the caller's thread, so that an image that is discarded meanwhile leaves nothing.
@@ -181,12 +173,7 @@ impl Mover {
     ) -> io::Result<()> {
         let files = self.blocking(move |shared| shared.archive.sync(file, &label)).await?;
         self.0.archive.keep(id, files)?;
-        self.sync_names().await
-    }
-
-    pub(crate) async fn sync_names(&self) -> io::Result<()> {
-        let sync = self.blocking(|shared| shared.archive.sync_names().map_err(Arc::new));
-        self.0.archive.last_sync.get(Instant::now(), sync).await.map_err(io::Error::other)
+        self.blocking(|shared| shared.archive.sync_names()).await
     }
 
     /// Reads all of an image, and looks for the files that it maps. It changes nothing.
@@ -225,11 +212,7 @@ impl Mover {
         image: Passage,
         report_wait: impl Fn(String),
     ) -> Result<Option<Baggage>, Refusal> {
-        let (label, file): (_, Box<dyn Read + Send>) = match self.0.arriving.get(&image) {
-            Some(growing) => (growing.label.clone(), Box::new(growing.tail.clone())),
-            None => self.0.archive.open(image).map(|(label, file)| (label, Box::new(file) as _))?,
-        };
-        let Label { mut manifest, note, taken, .. } = label;
+        let (Label { mut manifest, note, taken, .. }, file) = self.0.archive.open(image)?;
         manifest.accept_copies(&target.replaced_files().await?);
         let (is_move, locked) = (target.is_move(), manifest.locked.clone());
         let checked = self.check(target, image, manifest).await?;

@@ -1,6 +1,6 @@
 //! The half of a move that runs where the rank is.
 
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Write};
 use std::net::Shutdown;
@@ -14,9 +14,7 @@ use causeway_checkpoint::carrier::{
     ACCEPTED, HOLDINGS, INVENTORY, Purpose, REFUSAL, receive_descriptor,
 };
 use causeway_checkpoint::{Files, Holding, Role, Survey};
-use causeway_checkpoint::{OpenFile, Usage};
 use causeway_program_store::Shown;
-use causeway_watch::container::Container;
 use causeway_wire::codec;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, Interest};
 
@@ -165,7 +163,7 @@ impl Mover {
             self.stop(source, Purpose::Move).await?;
         let locked = files.locked.clone();
         let mut news: Stopped = None;
-        if !surveyed.cover(&files) || source.container().await != Ok(None) {
+        if !surveyed.cover(&files) {
             news = Some(self.describe(source, Survey { files, ..survey }, false).await?.0);
         }
         protocol::write(&mut stream, &news).await?;
@@ -218,15 +216,14 @@ impl Mover {
         mut survey: Survey,
         runs: bool,
     ) -> Result<(Manifest, Survey), Refusal> {
-        let (files, container) = (&mut survey.files, source.container().await.map_err(Refusal)?);
-        container.iter().try_for_each(|container| name_from_outside(files, container))?;
+        let files = &mut survey.files;
         let open = files.open.iter().map(|file| &file.path);
         let paths =
             open.chain(files.mapped.iter().map(|file| &file.local_path)).chain([&files.directory]);
         let view = source
             .look_in_view(paths.filter(|path| !source.serves(path.as_ref())).cloned().collect())
             .await?;
-        let unserved = |path: &OsString| {
+        let unserved = |path: &std::ffi::OsString| {
             !source.serves(Path::new(path))
                 && !matches!(view.get(path), Some(Shown::Target { .. } | Shown::Directory { .. }))
         };
@@ -244,38 +241,9 @@ impl Mover {
         for file in &mut files.mapped {
             file.local_path = [root.as_ref(), &*file.local_path].join(OsStr::new(""));
         }
-        self.blocking(move |shared| {
-            let mut manifest = Manifest::describe(&survey, runs, &shared.store)?;
-            manifest.container = container;
-            Ok((manifest, survey))
-        })
-        .await
+        self.blocking(move |shared| Ok((Manifest::describe(&survey, runs, &shared.store)?, survey)))
+            .await
     }
-}
-
-/// A target checks these before there is a container. Mapped files keep their names, since they go by their content.
-fn name_from_outside(files: &mut Files, container: &Container) -> Result<(), Refusal> {
-    let directory = Some(&mut files.directory).filter(|path| !path.is_empty());
-    for path in files.open.iter_mut().map(|file| &mut file.path).chain(directory) {
-        let refusal = || {
-            Refusal::new(format_args!(
-                "it has {} open, which only its container has",
-                path.display()
-            ))
-        };
-        *path = container.outside(path.as_ref()).ok_or_else(refusal)?.into();
-    }
-    let is_elsewhere =
-        |path: &&OsString| container.outside(path.as_ref()).is_some_and(|it| it != **path);
-    let data = files.mapped.iter().filter(|file| !file.is_code).map(|file| &file.path);
-    files.readable.extend(data.filter(is_elsewhere).cloned());
-    for path in files.named.iter_mut().map(|(path, _)| path).chain(&mut files.readable) {
-        *path = container.outside(path.as_ref()).map_or(path.clone(), Into::into);
-    }
-    files.open.extend(
-        container.sources().map(|path| OpenFile { path: path.clone(), usage: Usage::Reads }),
-    );
-    Ok(())
 }
 
 /// A rank that stands still.
@@ -297,9 +265,7 @@ impl Mover {
     ) -> Result<Halted, Refusal> {
         let mut seat = source.company().seat(source.pid());
         let (socket, theirs) = ImageSocket::pair()?;
-        let allowed = source.may_repeat().join("\0");
-        let length = (allowed.len() as u32).to_le_bytes();
-        (&socket.0).write_all(&[&[purpose as u8], &length[..], allowed.as_bytes()].concat())?;
+        (&socket.0).write_all(&[purpose as u8])?;
         source.freeze(theirs.into()).await.map_err(unreachable_rank)?;
         let segments = Holding::decode_all(&read_list(&socket, HOLDINGS).await?);
         socket.write(Role::encode_all(&seat.divide(self, &segments).await?)).await?;
@@ -318,8 +284,9 @@ impl Mover {
                 self.add_segments(&mut survey, source.pid(), source.company().pids()).await;
             }
             surveys += 1;
-            survey.obstacles.extend(survey.waiting_wrapper(source.pid()));
-            if survey.obstacles.is_empty() {
+            if let Some(obstacle) = survey.waiting_wrapper(source.pid()) {
+                return Err(Refusal::new(obstacle));
+            } else if survey.obstacles.is_empty() {
                 return Ok(survey);
             } else if surveys == SURVEYS_MAX {
                 return Err(Refusal::new(survey.obstacles.join(", and ")));

@@ -108,7 +108,6 @@ impl Mover {
                 arrivals,
                 bytes: manifest.bytes,
                 system_v: manifest.needs.system_v,
-                container: manifest.container,
                 locked: manifest.locked,
                 mapped: manifest.mapped.into_iter().zip(found).collect(),
             })
@@ -215,16 +214,11 @@ impl Mover {
         deliver: impl AsyncFnOnce(UnixStream) -> io::Result<(T, Vec<u8>)>,
         report_wait: impl Fn(String),
     ) -> Result<T, Refusal> {
-        let container = checked.container.clone();
         let (arrivals, arguments) =
             (checked.arrivals.clone(), self.restorer_arguments(checked, age)?);
         let (socket, theirs) = ImageSocket::pair()?;
-        let restorer = Restorer {
-            program: self.0.restorer.clone(),
-            arguments,
-            container,
-            image: theirs.into(),
-        };
+        let restorer =
+            Restorer { program: self.0.restorer.clone(), arguments, image: theirs.into() };
         target.start(passage, restorer).await.map_err(|error| {
             Refusal::new(format_args!("the target cannot start a process: {error}"))
         })?;
@@ -253,12 +247,16 @@ impl Mover {
             (Ok(outcome), [READY]) => Ok(outcome),
             (Err(error), _) if !restorer_left(&error) => Err(error.into()),
             (_, []) => {
+                tokio::time::sleep(KEEPERS_LEAD).await;
                 Err(Refusal::new("its new copy died on the target, perhaps for lack of memory"))
             }
             (_, reason) => Err(Refusal::new(String::from_utf8_lossy(reason))),
         }
     }
 }
+
+/// A keeper that could not start a copy knows why, and its refusal should come before a guess at the cause.
+const KEEPERS_LEAD: Duration = Duration::from_secs(1);
 
 async fn read_cause(socket: &ImageSocket) -> io::Result<Refusal> {
     let mut cause = Vec::new();
@@ -284,7 +282,6 @@ pub(crate) struct Checked {
     arrivals: Arc<Arrivals>,
     bytes: u64,
     system_v: SystemVUse,
-    container: Option<causeway_watch::container::Container>,
     locked: Vec<OsString>,
     mapped: Vec<(Entry, Found)>,
 }

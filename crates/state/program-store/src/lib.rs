@@ -40,6 +40,32 @@ impl Content {
     }
 }
 
+/// Passes bytes on, and finds their [`Content`] while they are in the cache.
+pub struct Hashing<W> {
+    output: W,
+    hasher: Box<blake3::Hasher>,
+}
+
+impl<W> Hashing<W> {
+    pub fn new(output: W) -> Self {
+        Self { output, hasher: Box::default() }
+    }
+
+    pub fn finish(self) -> (W, Content) {
+        (self.output, Content { size: self.hasher.count(), hash: self.hasher.finalize().into() })
+    }
+}
+
+impl<W: io::Write> io::Write for Hashing<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.output.write(bytes).inspect(|&count| _ = self.hasher.update(&bytes[..count]))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.output.flush()
+    }
+}
+
 /// What a rank would get if it opened a path that lies in its node's view of home.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Shown {
@@ -56,6 +82,12 @@ pub enum Shown {
     Directory {
         serves_files: bool,
     },
+}
+
+/// Whether the name is a shared library's, as in `libm.so.6`.
+pub fn is_library(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().as_encoded_bytes();
+    name.split(|&byte| byte == b'.').skip(1).any(|part| part == b"so")
 }
 
 /// Device, inode, size and time of last change.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use causeway_access::{Claimant, Claims, Clash, Grant, Table, TemporaryName};
 use causeway_checkpoint::temporary::ACCESS_LISTS;
 use causeway_watch::{NewOwner, SignalCall};
-use causeway_wire::local::{Resident, Shared};
+use causeway_wire::local::Shared;
 use causeway_wire::{JobId, codec};
 use rustix::io::Errno;
 use serde::de::DeserializeOwned;
@@ -47,8 +47,8 @@ pub enum Request {
     Signal { member: u32, made_by: u32, shared: Shared },
     /// It is tied to the receiver, which it cannot see. The answer is the call's error number or zero, in one byte.
     Forward { member: u32, made_by: u32, call: SignalCall },
-    /// The answer says whether a rank's first node has this.
-    Has(Box<Origin>, Resident),
+    /// The answer says whether a rank's first node has a process with this pid.
+    HasProcess(Box<Origin>, u32),
     /// The answer is that of [`Journal::find_changed`], or nothing if the first node is switched off.
     Originals(Box<Origin>, Vec<Original>),
 }

@@ -14,7 +14,6 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde::{Deserialize, Serialize};
 
 use crate::Journal;
-use crate::aside::{SetAside, Undone};
 use crate::counted::PathHash;
 use crate::journal::{identity, is_users};
 use crate::report::way;
@@ -54,13 +53,6 @@ enum Content {
         bytes: Vec<u8>,
         last: Option<(u32, SystemTime)>,
     },
-}
-
-#[derive(Default, Serialize, Deserialize)]
-pub struct Receipt {
-    /// The paths that the first node could not take.
-    pub refused: Vec<OsString>,
-    pub set_aside: SetAside,
 }
 
 impl Piece {
@@ -129,24 +121,17 @@ impl Journal {
         Ok((Piece { path: path.into(), content }, next))
     }
 
-    /// On the first node.
-    pub fn receive(&self, sender: Sender, pieces: Vec<Piece>) -> Receipt {
+    /// On the first node. Gives the paths that it could not take.
+    pub fn receive(&self, sender: Sender, pieces: Vec<Piece>) -> Vec<OsString> {
         // A name's record and its file must be one host's.
         static TURN: Mutex<()> = Mutex::new(());
         let _turn = TURN.lock().unwrap();
-        let mut saved = Vec::new();
-        let is_refused = |piece: &Piece| self.receive_piece(sender, piece, &mut saved).is_err();
-        let refused = pieces.into_iter().filter(is_refused).map(|piece| piece.path).collect();
-        Receipt { refused, set_aside: self.settle(saved) }
+        let refused = pieces.into_iter().filter(|piece| self.receive_piece(sender, piece).is_err());
+        refused.map(|piece| piece.path).collect()
     }
 
     /// Follows no link, and replaces only what the host's ranks would have.
-    fn receive_piece(
-        &self,
-        sender: Sender,
-        Piece { path, content }: &Piece,
-        saved: &mut Vec<Undone>,
-    ) -> io::Result<()> {
+    fn receive_piece(&self, sender: Sender, Piece { path, content }: &Piece) -> io::Result<()> {
         let (path, taken) = (Path::new(path), || io::Error::from(io::ErrorKind::AlreadyExists));
         let is_plain = path.components().all(|part| part != Component::ParentDir);
         let root = self.directories.checked_root_of(path).filter(|root| is_plain && *root != path);
@@ -159,8 +144,7 @@ impl Journal {
             }
         }
         let found = place.symlink_metadata().ok();
-        let author = found.as_ref().and_then(|status| self.author(path, status));
-        let may_replace = found.as_ref().is_none_or(|status| match author {
+        let may_replace = found.as_ref().is_none_or(|status| match self.author(path, status) {
             Some(_) if self.was_changed_while_kept(path) => false,
             Some(record) => !sender.is_small || record.member == sender.host,
             None => !sender.is_small && is_users(status) && self.is_untouched(path, sender.began),
@@ -173,18 +157,11 @@ impl Journal {
         if may_replace && found.is_some() && !is_directory {
             self.unseal(path, u32::MAX)?;
         }
-        // Anybody may have written the job's older version since.
-        let mut save = || match author.zip(found.as_ref()) {
-            Some((record, status)) if !self.is_as_left(status, record.member) => {
-                self.set_aside(path).map(|file| saved.extend(file))
-            }
-            _ => Ok(()),
-        };
         let draft = match content {
             Content::Nothing if found.is_none() || !may_replace => return Ok(()),
             // It stays if others have files in it.
             Content::Nothing if is_directory => return fs::remove_dir(place).or(Ok(())),
-            Content::Nothing => return save().and_then(|()| fs::remove_file(place)),
+            Content::Nothing => return fs::remove_file(place),
             Content::Directory { .. } if is_directory => return Ok(()),
             Content::Directory { mode } => return self.make_directory(sender, path, *mode),
             _ if !may_replace => return Err(taken()),
@@ -209,7 +186,6 @@ impl Journal {
                 file.set_modified(*modified).and_then(|()| file.sync_all()).map(|()| draft)?
             }
         };
-        save()?;
         let displaced = found.as_ref().map_or(UNKNOWN, identity);
         self.note_delivered(sender, path, [identity(&draft.symlink_metadata()?), displaced])?;
         // Another host may just have taken a free name.

@@ -28,11 +28,8 @@ const CALL_TIME_MAX: Duration = Duration::from_secs(2);
 /// In a store, the member's number follows this in the name of a mover's last ledger.
 const LEDGER_PREFIX: &str = "ledger-";
 
-/// In a store, a file that has the time at which the job was last kept.
+/// In a store, a file that was written when the job was last kept.
 const SUSPENSION: &str = "suspension";
-
-/// In a store, a file that says that ranks may have run here since then.
-const RESUMED: &str = "resumed";
 
 /// The time of birth tells a file from a removed one that had its number. It is zero where none is kept.
 pub fn identity(status: &Metadata) -> (u64, u64) {
@@ -262,13 +259,6 @@ impl Journal {
         self.stores().flat_map(fs::read_dir).flatten().flatten().filter_map(read).collect()
     }
 
-    /// Whether a file has not changed since a member stopped here to be moved.
-    pub(crate) fn is_as_left(&self, status: &Metadata, member: u32) -> bool {
-        let changed = |it: &Metadata| (it.ctime(), it.ctime_nsec());
-        let ledger = |store: PathBuf| store.join(format!("{LEDGER_PREFIX}{member}")).metadata();
-        self.stores().flat_map(ledger).any(|ledger| changed(status) <= changed(&ledger))
-    }
-
     /// Whether this is the very file that the record is about.
     pub(crate) fn describes(&self, record: &JournalRecord, status: &Metadata) -> bool {
         if record.identity != UNKNOWN {
@@ -295,7 +285,6 @@ impl Journal {
         let locks: Vec<_> = stores.iter().flat_map(File::open).collect();
         locks.iter().for_each(|lock| _ = lock.lock());
         stores.iter().for_each(|store| Instances::discard(store, |it| is_undone(it, u32::MAX)));
-        self.check_room_for_undone(crate::aside::free_bytes)?;
         let mut undone = Vec::new();
         self.each(|record| {
             if record.deed != Deed::Changed && is_undone(record.timeline, record.since) {
@@ -308,11 +297,9 @@ impl Journal {
             let record = JournalRecord::parse(text).expect("it was a record");
             if let Some(status) = path.symlink_metadata().ok().filter(|it| self.covers(&record, it))
             {
-                self.set_aside(path).and_then(|_| remove(path, &status, record.deed)).map_err(
-                    |error| {
-                        io::Error::other(format!("cannot take back {}: {error}", path.display()))
-                    },
-                )?;
+                remove(path, &status, record.deed).map_err(|error| {
+                    io::Error::other(format!("cannot take back {}: {error}", path.display()))
+                })?;
             }
             self.erase(path);
         }
@@ -323,47 +310,15 @@ impl Journal {
     pub(crate) fn was_changed_while_kept(&self, path: &Path) -> bool {
         let changed =
             |path: PathBuf| path.symlink_metadata().ok().map(|it| (it.ctime(), it.ctime_nsec()));
-        let kept = self.store_of(path).and_then(|store| modified(&store.join(SUSPENSION)));
+        let kept = self.store_of(path).and_then(|store| changed(store.join(SUSPENSION)));
         kept.is_some()
             && self.place(path).and_then(changed) <= kept
             && kept < changed(self.reach(path))
     }
 
-    /// Fails if another process has written one of the job's files while the job was kept. Call it before a rank starts.
-    pub fn check_resumption(&self, is_feed: impl Fn(&Path) -> bool) -> io::Result<()> {
-        let is_kept =
-            |store: &PathBuf| store.join(SUSPENSION).exists() && !store.join(RESUMED).exists();
-        let mut edited = None;
-        self.each(|record| {
-            let path = path_of(record.path);
-            // A node that shares the directory may just have resumed, so that is looked at last.
-            let is_later = |store: PathBuf| {
-                modified(&store.join(SUSPENSION)) < modified(path) && is_kept(&store)
-            };
-            if path.symlink_metadata().is_ok_and(|it| it.is_file() && self.covers(&record, &it))
-                && self.was_changed_while_kept(path)
-                && self.store_of(path).is_some_and(is_later)
-                && !is_feed(path)
-            {
-                edited = Some(path.to_owned());
-            }
-        });
-        match edited {
-            Some(path) => Err(io::Error::other(format!(
-                "another process has written the job's temporary file {} while the job was kept; \
-                 move it away, or name it with --feed to have it set aside",
-                path.display()
-            ))),
-            None => {
-                self.stores().filter(is_kept).try_for_each(|it| fs::write(it.join(RESUMED), ""))
-            }
-        }
-    }
-
-    /// For when the job is over. One that is `kept_since` its ranks here ended leaves its records, by which it will
-    /// know its own files.
-    pub fn discard(&self, kept_since: Option<SystemTime>) {
-        if kept_since.is_none() {
+    /// For when the job is over. One that `may_resume` leaves its records, by which it will know its own files.
+    pub fn discard(&self, may_resume: bool) {
+        if !may_resume {
             store::note_discarded(&self.directories.store);
         }
         let series = |root| store::series(root, &self.directories.store).unwrap_or_default();
@@ -371,31 +326,16 @@ impl Journal {
             let entries = store.read_dir().into_iter().flatten().flatten().map(|it| it.path());
             let unkept = entries.filter(|it| !it.with_extension(crate::delivery::KEPT).exists());
             for entry in Vec::from_iter(unkept) {
-                let _ = match kept_since.filter(|_| entry.ends_with(RECORDS)) {
-                    Some(time) => fs::remove_dir(&entry).or_else(|_| mark_kept(&store, time)),
-                    None if entry.ends_with(crate::aside::UNDONE) => fs::remove_dir(&entry),
-                    None => fs::remove_dir_all(&entry).or_else(|_| fs::remove_file(&entry)),
+                let _ = match may_resume && entry.ends_with(RECORDS) {
+                    true => {
+                        fs::remove_dir(&entry).or_else(|_| fs::write(store.join(SUSPENSION), "\n"))
+                    }
+                    false => fs::remove_dir_all(&entry).or_else(|_| fs::remove_file(&entry)),
                 };
             }
             let _ = fs::remove_dir(store);
         }
     }
-}
-
-fn modified(path: &Path) -> Option<(i64, i64)> {
-    path.symlink_metadata().ok().map(|it| (it.mtime(), it.mtime_nsec()))
-}
-
-/// `run` may have returned by now, so the mark is dated back. Of nodes that share it, the last to end counts.
-fn mark_kept(store: &Path, since: SystemTime) -> io::Result<()> {
-    let mark = store.join(SUSPENSION);
-    let earlier = mark.metadata().and_then(|it| it.modified()).unwrap_or(UNIX_EPOCH);
-    fs::write(&mark, "\n")?;
-    // A file server has its own clock.
-    if causeway_watch::is_local(store) {
-        File::open(mark)?.set_modified(since.max(earlier))?;
-    }
-    fs::remove_file(store.join(RESUMED))
 }
 
 fn record_in(store: &Path, path: &Path) -> PathBuf {

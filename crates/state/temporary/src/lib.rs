@@ -8,7 +8,6 @@
 
 mod agent;
 mod answers;
-mod aside;
 mod census;
 mod claim_log;
 mod counted;
@@ -28,11 +27,10 @@ mod resolver;
 mod store;
 
 pub use agent::{AgentPlan, Answer, Application, Request, Ruling, serve_owner};
-pub use aside::SetAside;
 pub use causeway_checkpoint::temporary::{Gate, Site};
 pub use census::{Census, Ledger};
 pub use claim_log::ClaimLog;
-pub use delivery::{PIECE_BYTES_MAX, Piece, Receipt, Sender};
+pub use delivery::{PIECE_BYTES_MAX, Piece, Sender};
 pub use directories::Directories;
 pub use footprint::Footprint;
 pub use guard::{Guard, Objection, Plan};

@@ -25,7 +25,6 @@ pub struct OpenCopies {
 
 #[derive(Default)]
 struct State {
-    start: Option<Box<dyn FnOnce() + Send>>,
     origin: Option<Origin>,
     copies: BTreeMap<PathBuf, OpenCopy>,
     /// Checks are numbered from one.
@@ -41,14 +40,8 @@ struct OpenCopy {
 }
 
 impl OpenCopies {
-    /// Has `start` called when there is a first file to check. Most ranks never have one.
-    pub fn at_first(&self, start: impl FnOnce() + Send + 'static) {
-        self.state.lock().unwrap().start = Some(Box::new(start));
-    }
-
     pub(crate) fn add(&self, origin: &Origin, original: Original) {
         let mut state = self.state.lock().unwrap();
-        state.start.take().into_iter().for_each(|start| start());
         state.origin.get_or_insert_with(|| origin.clone());
         let (path, opened_in) = (original.path.clone().into(), state.begun);
         if state.copies.is_empty() {

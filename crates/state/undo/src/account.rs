@@ -5,8 +5,6 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::path::PathBuf;
 
-use causeway_wire::MemberId;
-
 use crate::disk::in_parallel;
 use crate::identity::{Birth, FileId};
 use crate::interval::Interval;
@@ -40,7 +38,6 @@ pub struct History {
     passed: u64,
     /// The files that were taken away, and whether that is sure.
     left: HashMap<Birth, bool>,
-    pub makers: HashSet<MemberId>,
 }
 
 impl Default for Account {
@@ -165,7 +162,7 @@ impl Account {
 
 impl History {
     fn add(&mut self, traffic: Traffic) {
-        self.is_changed |= !matches!(traffic, Traffic::Unseen(_) | Traffic::Maker(_));
+        self.is_changed |= !matches!(traffic, Traffic::Unseen(_));
         match traffic {
             Traffic::Arriving => self.unseen += 1,
             Traffic::Arrived(file) => *self.arrived.entry(file).or_default() += 1,
@@ -174,7 +171,6 @@ impl History {
             Traffic::Left(file) => _ = self.left.insert(file, true),
             Traffic::Changed => {}
             Traffic::Passed(count) => self.passed += count,
-            Traffic::Maker(member) => _ = self.makers.insert(member),
         }
     }
 
@@ -197,9 +193,7 @@ impl History {
         let unseen =
             Some(self.unseen + more.sum::<u64>()).filter(|&count| count > 0).map(Traffic::Unseen);
         let passed = (self.passed > 0).then_some(Traffic::Passed(self.passed));
-        let makers = self.makers.iter().copied().map(Traffic::Maker);
-        let bare = is_bare.then_some(Traffic::Changed);
-        arrived.chain(left).chain(unseen).chain(passed).chain(makers).chain(bare)
+        arrived.chain(left).chain(unseen).chain(passed).chain(is_bare.then_some(Traffic::Changed))
     }
 
     /// Drops the handles of files, if they are not all of one kind.

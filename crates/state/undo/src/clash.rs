@@ -9,7 +9,6 @@ use causeway_watch::Found;
 use rustix::fs::FileType;
 
 use crate::checksums::{self, Story};
-use crate::deferred;
 use crate::disk::{Entry, explain, in_parallel};
 use crate::identity::FileId;
 use crate::ledger::{Authors, Trust, stamp_of};
@@ -238,9 +237,12 @@ fn at_name(
     {
         for inner in entry.path.read_dir()? {
             let inner = name.join(inner?.file_name());
-            // It has to be on the store's disk.
-            let can_wait =
-                || holder.is_some_and(|it| it.id.volume == 0) && deferred::can_wait(past, &inner);
+            // What the job has not asked about can wait in the store, if that is on its disk.
+            let can_wait = || {
+                holder.is_some_and(|it| it.id.volume == 0)
+                    && !past.reads.listings.contains_key(name)
+                    && !past.reads.answers.keys().any(|(asked, _)| asked.starts_with(&inner))
+            };
             if !past.names.contains_key(&inner) && !can_wait() {
                 let evidence = "has been put into a directory that the job made";
                 return Ok(clash(past, &inner, evidence, Trust::Partial));

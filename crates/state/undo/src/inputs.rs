@@ -5,7 +5,6 @@ mod looks;
 mod notes;
 mod progress;
 pub mod replay;
-mod series;
 mod walk;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -20,7 +19,6 @@ pub use self::looks::Seen;
 pub use self::notes::{Noter, Notes, read};
 pub use self::walk::walk;
 use crate::attributes::Attributes;
-use crate::directory_times::ToldTime;
 use crate::disk::{self, Entry, in_parallel};
 use crate::identity::{Volumes, own_kernel};
 use crate::past::Past;
@@ -31,27 +29,22 @@ use crate::store::Store;
 
 /// The names whose answers rule these rollbacks out.
 pub fn changed(rollbacks: &[Rollback], feeds: &[PathBuf]) -> io::Result<BTreeSet<PathBuf>> {
-    changed_if(rollbacks, feeds, ToldTime::has_changed, |_, _| true)
+    changed_if(rollbacks, feeds, |_, _| true)
 }
 
 /// Those of them about which the job may have had two answers.
 pub fn seen_to_change(rollbacks: &[Rollback], feeds: &[PathBuf]) -> io::Result<BTreeSet<PathBuf>> {
-    changed_if(rollbacks, feeds, ToldTime::was_seen_to_change, |name, now| {
-        now.past.reads.may_have_seen_change(name, now)
-    })
+    changed_if(rollbacks, feeds, |name, now| now.past.reads.may_have_seen_change(name, now))
 }
 
 fn changed_if(
     rollbacks: &[Rollback],
     feeds: &[PathBuf],
-    time_counts: fn(&ToldTime) -> bool,
     counts: impl Fn(&Path, &Restored) -> bool,
 ) -> io::Result<BTreeSet<PathBuf>> {
-    let (feeds, mut changed) = (feed_names(feeds), BTreeSet::new());
+    let (feeds, mut changed) =
+        (Vec::from_iter(feeds.iter().flat_map(|feed| names_of(feed))), BTreeSet::new());
     for Rollback { past, store, .. } in rollbacks {
-        changed.extend(
-            ToldTime::all(past, &feeds)?.into_iter().filter(time_counts).map(|it| it.directory),
-        );
         let restored = Restored::survey(past, store)?;
         let names = past.reads.changed(&restored, &feeds).into_iter();
         // This host cannot look at another's disk. The replay does, and its answer is held against the first.
@@ -69,13 +62,6 @@ fn changed_if(
     Ok(changed)
 }
 
-/// Leaves out each directory that holds another of the names, which has moved its time and says more.
-pub fn innermost(names: impl IntoIterator<Item = PathBuf>) -> impl Iterator<Item = PathBuf> {
-    let names = Vec::from_iter(names);
-    let parents = HashSet::<PathBuf>::from_iter(names.iter().map(|it| disk::parent(it).into()));
-    names.into_iter().filter(move |name| name.parent().is_none() || !parents.contains(name))
-}
-
 /// Why a changed name rules a rollback out, and what the user can do.
 pub fn explain(name: &Path) -> String {
     format!(
@@ -91,13 +77,13 @@ pub fn is_on_a_hosts_disk(places: &Places, name: &Path, near: &Found) -> bool {
 }
 
 /// A feed covers the name at which its path ends, which need not exist, and that name's links.
-pub fn feed_names(feeds: &[PathBuf]) -> Vec<PathBuf> {
-    let resolved = |feed: &Path, follows: bool| {
+fn names_of(feed: &Path) -> Vec<PathBuf> {
+    let resolved = |follows: bool| {
         feed.ancestors().skip(usize::from(!follows)).find_map(|top| {
             Some(top.canonicalize().ok()?.join(feed.strip_prefix(top).expect("it is an ancestor")))
         })
     };
-    feeds.iter().flat_map(|feed| [resolved(feed, false), resolved(feed, true)]).flatten().collect()
+    [false, true].into_iter().filter_map(resolved).collect()
 }
 
 /// The noted names, as one store's rollback would leave them.

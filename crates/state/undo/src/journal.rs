@@ -1,6 +1,6 @@
 //! The console's side: opening and merging intervals, and rolling back.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io;
@@ -130,14 +130,6 @@ impl Journal {
         named.iter().for_each(|(name, _)| self.pins.add(name.as_ref(), snapshot));
         open_files::note(&first.interval(timeline, snapshot), &self.places, named)
             .map_err(explain("write in", &first.directory))?;
-        self.note_readable(readable, |store| store.interval(timeline, snapshot))
-    }
-
-    fn note_readable(
-        &self,
-        readable: BTreeSet<OsString>,
-        interval_of: impl Fn(&Store) -> Interval,
-    ) -> io::Result<()> {
         let devices = self.stores.iter().map(|store| Ok(Found::at(store.root().into())?.device()));
         let devices = devices.collect::<io::Result<Vec<_>>>()?;
         let names =
@@ -146,7 +138,8 @@ impl Journal {
         for file in files {
             let beside = devices.iter().position(|&device| device == file.device());
             let (store, device) = (&self.stores[beside.unwrap_or(0)], devices[beside.unwrap_or(0)]);
-            let mut noter = Noter::new(interval_of(store), device, is_local(&store.directory));
+            let mut noter =
+                Noter::new(store.interval(timeline, snapshot), device, is_local(&store.directory));
             let mut note = || {
                 if beside.is_none() && inputs::is_on_a_hosts_disk(&self.places, &file.path, &file) {
                     noter.note_own_disk(&file.path)?;
@@ -167,7 +160,9 @@ impl Journal {
 
     /// Stops the recording, until the next mark.
     pub fn rest(&self, timeline: Timeline) -> io::Result<()> {
-        self.existing().try_for_each(|store| store.post(Notice { timeline, snapshot: None }))
+        self.existing().try_for_each(|store| store.post(Notice { timeline, snapshot: None }))?;
+        // The job's own changes can no longer be told from others'.
+        self.end_replay(timeline)
     }
 
     /// Frees what only a rollback to some other snapshot would need. All of `needed` must have been
@@ -224,9 +219,7 @@ impl Journal {
             rollbacks.push(rollback);
             passages.push(passage);
         }
-        let legacies = rollbacks
-            .iter()
-            .map(|rollback| Ok((rollback.store, Legacy::of(rollback, &self.feeds)?)));
+        let legacies = rollbacks.iter().map(|rollback| Ok((rollback.store, Legacy::of(rollback)?)));
         let legacies = legacies.collect::<io::Result<Vec<_>>>()?;
         let warnings = Vec::from_iter(rollbacks.iter().flat_map(Rollback::warnings));
         let stays_changed = |name: &PathBuf| !rollbacks.iter().any(|it| it.retrieves(name));
@@ -234,43 +227,26 @@ impl Journal {
         if rollbacks.len() == self.stores.len()
             && !rollbacks.iter().any(|rollback| rollback.past.is_disturbed)
             // The snapshot itself may hold what a replay has seen too soon.
-            && let Some(name) = self.departure()?.or(inputs::innermost(inputs::changed(&rollbacks, &self.feeds)?.into_iter().filter(stays_changed)).next())
+            && let Some(name) = self.departure()?.or(inputs::changed(&rollbacks, &self.feeds)?.into_iter().find(stays_changed))
         {
             return Err(io::Error::other(ChangedInput(name)));
         }
         let asked = rollbacks.iter().flat_map(|rollback| rollback.past.reads.answers.keys());
         let open = asked.filter(|(_, question)| *question == Question::Open);
         let open = open.map(|(name, _)| name.into()).collect();
-        for (rollback, (store, legacy)) in rollbacks.iter().zip(&legacies) {
-            legacy.save_goals(rollback).map_err(explain("write in", &store.directory))?;
-        }
         for (rollback, passage) in rollbacks.into_iter().zip(passages) {
             locks::follow_names(&self.stores[0], timeline, &rollback.past)?;
             rollback.run(timeline, &passage)?;
         }
-        let mut drafts = BTreeMap::new();
-        for (store, legacy) in legacies {
-            let prepare = || {
-                let draft = store.draft(timeline, snapshot)?;
-                legacy.leave_in(&draft, &self.feeds).map(|()| draft)
-            };
-            drafts.insert(
-                &store.directory,
-                prepare().map_err(explain("write in", &store.directory))?,
-            );
-        }
-        // The restored ranks have the same files open, and may roll back to here again.
-        self.note_readable(open, |store| {
-            drafts
-                .get(&store.directory)
-                .cloned()
-                .unwrap_or_else(|| store.interval(timeline, snapshot))
-        })?;
-        for (directory, draft) in drafts {
-            draft.store().commit(draft).map_err(explain("write in", directory))?;
-        }
         self.mark(timeline, snapshot)?;
-        self.stores.iter().try_for_each(|store| make_room(store, timeline))?;
+        // The restored ranks have the same files open, and may roll back to here again.
+        self.note_open(timeline, snapshot, BTreeSet::new(), open)?;
+        for (store, legacy) in legacies {
+            make_room(store, timeline)?;
+            legacy
+                .leave_in(&store.interval(timeline, snapshot), &self.feeds)
+                .map_err(explain("write in", &store.directory))?;
+        }
         Ok(Undone { doubts: doubts.into_iter().collect(), warnings })
     }
 
@@ -282,35 +258,23 @@ impl Journal {
         self.existing().any(has_course)
     }
 
-    /// An input of a lost course about which its replay may have had another answer, or another process's file that
-    /// the job has looked for while a rollback had put it aside.
+    /// An input of a lost course about which its replay may have had another answer.
     pub fn departure(&self) -> io::Result<Option<PathBuf>> {
         for store in self.existing() {
             let courses = Course::all(store)?;
             let Some((first, _)) = courses.first() else { continue };
-            let mut put_aside = Vec::new();
-            for (interval, _) in &courses {
-                put_aside.extend(replay::deferred_at(interval)?);
-            }
-            let feeds = inputs::feed_names(&self.feeds);
-            put_aside.retain(|name| !feeds.iter().any(|feed| name.starts_with(feed)));
             let find = || {
                 let since = [Rollback::survey(store, first.snapshot)?];
                 let mut names = inputs::seen_to_change(&since, &self.feeds)?;
                 names.retain(|name| courses.iter().any(|(_, course)| course.covers(name)));
-                let waiting = deferred::waiting(store)?;
-                let was_missed = |name: &&PathBuf| {
-                    deferred::was_missed(&since[0].past, name, waiting.contains(*name))
-                };
-                names.extend(put_aside.iter().filter(was_missed).cloned());
                 io::Result::Ok(names)
             };
             // The records are read before the files, so the job's own change may look like another's once.
             let suspects = find()?;
             if !suspects.is_empty()
-                && let Some(name) = inputs::innermost(&find()? & &suspects).next()
+                && let Some(name) = find()?.intersection(&suspects).next()
             {
-                return Ok(Some(name));
+                return Ok(Some(name.clone()));
             }
         }
         Ok(None)
@@ -360,10 +324,8 @@ impl Journal {
             let (rollbacks, mut found) =
                 (surveys.collect::<io::Result<Vec<_>>>()?, BTreeSet::new());
             let pasts = Vec::from_iter(rollbacks.iter().map(|rollback| &rollback.past));
-            for name in
-                inputs::innermost(inputs::changed(&rollbacks, &self.feeds)?).take(INPUTS_NAMED_MAX)
-            {
-                found.insert(Obstacle { is_input: true, ..lasting(inputs::explain(&name)) });
+            for name in inputs::changed(&rollbacks, &self.feeds)?.iter().take(INPUTS_NAMED_MAX) {
+                found.insert(Obstacle { is_input: true, ..lasting(inputs::explain(name)) });
             }
             for rollback in &rollbacks {
                 self.pins.add_changed(&rollback.past, snapshot);
@@ -391,14 +353,11 @@ impl Journal {
         find().unwrap_or_else(|error| [lasting(error.to_string())].into())
     }
 
-    /// Returns other processes' files to the directories that the replay has made again.
-    pub fn return_deferred(&self) -> io::Result<()> {
-        self.existing().try_for_each(deferred::return_due)
-    }
-
-    /// Frees what rollbacks have set aside, as far as the job has written the same bytes again.
+    /// Frees what rollbacks have set aside, as far as the job has written the same bytes again, and returns
+    /// other processes' files to the directories that it has made again.
     pub fn drop_replayed(&self) -> io::Result<()> {
         self.existing().try_for_each(|store| {
+            deferred::return_due(store)?;
             store.asides()?.iter().try_for_each(|aside| room::drop_replayed(aside, store.root()))
         })
     }

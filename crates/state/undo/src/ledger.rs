@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 
 use causeway_access::Work;
 use causeway_watch::Found;
-use causeway_wire::{MemberId, codec};
+use causeway_wire::codec;
 use serde::{Deserialize, Serialize};
 
 use crate::identity::{Birth, FileId};
@@ -51,8 +51,6 @@ pub enum Traffic {
     Changed,
     /// So many files have come and gone.
     Passed(u64),
-    /// This rank, or a command of its, has set out to put something there.
-    Maker(MemberId),
 }
 
 /// Bounds on what the job did to one file.

@@ -49,7 +49,6 @@ mod writer;
 pub use caches::forget_undone;
 pub use causeway_access::Question;
 pub use causeway_watch::{STORE_PREFIX, is_local};
-pub use directory_times::asks_for_time;
 pub use inputs::Seen;
 pub use journal::{ChangedInput, Journal, Obstacle, Undone};
 pub use locks::{BYTE_MAX, Claims, LockLine, Snag, overlap};

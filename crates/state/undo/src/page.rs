@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 
 use causeway_access::Records;
 use causeway_watch::{Edit, Found, Progress, Stores};
-use causeway_wire::MemberId;
 use rustix::fs::FileType;
 
 use crate::attributes::Attributes;
@@ -125,11 +124,7 @@ impl Page {
         self.ledger.add(&Line::Name(NameId::of(name), traffic))
     }
 
-    pub fn note_maker(&mut self, name: &Path, member: MemberId) -> io::Result<()> {
-        self.note(name, Traffic::Maker(member)).map(drop)
-    }
-
-    /// Without the record, a rollback stops only if the job has asked for the time.
+    /// The time is not worth a rollback, as of a directory that the user may not list.
     fn save_time(&mut self, directory: &Path) {
         if self.directories.insert(directory.into()) {
             let _ = directory_times::note(&self.interval, directory);

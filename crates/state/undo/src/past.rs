@@ -32,9 +32,7 @@ pub struct Past {
     /// The records of attributes, by their keys.
     pub attributes: HashMap<Key, Attributes>,
     /// The first record of each directory's time.
-    pub directory_times: HashMap<Key, PathBuf>,
-    /// The times of directories that the job has been told, each with the time of change.
-    pub told_times: BTreeMap<PathBuf, HashMap<u64, i128>>,
+    directory_times: HashMap<Key, PathBuf>,
     /// What the job has been told about the files.
     pub reads: ReadSet,
     /// The names in `reads` that were on a disk which only one host has: another, with its kernel, or this one.
@@ -172,10 +170,6 @@ impl Past {
             match key {
                 Key::OnDisk(name, kernel) if kernel == here => _ = self.on_own_disk.insert(name),
                 Key::OnDisk(name, kernel) => _ = self.on_other_disks.insert(name, kernel),
-                Key::ToldTime(_, time) => {
-                    let (changed, directory) = interval.read(key)?;
-                    self.told_times.entry(directory).or_default().entry(time).or_insert(changed);
-                }
                 _ => {}
             }
         }

@@ -15,10 +15,9 @@ const KERNELS: [&str; 2] = ["/proc", "/sys"];
 const MACHINES: [&str; 8] =
     ["/dev", "/etc", "/run", "/tmp", "/var/cache", "/var/db", "/var/lib/sss", "/var/tmp"];
 
-/// Whether each machine derives a name from its other files, and so has it with a time of its own, or not yet.
-pub(crate) fn is_derived(name: &Path) -> bool {
-    const CACHES: [&str; 3] = ["__pycache__", "locale-archive", "gconv-modules.cache"];
-    name.iter().any(|part| CACHES.iter().any(|cache| part == *cache))
+/// Whether a name is part of a machine's system, which may differ on the next. Only the console's is an input.
+pub(crate) fn is_software(name: &Path) -> bool {
+    ["/usr", "/bin", "/sbin", "/lib", "/lib64"].iter().any(|top| name.starts_with(top))
 }
 
 /// All paths are canonical.
@@ -73,10 +72,6 @@ impl Places {
 
     pub(crate) fn is_in_root(&self, name: &Path) -> bool {
         depth(&self.roots, name).is_some()
-    }
-
-    pub(crate) fn is_below_root(&self, name: &Path) -> bool {
-        self.is_in_root(name) && self.roots.iter().all(|root| name != Path::new(root))
     }
 
     pub(crate) fn exempts(&self, name: &Path) -> bool {

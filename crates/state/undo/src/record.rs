@@ -59,8 +59,6 @@ pub enum Key {
     Trail(u64),
     /// A [`DirectoryTime`](crate::directory_times::DirectoryTime).
     DirectoryTime(NameId),
-    /// Says that the job has been told this time of a directory, in nanoseconds since 1970. It holds the time of change.
-    ToldTime(NameId, u64),
 }
 
 impl Key {
@@ -93,7 +91,6 @@ impl Key {
             ("ledger", &[writer]) => Self::Ledger(writer as u64),
             ("trail", &[writer]) => Self::Trail(writer as u64),
             ("time", &[hash]) => Self::DirectoryTime(NameId(hash)),
-            ("told", &[hash, time]) => Self::ToldTime(NameId(hash), time as u64),
             _ => return None,
         })
     }
@@ -118,7 +115,6 @@ impl fmt::Display for Key {
             Self::Ledger(writer) => write!(f, "ledger-{writer:x}"),
             Self::Trail(writer) => write!(f, "trail-{writer:x}"),
             Self::DirectoryTime(NameId(hash)) => write!(f, "time-{hash:x}"),
-            Self::ToldTime(NameId(hash), time) => write!(f, "told-{hash:x}-{time:x}"),
         }
     }
 }

@@ -2,14 +2,13 @@
 
 use std::ops::Range;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::thread;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::thread::{self, Thread};
 use std::time::Duration;
 
 use causeway_access::Question;
 use causeway_watch::Call;
-use causeway_wire::{MemberId, Timeline};
+use causeway_wire::Timeline;
 
 use crate::inputs::Seen;
 use crate::places::Places;
@@ -57,15 +56,15 @@ impl Ending {
 /// Drop it only when none of its callers can change a file any more.
 pub struct Recorder {
     writer: Arc<Mutex<Writer>>,
-    /// A thread runs while some call's outcome is open. This changes only under the writer's lock.
-    has_ticker: Arc<AtomicBool>,
+    /// Runs while some call's outcome is open.
+    ticker: OnceLock<Option<Thread>>,
 }
 
 impl Recorder {
     pub fn new(places: Places, timeline: Timeline) -> Self {
         Self {
             writer: Arc::new(Mutex::new(Writer::new(places, timeline))),
-            has_ticker: Arc::default(),
+            ticker: OnceLock::new(),
         }
     }
 
@@ -114,11 +113,6 @@ impl Recorder {
         self.writer().note_seen(name, question, seen)
     }
 
-    /// A rank is about to put something under a name. Without this note a replay only catches up later.
-    pub fn note_maker(&self, name: &Path, member: MemberId) {
-        let _ = self.writer().with_page(name, |page| page.note_maker(name, member));
-    }
-
     /// The caller's last call has returned.
     pub fn after(&self, caller: Caller) {
         let mut writer = self.writer();
@@ -132,26 +126,36 @@ impl Recorder {
     }
 
     fn tick_while_unsettled(&self, writer: &Writer) {
-        if !writer.is_unsettled() || self.has_ticker.load(Relaxed) {
+        if !writer.is_unsettled() {
             return;
         }
-        let (writer, has_ticker) = (Arc::downgrade(&self.writer), self.has_ticker.clone());
-        let tick = move || {
-            thread::sleep(TICK);
-            let shared = writer.upgrade()?;
-            let mut writer = shared.lock().unwrap();
-            writer.pages().for_each(|page| page.tick());
-            has_ticker.store(writer.is_unsettled(), Relaxed);
-            writer.is_unsettled().then_some(())
+        let start = || {
+            let writer = Arc::downgrade(&self.writer);
+            let tick = move || {
+                let shared = writer.upgrade()?;
+                let mut writer = shared.lock().unwrap();
+                writer.pages().for_each(|page| page.tick());
+                Some(writer.is_unsettled())
+            };
+            let run = move || {
+                thread::sleep(TICK);
+                while let Some(is_unsettled) = tick() {
+                    if !is_unsettled {
+                        thread::park();
+                    }
+                    thread::sleep(TICK);
+                }
+            };
+            // Without it, a call is settled by its thread's next, or at the next snapshot.
+            Some(thread::Builder::new().spawn(run).ok()?.thread().clone())
         };
-        // Without it, a call is settled by its thread's next, or at the next snapshot.
-        let ticker = thread::Builder::new().spawn(move || while tick().is_some() {});
-        self.has_ticker.store(ticker.is_ok(), Relaxed);
+        self.ticker.get_or_init(start).iter().for_each(Thread::unpark);
     }
 }
 
 impl Drop for Recorder {
     fn drop(&mut self) {
         self.writer.lock().iter_mut().for_each(|writer| writer.finish());
+        self.ticker.get().into_iter().flatten().for_each(Thread::unpark);
     }
 }

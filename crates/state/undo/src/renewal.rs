@@ -13,7 +13,6 @@ use causeway_watch::{Found, Stores};
 use rustix::fs::FileType;
 
 use crate::attributes::Attributes;
-use crate::directory_times;
 use crate::disk::{self, Draft, Entry, explain, in_parallel};
 use crate::identity::FileId;
 use crate::interval::Interval;
@@ -99,10 +98,6 @@ pub fn prepare(
 ) -> io::Result<HashMap<FileId, PathBuf>> {
     for (id, name) in renewals.iter().flat_map(|it| it.names.iter().map(|name| (it.id, name))) {
         let entry = Entry::at(name)?.ok_or(io::ErrorKind::NotFound)?;
-        // The job has done nothing to move this time.
-        let time = Key::DirectoryTime(NameId::of(disk::parent(name)));
-        directory_times::note(last, disk::parent(name))?;
-        past.directory_times.entry(time).or_insert_with(|| last.path(time));
         keeping::keep(last, &entry.path, name, id).map_err(explain("keep", name))?;
         let kept = Annexes::of(&last.store())?.find(last, id)?;
         let denied = || explain("keep", name)(io::ErrorKind::PermissionDenied.into());

@@ -74,10 +74,6 @@ impl<'a> Rollback<'a> {
         &self.undone[0]
     }
 
-    pub fn last_interval(&self) -> &Interval {
-        self.undone.last().expect("the snapshot has an interval")
-    }
-
     /// Those that show without a look at any file's bytes.
     pub fn clashes(&self) -> io::Result<Vec<Clash>> {
         clash::find(&self.past, &self.present, &self.retrievals)
@@ -145,7 +141,7 @@ impl<'a> Rollback<'a> {
     }
 
     pub fn run(mut self, timeline: Timeline, passage: &Passage) -> io::Result<()> {
-        let last = &self.last_interval().clone();
+        let last = self.undone.last().expect("the snapshot has an interval");
         let confirm = || self.store.confirm(Notice { timeline, snapshot: None });
         confirm()?;
         last.mark_disturbed()?;

@@ -26,7 +26,6 @@ pub const NOTICE_AGE_MAX: Duration = Duration::from_millis(100);
 
 const NOTICE: &str = "notice";
 const ASIDE_PREFIX: &str = "undone-";
-const DRAFT_PREFIX: &str = "draft-";
 const REPLACED_PREFIX: &str = "replaced-";
 
 /// What the console tells writers.
@@ -91,19 +90,7 @@ impl Store {
         Interval::new(&self.directory, timeline, snapshot)
     }
 
-    /// An interval that no reader finds until it is [committed](Self::commit).
-    pub fn draft(&self, timeline: Timeline, snapshot: SnapshotId) -> io::Result<Interval> {
-        let name = format!("{DRAFT_PREFIX}{:016x}", rand::random::<u64>());
-        let draft = Interval { snapshot, timeline, directory: self.directory.join(name) };
-        draft.make().map(|()| draft)
-    }
-
-    /// Completes a rollback: with one call the intervals that were undone end, and the replay's has all its records.
-    pub fn commit(&self, Interval { timeline, snapshot, directory }: Interval) -> io::Result<()> {
-        std::fs::rename(directory, self.interval(timeline, snapshot).directory)
-    }
-
-    /// Opens an interval to the writers.
+    /// Opens an interval. For a rollback this is the commit: it ends those that were undone.
     pub fn begin(&self, timeline: Timeline, snapshot: SnapshotId) -> io::Result<()> {
         self.interval(timeline, snapshot).make()?;
         self.post(Notice { timeline, snapshot: Some(snapshot) })
@@ -166,13 +153,11 @@ impl Store {
             std::fs::remove_file(self.directory.join(name))?;
         }
         // With the notice gone, no writer adds a claim.
-        let is_leftover = |name: &&OsString| {
-            let prefixes = [LOCKS_PREFIX, DRAFT_PREFIX].map(str::as_bytes);
-            prefixes.iter().any(|prefix| name.as_encoded_bytes().starts_with(prefix))
-        };
+        let has_claims =
+            |name: &&OsString| name.as_encoded_bytes().starts_with(LOCKS_PREFIX.as_bytes());
         names
             .iter()
-            .filter(is_leftover)
+            .filter(has_claims)
             .try_for_each(|name| std::fs::remove_dir_all(self.directory.join(name)))
     }
 

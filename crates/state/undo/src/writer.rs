@@ -8,18 +8,17 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use causeway_access::Question;
-use causeway_watch::{Call, CallKind, Edit, Found, Naming, is_dead_end, is_local, is_unwritable};
+use causeway_watch::{Call, Edit, Found, Naming, is_dead_end, is_local, is_unwritable};
 use causeway_wire::Timeline;
 use rustix::fs::FileType;
 
 use crate::checksums;
-use crate::directory_times::asks_for_time;
 use crate::disk::{self, Entry};
 use crate::inputs::{self, Noter, Seen};
 use crate::interval::Interval;
 use crate::ledger::WriterId;
 use crate::page::{Page, Source};
-use crate::places::{Places, is_derived};
+use crate::places::{Places, is_software};
 use crate::recorder::{Caller, Refusal};
 use crate::room::{self, Gauge};
 use crate::store::{NOTICE_AGE_MAX, Notice, Store, is_store};
@@ -243,7 +242,7 @@ impl Writer {
         self.shelves[at].page(self.id).map_err(irreversible(name))
     }
 
-    pub fn with_page(
+    fn with_page(
         &mut self,
         name: &Path,
         work: impl FnOnce(&mut Page) -> io::Result<()>,
@@ -287,7 +286,7 @@ impl Writer {
         let Some(near) = found.cloned().or_else(|| nearest_directory(name)) else { return Ok(()) };
         let beside = self.with_store().find(|&at| self.shelves[at].device == near.device());
         let is_on_disk = beside.is_none() && inputs::is_on_a_hosts_disk(&self.places, name, &near);
-        if is_on_disk && is_derived(name) && !self.places.shares_consoles_kernel() {
+        if is_on_disk && is_software(name) && !self.places.shares_consoles_kernel() {
             return Ok(());
         }
         let note = |noter: &mut Noter| {
@@ -316,22 +315,8 @@ impl Writer {
         }
         inputs::walk(naming).into_iter().try_for_each(|step| {
             let (name, found) = (&step.name, step.found.as_ref());
-            self.with_noter(name, found, |noter| noter.before(name, step.question, found))?;
-            let is_told_time = (naming.kind, step.question) == (CallKind::Status, Question::Status)
-                && found.is_some_and(|it| it.kind() == FileType::Directory)
-                && asks_for_time(naming.thread, name);
-            if is_told_time { self.note_time(name) } else { Ok(()) }
+            self.with_noter(name, found, |noter| noter.before(name, step.question, found))
         })
-    }
-
-    /// Only a time below the job's directories counts. Stores and markers move theirs, and `realpath` asks about all
-    /// that lie above.
-    fn note_time(&mut self, directory: &Path) -> Result<(), Refusal> {
-        if !self.places.is_below_root(directory) {
-            return Ok(());
-        }
-        let found = Found::at(directory.into()).ok();
-        self.with_noter(directory, found.as_ref(), |noter| noter.note_time(directory))
     }
 
     pub fn note_seen(
@@ -341,7 +326,6 @@ impl Writer {
         seen: Seen,
     ) -> Result<(), Refusal> {
         self.in_open_interval(|this| match this.notes_answers()? {
-            true if seen == Seen::DirectoryTime => this.note_time(name),
             true => this.with_noter(name, None, |noter| noter.note(name, question, seen)),
             false => Ok(()),
         })

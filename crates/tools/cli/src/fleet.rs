@@ -67,9 +67,6 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
         Command::Undrain { nodes } => as_operator(globals, async |client, fleets| {
             drain::undrain(client, fleets, &nodes, json).await
         }),
-        Command::Supply(arguments) if arguments.restarting => {
-            supply::keep_running(globals.cluster_file()?, &arguments)
-        }
         Command::Supply(arguments) => as_operator(globals, async |client, fleets| {
             supply::serve(client, fleets, &arguments).await
         }),

@@ -2,7 +2,6 @@
 
 pub mod epochs;
 mod offer;
-mod overload;
 mod report;
 mod status;
 mod table;

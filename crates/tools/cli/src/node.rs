@@ -5,7 +5,6 @@ mod account;
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use causeway_files::MountPlan;
 use causeway_mesh::{Cluster, Credentials};
@@ -13,9 +12,6 @@ use causeway_wire::interface;
 
 use crate::Globals;
 use crate::site::MetricsOption;
-
-/// Snapshots may come every few seconds, and the threads of one should not last until the next.
-const IDLE_THREAD_TIME: Duration = Duration::from_millis(500);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -46,7 +42,7 @@ pub struct Agent {
     /// Where to install the MPI library; use the same path on every node [default: causeway-UID in /var/tmp, or if that is noexec in /tmp or ~/.cache]
     #[arg(long, value_name = "DIR")]
     library: Option<PathBuf>,
-    /// The cores to offer [default: all whole cores that the agent may use]
+    /// The cores to offer [default: all that the agent may use]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     cores: Option<u32>,
     /// Take the other nodes' traffic on this interface, such as ib0 [default: the one that leads to the relays]
@@ -100,10 +96,7 @@ impl Agent {
             address: self.interface,
             cluster,
         };
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
-        // In a move each rank takes about three threads, which wait for each other.
-        runtime.max_blocking_threads(1 << 14);
-        let runtime = runtime.enable_all().thread_keep_alive(IDLE_THREAD_TIME).build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let agent = causeway_agent::run(options, async |mesh, gauges| {
             self.metrics.serve(mesh, &self.state, move || gauges.clone().read()).await
         });

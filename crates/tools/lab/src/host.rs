@@ -119,13 +119,11 @@ impl Init {
 
     fn exec(&self, caller: &UnixStream, invocation: Invocation) -> anyhow::Result<Pid> {
         let streams = protocol::receive_streams(caller)?;
-        let mut command = exec::command(invocation, streams)?;
-        command.process_group(0);
-        self.spawn(command)
+        self.spawn(exec::command(invocation, streams)?)
     }
 
     fn spawn(&self, mut command: Command) -> anyhow::Result<Pid> {
-        command.env("CAUSEWAY_CLUSTER", self.directory.cluster_file());
+        command.env("CAUSEWAY_CLUSTER", self.directory.cluster_file()).process_group(0);
         let child =
             command.spawn().with_context(|| format!("cannot run {:?}", command.get_program()))?;
         Ok(Pid::from_raw(child.id() as i32))
@@ -228,12 +226,6 @@ impl Init {
         }
         command.env_clear().envs(environment);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        // A service manager gives a daemon its own session too, and the kernel may share cores out by those.
-        // SAFETY: the closure makes one system call.
-        #[allow(unsafe_code)]
-        unsafe {
-            command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?));
-        }
         self.daemon = Some(self.spawn(command)?);
         self.daemon_failure = None;
         Ok(())

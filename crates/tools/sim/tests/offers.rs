@@ -12,5 +12,4 @@ fn standing_offers_are_met_and_never_rent_too_much_or_for_too_long() {
     );
     let reached = [summary.starts, summary.widenings, summary.rollbacks];
     assert!(reached.iter().all(|&count| count > 50), "{summary:?}");
-    assert!(summary.hasty_rollbacks > 0, "{summary:?}");
 }

@@ -1,4 +1,4 @@
-/* Once the file `tie` exists, each rank has a netlink socket, and so cannot move. */
+/* Once the file `tie` exists, each rank listens on a socket, and so cannot move. */
 #include "case.h"
 #include <sys/socket.h>
 
@@ -8,7 +8,7 @@ int main(void) {
     for (int is_tied = 0;; MPI_Barrier(MPI_COMM_WORLD)) {
         for (double until = MPI_Wtime() + 0.1; MPI_Wtime() < until;) {}
         if (is_tied || access("tie", F_OK)) continue;
-        is_tied = socket(AF_NETLINK, SOCK_DGRAM, 0) >= 0;
+        is_tied = !listen(socket(AF_INET, SOCK_STREAM, 0), 1);
         if (is_tied) puts("tied");
     }
 }

@@ -150,9 +150,6 @@ STORIES = {
         "100.0 200.0",
         culprit="f",
     ),
-    "time-of-directory": Story(
-        "mkdir f; touch -d @100 f", 'put(os.path.getmtime("f"))', "touch -d @200 f", "100.0 200.0", culprit="f"
-    ),
     "same-size-and-time": Story(
         "yes a | head -c 3M >f; ln f $OWN/link; yes b | head -c 3M >$OWN/f; touch -r f $OWN/f",
         'put(open("f").read(1))',
@@ -197,7 +194,6 @@ STORIES = {
     "new-file-by-name": Story(
         "echo monday >forcing.1", 'put(open(f"forcing.{day}").read())', "echo friday >forcing.2", BOTH
     ),
-    "beside-notes": Story("", "os.getcwd(); put(day)", "touch notes", "1 2"),
     "archived-output": Story(
         "mkdir out; echo 0 >out/0",
         'os.path.exists("STOP"); os.makedirs("out", exist_ok=True); os.path.exists(f"out/{day}")\n'
@@ -271,7 +267,7 @@ class Job:
         self.causeway("snapshot")
         first_snapshot = self.safe_snapshot()
         # No snapshot can be taken while a rank has a file of its node's own open.
-        self.step("hindrance = " + ("None" if story.takes_snapshot else 'open("/proc/sys/fs/nr_open")'))
+        self.step("hindrance = " + ("None" if story.takes_snapshot else 'open("/proc/version")'))
         self.step("day += 1\n" + story.use)
         self.shell(story.change)
         time.sleep(STALE_SECONDS)

@@ -8,7 +8,6 @@ use causeway_wire::{AttemptId, Change, DomainId, Epoch, NodeId, WorldId};
 use super::Coordinator;
 use super::ballot::Ballot;
 use super::domains::Cut;
-use super::haste::Consent;
 use super::rollbacks::{self, next_of_rollback};
 use super::snapshots::{Schedule, is_needed_by_resize, why_not_frozen};
 use super::stranding::Stranding;
@@ -36,7 +35,6 @@ pub(super) struct Timers {
     /// When a command asked for the next turn.
     pub reserved: Option<Duration>,
     pub snapshots: Schedule,
-    pub consent: Consent,
     /// When a rank was first seen to have died of what may be its node's shutdown.
     terminated: Option<Duration>,
     /// Whether a rollback is due, and waits to hear a node that could take the ranks.
@@ -71,7 +69,6 @@ impl Timers {
             attempt: None,
             reserved: None,
             snapshots: Schedule::new(now),
-            consent: Consent::default(),
             terminated: None,
             lacks_nodes: false,
             stranding: Stranding::default(),
@@ -167,16 +164,11 @@ impl Coordinator {
                 if job.is_cluttered() {
                     return ballot.is_clear(|_| false).then_some(Event::Tidy);
                 }
-                let is_asked = self.is_snapshot_requested(job);
-                // The request begins it, as soon as nothing else is on its way into the log.
-                if is_asked && self.freeze(job, &ballot, None).is_some() {
-                    return None;
-                }
                 // They wait for a snapshot that is due too, and for the votes that may allow it, or
                 // retire a finished world.
                 let due = self.start_due(job, &ballot, &timers.snapshots).map(Event::Protect);
                 let has_children = job.map().seats().iter().any(|seat| seat.world != WorldId(0));
-                let is_voting = (has_children || is_asked || timers.snapshots.is_due(job, now))
+                let is_voting = (has_children || timers.snapshots.is_due(job, now))
                     && !ballot.is_clear(|_| false);
                 let is_reserved = timers.reserved.is_some_and(|at| now < at + RESERVATION_TIME);
                 due.or_else(|| {

@@ -21,7 +21,7 @@ impl Coordinator {
         for (node, wait) in self.registry.live().values().flat_map(|job| self.silent_hosts(job)) {
             waits.entry(node).and_modify(|longest| *longest = wait.max(*longest)).or_insert(wait);
         }
-        self.domains.set_waits(waits, self.forsaken_nodes());
+        self.domains.set_waits(waits);
     }
 
     /// How long a job waits for each of them: the whole node time-out, unless it can spare them all.

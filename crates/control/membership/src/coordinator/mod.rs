@@ -7,7 +7,6 @@ mod consoles;
 mod decide;
 mod domains;
 mod draining;
-mod haste;
 mod home_budget;
 mod losses;
 mod marks;
@@ -90,7 +89,6 @@ pub struct Coordinator {
     registry: Registry,
     vigil: Vigil,
     domains: Domains,
-    lateness: haste::Lateness,
     registrars: Vec<(HostId, bool)>,
     disks_full: bool,
     /// Each connected command, and the jobs that it watches.
@@ -132,7 +130,6 @@ impl Coordinator {
             registry,
             vigil: Vigil::new(now),
             domains: Domains::default(),
-            lateness: haste::Lateness::default(),
             registrars: Vec::new(),
             disks_full: false,
             commands: BTreeMap::new(),
@@ -209,10 +206,6 @@ impl Coordinator {
                     });
                     timers.finished.extend(nodes.into_iter().map(|node| (node, epoch)));
                 }
-            }
-            Link::Message(message @ (FromAggregator::Late(_) | FromAggregator::Pong { .. })) => {
-                self.domains.handle(aggregator, message, now);
-                self.review_lateness();
             }
             Link::Message(message) => self.domains.handle(aggregator, message, now),
         }
@@ -324,7 +317,6 @@ impl Coordinator {
     pub fn tick(&mut self, now: Duration) {
         self.vigil.observe(now);
         self.domains.tick(&self.vigil);
-        self.review_lateness();
         self.log_self_drains();
         self.end_orphaned_switchings();
         self.tend_offers();

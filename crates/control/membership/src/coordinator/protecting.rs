@@ -9,7 +9,7 @@ use super::decide::clip;
 use super::requests::Held;
 use super::rollbacks::{Loss, needs_rollback};
 use super::snapshots::why_not_frozen;
-use crate::messages::{ProtectionRequest, Reply, Request};
+use crate::messages::{ProtectionRequest, Reply};
 use crate::{
     Event, Finding, Job, Keeping, Life, Misfit, Outcome, Protect, RollbackStep, SnapshotStep,
 };
@@ -58,18 +58,6 @@ impl Coordinator {
                         .map_or_else(|why| Protect::Spoil(clip(why)), |()| Protect::Marked)
                 })
             }
-            ProtectionRequest::AwaitLateNode | ProtectionRequest::CanRollBack
-                if held.command != job.console() =>
-            {
-                None
-            }
-            ProtectionRequest::AwaitLateNode => {
-                return self.ask_consent(job).then_some(Reply::Logged);
-            }
-            ProtectionRequest::CanRollBack => {
-                self.take_consent(job);
-                None
-            }
             &ProtectionRequest::Obstructed(id) => {
                 if let Some(timers) = self.timers.get_mut(&job.id()) {
                     timers.snapshots.obstruct(id);
@@ -91,16 +79,6 @@ impl Coordinator {
         let Some(step) = step else { return Some(Reply::Logged) };
         self.append(job, Event::Protect(step));
         None
-    }
-
-    /// Whether a command waits for one that has yet to begin.
-    pub(super) fn is_snapshot_requested(&self, job: &Job) -> bool {
-        use ProtectionRequest::{Hold, Snapshot};
-        self.held.iter().any(|held| {
-            matches!(held.request, Request::Protect(id, Snapshot | Hold) if id == job.id())
-                && !job.protects_for(held.token)
-                && !job.knows(held.token)
-        })
     }
 
     /// Serves a request that ends as a resize does. `begin` gives its first event, or nothing yet.

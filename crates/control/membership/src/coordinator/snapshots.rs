@@ -36,8 +36,6 @@ const SETS_PER_HOME_NODE: usize = 4;
 pub(super) struct Schedule {
     taking: Option<Taking>,
     last_ended: Duration,
-    /// Since when the ranks have run past the safe snapshot.
-    unsaved_since: Duration,
     pacer: Pacer,
     is_rolling_back: bool,
     budget: HomeBudget,
@@ -65,7 +63,6 @@ impl Schedule {
         Self {
             taking: None,
             last_ended: now,
-            unsaved_since: now,
             pacer: Pacer::new(now),
             is_rolling_back: false,
             budget: HomeBudget::default(),
@@ -78,11 +75,6 @@ impl Schedule {
 
     pub fn observe(&mut self, job: &Job, now: Duration) {
         let at_home = job.hosts().range(span(DomainId::HOME)).count();
-        // This comes at every tick, so the present state stands for the time since the last.
-        let is_moving = job.undecided().is_some_and(|it| matches!(it.phase, Phase::Preparing(_)));
-        if self.is_rolling_back || is_moving {
-            self.pacer.skip(now);
-        }
         self.pacer.advance(now, at_home, job.hosts().len() - at_home);
         // A resumed job begins with a rollback, for which it has lost no node.
         let is_resuming = job.safe_snapshot().is_some_and(|snapshot| snapshot.is_with_console);
@@ -101,10 +93,7 @@ impl Schedule {
                 copying: now - thawed,
             };
             match job.snapshot(taken.id) {
-                Some(_) => {
-                    self.pacer.note_safe(times);
-                    self.unsaved_since = thawed;
-                }
+                Some(_) => self.pacer.note_safe(times),
                 None => self.pacer.note_failure(times),
             }
             self.last_ended = now;
@@ -115,17 +104,9 @@ impl Schedule {
             taking.frozen = taking.frozen.or((step >= SnapshotStep::Freezing).then_some(now));
             taking.thawed = taking.thawed.or((step >= SnapshotStep::Copying).then_some(now));
         }
-        if self.is_rolling_back || job.is_transit_safe() {
-            self.unsaved_since = now;
-        }
         self.last_sending = sending(job).map(|_| now).or(self.last_sending);
         self.budget.observe(sending(job).is_some() || is_moving_out(job), now);
         self.repair_budget.observe(sending(job).is_some() && self.needs_repair(job), now);
-    }
-
-    /// What a rollback would undo, if the ranks ran until `then`.
-    pub fn work_at_stake(&self, then: Duration) -> Duration {
-        then.saturating_sub(self.unsaved_since)
     }
 
     pub fn obstruct(&mut self, id: SnapshotId) {
@@ -149,11 +130,7 @@ impl Schedule {
             _ if holds_vacant_cloud(job) => usual.min(CALM_PERIOD_MIN),
             _ => usual,
         };
-        let is_due = match job.has_tried_snapshot() {
-            true => now >= self.last_ended + period,
-            false => !is_covered_after_rollback(job) || now >= self.unsaved_since + period,
-        };
-        job.takes_snapshots() && is_due
+        job.takes_snapshots() && (!job.has_tried_snapshot() || now >= self.last_ended + period)
     }
 
     /// Brings the log up to date with what has been measured. A snapshot keeps the pace that it began with.
@@ -162,20 +139,6 @@ impl Schedule {
         let fitted = pace.fit(job.map().seats().len(), job.snapshot_policy());
         (job.can_freeze() && fitted.differs_from(job.pace())).then_some(Protect::SetPace(pace))
     }
-}
-
-/// Whether the job has just gone back to a snapshot whose wide groups can spare more nodes than narrow ones ever do.
-/// A new one would then save no work, and add little safety.
-fn is_covered_after_rollback(job: &Job) -> bool {
-    let is_wide = |set: &ImageSet| set.extra_checks > 0;
-    let is_covered = |set: &ImageSet| {
-        set.fatal_losses(set.holders.iter().copied()) >= HOLDERS + usize::from(is_wide(set))
-    };
-    job.snapshot_policy() == SnapshotPolicy::Auto
-        && job.recoveries().last().is_some_and(|recovery| recovery.epoch == job.epoch())
-        && job
-            .safe_snapshot()
-            .is_some_and(|it| it.sets.iter().any(is_wide) && it.sets.iter().all(is_covered))
 }
 
 /// Whether the newest snapshot has images in a cloud whose ranks have all finished since.

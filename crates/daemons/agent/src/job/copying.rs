@@ -15,7 +15,6 @@ use causeway_mover::{
 };
 use causeway_program_store::Shown;
 use causeway_temporary::Footprint;
-use causeway_watch::container::Container;
 use causeway_wire::local::{Question, ToRank};
 use causeway_wire::{AttemptId, DomainId, MemberId, NodeId, codec};
 use serde::{Deserialize, Serialize};
@@ -110,17 +109,6 @@ impl Source for Original<'_> {
         self.copier.scope.node.follower.node().0.domain() == DomainId::HOME
     }
 
-    async fn container(&self) -> Result<Option<Container>, String> {
-        let Copier { processes, setup, temporary, .. } = self.copier;
-        let setting = setup.known_setting().ok_or("its node is not ready")?;
-        processes.container(self.copy, setting, &temporary.directories(setting)).await
-    }
-
-    fn may_repeat(&self) -> Vec<String> {
-        let job = self.copier.scope.known_replica();
-        job.iter().flat_map(|job| job.spec().allowances.may_repeat.clone()).collect()
-    }
-
     async fn survey(&self) -> io::Result<Vec<u8>> {
         let mut companions = Vec::new();
         if let Some((target, moves)) = self.departure {
@@ -138,13 +126,6 @@ impl Source for Original<'_> {
         let mut survey: Survey = codec::decode(&answer)?;
         let job = self.copier.scope.replica().await;
         self.copier.processes.add_sharing(&job, self.copy, &mut survey);
-        let has_system_v = survey.segments.iter().any(|it| it.system_v().is_some());
-        survey.obstacles.extend(match self.container().await {
-            Ok(Some(container)) if container.changes_ids() && has_system_v => {
-                Some("it has System V objects in a container that changes its user id".into())
-            }
-            outcome => outcome.err(),
-        });
         // A snapshot parts no ranks, and must not keep the others frozen while it waits for a command.
         let Some((target, moves)) = self.departure else { return Ok(codec::encode(&survey)) };
         let is_parted = |member| {
@@ -301,24 +282,18 @@ impl Copier {
             secret,
             stopped_for: Some(taken_in),
             restored: true,
-            container: restorer.container.clone(),
             instances,
             ..Tag::default()
         };
         let mut launch = self.launcher.bare_launch(setting, copy, &tag);
         self.processes.table_mut().insert(copy, Process::new(tag));
-        launch.container = restorer.container.map(Box::new);
         (launch.program, launch.arguments) = (restorer.program.into(), restorer.arguments);
         launch.environment.extend(rollback.map(|value| (ROLLBACK_VARIABLE.into(), value.into())));
         self.keepers.start(copy, launch, Some(restorer.image), None);
-        let outcome = || match self.processes.table().get(&copy) {
-            Some(process) => Some(process.start()?.map_err(io::Error::other)),
-            None => Some(Err(ended())),
-        };
-        self.scope.until(outcome).await
+        Ok(())
     }
 
-    pub async fn take_note(self: &Rc<Self>, copy: CopyId, note: &[u8]) -> Result<(), String> {
+    pub fn take_note(self: &Rc<Self>, copy: CopyId, note: &[u8]) -> Result<(), String> {
         let Note {
             input_offset,
             signals,
@@ -334,7 +309,6 @@ impl Copier {
         let journal = self.temporary.journal(setting, &self.processes.instances(copy));
         self.setup
             .provide(setting, &surroundings, &journal)
-            .await
             .map_err(|error| format!("{error:#}"))?;
         let taken = self.processes.with(copy, |process| {
             process.retag(|tag| {

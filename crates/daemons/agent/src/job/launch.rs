@@ -12,9 +12,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use causeway_keeper::Launch;
 use causeway_membership::{CopyId, Exit, Job};
-use causeway_wire::environment::{
-    LAUNCHER_VARIABLES, OPEN_MPI_TRAP, PMI_DESCRIPTOR_TEXT, PMI_VARIABLE,
-};
+use causeway_wire::environment::{LAUNCHER_VARIABLES, PMI_DESCRIPTOR_TEXT, PMI_VARIABLE};
 use causeway_wire::local::{TICKET_VARIABLE, Ticket};
 use causeway_wire::{DomainId, MemberId, Seat};
 
@@ -162,11 +160,10 @@ impl Launcher {
         host::describe(job, seat, &mut variables);
         // `run` may itself be another launcher's process.
         variables.retain(|name, _| LAUNCHER_VARIABLES.iter().all(|theirs| name != theirs));
-        // On a stock MPI, a world of one rank is still right.
+        // On stock MPICH, a world of one rank is still right.
         let watches_pmi = variables[OsStr::new("PMI_SIZE")] != "1";
         if watches_pmi {
             variables.insert(PMI_VARIABLE.into(), PMI_DESCRIPTOR_TEXT.into());
-            variables.insert(OPEN_MPI_TRAP.0.into(), OPEN_MPI_TRAP.1.into());
         }
         for (name, value) in
             causeway_cores::environment(|name| variables.get(OsStr::new(name)).cloned())
@@ -174,9 +171,6 @@ impl Launcher {
             variables.remove(OsStr::new(name));
             variables.extend((!value.is_empty()).then(|| (name.into(), value)));
         }
-        // Its cores are kept for it, so that a rank that starts sooner need not move over.
-        let reserved = causeway_cores::reservation(|name| variables.get(OsStr::new(name)).cloned());
-        self.processes.with(copy, |process| process.demand = reserved);
         variables.extend(self.temporary.directories(setting).environment(seat.member.0));
         variables.entry("GFORTRAN_UNBUFFERED_PRECONNECTED".into()).or_insert_with(|| "y".into());
         variables.extend(

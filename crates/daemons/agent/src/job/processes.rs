@@ -1,6 +1,5 @@
 //! The table of a job's processes on this node.
 
-mod container;
 mod link;
 mod process;
 pub mod sharing;
@@ -86,16 +85,19 @@ impl Processes {
 
     /// The process of each running copy.
     pub fn rank_pids(&self) -> Vec<(CopyId, u32)> {
-        self.table().keys().filter_map(|&copy| Some((copy, self.rank_pid(copy)?))).collect()
+        let processes = self.table();
+        let running = processes.iter().filter(|(_, process)| !process.has_ended());
+        let pids = running.filter_map(|(&copy, process)| {
+            let started = process.pid?;
+            // A restorer's last child is the rank.
+            let restored = process.tag().restored.then(|| children(started).pop());
+            Some((copy, restored.flatten().unwrap_or(started)))
+        });
+        pids.collect()
     }
 
     pub fn rank_pid(&self, copy: CopyId) -> Option<u32> {
-        let processes = self.table();
-        let process = processes.get(&copy).filter(|process| !process.has_ended())?;
-        let started = process.pid?;
-        // A restorer's last child is the rank.
-        let restored = process.tag().restored.then(|| children(started).pop());
-        Some(restored.flatten().unwrap_or(started))
+        self.rank_pids().into_iter().find(|(other, _)| *other == copy).map(|(_, pid)| pid)
     }
 
     pub fn instances(&self, copy: CopyId) -> Instances {

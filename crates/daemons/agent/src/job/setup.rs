@@ -40,6 +40,7 @@ pub struct Setting {
     pub view: Option<View>,
     /// Where each program's files are on this node, by their position in the context.
     landed: tokio::sync::Mutex<BTreeMap<usize, Shipment>>,
+    replaced: OnceCell<Vec<u64>>,
     forgotten: OnceCell<()>,
 }
 
@@ -80,7 +81,6 @@ pub struct Setup {
     terminal: Rc<Terminal>,
     leases: Rc<Leases>,
     setting: OnceCell<Setting>,
-    replaced: OnceCell<Vec<u64>>,
 }
 
 impl Setup {
@@ -96,7 +96,6 @@ impl Setup {
             terminal: terminal.clone(),
             leases: leases.clone(),
             setting: Default::default(),
-            replaced: Default::default(),
         })
     }
 
@@ -189,32 +188,21 @@ impl Setup {
             mounted_by,
             view,
             landed: Default::default(),
+            replaced: OnceCell::new(),
             forgotten: OnceCell::new(),
         })
     }
 
-    /// The inode numbers of the files whose names rollbacks have given to copies. The console answers once this
+    /// The inode numbers of the files whose names rollbacks have given to copies. Ask only once this
     /// timeline's files are in place.
     pub async fn replaced_files(self: &Rc<Self>) -> io::Result<&[u64]> {
+        let setting = self.setting().await.map_err(io::Error::other)?;
         let ask = || {
             self.scope.with_console(async |console| {
-                let stream = self.scope.node.mesh.connect(console, REPLACED_SERVICE, Lane::Control);
-                let (mut reader, mut writer) = stream.messages();
-                writer.send(&self.scope.replica().await.timeline()).await?;
-                reader.expect().await
+                self.scope.ask_console(console, REPLACED_SERVICE).await
             })
         };
-        self.replaced.get_or_try_init(ask).await.map(Vec::as_slice)
-    }
-
-    /// Has a cloud's node make its round trips to home while the old ranks die, the files go back and images come.
-    pub async fn prepare_for_rollback(self: Rc<Self>) {
-        let (job, node) = (self.scope.replica().await, self.scope.node.follower.node());
-        let is_seated = job.map().seats().iter().any(|seat| seat.node == node);
-        if job.rollback().is_some() && is_seated && node.domain() != DomainId::HOME {
-            // Each rank's restore tries again, and reports a failure.
-            let _ = tokio::join!(self.setting(), self.replaced_files());
-        }
+        setting.replaced.get_or_try_init(ask).await.map(Vec::as_slice)
     }
 
     /// Clears this node's caches of the files that rollbacks have changed. No rank may start before.

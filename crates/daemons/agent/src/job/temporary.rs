@@ -1,14 +1,12 @@
 //! The job's temporary directories on this node: counting what they hold, claiming their names, and taking them back.
 
-mod aside;
 mod claims;
 mod deliveries;
 mod gates;
 mod inquiry;
 mod parting;
 
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::cell::RefCell;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io;
@@ -18,7 +16,6 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use causeway_membership::{CopyId, Job, KEPT_STATUS};
-use causeway_mover::on_worker;
 use causeway_temporary::{AgentPlan, Census, Directories, Instances, Journal, Ledger};
 use causeway_wire::{AttemptId, MemberId};
 use futures::FutureExt;
@@ -60,11 +57,7 @@ pub struct Temporary {
     silent: inquiry::Silent,
     arrivals: claims::Arrivals,
     seeded: parting::Seeded,
-    births: parting::Births,
     deliveries: deliveries::Deliveries,
-    settling: Cell<aside::Settling>,
-    /// Since when the job has had no process here.
-    idle_since: Cell<Option<SystemTime>>,
 }
 
 impl Temporary {
@@ -85,10 +78,7 @@ impl Temporary {
             silent: Default::default(),
             arrivals: Default::default(),
             seeded: Default::default(),
-            births: Default::default(),
             deliveries: Default::default(),
-            settling: Default::default(),
-            idle_since: Default::default(),
         })
     }
 
@@ -115,7 +105,6 @@ impl Temporary {
         let own = [self.scope.node.state.directory(), &self.scope.node.library_directory];
         let processes = self.processes.table();
         let libraries = processes.values().filter_map(|it| it.tag().library.as_ref());
-        let libraries = BTreeSet::from_iter(libraries).into_iter();
         let lasting = shares
             .chain(own)
             .chain(libraries.map(Path::new))
@@ -133,11 +122,9 @@ impl Temporary {
 
     /// The running copies that began here with these instances, and have never been restored.
     fn natives(&self, instances: &Instances) -> Vec<(CopyId, u32)> {
-        let processes = self.processes.table();
-        let natives = processes
-            .iter()
-            .filter(|(_, it)| !it.tag().restored && it.tag().instances == *instances);
-        natives.filter_map(|(&copy, _)| Some((copy, self.processes.rank_pid(copy)?))).collect()
+        let (mut pids, processes) = (self.ranks_with(instances), self.processes.table());
+        pids.retain(|(copy, _)| !processes[copy].tag().restored);
+        pids
     }
 
     /// The running copies that have just these instances.
@@ -198,7 +185,7 @@ impl Temporary {
             Some(ledger) => census.enter((copy.member.0, ledger), origin.as_ref(), comes_along),
             None => Ok(()),
         };
-        on_worker(enter).await?;
+        spawn_blocking(enter).await??;
         match self.is_claiming(copy) {
             true => self.withhold_outdated(setting, (copy, pid)).await,
             false => Ok(()),
@@ -246,7 +233,7 @@ impl Temporary {
         let journal = self.journal(setting, &self.processes.instances(copy));
         let keep =
             move || Ledger::of(pid).map_or(Ok(()), |it| journal.keep_ledger(copy.member.0, it));
-        on_worker(keep).await
+        spawn_blocking(keep).await?
     }
 
     /// Removes what abandoned timelines have made in this node's temporary directories. No rank may start before.
@@ -258,10 +245,9 @@ impl Temporary {
         let journal = Journal::new(self.directories(setting));
         let undo = move || {
             let is_undone = |timeline, since| is_undone(&job, timeline, since);
-            let feeds = &job.spec().allowances.feeds;
-            let is_feed = |path: &Path| feeds.iter().any(|feed| path.starts_with(feed));
-            journal.check_resumption(is_feed)?;
-            journal.check_answers(is_undone, is_feed)?;
+            journal.check_answers(is_undone, |path| {
+                job.spec().allowances.feeds.iter().any(|feed| path.starts_with(feed))
+            })?;
             journal.undo(is_undone)
         };
         self.undone.get_or_try_init(async || spawn_blocking(undo).await?).await.map(drop)
@@ -278,9 +264,7 @@ impl Temporary {
             let journal = Journal::new(self.directories(setting));
             let may_resume =
                 self.scope.known_replica().is_some_and(|job| job.exit_code() == KEPT_STATUS);
-            let kept_since =
-                may_resume.then(|| self.idle_since.get().unwrap_or_else(SystemTime::now));
-            spawn_blocking(move || journal.discard(kept_since));
+            spawn_blocking(move || journal.discard(may_resume));
         }
     }
 }

@@ -122,10 +122,7 @@ pub async fn serve(node: Rc<Node>, mut stream: Stream) -> anyhow::Result<()> {
     if let Some(image) = image {
         let found = directory.exists().then(|| passage(job, image));
         let found = found.ok_or_else(|| "it has kept none of the job's images".into());
-        node.mover
-            .with_images_in(&directory)
-            .supply_image(found, Default::default(), &mut stream)
-            .await?;
+        node.mover.with_images_in(&directory).supply_image(found, None, &mut stream).await?;
     } else {
         // A sweep removes what is left.
         let _ = tokio::task::spawn_blocking(|| fs::remove_dir_all(directory)).await;

@@ -5,12 +5,10 @@ use std::rc::Rc;
 use anyhow::{Context, ensure};
 use causeway_membership::CopyId;
 use causeway_mesh::{MessageReader, Stream};
-use causeway_mover::SystemV;
 use causeway_temporary::{
-    Answer, Journal, Original, Piece, Receipt, Request, Sender, Ticket, Topic, serve_owner,
+    Answer, Journal, Original, Piece, Request, Sender, Ticket, Topic, serve_owner,
 };
 use causeway_watch::ProcessStatus;
-use causeway_wire::local::Resident;
 use causeway_wire::{AttemptId, DomainId, HostId, JobId, MemberId, NodeId, Role, codec};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
@@ -31,26 +29,16 @@ pub enum Question {
     Deliver(Ticket, HostId, Sender, Vec<Piece>),
     /// The answer says whether this member has a process on the node.
     Lives(u32),
-    /// The answer says whether the node has this.
-    Has(Ticket, Resident),
+    /// The answer says whether the node has a process with this pid.
+    HasProcess(Ticket, u32),
     /// The answer is that of [`Journal::find_changed`].
     Originals(Ticket, Vec<Original>),
 }
 
-/// Threads, the kernel's own tasks and processes that have ended do not count. Nor do the objects that the job's
-/// ranks have made, which go when those have left.
-pub fn is_here(resident: Resident, is_ranks: impl Fn(u8, i32) -> bool) -> bool {
-    let (kind, find): (_, &dyn Fn(SystemV) -> _) = match resident {
-        Resident::Process(pid) => {
-            return ProcessStatus::read(pid).is_ok_and(|status| {
-                status.number("Tgid") == Some(pid) && status.field("VmSize").is_some()
-            });
-        }
-        Resident::SystemVKey(kind, key) => (kind, &move |kind| kind.find(key)),
-        Resident::SystemVId(kind, id) => (kind, &move |kind| kind.exists(id).then_some(id)),
-    };
-    let found = SystemV::from_number(kind).and_then(find);
-    found.is_some_and(|id| !is_ranks(kind, id))
+/// Threads, the kernel's own tasks and processes that have ended do not count.
+pub fn has_process(pid: u32) -> bool {
+    ProcessStatus::read(pid)
+        .is_ok_and(|status| status.number("Tgid") == Some(pid) && status.field("VmSize").is_some())
 }
 
 /// A keeper asks again if it gets no answer.
@@ -73,8 +61,8 @@ pub async fn keeper(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> 
             let sender = CopyId { member: MemberId(member), made_by: AttemptId(made_by) };
             return job.processes.forward_signal(sender, call, writer).await;
         }
-        Request::Has(origin, resident) => {
-            codec::frame(&job.temporary.origin_has(*origin, resident).await)
+        Request::HasProcess(origin, pid) => {
+            codec::frame(&job.temporary.origin_has_process(*origin, pid).await)
         }
         Request::Originals(origin, originals) => {
             codec::frame(&job.temporary.ask_about_originals(*origin, originals).await)
@@ -115,10 +103,9 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
             let journal = redeem(ticket)?;
             codec::encode(&spawn_blocking(move || journal?.find_changed(&originals)).await?)
         }
-        Question::Has(ticket, resident) => {
+        Question::HasProcess(ticket, pid) => {
             let may_ask = ticket.redeem(&agent.node.state.ticket_key()?).is_some();
-            let is_ranks = |kind, id| job.iter().any(|job| job.processes.have_made(kind, id));
-            codec::encode(&(may_ask && is_here(resident, is_ranks)))
+            codec::encode(&(may_ask && has_process(pid)))
         }
         Question::Deliver(ticket, console, sender, pieces) => {
             let (mesh, node) = (&agent.node.mesh, NodeId(peer));
@@ -130,10 +117,7 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
             };
             let receive = move || match journal {
                 Some(journal) => journal.receive(sender, pieces),
-                None => Receipt {
-                    refused: pieces.into_iter().map(|piece| piece.path).collect(),
-                    ..Receipt::default()
-                },
+                None => pieces.into_iter().map(|piece| piece.path).collect(),
             };
             codec::encode(&spawn_blocking(receive).await?)
         }

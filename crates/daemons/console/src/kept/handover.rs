@@ -14,11 +14,9 @@ use serde::{Deserialize, Serialize};
 use super::Invocation;
 use crate::contacts::Contacts;
 use crate::input::InputSummary;
-use crate::output::Source;
 
 const HANDOVER: &str = "handover";
 const EFFECTS: &str = "effects";
-const UNFINISHED: &str = "unfinished";
 
 /// It is written anew at each step of a snapshot, and its console holds a lock on it.
 #[derive(Serialize, Deserialize)]
@@ -39,18 +37,18 @@ pub struct Effects {
     pub has_read_input: bool,
 }
 
-/// The start of each line that a snapshot fell in. A rank that is restored writes only the rest.
-#[derive(Default, Serialize, Deserialize)]
-pub struct UnfinishedLines(pub Vec<(SnapshotId, Source, Vec<u8>)>);
-
-/// Returns the file, locked.
+/// Returns the file, locked. After a failure there is none, since an old one would mislead.
 fn replace(journal: &Path, name: &str, content: &impl Serialize) -> io::Result<File> {
-    let (mut draft, bytes) = (tempfile::NamedTempFile::new_in(journal)?, codec::encode(content));
-    draft.as_file().lock()?;
-    draft.write_all(&[seal(&bytes).as_bytes(), &bytes[..]].concat())?;
-    draft.as_file().sync_all()?;
-    let file = draft.persist(journal.join(name))?;
-    File::open(journal)?.sync_all().map(|()| file)
+    let write = || {
+        let (mut draft, bytes) =
+            (tempfile::NamedTempFile::new_in(journal)?, codec::encode(content));
+        draft.as_file().lock()?;
+        draft.write_all(&[seal(&bytes).as_bytes(), &bytes[..]].concat())?;
+        draft.as_file().sync_all()?;
+        let file = draft.persist(journal.join(name))?;
+        File::open(journal)?.sync_all().map(|()| file)
+    };
+    write().inspect_err(|_| drop(fs::remove_file(journal.join(name))))
 }
 
 fn seal(bytes: &[u8]) -> blake3::Hash {
@@ -68,7 +66,6 @@ fn load<T: DeserializeOwned>(journal: &Path, name: &str) -> anyhow::Result<T> {
 impl Handover {
     pub fn save(&self, journal: &Path) -> io::Result<File> {
         replace(journal, HANDOVER, self)
-            .inspect_err(|_| drop(fs::remove_file(journal.join(HANDOVER))))
     }
 
     pub fn load(journal: &Path) -> anyhow::Result<Self> {
@@ -104,40 +101,16 @@ impl Handover {
 
     /// For a job that nobody can resume.
     pub fn remove(journal: &Path) {
-        for name in [HANDOVER, EFFECTS, UNFINISHED] {
+        for name in [HANDOVER, EFFECTS] {
             // The journal's own removal reports a disk that fails.
             let _ = fs::remove_file(journal.join(name));
         }
     }
 }
 
-impl UnfinishedLines {
-    /// Most snapshots fall in no line, and cost no write.
-    pub fn save(&self, journal: &Path) -> io::Result<()> {
-        if self.0.is_empty() { Ok(()) } else { replace(journal, UNFINISHED, self).map(drop) }
-    }
-
-    pub fn load(journal: &Path) -> anyhow::Result<Self> {
-        match journal.join(UNFINISHED).try_exists()? {
-            true => load(journal, UNFINISHED),
-            false => Ok(Self::default()),
-        }
-    }
-}
-
 impl Effects {
-    /// Says whether they are saved. With no file `resume` refuses the job, but it would trust an old one.
-    /// So this waits while the disk allows neither.
-    pub fn save_or_remove(&self, journal: &Path) -> bool {
-        let path = journal.join(EFFECTS);
-        let remove = || match fs::remove_file(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            removed => removed.and_then(|()| File::open(journal)?.sync_all()),
-        };
-        crate::outage::outwait(&path, || match replace(journal, EFFECTS, self) {
-            Ok(_) => Ok(true),
-            Err(_) => remove().map(|()| false),
-        })
+    pub fn save(&self, journal: &Path) -> io::Result<()> {
+        replace(journal, EFFECTS, self).map(drop)
     }
 
     pub fn load(journal: &Path) -> anyhow::Result<Self> {
@@ -156,31 +129,5 @@ impl Effects {
         let causes = Vec::from_iter(self.contacts.obstacles(snapshot, &allowances.may_repeat));
         ensure!(causes.is_empty(), "{}", causes.join("\n  and "));
         self.check_reversible(snapshot)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn effects_wait_for_a_disk_that_allows_no_change() {
-        let top = tempfile::tempdir().unwrap();
-        let (journal, aside) = (top.path().join("journal"), top.path().join("aside"));
-        let swap = || {
-            use rustix::fs::{CWD, RenameFlags, renameat_with};
-            renameat_with(CWD, &journal, CWD, &aside, RenameFlags::EXCHANGE).unwrap();
-        };
-        fs::create_dir(&journal).and_then(|()| fs::write(&aside, "")).unwrap();
-        assert!(Effects::default().save_or_remove(&journal));
-        swap();
-        std::thread::scope(|scope| {
-            let later = Effects { has_read_input: true, ..Effects::default() };
-            let journal = &journal;
-            scope.spawn(move || later.save_or_remove(journal));
-            std::thread::sleep(std::time::Duration::from_millis(100));
-            swap();
-        });
-        assert!(Effects::load(&journal).ok().is_none_or(|it| it.has_read_input));
     }
 }

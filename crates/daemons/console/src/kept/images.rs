@@ -52,9 +52,8 @@ pub async fn collect(
         let fetch = kept.begin_fetch(name_of(image), None).expect("the directory is new");
         if let Some(origin) = origin {
             let (mut near, mut far) = tokio::io::duplex(PIPE_BYTES);
-            let supply = async {
-                Ok(origin.supply_image(Ok(name_of(image)), Default::default(), &mut far).await?)
-            };
+            let supply =
+                async { Ok(origin.supply_image(Ok(name_of(image)), None, &mut far).await?) };
             tokio::try_join!(kept.fetch_image(&fetch, &mut near), supply)?;
             return Ok(());
         }
@@ -170,7 +169,7 @@ pub async fn supply(kept: Mover, mut listener: Listener, versions: watch::Receiv
             .clone();
         let is_wanted = job.wants_image(NodeId(stream.peer()), image);
         let granted = is_wanted.then(|| name_of(image)).ok_or_else(|| "it is not wanted".into());
-        kept.supply_image(granted, Default::default(), &mut stream).await?;
+        kept.supply_image(granted, None, &mut stream).await?;
         // The peer closes the stream once it has read all.
         tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
     };

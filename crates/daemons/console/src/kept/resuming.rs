@@ -19,7 +19,7 @@ use super::{Effects, ShelvedJob};
 use crate::allowed::Allowed;
 use crate::input::SavedInput;
 use crate::options::{Options, Placement};
-use crate::output::{OutputMode, Unprinted};
+use crate::output::OutputMode;
 
 #[derive(clap::Args)]
 pub struct ResumeOptions {
@@ -39,9 +39,6 @@ pub struct ResumeOptions {
     /// Leave the job to a console on a home node, and print its name, as for `run`
     #[arg(long)]
     detach: bool,
-    /// Go back to home's older snapshot, if the job is on nodes that are gone for good
-    #[arg(long)]
-    home_copy: bool,
     /// Place the ranks and print as the first `run` did
     #[arg(long, hide = true)]
     as_before: bool,
@@ -73,7 +70,7 @@ impl ResumeOptions {
     /// The job, if it has to be gathered before it can be [opened](KeptJob::open).
     pub fn find_shelved(&mut self) -> anyhow::Result<Option<ShelvedJob>> {
         let named = refusal(&self.directory);
-        ShelvedJob::find(&mut self.directory, self.home_copy).context(named)
+        ShelvedJob::find(&mut self.directory).context(named)
     }
 }
 
@@ -132,12 +129,6 @@ impl KeptJob {
             return options.placement.read_host_file();
         }
         (options.placement, options.output) = (resuming.placement, resuming.output);
-        ensure!(
-            options.output == OutputMode::Live
-                || Unprinted::open(self.invocation().journal()?)?.is_exact(self.snapshot())?,
-            "{}: its `run` was lost, and may have printed lines that would come again; accept that with `--output live`",
-            refusal(&self.directory.path)
-        );
         Ok(())
     }
 

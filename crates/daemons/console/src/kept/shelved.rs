@@ -8,6 +8,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use causeway_membership::{Job, Snapshot};
 use causeway_membership_driver::{Client, NoLeader};
 use causeway_mesh::Mesh;
+use causeway_wire::SnapshotId;
 use tokio::task::block_in_place;
 
 use super::claim::Claim;
@@ -19,12 +20,6 @@ use crate::input::SavedInput;
 /// A job whose console has gone, and left no directory.
 pub struct ShelvedJob {
     journal: PathBuf,
-    /// Whether the user has given up what followed home's copy.
-    takes_home_copy: bool,
-}
-
-pub(super) fn newest(snapshots: &[Snapshot]) -> anyhow::Result<&Snapshot> {
-    snapshots.iter().rfind(|it| it.is_safe()).context("it has no safe snapshot")
 }
 
 pub(super) fn default_place(journal: &Path, job: &Job) -> PathBuf {
@@ -33,13 +28,13 @@ pub(super) fn default_place(journal: &Path, job: &Job) -> PathBuf {
 
 impl ShelvedJob {
     /// `name` is a kept directory, an undo journal or a job's name. It becomes the directory, if there is one yet.
-    pub(super) fn find(name: &mut PathBuf, takes_home_copy: bool) -> anyhow::Result<Option<Self>> {
+    pub(super) fn find(name: &mut PathBuf) -> anyhow::Result<Option<Self>> {
         let Some(journal) = Handover::find(name).filter(|_| !Directory::is_complete(name)) else {
             return Ok(None);
         };
         let journal = std::path::absolute(journal)?;
         *name = default_place(&journal, &Handover::load(&journal)?.job);
-        Ok((!Directory::is_complete(name)).then_some(Self { journal, takes_home_copy }))
+        Ok((!Directory::is_complete(name)).then_some(Self { journal }))
     }
 
     /// A failure changes nothing.
@@ -49,20 +44,10 @@ impl ShelvedJob {
             let _locked = Handover::lock(journal)?;
             let (handover, effects) = (Handover::load(journal)?, Effects::load(journal)?);
             let snapshots = snapshots_left(client, &handover.job).await?;
-            let input = async |file: &mut File| handover.input.save(effects.has_read_input, file);
+            let input =
+                async |_, file: &mut File| handover.input.save(effects.has_read_input, file);
             let cause = "its console or its nodes were lost";
-            let newest = newest(&snapshots)?;
-            let oldest = snapshots.iter().find(|it| it.is_safe()).unwrap_or(newest);
-            let chosen = if self.takes_home_copy { oldest } else { newest };
-            let shelves = (client.mesh(), Source::Shelves);
-            match handover.gather(shelves, (chosen, &snapshots), cause, input).await {
-                Err(error) if chosen.id != oldest.id => Err(anyhow!(
-                    "{error:#}. If the nodes with snapshot {} are gone for good, `--home-copy` goes back to snapshot {}",
-                    newest.id.0,
-                    oldest.id.0
-                )),
-                gathered => gathered,
-            }
+            handover.gather(client.mesh(), Source::Shelves, &snapshots, cause, input).await
         };
         gather.await.map(drop).with_context(|| super::resuming::refusal(journal))
     }
@@ -88,28 +73,34 @@ async fn snapshots_left(client: &Client, last_seen: &Job) -> anyhow::Result<Vec<
 }
 
 impl Handover {
-    /// Makes a directory of one of the job's snapshots, and then clears the shelves of them all.
+    /// Makes a directory of the newest of these snapshots that can be had.
     pub(super) async fn gather(
         &self,
-        (mesh, source): (&Mesh, Source),
-        (snapshot, all): (&Snapshot, &[Snapshot]),
+        mesh: &Mesh,
+        source: Source,
+        snapshots: &[Snapshot],
         cause: &str,
-        save_input: impl AsyncFnOnce(&mut File) -> anyhow::Result<SavedInput>,
-    ) -> anyhow::Result<PathBuf> {
-        let path = default_place(self.invocation.journal()?, &self.job);
+        save_input: impl AsyncFn(SnapshotId, &mut File) -> anyhow::Result<SavedInput>,
+    ) -> anyhow::Result<(SnapshotId, PathBuf)> {
+        let (path, mut first_error) = (default_place(self.invocation.journal()?, &self.job), None);
         ensure!(!Directory::is_complete(&path), "another command has gathered it meanwhile");
         Directory { path: path.clone() }.remove()?;
-        let directory = Directory::create(path.clone())?;
-        let write = async {
-            let input = save_input(&mut directory.create_input()?).await?;
-            self.write(&directory, (mesh, source), snapshot, input, Some(cause)).await
-        };
-        if let Err(error) = write.await {
+        for snapshot in snapshots.iter().rev().filter(|it| it.is_safe()) {
+            let directory = Directory::create(path.clone())?;
+            let write = async {
+                let input = save_input(snapshot.id, &mut directory.create_input()?).await?;
+                self.write(&directory, (mesh, source), snapshot, input, Some(cause)).await
+            };
+            match write.await {
+                Ok(_) => {
+                    images::clear_shelves(mesh, &self.job, snapshots).await;
+                    return Ok((snapshot.id, path));
+                }
+                Err(error) => _ = first_error.get_or_insert(error),
+            }
             block_in_place(|| directory.remove())?;
-            return Err(error);
         }
-        images::clear_shelves(mesh, &self.job, all).await;
-        Ok(path)
+        Err(first_error.unwrap_or_else(|| anyhow!("it has no safe snapshot")))
     }
 
     /// Completes a directory that has the job's input. A job that is suspended has no `cause`.

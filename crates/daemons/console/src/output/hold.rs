@@ -82,28 +82,13 @@ impl Hold {
         if self.start >= first_mark.unwrap_or(self.backlog.end()) {
             return Ok(None);
         }
-        let item;
-        (item, self.start) = self.item_at(self.start)?;
+        let header = self.read(self.start, size_of::<usize>())?;
+        let start = self.start + header.len() as u64;
+        let length = usize::from_ne_bytes(header.try_into().expect("a header has that length"));
+        let item = codec::decode(&self.read(start, length)?)?;
+        self.start = start + length as u64;
         self.backlog.forget_before(self.start);
         Ok(Some(item))
-    }
-
-    /// All that are held. An error is the last.
-    pub fn items(&self) -> impl Iterator<Item = io::Result<Item>> {
-        let mut next = Some(self.start);
-        std::iter::from_fn(move || {
-            let found = self.item_at(next.filter(|&offset| offset < self.backlog.end())?);
-            next = found.as_ref().ok().map(|(_, end)| *end);
-            Some(found.map(|(item, _)| item))
-        })
-    }
-
-    /// With the offset of its end.
-    fn item_at(&self, offset: u64) -> io::Result<(Item, u64)> {
-        let header = self.read(offset, size_of::<usize>())?;
-        let start = offset + header.len() as u64;
-        let length = usize::from_ne_bytes(header.try_into().expect("a header has that length"));
-        Ok((codec::decode(&self.read(start, length)?)?, start + length as u64))
     }
 
     fn read(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {

@@ -46,7 +46,7 @@ struct Course {
 }
 
 /// How far a source is on the present timeline.
-#[derive(Clone, Default, PartialEq)]
+#[derive(Clone, Default)]
 struct Position {
     written: u64,
     unfinished: Vec<u8>,
@@ -216,35 +216,6 @@ impl Lines {
     /// Whether the stream has no line that the present timeline has yet to write.
     pub fn has_caught_up(&self) -> bool {
         self.courses.values().all(|course| course.lag() == 0)
-    }
-
-    pub fn unfinished(&self) -> impl Iterator<Item = (Source, &[u8])> {
-        let texts = self.courses.iter().map(|(&source, it)| (source, &it.position.unfinished[..]));
-        texts.filter(|(_, text)| !text.is_empty())
-    }
-
-    pub fn unfinished_at_marks(&self) -> impl Iterator<Item = (SnapshotId, Source, Vec<u8>)> {
-        self.marks.iter().flat_map(|(&snapshot, mark)| {
-            let begun = mark.positions.iter().filter(|(_, it)| !it.unfinished.is_empty());
-            begun.map(move |(&source, it)| (snapshot, source, it.unfinished.clone()))
-        })
-    }
-
-    /// Drops the unfinished lines of which nothing is printed.
-    pub fn drop_unfinished(&mut self) {
-        let unshown = self.courses.values_mut().filter(|course| course.shown.is_empty());
-        unshown.for_each(|course| course.position.unfinished.clear());
-    }
-
-    /// The snapshots at which the stream and its sources were as they are now.
-    pub fn marks_at_end(&self) -> impl Iterator<Item = SnapshotId> {
-        let is_at_end = |mark: &Mark| {
-            self.courses.iter().all(|(source, course)| {
-                let then = mark.positions.get(source);
-                course.lag() == 0 && course.position == *then.unwrap_or(&Position::default())
-            })
-        };
-        self.marks.iter().filter(move |(_, mark)| is_at_end(mark)).map(|(&snapshot, _)| snapshot)
     }
 
     pub fn has_printed_since(&self, snapshot: SnapshotId) -> bool {

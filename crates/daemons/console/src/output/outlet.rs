@@ -12,7 +12,6 @@ use rustix::fs::{FileType, fstat};
 use super::file::OutputFile;
 use super::hold::{Hold, Item};
 use super::lines::{Lines, Source};
-use super::unprinted::Unprinted;
 
 pub enum Destination {
     Terminal,
@@ -41,13 +40,12 @@ pub struct Outlet<W> {
     destination: Destination,
     /// There is one if the reader may rely on getting the surviving timeline's lines and no others.
     hold: Option<Hold>,
-    pub(super) lines: Lines,
-    unprinted: Option<Unprinted>,
+    lines: Lines,
 }
 
 impl<W: Write> Outlet<W> {
     pub fn new(writer: W, destination: Destination) -> Self {
-        Self { writer, destination, hold: None, lines: Lines::default(), unprinted: None }
+        Self { writer, destination, hold: None, lines: Lines::default() }
     }
 
     /// For a standard output that standard error does not share. A program may read that.
@@ -68,23 +66,6 @@ impl<W: Write> Outlet<W> {
 
     pub fn spill_to(&mut self, directory: &Path) {
         self.hold.iter_mut().for_each(|hold| hold.spill_to(directory));
-    }
-
-    /// Comes before the first mark that is [saved](Self::save_unprinted).
-    pub fn keep_unprinted_in(&mut self, journal: &Path) -> io::Result<()> {
-        if self.unprinted.is_none() {
-            self.unprinted = Some(Unprinted::open(journal)?);
-        }
-        Ok(())
-    }
-
-    pub fn save_unprinted(&mut self) -> io::Result<()> {
-        let hold = self.hold.as_ref().filter(|_| !self.can_cut());
-        let Some(unprinted) = &mut self.unprinted else { return Ok(()) };
-        let Some(hold) = hold else { return unprinted.remove() };
-        let texts = self.lines.unfinished().map(|(source, text)| Item::Bytes(source, text.into()));
-        let passed = texts.chain(self.lines.marks_at_end().map(Item::Mark));
-        unprinted.save(passed.map(Ok).chain(hold.items()))
     }
 
     pub fn is_holding(&self) -> bool {
@@ -139,11 +120,6 @@ impl<W: Write> Outlet<W> {
         while let Some(item) = self.hold.as_mut().map_or(Ok(None), Hold::pop)? {
             printed = printed.and(self.print(item));
         }
-        let is_outdated = self.unprinted.as_ref().is_some_and(|it| !it.is_current());
-        if is_outdated && printed.is_ok() && self.hold.as_ref().is_some_and(Hold::is_waiting) {
-            // A file that stays outdated only makes `resume` ask.
-            let _ = self.save_unprinted();
-        }
         printed
     }
 
@@ -164,7 +140,6 @@ impl<W: Write> Outlet<W> {
     fn write(&mut self) -> io::Result<()> {
         let bytes = self.lines.poll();
         self.file().into_iter().for_each(|file| file.note_write(bytes.len()));
-        self.unprinted.iter_mut().filter(|_| !bytes.is_empty()).for_each(Unprinted::outdate);
         self.writer.write_all(&bytes)
     }
 
@@ -199,10 +174,7 @@ impl<W: Write> Outlet<W> {
     pub fn finish(&mut self) -> io::Result<()> {
         self.let_go()?;
         self.lines.finish();
-        self.write()?;
-        // The journal's own removal reports a disk that fails.
-        let _ = self.unprinted.take().map(|mut it| it.remove());
-        Ok(())
+        self.write()
     }
 
     pub fn cut_back(

@@ -195,33 +195,3 @@ fn a_file_that_cannot_be_cut_back_is_held_from_then_on_and_a_difference_spoils_i
         assert_eq!(printer.is_spoilt(), replay != "b");
     }
 }
-
-#[test]
-fn a_pipe_gets_each_byte_once_wherever_its_console_dies_or_else_resume_knows_its_doubt() {
-    type Step = fn(&mut Printer<Vec<u8>>) -> io::Result<()>;
-    let last_steps: [(Step, [bool; 2]); 3] = [
-        (|_| Ok(()), [true, true]),
-        (|it| it.cover(SnapshotId(2)), [false, true]),
-        (Printer::let_go, [false, false]),
-    ];
-    let pieces = ["a\nb", "c\nd\ne", "f\ng\n"];
-    for ((last_step, are_exact), id) in last_steps.into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
-        let journal = tempfile::tempdir().unwrap();
-        let [mut first, mut second] = [(); 2].map(|()| printer(Destination::Pipe));
-        first.keep_unprinted_in(journal.path()).unwrap();
-        for (id, piece) in (1..=2).zip(pieces) {
-            output(&mut first, piece);
-            first.mark(SnapshotId(id)).and_then(|()| first.save_unprinted()).unwrap();
-        }
-        output(&mut first, pieces[2]);
-        last_step(&mut first).unwrap();
-
-        let unprinted = Unprinted::open(journal.path()).unwrap();
-        let is_exact = unprinted.is_exact(SnapshotId(id as u32)).unwrap();
-        let inherit = |source, bytes: Vec<u8>| second.inherit(source, &bytes).unwrap();
-        unprinted.read(SnapshotId(id as u32), inherit).unwrap();
-        output(&mut second, &pieces[id..].concat());
-        assert_eq!(is_exact, are_exact[id - 1]);
-        assert_eq!([printed(&first), printed(&second)].concat() == pieces.concat(), is_exact);
-    }
-}

@@ -13,11 +13,9 @@ use causeway_watch::mounted::GROUP;
 use rustix::event::{PollFd, PollFlags};
 use rustix::fs::{FileType, OFlags, StatFs, Timespec};
 
-pub use self::locks::{
-    CREATION_PATIENCE, Lock, WAITING, check_mapped_locks, in_creation, is_served,
-};
+pub use self::locks::{CREATION_PATIENCE, Lock, WAITING, check_mapped_locks, in_creation};
 use self::objects::ObjectKind;
-pub use self::objects::{ALLOWED, allowance, is_account_cache, may_be_pair, refuse_connection};
+pub use self::objects::may_be_pair;
 pub use self::probing::are_duplicates;
 pub use self::reopening::{Metadata, open_as_owner, reopen, unnamed_file, write_all};
 pub use self::room::Room;
@@ -117,13 +115,6 @@ pub fn stored_bytes(number: RawFd) -> u64 {
     rustix::fs::fstat(borrow(number)).map_or(0, |file| file.st_blocks as u64 * 512)
 }
 
-/// What `poll` says of it now, if asked for input.
-fn events(file: BorrowedFd) -> PollFlags {
-    let mut polled = [PollFd::from_borrowed_fd(file, PollFlags::IN)];
-    let _ = rustix::event::poll(&mut polled, Some(&Timespec::default()));
-    polled[0].revents()
-}
-
 fn borrow(number: RawFd) -> BorrowedFd<'static> {
     // SAFETY: a survey only asks about the descriptor, and during a move no other thread runs.
     unsafe { BorrowedFd::borrow_raw(number) }
@@ -187,9 +178,7 @@ impl Descriptor {
             _ if self.sends_signals() => {
                 Err(failure!("descriptor {number} is set to send signals"))
             }
-            (FileType::RegularFile | FileType::Directory, _)
-                if name.starts_with(b"/") && ObjectKind::of(name).is_none() =>
-            {
+            (FileType::RegularFile | FileType::Directory, _) if name.starts_with(b"/") => {
                 self.classify_file(path)
             }
             (FileType::CharacterDevice, _) if PLAIN_DEVICES.contains(&name) => Ok(Kind::Device),
@@ -216,15 +205,11 @@ impl Descriptor {
         self.events().contains(PollFlags::HUP)
     }
 
+    /// What `poll` says of it now, if asked for input.
     fn events(&self) -> PollFlags {
-        events(borrow(self.number))
-    }
-
-    /// The address that `--may-repeat` must cover, if it is such a socket.
-    pub fn connection(&self) -> Option<String> {
-        let is_own =
-            self.file_type == FileType::Socket && birth::stream(self.number, self.inode).is_none();
-        is_own.then(|| allowance(borrow(self.number)))??
+        let mut polled = [PollFd::from_borrowed_fd(borrow(self.number), PollFlags::IN)];
+        let _ = rustix::event::poll(&mut polled, Some(&Timespec::default()));
+        polled[0].revents()
     }
 
     /// By `O_ASYNC`, or by `F_NOTIFY`, of which only the owner shows.

@@ -1,21 +1,14 @@
 //! The kernel's objects that have no name and no content but their state. Each kind stands behind [`Carried`].
 
-mod accounts;
 mod event;
-mod notify;
-mod options;
 mod pair;
 mod poll;
 mod signal;
-mod socket;
-mod status;
 mod timer;
 
 use std::os::fd::{OwnedFd, RawFd};
 
-pub use self::accounts::is_account_cache;
 pub use self::pair::may_be_pair;
-pub use self::socket::{ALLOWED, allowance, refuse_connection};
 use super::Descriptor;
 use crate::list::List;
 use crate::shared::text::Failure;
@@ -99,13 +92,10 @@ macro_rules! kinds {
 }
 
 kinds! {
-    Accounts: accounts::Accounts,
     Event: event::Event,
-    Notify: notify::Notify,
+    Pair: pair::Pair,
     Poll: poll::Poll,
     Signal: signal::Signal,
-    Socket: socket::Socket,
-    Status: status::Status,
     Timer: timer::Timer,
 }
 

@@ -72,7 +72,7 @@ impl Holding {
     }
 
     /// Its kind and id, and whether the process has made it.
-    pub fn system_v(&self) -> Option<(SystemV, i32, bool)> {
+    pub(super) fn system_v(&self) -> Option<(SystemV, i32, bool)> {
         let kind = SystemV::from_number(self.device as u8).filter(|_| self.way >= MADE)?;
         Some((kind, self.inode as i32, self.way == MADE))
     }

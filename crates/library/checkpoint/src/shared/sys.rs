@@ -6,7 +6,7 @@ use core::fmt;
 
 use super::text::{Failure, Text, failure};
 
-/// The watch crate's mark, which the restorer cannot import. A call with it does not wait for the keeper.
+/// The watch crate's mark, which the restorer cannot import. A signal with it does not wait for the keeper.
 pub const PASS: u32 = 0x6357_a71c;
 
 pub const PAGE: usize = 4096;
@@ -63,12 +63,11 @@ impl<T, E: Into<Errno>> Attempt<T> for Result<T, E> {
 pub unsafe fn call(number: i64, given: &[usize]) -> Result<usize, Errno> {
     let argument = |at: usize| given.get(at).copied().unwrap_or(0);
     let result: isize;
-    // SAFETY: the caller vouches for the call, and the kernel changes only rax, rcx and r11. A later call must not
-    // find `PASS` in r9.
+    // SAFETY: the caller vouches for the call, and the kernel changes only rax, rcx and r11.
     unsafe {
-        asm!("syscall", "xor r9d, r9d", inlateout("rax") number => result,
+        asm!("syscall", inlateout("rax") number => result,
             in("rdi") argument(0), in("rsi") argument(1), in("rdx") argument(2),
-            in("r10") argument(3), in("r8") argument(4), inlateout("r9") argument(5) => _,
+            in("r10") argument(3), in("r8") argument(4), in("r9") argument(5),
             lateout("rcx") _, lateout("r11") _, options(nostack));
     }
     outcome(result)
@@ -96,19 +95,9 @@ impl File {
     pub const READ_WRITE: u32 = 2;
 
     pub fn open(path: &CStr, access: u32) -> Result<File, Errno> {
-        Self::open_marked(path, access, 0)
-    }
-
-    /// The keeper need not see the library read /proc, and waking it costs more than the call.
-    pub fn open_in_proc(path: &CStr) -> Result<File, Errno> {
-        Self::open_marked(path, Self::READ_ONLY, PASS)
-    }
-
-    fn open_marked(path: &CStr, access: u32, mark: u32) -> Result<File, Errno> {
         const CLOSE_ON_EXEC: u32 = 0o2_000_000;
         // SAFETY: the path ends in a zero.
-        unsafe { syscall!(OPEN, path.as_ptr(), access | CLOSE_ON_EXEC, 0, 0, 0, mark) }
-            .map(|number| File(number as i32))
+        unsafe { syscall!(OPEN, path.as_ptr(), access | CLOSE_ON_EXEC) }.map(|fd| File(fd as i32))
     }
 
     /// Reads until `buffer` is full or the file ends.
@@ -139,7 +128,8 @@ pub fn each_line_in(
     mut visit: impl FnMut(&[u8]) -> Result<(), Failure>,
 ) -> Result<(), Failure> {
     let name = Text::<64>::format(path);
-    let file = File::open_in_proc(name.as_c_str()).or_cannot(format_args!("open {name}"))?;
+    let file =
+        File::open(name.as_c_str(), File::READ_ONLY).or_cannot(format_args!("open {name}"))?;
     let (mut held, mut is_cut) = (0, false);
     loop {
         held += file.fill(&mut buffer[held..]).or_cannot("read from /proc")?;
@@ -182,12 +172,10 @@ pub fn fill(descriptor: i32, buffer: &mut [u8]) -> Result<usize, Errno> {
 /// Writes to a socket without raising SIGPIPE. The kernel checks the addresses.
 pub fn send_range(socket: i32, mut address: usize, length: usize) -> Result<(), Errno> {
     const NO_SIGNAL: usize = 0x4000;
-    // As `PASS`, for a send.
-    const OWN_SEND: usize = 0x1000;
     let end = address + length;
     while address < end {
         // SAFETY: the call only reads, and fails on memory that it cannot read.
-        match unsafe { syscall!(SENDTO, socket, address, end - address, NO_SIGNAL | OWN_SEND) } {
+        match unsafe { syscall!(SENDTO, socket, address, end - address, NO_SIGNAL) } {
             Ok(count) => address += count,
             Err(Errno::INTERRUPTED) => {}
             Err(error) => return Err(error),

@@ -21,9 +21,6 @@ pub const ACCESS_LIST: &str = "causeway-access-list";
 /// The rank is being rebuilt. A keeper that watches it answers with any text.
 pub const ARRIVING: &str = "causeway-arriving";
 
-/// The message is the path of a file that is about to go. The keeper empties it once the file has another name.
-pub const SET_ASIDE: &str = "causeway-set-aside";
-
 /// Comes before the path of a file that is opened only to be put into an image, which is no use of it.
 pub const FOR_IMAGE: &[u8] = b"/./.";
 
@@ -37,14 +34,6 @@ pub fn lives_elsewhere(pid: u32, signal: i32) -> bool {
     super::roots::are_known() && tell(UNSEEN_PID, pid, &[&[signal as u8]]).is_ok_and(is_answered)
 }
 
-/// A moved process has not found the System V object that the message names. The keeper stops it if its first node has
-/// that, or if the message is empty.
-pub const UNSEEN_OBJECT: &str = "causeway-unseen-object";
-
-pub fn report_unseen_object(message: &[u8]) {
-    let _ = tell(UNSEEN_OBJECT, 0, &[message]);
-}
-
 /// Only a keeper can stop a restored rank before it misses a file.
 pub fn require_watch() -> Result<(), Failure> {
     let answer = tell(ARRIVING, 0, &[]).and_then(|answer| Ok(fs::fstat(answer)?.st_size));
@@ -55,11 +44,6 @@ pub fn require_watch() -> Result<(), Failure> {
         )),
         _ => Ok(()),
     }
-}
-
-pub fn set_aside(path: &[u8]) -> Result<(), Errno> {
-    let is_done = fs::fstat(tell(SET_ASIDE, 0, &[path])?)?.st_size == 0;
-    is_done.then_some(()).ok_or(Errno(libc::EEXIST))
 }
 
 pub fn tell(subject: &str, token: u32, message: &[&[u8]]) -> Result<OwnedFd, Errno> {

@@ -1,10 +1,11 @@
 //! Tells the versions of a temporary file apart, and the file from every other.
 
+use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::OnceLock;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use rustix::fs::{AtFlags, Stat, Statx, StatxFlags};
+use rustix::fs::{Stat, Statx, StatxFlags};
 
 use super::roots::Site;
 use super::saved::kind;
@@ -97,11 +98,13 @@ impl Identity {
 }
 
 fn statx_unwatched(path: &PathText) -> Option<Statx> {
-    let wanted = StatxFlags::INO | StatxFlags::BTIME;
-    crate::procfs::statx_unwatched(
-        libc::AT_FDCWD,
-        path.as_c_str(),
-        AtFlags::SYMLINK_NOFOLLOW,
-        wanted,
-    )
+    let mut status = MaybeUninit::<Statx>::uninit();
+    let (path, place) = (path.as_c_str().as_ptr() as usize, status.as_mut_ptr() as usize);
+    let wanted = (StatxFlags::INO | StatxFlags::BTIME).bits() as usize;
+    let arguments =
+        [libc::AT_FDCWD as usize, path, libc::AT_SYMLINK_NOFOLLOW as usize, wanted, place];
+    // SAFETY: the kernel reads the path, and has filled the status if it succeeds.
+    unsafe {
+        causeway_watch::unwatched(libc::SYS_statx, arguments).ok().map(|_| status.assume_init())
+    }
 }

@@ -16,7 +16,7 @@ use super::channel::Channel;
 use super::listing::{Relative, State};
 use crate::shared::sys::{Attempt, Errno, syscall};
 use crate::shared::text::{Failure, Text, failure};
-use crate::{clock, mappings, parking, tracer};
+use crate::{clock, mappings, tracer};
 
 /// As much as a main thread has. Only what is used takes memory.
 const STACK_BYTES: usize = 8 << 20;
@@ -99,26 +99,11 @@ pub fn stop(relative: Relative) -> Result<Channel, Failure> {
         arguments: [name, std::process::id().into()],
     };
     let mut channel = None;
-    // The last stop cannot end while a tracer holds the main thread in its handler.
-    while is_stopping(relative, shift) && clock::now() < deadline {
-        std::thread::sleep(Duration::from_millis(1));
-    }
     tracer::inject((relative.0, shift), &call, deadline, || {
         accept(&listener, relative, deadline).map(|socket| channel = Some(Channel::new(socket)))
     })?;
     let channel = channel.ok_or_else(not_loaded)?;
     channel.outcome().map(|()| channel)
-}
-
-fn is_stopping(relative: Relative, library_shift: u64) -> bool {
-    let mut pid = 0u32;
-    let place = (parking::STOPPING.as_ptr() as u64).wrapping_add(library_shift);
-    let [here, there] = [&raw mut pid as u64, place].map(|at| [at, size_of::<u32>() as u64]);
-    // SAFETY: each pair has the layout of an iovec, and the kernel writes only `pid`.
-    let read = unsafe {
-        syscall!(libc::SYS_process_vm_readv, relative.0, here.as_ptr(), 1, there.as_ptr(), 1, 0)
-    };
-    read.is_ok() && pid == relative.0
 }
 
 fn accept(listener: &OwnedFd, relative: Relative, deadline: Duration) -> Result<OwnedFd, Failure> {

@@ -1,13 +1,9 @@
 //! Finds a rank's relatives, and what would stop each, by reading /proc. They run on meanwhile. This needs no heap.
 
-use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use causeway_watch::container::MONITOR_NAME;
 use rustix::fs::{FileType, OFlags};
-use rustix::process::{
-    Pid, PidfdFlags, PidfdGetfdFlags, WaitId, WaitIdOptions, pidfd_getfd, pidfd_open, waitid,
-};
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 
 use crate::descriptors::{self, Descriptor};
 use crate::inventory::{Inventory, Usage};
@@ -32,39 +28,17 @@ const EXIT_SIGNAL: usize = 38;
 /// Zero for the rank itself. Once the tree has moved, there is no keeper in sight.
 static WRAPPER: AtomicU32 = AtomicU32::new(0);
 
-/// The process that the rank's first keeper started, or that bubblewrap did for it.
+/// The process that the rank's first keeper started.
 pub fn root() -> u32 {
     let own = std::process::id();
     if !crate::has_moved() {
         let parent = |&pid: &u32| procfs::stat(pid, [PARENT]).map(|[parent]| parent as u32);
-        let is_monitor = |pid| {
-            Relative(pid).name().bytes() == MONITOR_NAME.as_bytes()
-                && parent(&pid).is_some_and(is_keeper)
-        };
-        let is_top = |pid: &u32| parent(pid).is_some_and(|it| is_keeper(it) || is_monitor(it));
-        let found = std::iter::successors(Some(own), parent).find(is_top);
+        let is_keeper = |pid| Relative(pid).name().bytes() == KEEPER_NAME.to_bytes();
+        let found =
+            std::iter::successors(Some(own), parent).find(|it| parent(it).is_some_and(is_keeper));
         WRAPPER.store(found.filter(|&pid| pid != own).unwrap_or(0), Relaxed);
     }
     Some(WRAPPER.load(Relaxed)).filter(|&pid| pid != 0).unwrap_or(own)
-}
-
-fn is_keeper(pid: u32) -> bool {
-    Relative(pid).name().bytes() == KEEPER_NAME.to_bytes()
-}
-
-/// For a process with a parent-death signal. The kernel sends that as the *thread* that forked ends, and in a new copy
-/// every child is the main thread's.
-pub fn check_parent_thread() -> Result<(), Failure> {
-    let (own, mut mains) = (std::process::id(), List::new());
-    let parent = procfs::stat(own, [PARENT]).map_or(0, |[parent]| parent as u32);
-    if parent == 0 || is_keeper(parent) || !birth::has_launcher() {
-        return Ok(());
-    }
-    procfs::add_children(parent, parent, &mut mains)?;
-    match mains.contains(&own) {
-        true => Ok(()),
-        false => Err(failure!("it has a parent-death signal, and no main thread started it")),
-    }
 }
 
 /// Visits the rank and each relative. A process's children are listed after its visit.
@@ -166,10 +140,6 @@ impl Relative {
             return Err(failure!("a signal has stopped it"));
         }
         self.check_namespaces()?;
-        let theirs = |name| procfs::field(format_args!("/proc/{}/status", self.0), name, 10);
-        if ["Uid:", "Gid:"].into_iter().any(|name| theirs(name) != procfs::status(name, 10)) {
-            return Err(failure!("it and the rank have different users or groups"));
-        }
         super::injection::library_shift(self)?;
         mappings::each_of(self.0, |region| match region.classify()? {
             Kind::Segment => Err(failure!("it has shared memory, as after a `fork` of the rank")),
@@ -187,25 +157,15 @@ impl Relative {
         })
     }
 
-    /// `all` are the ends that the whole tree has. `note` gets each address that `--may-repeat` must cover.
-    pub fn check_sockets(
-        self,
-        all: &[Descriptor],
-        mut note: impl FnMut(String),
-    ) -> Result<(), Failure> {
-        let allowance = |number| {
-            let process = pidfd_open(Pid::from_raw(self.0 as i32)?, PidfdFlags::empty()).ok()?;
-            let socket = pidfd_getfd(process, number, PidfdGetfdFlags::empty()).ok()?;
-            descriptors::allowance(socket.as_fd())
-        };
+    /// `all` are the ends that the whole tree has.
+    pub fn check_sockets(self, all: &[Descriptor]) -> Result<(), Failure> {
         self.each_descriptor(|it, _| {
             let is_own =
                 it.file_type == FileType::Socket && birth::stream(it.number, it.inode).is_none();
-            if is_own && !descriptors::may_be_pair(&it, all) {
-                let refusal = || failure!("descriptor {} is a socket", it.number);
-                allowance(it.number).ok_or_else(refusal)?.into_iter().for_each(&mut note);
+            match is_own && !descriptors::may_be_pair(&it, all) {
+                true => Err(failure!("descriptor {} is a socket", it.number)),
+                false => Ok(()),
             }
-            Ok(())
         })
     }
 
@@ -215,7 +175,7 @@ impl Relative {
                 |pid| procfs::link(format_args!("/proc/{pid}/{name}")).or_cannot("examine it");
             if link(self.0)?.bytes() != link(std::process::id())?.bytes() {
                 return Err(failure!(
-                    "it and the rank have different namespaces, so start the container with `exec`"
+                    "it and the rank have different namespaces, as in a container"
                 ));
             }
         }
@@ -269,7 +229,6 @@ impl Relative {
             let path = path.bytes();
             let is_named = path.starts_with(b"/")
                 && !path.starts_with(b"/dev/")
-                && !descriptors::is_account_cache(path)
                 && !path.ends_with(procfs::DELETED);
             let usage = if descriptor.writes() { Usage::Writes } else { Usage::Reads };
             match is_named && !temporary.carries(path) && !temporary.misses(path) {

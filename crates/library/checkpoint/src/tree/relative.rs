@@ -23,7 +23,7 @@ use crate::shared::text::{Failure, failure};
 use crate::temporary::TemporaryFiles;
 use crate::usage::{self, Spent};
 use crate::views::Views;
-use crate::{birth, descriptors, dump, handlers, mappings};
+use crate::{birth, descriptors, dump, handlers, mappings, thread};
 
 /// The rank's tracer holds the main thread until this has connected, and then lets it take the stop signal.
 pub extern "C" fn serve(name: u64, rank: u32) {
@@ -81,7 +81,6 @@ fn lend(channel: &Channel, parking: &Parking) -> Result<Option<Numbers>, Failure
     crate::identity::check_loader()?;
     mappings::each(|region| match region.classify()? {
         Kind::File { shared: true } if !crate::temporary::is_temporary(region.name) => Ok(()),
-        Kind::Copied if descriptors::is_account_cache(region.name) => Ok(()),
         _ if region.is_shared => Err(failure!("it has shared memory")),
         _ => Ok(()),
     })?;
@@ -112,11 +111,11 @@ fn copy(
     vdso: Vdso,
     numbers: &Numbers,
 ) -> Result<(), Failure> {
-    let mut tree = List::new();
+    let mut children = List::new();
     for _ in 0..channel.receive::<u64>()? {
-        tree.push((channel.receive::<u64>()? as u32, channel.receive()?))?;
+        children.push((channel.receive::<u64>()? as u32, channel.receive()?))?;
     }
-    usage::note_tree(tree.iter().copied());
+    usage::note_children(children.iter().copied());
     let (directory, no_files) = (Directory::save()?, TemporaryFiles::none());
     let identities = Identities::save(channel.number(), &no_files)?;
     let state = ProcessState::save(parking)?;
@@ -158,7 +157,7 @@ fn copy(
         identities.restore(&no_files)?;
         state.restore_signals(parking)?;
         channel.report_success()?;
-        state.return_capabilities(&handoff);
+        thread::return_capabilities(&handoff);
         next_order(channel);
         state.start()
     };

@@ -2,9 +2,7 @@
 
 mod backlog;
 mod group;
-mod lag;
 mod many_peers;
 mod overload;
-mod pace;
 mod pairs;
 mod seeded;

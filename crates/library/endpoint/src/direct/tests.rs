@@ -21,7 +21,6 @@ const LIGHT: Route = Route {
     urgent: false,
     light: true,
     after_loss: false,
-    long: false,
 };
 
 fn direct(member: MemberId) -> Direct {
@@ -128,7 +127,7 @@ fn a_pair_that_seldom_waits_opens_no_socket() {
         direct.turn();
         direct.tick();
     }
-    assert!(direct.carriers.is_none());
+    assert!(direct.socket().is_none());
 }
 
 #[test]

@@ -5,7 +5,6 @@ use std::sync::OnceLock;
 use causeway_mpi::attribute::Form;
 
 use crate::attribute::{CopyFunction, CopyProxy, DeleteFunction, DeleteProxy};
-use crate::foreign::fortran_handle;
 
 /// For values of type `T`. As in MPICH, a key's state is the program's own variable, except that
 /// `mpi_f08` keeps its value.
@@ -20,7 +19,7 @@ fn address_of<const IS_VALUE: bool>(state: &mut usize) -> usize {
 
 unsafe extern "C" fn call_copy<T: Width, const IS_VALUE: bool>(
     function: CopyFunction,
-    object: i32,
+    mut object: i32,
     mut key: i32,
     mut state: usize,
     _form: i32,
@@ -35,7 +34,7 @@ unsafe extern "C" fn call_copy<T: Width, const IS_VALUE: bool>(
     unsafe {
         let subroutine = std::mem::transmute::<CopyFunction, Subroutine<T>>(function);
         subroutine(
-            &mut (fortran_handle(object) as i32),
+            &mut object,
             &mut key,
             address_of::<IS_VALUE>(&mut state),
             &mut T::cut(value),
@@ -50,7 +49,7 @@ unsafe extern "C" fn call_copy<T: Width, const IS_VALUE: bool>(
 
 unsafe extern "C" fn call_delete<T: Width, const IS_VALUE: bool>(
     function: DeleteFunction,
-    object: i32,
+    mut object: i32,
     mut key: i32,
     _form: i32,
     value: isize,
@@ -61,7 +60,7 @@ unsafe extern "C" fn call_delete<T: Width, const IS_VALUE: bool>(
     let subroutine = unsafe { std::mem::transmute::<DeleteFunction, Subroutine<T>>(function) };
     let mut code = 0;
     subroutine(
-        &mut (fortran_handle(object) as i32),
+        &mut object,
         &mut key,
         &mut T::cut(value),
         address_of::<IS_VALUE>(&mut state),

@@ -189,20 +189,6 @@ impl std::fmt::Display for Peer {
     }
 }
 
-/// Whether a value of `--may-repeat` covers an address. A host covers all its ports, and a directory all below it.
-pub fn covers(allowed: &str, address: &str) -> bool {
-    ["all", address].contains(&allowed)
-        || allowed.starts_with('/') && Path::new(address).starts_with(allowed)
-        || address.parse().is_ok_and(|it: SocketAddr| allowed.parse() == Ok(it.ip()))
-}
-
-/// Whether this is SSSD or the system's log, whose clients keep a socket, and connect again if that fails.
-/// Other name services have one only during a look-up, which a reset would fail.
-pub fn is_redialled(address: &[u8]) -> bool {
-    let places = ["/var/lib/sss/pipes/", "/dev/log", "/run/systemd/journal/"];
-    places.iter().any(|place| Path::new(OsStr::from_bytes(address)).starts_with(place))
-}
-
 /// Nothing, if the descriptor is not open.
 pub(crate) fn borrow_socket(thread: Thread, socket: u64) -> Result<Option<OwnedFd>, Unread> {
     match thread.duplicate(socket) {

@@ -1,8 +1,11 @@
 //! Encrypted datagrams between two relays (RFC 9221).
 
 mod connection;
-mod fragments;
+mod halves;
+mod offload;
 mod socket;
+mod timer;
 
 pub use connection::{Connection, session_of};
-pub use socket::{Arrival, READ_BUFFER_BYTES, bind, receive_buffer_bytes};
+pub use socket::{bind, receive_buffer_bytes};
+pub use timer::Timer;

@@ -27,7 +27,7 @@ mod undoing;
 use std::collections::HashMap;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, Once};
+use std::sync::{Arc, Mutex};
 
 use causeway_mesh::Mesh;
 use causeway_wire::{NodeId, Role, Timeline};
@@ -101,7 +101,6 @@ struct Home {
     /// The error of the first deferred change that failed.
     loss: SetOnce<i32>,
     targets: Targets,
-    first_search: Once,
     outside: Outside,
 }
 
@@ -134,7 +133,6 @@ impl Server {
             directories: Directories::default(),
             loss: SetOnce::new(),
             targets: Targets::default(),
-            first_search: Once::new(),
             outside: Outside::new(),
         };
         Ok(Self { home: Arc::new(home), sessions: Arc::default(), awaited_calls: Arc::default() })
@@ -177,8 +175,7 @@ impl Server {
     /// Pins and prints the targets of the user's links, when the first node mounts the directories.
     fn begin_search(&self) {
         let home = self.home.clone();
-        let search = move || home.search_for_links(home.outside.began.0);
-        self.home.first_search.call_once(|| drop(tokio::task::spawn_blocking(search)));
+        tokio::task::spawn_blocking(move || home.search_for_links(home.outside.began.0));
     }
 
     /// Answers the relays' requests for blocks.
@@ -202,19 +199,16 @@ impl Server {
         }
     }
 
-    /// Answers the calls on one connection from a mount on `node`, while `admitted` allows. `on_record` runs
-    /// before the first, once the mount's timeline is open.
+    /// Answers the calls on one connection from a mount on `node`, while `admitted` allows.
     pub async fn serve_session(
         &self,
         node: NodeId,
         stream: impl AsyncRead + AsyncWrite,
-        on_record: impl Future<Output = io::Result<()>>,
         admitted: impl Fn() -> bool,
     ) -> io::Result<()> {
         let (mut reader, mut writer) = causeway_mesh::messages(stream);
         let (id, timeline): (u64, Timeline) = reader.expect().await?;
         self.home.undo.wait_for(timeline).await;
-        on_record.await?;
         let mut reader = reader.cast::<Call>();
         self.begin_search();
         let session = self.session((node, id), timeline);

@@ -121,7 +121,6 @@ fn is_awaited(request: &Request) -> bool {
             | Request::Lease { .. }
             | Request::LeaseFamily { .. }
             | Request::Return(_)
-            | Request::Making(..)
     );
     !is_beside && !request.is_deferred()
 }

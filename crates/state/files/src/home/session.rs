@@ -235,7 +235,6 @@ impl Session {
             Request::Seen { path, question, seen } => {
                 admission.note_seen(home, path.as_ref(), question, seen)
             }
-            Request::Making(path, member) => admission.note_maker(home, &path, member),
             Request::Return(_) => {}
             // These are taken apart in `caching`, and none may lie inside another.
             Request::Anchored(..)

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard, Weak};
 
 use causeway_undo::{Caller, Claims, Places, Question, Recorder, Refusal, Seen, Snag};
 use causeway_watch::{Call, Edit, Found, Stores, is_unwritable};
-use causeway_wire::{MemberId, Timeline};
+use causeway_wire::Timeline;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
 use tokio::sync::{SetOnce, watch};
@@ -110,11 +110,6 @@ impl Server {
         self.home.undo.opened.send_replace(timeline);
     }
 
-    /// Returns once that or a later one has been opened, or the job is ending.
-    pub async fn await_timeline(&self, timeline: Timeline) {
-        self.home.undo.wait_for(timeline).await;
-    }
-
     /// Closes the files of the present timeline. None of its calls runs after this returns.
     pub fn fence(&self) {
         *self.home.undo.recorders.write().unwrap() =
@@ -167,12 +162,6 @@ impl Admission<'_> {
             recorder.map(|it| it.note_seen(path, question, seen))
         {
             (home.report)(Trouble::Irreversible(cause));
-        }
-    }
-
-    pub fn note_maker(&self, home: &Home, path: &OsStr, member: MemberId) {
-        if let Some(recorder) = self.recorder().filter(|_| home.tree.parent(path).is_ok()) {
-            recorder.note_maker(path.as_ref(), member);
         }
     }
 

@@ -12,12 +12,12 @@ use fuser::{
     Request as Caller,
 };
 
-use super::describing::stat_in;
 use super::entries::FOREVER;
-use super::errands::DIRECTORY_NAME;
-use super::mappings;
+use super::lookup::stat_in;
 use super::replies::{attributes, waypoint};
 use super::volume::Volume;
+
+pub const DIRECTORY_NAME: &str = ".causeway-by-number";
 
 /// Next to the root's. Home's numbers have an upper half.
 pub const DIRECTORY: INodeNo = INodeNo(2);
@@ -37,30 +37,32 @@ pub fn open_for_first_thread(reply: ReplyOpen) {
     reply.opened(OWN_HANDLE, FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_NOFLUSH)
 }
 
-pub fn find_by_number(volume: &Arc<Volume>, name: &OsStr, reply: ReplyEntry) {
-    if name == DIRECTORY_NAME {
-        let directory = FileAttr { ino: DIRECTORY, ..attributes(&waypoint(name.as_ref())) };
-        return reply.entry(&Duration::ZERO, &directory, Generation(0));
-    }
-    let mut state = volume.state();
-    let number = name.to_str().and_then(|name| name.parse().ok()).map(INodeNo);
-    let Some((number, generation)) = number.and_then(|it| Some((it, state.inodes.keep(it)?)))
-    else {
-        return reply.error(Errno::ENOENT);
-    };
-    drop(state);
-    let owned = volume.clone();
-    // The kernel cuts the file's pages to the size that it is given.
-    mappings::describe_for_pages(volume, number, move |outcome| match stat_in(outcome) {
-        Ok(stat) => reply.entry_with_ttls(
-            &Duration::ZERO,
-            &FOREVER,
-            &attributes(&stat),
-            Generation(generation),
-        ),
-        Err(error) => {
-            owned.state().inodes.forget(number, 1);
-            reply.error(Errno::from_i32(error))
+impl Volume {
+    pub fn find_by_number(self: &Arc<Self>, name: &OsStr, reply: ReplyEntry) {
+        if name == DIRECTORY_NAME {
+            let directory = FileAttr { ino: DIRECTORY, ..attributes(&waypoint(name.as_ref())) };
+            return reply.entry(&Duration::ZERO, &directory, Generation(0));
         }
-    });
+        let mut state = self.state();
+        let number = name.to_str().and_then(|name| name.parse().ok()).map(INodeNo);
+        let Some((number, generation)) = number.and_then(|it| Some((it, state.inodes.keep(it)?)))
+        else {
+            return reply.error(Errno::ENOENT);
+        };
+        drop(state);
+        let volume = self.clone();
+        // The kernel cuts the file's pages to the size that it is given.
+        self.describe_for_pages(number, move |outcome| match stat_in(outcome) {
+            Ok(stat) => reply.entry_with_ttls(
+                &Duration::ZERO,
+                &FOREVER,
+                &attributes(&stat),
+                Generation(generation),
+            ),
+            Err(error) => {
+                volume.state().inodes.forget(number, 1);
+                reply.error(Errno::from_i32(error))
+            }
+        });
+    }
 }

@@ -13,8 +13,7 @@ use fuser::INodeNo;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 use tokio::sync::oneshot;
 
-/// Of the [directory of files by number](super::by_number).
-pub const DIRECTORY_NAME: &str = ".causeway-by-number";
+use super::by_number::DIRECTORY_NAME;
 
 /// The kernel passes over a size if a write or another `stat` ends while it asks, and throughout an `fallocate`.
 const SIZE_TRIES_MAX: usize = 64;

@@ -6,9 +6,9 @@ use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use causeway_watch::mounted::{HAS_RENAMED, LOCK_DIRECTORY, TRUE_POSITION};
+use causeway_watch::mounted::{LOCK_DIRECTORY, TRUE_POSITION};
 use fuser::{
     AccessFlags, Errno, FallocateFlags, FileHandle, FileType, FopenFlags, INodeNo, InitFlags,
     IoctlFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
@@ -18,35 +18,16 @@ use fuser::{
 };
 
 use super::following::Reach;
-use super::forwarded::{Forwarded, is_forwarded};
-use super::listing::Listings;
-use super::locks::Locks;
+use super::forwarded::is_forwarded;
 use super::numbers::NUMBER_AT_HOME;
 use super::replies::{
     attr, conflict, created, data, done, errno, extended, opened, space, written,
 };
 use super::volume::Volume;
 use super::writing::Closer;
-use super::{
-    attributes, describing, entries, following, forwarded, links, mappings, naming, numbers,
-    opening, special, writing,
-};
 use crate::protocol::{Answer, Handle, Lock, NewMode, Records, Request};
 
-#[derive(Clone)]
-pub struct Filesystem {
-    pub volume: Arc<Volume>,
-    locks: Arc<Locks>,
-    listings: Arc<Listings>,
-    forwarded: Arc<Forwarded>,
-}
-
-impl Filesystem {
-    pub fn new(volume: Arc<Volume>, forwarded: Arc<Forwarded>) -> Self {
-        let (locks, listings) = (Locks::new(volume.clone()), Listings::new(volume.clone()));
-        Self { volume, locks, listings, forwarded }
-    }
-}
+pub struct Filesystem(pub Arc<Volume>);
 
 fn new_mode(asked: Mode, umask: Mode) -> NewMode {
     NewMode { asked: asked.bits().into(), umask: umask.bits().into() }
@@ -60,6 +41,14 @@ fn lock_of(lock: LockType) -> Lock {
     }
 }
 
+/// Set by each mount, since only a mount is told.
+static SHARES_MAPPINGS: AtomicBool = AtomicBool::new(true);
+
+/// Before Linux 6.6, `MAP_SHARED` fails for a file whose reads and writes go past the page cache.
+pub fn kernel_shares_mappings() -> bool {
+    SHARES_MAPPINGS.load(Ordering::Relaxed)
+}
+
 impl fuser::Filesystem for Filesystem {
     fn init(&mut self, _: &Caller, config: &mut KernelConfig) -> io::Result<()> {
         let wanted = InitFlags::FUSE_ATOMIC_O_TRUNC
@@ -69,7 +58,7 @@ impl fuser::Filesystem for Filesystem {
             | InitFlags::FUSE_FLOCK_LOCKS
             | InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP;
         let shares = config.capabilities().contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
-        mappings::SHARES_MAPPINGS.store(shares, Ordering::Relaxed);
+        SHARES_MAPPINGS.store(shares, Ordering::Relaxed);
         let _ = config.set_max_write(1 << 20);
         config
             .add_capabilities(wanted & config.capabilities())
@@ -77,26 +66,20 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn lookup(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        entries::find_entry(
-            &self.volume,
-            caller.pid(),
-            Some(parent),
-            self.volume.child(parent, name),
-            reply,
-        );
+        self.0.find_entry(caller.pid(), Some(parent), self.0.child(parent, name), reply);
     }
 
     fn forget(&self, _: &Caller, ino: INodeNo, lookups: u64) {
-        self.volume.state().inodes.forget(ino, lookups);
+        self.0.state().inodes.forget(ino, lookups);
     }
 
     fn getattr(&self, caller: &Caller, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         let (volume, thread, then) =
-            (self.volume.clone(), caller.pid(), self.reply(caller, reply, attr));
-        describing::describe_to(&self.volume, thread, ino, move |outcome| {
+            (self.0.clone(), caller.pid(), self.reply(caller, reply, attr));
+        self.0.describe_to(thread, ino, move |outcome| {
             // With a handle, the kernel asks for its own sake, as before a read.
             if let (Ok(Answer::Stat(stat)), None) = (&outcome, handle) {
-                describing::tell_described(&volume, thread, ino, stat);
+                volume.tell_described(thread, ino, stat);
             }
             then(outcome)
         });
@@ -112,22 +95,11 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyAttr,
     ) {
         let handle = handle.map(|handle| Handle(handle.0));
-        attributes::alter(
-            &self.volume,
-            caller.pid(),
-            ino,
-            handle,
-            changes,
-            self.reply(caller, reply, attr),
-        );
+        self.0.alter(caller.pid(), ino, handle, changes, self.reply(caller, reply, attr));
     }
 
     fn getxattr(&self, caller: &Caller, ino: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
-        if name == HAS_RENAMED {
-            return extended((reply, room), self.forwarded.take_has_renamed(caller.pid()));
-        }
-        attributes::get_attribute(
-            &self.volume,
+        self.0.get_attribute(
             caller.pid(),
             ino,
             Some(name),
@@ -137,8 +109,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn listxattr(&self, caller: &Caller, ino: INodeNo, room: u32, reply: ReplyXattr) {
-        attributes::get_attribute(
-            &self.volume,
+        self.0.get_attribute(
             caller.pid(),
             ino,
             None,
@@ -159,54 +130,36 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEmpty,
     ) {
         if is_forwarded(name) {
-            self.volume.session.fence.share(self.volume.horizon(caller.pid()));
+            self.0.session.fence.share(self.0.horizon(caller.pid()));
             let (thread, name, value) = (caller.pid(), name.to_owned(), value.to_owned());
-            let forwarded = self.forwarded.clone();
             return self.change_name(caller, (reply, done), move |volume, then| {
-                forwarded.take(volume, (thread, ino), (&name, &value), then)
+                volume.take_forwarded((thread, ino), (&name, &value), then)
             });
         }
         let flags = flags.bits() as u32;
-        attributes::set_attribute(
-            &self.volume,
-            ino,
-            (name, Some(value)),
-            flags,
-            self.reply(caller, reply, done),
-        );
+        self.0.set_attribute(ino, (name, Some(value)), flags, self.reply(caller, reply, done));
     }
 
     fn removexattr(&self, caller: &Caller, ino: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        attributes::set_attribute(
-            &self.volume,
-            ino,
-            (name, None),
-            0,
-            self.reply(caller, reply, done),
-        );
+        self.0.set_attribute(ino, (name, None), 0, self.reply(caller, reply, done));
     }
 
     fn access(&self, caller: &Caller, ino: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
-        if describing::is_known_to_permit(
-            &self.volume,
-            self.volume.horizon(caller.pid()),
-            ino,
-            mask.bits() as u32,
-        ) {
+        if self.0.is_known_to_permit(self.0.horizon(caller.pid()), ino, mask.bits() as u32) {
             return reply.ok();
         }
         let request = move |target| Request::Access { target, mask: mask.bits() as u32 };
-        following::call_about(&self.volume, ino, request, self.reply(caller, reply, done));
+        self.0.call_about(ino, request, self.reply(caller, reply, done));
     }
 
     /// Every other call ends once home answers, as a call to a disk does.
     fn interrupt(&self, _: &Caller, request: RequestId) -> Result<(), Errno> {
-        self.locks.interrupt(request.0);
+        self.0.state().lock_waiters.remove(&request.0);
         Ok(())
     }
 
     fn readlink(&self, caller: &Caller, ino: INodeNo, reply: ReplyData) {
-        links::read_link(&self.volume, caller.pid(), ino, self.reply(caller, reply, data));
+        self.0.read_link(caller.pid(), ino, self.reply(caller, reply, data));
     }
 
     fn mkdir(
@@ -221,8 +174,9 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEntry,
     ) {
         let mode = new_mode(mode, umask);
-        entries::add_name(&self.volume, caller.pid(), (parent, name), reply, |path| {
-            Request::MakeDirectory { path, mode }
+        self.0.add_name(caller.pid(), (parent, name), reply, |path| Request::MakeDirectory {
+            path,
+            mode,
         });
     }
 
@@ -246,22 +200,24 @@ impl fuser::Filesystem for Filesystem {
             _ => return reply.error(Errno::EPERM),
         };
         let mode = new_mode(mode, umask);
-        entries::add_name(&self.volume, caller.pid(), (parent, name), reply, |path| {
-            Request::MakeNode { path, kind, mode }
+        self.0.add_name(caller.pid(), (parent, name), reply, |path| Request::MakeNode {
+            path,
+            kind,
+            mode,
         });
     }
 
     fn unlink(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = name.to_owned();
         self.change_name(caller, (reply, done), move |volume, then| {
-            naming::unlink(volume, (parent, &name), then)
+            volume.unlink((parent, &name), then)
         });
     }
 
     fn rmdir(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         let name = name.to_owned();
         self.change_name(caller, (reply, done), move |volume, then| {
-            naming::remove_directory(volume, (parent, &name), then)
+            volume.remove_directory((parent, &name), then)
         });
     }
 
@@ -276,8 +232,9 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEntry,
     ) {
         let contents = contents.into();
-        entries::add_name(&self.volume, caller.pid(), (parent, name), reply, |path| {
-            Request::Symlink { path, contents }
+        self.0.add_name(caller.pid(), (parent, name), reply, |path| Request::Symlink {
+            path,
+            contents,
         });
     }
 
@@ -292,15 +249,14 @@ impl fuser::Filesystem for Filesystem {
         _: Option<Owner>,
         reply: ReplyEmpty,
     ) {
-        self.forwarded.note_rename(caller.pid());
+        self.0.session.forwarded.lock().unwrap().have_renamed.insert(caller.pid());
         if flags.bits() & !(libc::RENAME_NOREPLACE | libc::RENAME_EXCHANGE) != 0 {
             return reply.error(Errno::EINVAL);
         }
-        self.volume.session.fence.share(self.volume.horizon(caller.pid()));
-        describing::tell_making(&self.volume, caller.pid(), new_parent, new_name);
+        self.0.session.fence.share(self.0.horizon(caller.pid()));
         let (name, new_name) = (name.to_owned(), new_name.to_owned());
         self.change_name(caller, (reply, done), move |volume, then| {
-            naming::rename(volume, ((parent, &name), (new_parent, &new_name)), flags.bits(), then)
+            volume.rename(((parent, &name), (new_parent, &new_name)), flags.bits(), then)
         });
     }
 
@@ -312,17 +268,11 @@ impl fuser::Filesystem for Filesystem {
         name: &OsStr,
         reply: ReplyEntry,
     ) {
-        entries::link(&self.volume, caller.pid(), ino, (parent, name), reply);
+        self.0.link(caller.pid(), ino, (parent, name), reply);
     }
 
     fn open(&self, caller: &Caller, ino: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
-        opening::open(
-            &self.volume,
-            caller.pid(),
-            ino,
-            flags.0 as u32,
-            self.reply(caller, reply, opened),
-        );
+        self.0.open(caller.pid(), ino, flags.0 as u32, self.reply(caller, reply, opened));
     }
 
     fn create(
@@ -338,11 +288,10 @@ impl fuser::Filesystem for Filesystem {
         _: &[SecurityContext],
         reply: ReplyCreate,
     ) {
-        describing::tell_making(&self.volume, caller.pid(), parent, name);
-        let (horizon, mode) = (self.volume.horizon(caller.pid()), new_mode(mode, umask));
+        let (horizon, mode) = (self.0.horizon(caller.pid()), new_mode(mode, umask));
         let name = name.to_owned();
         self.change_name(caller, (reply, created), move |volume, then| {
-            naming::create(volume, horizon, (parent, &name), flags.0 as u32, mode, then)
+            volume.create(horizon, (parent, &name), flags.0 as u32, mode, then)
         });
     }
 
@@ -359,13 +308,7 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyCreate,
     ) {
         let mode = new_mode(mode, umask);
-        special::create_unnamed(
-            &self.volume,
-            parent,
-            flags.0 as u32,
-            mode,
-            self.reply(caller, reply, created),
-        );
+        self.0.create_unnamed(parent, flags.0 as u32, mode, self.reply(caller, reply, created));
     }
 
     fn read(
@@ -379,15 +322,13 @@ impl fuser::Filesystem for Filesystem {
         owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let (volume, thread, handle) = (self.volume.clone(), caller.pid(), Handle(handle.0));
+        let (volume, thread, handle) = (self.0.clone(), caller.pid(), Handle(handle.0));
         let reply = self.reply(caller, reply, data);
-        self.volume.run(async move {
+        self.0.run(async move {
             // The kernel names an owner for a program's own reads, and none for its page cache's.
             reply(match owner {
-                Some(_) => {
-                    forwarded::read_for(&volume, (thread, ino, handle), offset, length).await
-                }
-                None => mappings::read_pages(&volume, ino, handle, offset, length).await,
+                Some(_) => volume.read_for((thread, ino, handle), offset, length).await,
+                None => volume.read_pages(ino, handle, offset, length).await,
             })
         });
     }
@@ -407,7 +348,7 @@ impl fuser::Filesystem for Filesystem {
         let is_mapped = how.contains(WriteFlags::FUSE_WRITE_CACHE);
         let flags = (!is_mapped).then_some(flags.0);
         let answer = self.reply(caller, reply, written);
-        writing::take_write(&self.volume, ino, Handle(handle.0), (offset, bytes), flags, answer);
+        self.0.take_write(ino, Handle(handle.0), (offset, bytes), flags, answer);
     }
 
     /// Left to the C library, this would write a byte to each block, and could undo another rank's write.
@@ -423,12 +364,12 @@ impl fuser::Filesystem for Filesystem {
     ) {
         let (handle, flags) = (Handle(handle.0), flags.bits() as u32);
         let request = move |_| Request::Allocate { handle, offset, length, flags };
-        let (volume, reply) = (self.volume.clone(), self.reply(caller, reply, done));
+        let (volume, reply) = (self.0.clone(), self.reply(caller, reply, done));
         // The kernel would clear a hole's part of a page that it keeps, which would pass for a store.
-        writing::change(&self.volume, (ino, Reach::Anyhow), request, move |outcome| {
+        self.0.change((ino, Reach::Anyhow), request, move |outcome| {
             let has_twin = volume.state().inodes.get(ino).twin.is_some();
             if has_twin {
-                mappings::after_dropping_pages(&volume, ino, || reply(outcome))
+                volume.after_dropping_pages(ino, || reply(outcome))
             } else {
                 reply(outcome)
             }
@@ -444,7 +385,7 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEmpty,
     ) {
         let closer = Closer { thread: caller.pid(), lock_owner: owner.0 };
-        writing::flush(&self.volume, ino, Handle(handle.0), closer, || reply.ok());
+        self.0.flush(ino, Handle(handle.0), closer, || reply.ok());
     }
 
     fn release(
@@ -457,7 +398,7 @@ impl fuser::Filesystem for Filesystem {
         _: bool,
         reply: ReplyEmpty,
     ) {
-        writing::close(&self.volume, ino, Handle(handle.0));
+        self.0.close(ino, Handle(handle.0));
         reply.ok();
     }
 
@@ -469,13 +410,13 @@ impl fuser::Filesystem for Filesystem {
         data_only: bool,
         reply: ReplyEmpty,
     ) {
-        writing::sync(&self.volume, Handle(handle.0), data_only, self.reply(caller, reply, done));
+        self.0.sync(Handle(handle.0), data_only, self.reply(caller, reply, done));
     }
 
     fn opendir(&self, _: &Caller, ino: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        let handle = FileHandle(self.volume.session.new_handle().0);
+        let handle = FileHandle(self.0.session.new_handle().0);
         let request = |target| Request::Access { target, mask: libc::R_OK as u32 };
-        following::call_about(&self.volume, ino, request, move |outcome| match outcome {
+        self.0.call_about(ino, request, move |outcome| match outcome {
             Ok(_) => reply.opened(handle, FopenFlags::empty()),
             failed => reply.error(errno(failed)),
         });
@@ -489,7 +430,7 @@ impl fuser::Filesystem for Filesystem {
         position: u64,
         reply: ReplyDirectory,
     ) {
-        self.listings.list(ino, Handle(handle.0), position, reply);
+        self.0.list(ino, Handle(handle.0), position, reply);
     }
 
     fn releasedir(
@@ -500,8 +441,7 @@ impl fuser::Filesystem for Filesystem {
         _: OpenFlags,
         reply: ReplyEmpty,
     ) {
-        self.listings.close(Handle(handle.0));
-        self.locks.close_directory(Handle(handle.0));
+        self.0.close_directory(Handle(handle.0));
         reply.ok();
     }
 
@@ -514,11 +454,11 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEmpty,
     ) {
         let request = move |target| Request::Sync { target, data_only };
-        following::call_about(&self.volume, ino, request, |outcome| done(reply, outcome));
+        self.0.call_about(ino, request, |outcome| done(reply, outcome));
     }
 
     fn statfs(&self, _: &Caller, ino: INodeNo, reply: ReplyStatfs) {
-        following::call_about(&self.volume, ino, Request::Space, |outcome| space(reply, outcome));
+        self.0.call_about(ino, Request::Space, |outcome| space(reply, outcome));
     }
 
     fn getlk(
@@ -534,7 +474,7 @@ impl fuser::Filesystem for Filesystem {
     ) {
         let (handle, records) = (Handle(handle.0), Records { owner: owner.0, bytes: start..=end });
         let request = Request::FindConflict { handle, lock: lock_of(lock), records };
-        self.volume.session.call(request, |outcome| conflict(reply, outcome));
+        self.0.session.call(request, |outcome| conflict(reply, outcome));
     }
 
     fn setlk(
@@ -552,7 +492,7 @@ impl fuser::Filesystem for Filesystem {
     ) {
         let records = Some(Records { owner: owner.0, bytes: start..=end });
         let waiter = wait.then(|| caller.request_id().0);
-        self.locks.lock(ino, Handle(handle.0), lock_of(lock), records, waiter, reply);
+        self.0.lock(ino, Handle(handle.0), lock_of(lock), records, waiter, reply);
     }
 
     fn flock(
@@ -567,7 +507,7 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEmpty,
     ) {
         let waiter = wait.then(|| caller.request_id().0);
-        self.locks.lock(ino, Handle(handle.0), lock_of(lock), None, waiter, reply);
+        self.0.lock(ino, Handle(handle.0), lock_of(lock), None, waiter, reply);
     }
 
     fn ioctl(
@@ -582,17 +522,12 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyIoctl,
     ) {
         match command {
-            TRUE_POSITION => forwarded::tell_true_position(
-                &self.volume,
-                (caller.pid(), ino, Handle(handle.0)),
-                input,
-                reply,
-            ),
-            LOCK_DIRECTORY => self.locks.lock_directory(ino, Handle(handle.0), input, reply),
-            NUMBER_AT_HOME => {
-                numbers::tell_number_at_home(&self.volume, ino, Handle(handle.0), reply)
+            TRUE_POSITION => {
+                self.0.tell_true_position((caller.pid(), ino, Handle(handle.0)), input, reply)
             }
-            _ => self.locks.describe(Handle(handle.0), command, room, reply),
+            LOCK_DIRECTORY => self.0.lock_directory(ino, Handle(handle.0), input, reply),
+            NUMBER_AT_HOME => self.0.tell_number_at_home(ino, Handle(handle.0), reply),
+            _ => self.0.describe_locks(Handle(handle.0), command, room, reply),
         }
     }
 }

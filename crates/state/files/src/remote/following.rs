@@ -9,9 +9,8 @@ use std::time::Duration;
 
 use fuser::INodeNo;
 
-use super::state::State;
-use super::state::knowledge::Asked;
-use super::volume::Volume;
+use super::knowledge::Asked;
+use super::volume::{State, Volume};
 use crate::protocol::{Anchor, Identity, Outcome, Request, Target};
 
 /// A visit may need a lock that the waiting caller holds.
@@ -25,98 +24,98 @@ pub enum Reach {
     ByPath,
 }
 
-/// Nothing for a root, which home holds, or for a directory that home may lack.
-fn directory(volume: &Volume, state: &mut State, number: INodeNo) -> Option<Identity> {
-    let inode = state.inodes.find(number)?;
-    (inode.is_directory && !volume.leads_to_local(&inode.path)).then_some(inode.identity)
-}
-
-pub fn anchor_in(volume: &Volume, state: &mut State, parent: INodeNo) -> Anchor {
-    directory(volume, state, parent).map_or(Anchor::None, Anchor::In)
-}
-
-/// For a request whose paths are names in these directories.
-pub fn inside(
-    volume: &Volume,
-    state: &mut State,
-    parents: &[INodeNo],
-    request: Request,
-) -> Request {
-    let anchor = |&parent| anchor_in(volume, state, parent);
-    Request::Anchored(parents.iter().map(anchor).collect(), request.into())
-}
-
-/// Nothing if the kernel has forgotten it.
-pub fn target(volume: &Volume, state: &mut State, number: INodeNo) -> Option<(Target, Anchor)> {
-    if let Some(handle) = state.handle_for(number) {
-        return Some((Target::Open(handle), Anchor::None));
+impl Volume {
+    /// Nothing for a root, which home holds, or for a directory that home may lack.
+    fn directory(&self, state: &mut State, number: INodeNo) -> Option<Identity> {
+        let inode = state.inodes.find(number)?;
+        (inode.is_directory && !self.leads_to_local(&inode.path)).then_some(inode.identity)
     }
-    let inode = state.inodes.find(number)?;
-    let (target, file, parent) =
-        (Target::Path(inode.path.clone().into()), inode.identity, inode.parent);
-    let anchor = if inode.is_directory || number == INodeNo::ROOT {
-        directory(volume, state, number).map_or(Anchor::None, Anchor::Directory)
-    } else {
-        Anchor::File { directory: parent.and_then(|parent| directory(volume, state, parent)), file }
-    };
-    Some((target, anchor))
-}
 
-fn target_by(volume: &Volume, number: INodeNo, reach: Reach) -> Option<(Target, Anchor)> {
-    let mut state = volume.state();
-    if reach == Reach::Anyhow {
-        return target(volume, &mut state, number);
+    pub fn anchor_in(&self, state: &mut State, parent: INodeNo) -> Anchor {
+        self.directory(state, parent).map_or(Anchor::None, Anchor::In)
     }
-    let inode = state.inodes.find(number)?;
-    Some((
-        Target::Path(inode.path.clone().into()),
-        Anchor::File { directory: None, file: inode.identity },
-    ))
-}
 
-/// Makes a call about this very file or directory.
-pub fn call_about(
-    volume: &Arc<Volume>,
-    number: INodeNo,
-    request: impl Fn(Target) -> Request + Send + 'static,
-    then: impl FnOnce(Outcome) + Send + 'static,
-) {
-    let request = move |target, anchor| request(target).anchored(anchor);
-    call_anchored(volume, (number, Reach::Anyhow), request, |_, outcome| then(outcome));
-}
+    /// For a request whose paths are names in these directories.
+    pub fn inside(&self, state: &mut State, parents: &[INodeNo], request: Request) -> Request {
+        let anchor = |&parent| self.anchor_in(state, parent);
+        Request::Anchored(parents.iter().map(anchor).collect(), request.into())
+    }
 
-/// As [`call_about`], for a caller that places the anchor itself, and wants the time of the call.
-pub fn call_anchored(
-    volume: &Arc<Volume>,
-    (number, reach): (INodeNo, Reach),
-    request: impl Fn(Target, Anchor) -> Request + Send + 'static,
-    then: impl FnOnce(Asked, Outcome) + Send + 'static,
-) {
-    let Some(sent) = target_by(volume, number, reach) else {
-        return then(volume.asking(), Err(libc::ESTALE));
-    };
-    let owned = volume.clone();
-    volume.session.call_stamped(request(sent.0.clone(), sent.1), move |asked, outcome| {
-        if matches!(outcome, Err(libc::ESTALE | libc::ENOENT)) {
-            owned.session.fence.doubt();
+    /// Nothing if the kernel has forgotten it.
+    pub fn target(&self, state: &mut State, number: INodeNo) -> Option<(Target, Anchor)> {
+        if let Some(handle) = state.handle_for(number) {
+            return Some((Target::Open(handle), Anchor::None));
         }
-        // The handle may have been closed, or the file renamed, by a call that overtook this one.
-        let has_changed =
-            || reach == Reach::Anyhow && target_by(&owned, number, reach) != Some(sent);
-        match outcome {
-            Err(libc::ESTALE) if has_changed() => {
-                call_anchored(&owned, (number, reach), request, then)
+        let inode = state.inodes.find(number)?;
+        let (target, file, parent) =
+            (Target::Path(inode.path.clone().into()), inode.identity, inode.parent);
+        let anchor = if inode.is_directory || number == INodeNo::ROOT {
+            self.directory(state, number).map_or(Anchor::None, Anchor::Directory)
+        } else {
+            Anchor::File {
+                directory: parent.and_then(|parent| self.directory(state, parent)),
+                file,
             }
-            outcome => then(asked, outcome),
-        }
-    });
-}
+        };
+        Some((target, anchor))
+    }
 
-/// Runs `then` once the kernel knows a directory's new path, which `getcwd` asks nobody for.
-pub fn visit(volume: &Volume, path: PathBuf, then: impl FnOnce() + Send + 'static) {
-    let visit = volume.errands.0.clone().visit(path);
-    volume.runtime.spawn(async move {
-        let _ = tokio::time::timeout(VISIT_TIME_MAX, visit).await;
-        then();
-    });
+    fn reach(&self, number: INodeNo, reach: Reach) -> Option<(Target, Anchor)> {
+        let mut state = self.state();
+        if reach == Reach::Anyhow {
+            return self.target(&mut state, number);
+        }
+        let inode = state.inodes.find(number)?;
+        Some((
+            Target::Path(inode.path.clone().into()),
+            Anchor::File { directory: None, file: inode.identity },
+        ))
+    }
+
+    /// Makes a call about this very file or directory.
+    pub fn call_about(
+        self: &Arc<Self>,
+        number: INodeNo,
+        request: impl Fn(Target) -> Request + Send + 'static,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        let request = move |target, anchor| request(target).anchored(anchor);
+        self.call_anchored((number, Reach::Anyhow), request, |_, outcome| then(outcome));
+    }
+
+    /// As [`Self::call_about`], for a caller that places the anchor itself, and wants the time of the call.
+    pub fn call_anchored(
+        self: &Arc<Self>,
+        (number, reach): (INodeNo, Reach),
+        request: impl Fn(Target, Anchor) -> Request + Send + 'static,
+        then: impl FnOnce(Asked, Outcome) + Send + 'static,
+    ) {
+        let Some(sent) = self.reach(number, reach) else {
+            return then(self.asking(), Err(libc::ESTALE));
+        };
+        let volume = self.clone();
+        self.session.call_stamped(request(sent.0.clone(), sent.1), move |asked, outcome| {
+            if matches!(outcome, Err(libc::ESTALE | libc::ENOENT)) {
+                volume.session.fence.doubt();
+            }
+            // The handle may have been closed, or the file renamed, by a call that overtook this one.
+            let has_changed =
+                || reach == Reach::Anyhow && volume.reach(number, reach) != Some(sent);
+            match outcome {
+                Err(libc::ESTALE) if has_changed() => {
+                    volume.call_anchored((number, reach), request, then)
+                }
+                outcome => then(asked, outcome),
+            }
+        });
+    }
+
+    /// Runs `then` once the kernel knows a directory's new path, which `getcwd` asks nobody for.
+    pub fn visit(&self, path: PathBuf, then: impl FnOnce() + Send + 'static) {
+        let visit = self.errands.0.clone().visit(path);
+        self.runtime.spawn(async move {
+            let _ = tokio::time::timeout(VISIT_TIME_MAX, visit).await;
+            then();
+        });
+    }
 }

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use causeway_watch::mounted::{ALIAS_PREFIX, DESTINATION, LINK, RENAME};
 use fuser::{INodeNo, ReplyIoctl};
@@ -11,16 +11,14 @@ use fuser::{INodeNo, ReplyIoctl};
 use super::caller;
 use super::following::Reach;
 use super::replies::errno;
-use super::state::Append;
 use super::volume::Volume;
-use super::{following, leases, lookup, naming, reading};
 use crate::protocol::{Anchor, Answer, Handle, LeaseKind, Outcome, Request};
 
 /// By the keepers' threads, for all of a node's volumes.
 #[derive(Default)]
 pub struct Forwarded {
-    have_renamed: Mutex<HashSet<u32>>,
-    destinations: Mutex<HashMap<u32, Name>>,
+    pub have_renamed: HashSet<u32>,
+    destinations: HashMap<u32, Name>,
 }
 
 /// A name in a directory that its keeper holds open.
@@ -35,18 +33,23 @@ impl Name {
     fn place(&self) -> (OsString, Anchor) {
         let path = self.volume.child(self.parent, &self.name).into();
         let mut state = self.volume.state();
-        naming::let_go_of_name(&self.volume, &mut state, (self.parent, &self.name));
-        (path, following::anchor_in(&self.volume, &mut state, self.parent))
+        self.volume.let_go_of_name(&mut state, (self.parent, &self.name));
+        (path, self.volume.anchor_in(&mut state, self.parent))
     }
 
     /// Its volume has had no part in the change, and may hold a lease on the name.
     fn relearn(&self) -> impl Future<Output = ()> + use<> {
-        lookup::ask_for_census(
-            &self.volume,
-            self.parent,
-            self.volume.child(self.parent, &self.name),
-        )
+        self.volume.ask_for_census(self.parent, self.volume.child(self.parent, &self.name))
     }
+}
+
+/// The last append through a descriptor, and what has been read on from there.
+#[derive(Clone, Copy)]
+pub struct Append {
+    /// Where the kernel takes it to have ended.
+    pub believed_end: u64,
+    /// Absent if only home knows.
+    pub end: Option<u64>,
 }
 
 /// The name that an attribute has at home.
@@ -66,32 +69,20 @@ pub fn is_forwarded(attribute: &OsStr) -> bool {
     [DESTINATION, RENAME, LINK].iter().any(|name| attribute == *name)
 }
 
-impl Forwarded {
-    /// The kernel has passed this thread's rename on to a volume.
-    pub fn note_rename(&self, thread: u32) {
-        self.have_renamed.lock().unwrap().insert(thread);
-    }
-
-    /// Answers [`HAS_RENAMED`](causeway_watch::mounted::HAS_RENAMED).
-    pub fn take_has_renamed(&self, thread: u32) -> Outcome {
-        let has_renamed = self.have_renamed.lock().unwrap().remove(&thread);
-        has_renamed.then(|| Answer::Bytes(Default::default())).ok_or(libc::ENODATA)
-    }
-
+impl Volume {
     /// Renames or links into another volume, which home may have on the same disk.
-    pub fn take(
-        &self,
-        volume: &Arc<Volume>,
+    pub fn take_forwarded(
+        self: &Arc<Self>,
         (thread, number): (u32, INodeNo),
         (attribute, value): (&OsStr, &[u8]),
         then: impl FnOnce(Outcome) + Send + 'static,
     ) {
         let here = |name| Name {
-            volume: volume.clone(),
+            volume: self.clone(),
             parent: number,
             name: OsStr::from_bytes(name).into(),
         };
-        let destinations = &mut self.destinations.lock().unwrap();
+        let destinations = &mut self.session.forwarded.lock().unwrap().destinations;
         if attribute == DESTINATION {
             destinations.insert(thread, here(value));
             return then(Ok(Answer::Done));
@@ -111,74 +102,70 @@ impl Forwarded {
                     let link = Request::Link { from, to: to.clone() };
                     Request::Anchored(vec![anchor, new_anchor], link.into())
                 };
-                let fence = volume.session.fence.clone();
-                following::call_anchored(
-                    volume,
-                    (number, Reach::Anyhow),
-                    link,
-                    move |asked, outcome| {
-                        fence.doubt_before(asked.stamp);
-                        finish(None, outcome)
-                    },
-                );
+                let fence = self.session.fence.clone();
+                self.call_anchored((number, Reach::Anyhow), link, move |asked, outcome| {
+                    fence.doubt_before(asked.stamp);
+                    finish(None, outcome)
+                });
             }
             Some((flags @ (0 | libc::RENAME_NOREPLACE | libc::RENAME_EXCHANGE), name)) => {
                 let old = here(name);
                 let (from, old_anchor) = old.place();
-                volume.state().has_strays = true;
+                self.state().has_strays = true;
                 let rename = Request::Rename { from, to, flags };
                 let request = Request::Anchored(vec![old_anchor, new_anchor], rename.into());
-                naming::change_names(volume, request, |_, _, outcome| finish(Some(old), outcome));
+                self.change_names(request, |_, _, outcome| finish(Some(old), outcome));
             }
             _ => finish(None, Err(libc::EINVAL)),
         }
     }
-}
 
-/// A program's own read. After an append, the kernel may be wrong about the descriptor's position.
-pub async fn read_for(
-    volume: &Arc<Volume>,
-    (thread, number, handle): (u32, INodeNo, Handle),
-    offset: u64,
-    length: u32,
-) -> Outcome {
-    let horizon = volume.horizon(thread);
-    let append = volume.state().files.get(&handle).and_then(|file| file.last_append);
-    let append = append.filter(|it| it.believed_end == offset && it.end != Some(offset));
-    let start = match append {
-        Some(append) if caller::is_reading_on(thread).await => match append.end {
-            Some(end) => end,
-            None => appended_to(volume.session.ask(Request::Room(handle)).await)?,
-        },
-        _ => return reading::read(volume, horizon, number, handle, offset, length).await,
-    };
-    let answer = reading::read(volume, horizon, number, handle, start, length).await?;
-    if let (Answer::Bytes(bytes), Some(file)) = (&answer, volume.state().files.get_mut(&handle)) {
-        let read = bytes.len() as u64;
-        file.last_append = Some(Append { believed_end: offset + read, end: Some(start + read) });
+    /// A program's own read. After an append, the kernel may be wrong about the descriptor's position.
+    pub async fn read_for(
+        self: &Arc<Self>,
+        (thread, number, handle): (u32, INodeNo, Handle),
+        offset: u64,
+        length: u32,
+    ) -> Outcome {
+        let horizon = self.horizon(thread);
+        let append = self.state().files.get(&handle).and_then(|file| file.last_append);
+        let append = append.filter(|it| it.believed_end == offset && it.end != Some(offset));
+        let start = match append {
+            Some(append) if caller::is_reading_on(thread).await => match append.end {
+                Some(end) => end,
+                None => appended_to(self.session.ask(Request::Room(handle)).await)?,
+            },
+            _ => return self.read(horizon, number, handle, offset, length).await,
+        };
+        let answer = self.read(horizon, number, handle, start, length).await?;
+        if let (Answer::Bytes(bytes), Some(file)) = (&answer, self.state().files.get_mut(&handle)) {
+            let read = bytes.len() as u64;
+            file.last_append =
+                Some(Append { believed_end: offset + read, end: Some(start + read) });
+        }
+        Ok(answer)
     }
-    Ok(answer)
-}
 
-pub fn tell_true_position(
-    volume: &Arc<Volume>,
-    (thread, number, handle): (u32, INodeNo, Handle),
-    position: &[u8],
-    reply: ReplyIoctl,
-) {
-    let (mut state, position) = (volume.state(), position.try_into().map(u64::from_ne_bytes));
-    let (Some(file), Ok(position)) = (state.files.get_mut(&handle), position) else {
-        return reply.error(fuser::Errno::EINVAL);
-    };
-    file.borrower = Some(thread);
-    let append = file.last_append.take().filter(|append| append.believed_end == position);
-    if let Some(end) = append.map_or(Some(position), |append| append.end) {
-        return reply.ioctl(0, &end.to_ne_bytes());
+    pub fn tell_true_position(
+        self: &Arc<Self>,
+        (thread, number, handle): (u32, INodeNo, Handle),
+        position: &[u8],
+        reply: ReplyIoctl,
+    ) {
+        let (mut state, position) = (self.state(), position.try_into().map(u64::from_ne_bytes));
+        let (Some(file), Ok(position)) = (state.files.get_mut(&handle), position) else {
+            return reply.error(fuser::Errno::EINVAL);
+        };
+        file.borrower = Some(thread);
+        let append = file.last_append.take().filter(|append| append.believed_end == position);
+        if let Some(end) = append.map_or(Some(position), |append| append.end) {
+            return reply.ioctl(0, &end.to_ne_bytes());
+        }
+        // Python asks after each line of a log.
+        self.seek_lease(&mut state, number, handle, LeaseKind::Exclusive);
+        self.session.call(Request::Room(handle), |outcome| match appended_to(outcome) {
+            Ok(end) => reply.ioctl(0, &end.to_ne_bytes()),
+            Err(error) => reply.error(errno(Err(error))),
+        });
     }
-    // Python asks after each line of a log.
-    leases::seek_lease(volume, &mut state, number, handle, LeaseKind::Exclusive);
-    volume.session.call(Request::Room(handle), |outcome| match appended_to(outcome) {
-        Ok(end) => reply.ioctl(0, &end.to_ne_bytes()),
-        Err(error) => reply.error(errno(Err(error))),
-    });
 }

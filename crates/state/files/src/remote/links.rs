@@ -6,48 +6,50 @@ use bytes::Bytes;
 use fuser::INodeNo;
 
 use super::caller;
-use super::following;
 use super::volume::Volume;
 use crate::protocol::{Answer, Outcome, Request};
 use crate::sight::Query;
 
-pub fn read_link(
-    volume: &Arc<Volume>,
-    thread: u32,
-    number: INodeNo,
-    then: impl FnOnce(Outcome) + Send + 'static,
-) {
-    let (horizon, mut state) = (volume.horizon(thread), volume.state());
-    let inode = state.inodes.get(number);
-    if let Some(real) = inode.redirection.clone() {
-        return then(Ok(Answer::Bytes(real.into_os_string().into_encoded_bytes().into())));
-    }
-    let changed = inode.current(horizon).map(|known| known.stat.changed);
-    if let Some((_, contents)) = inode.link_contents.clone().filter(|link| Some(link.0) == changed)
-    {
-        return then(Ok(Answer::Bytes(contents)));
-    }
-    let owned = volume.clone();
-    drop(state);
-    following::call_about(volume, number, Request::ReadLink, move |outcome| {
-        let keep = move |owned: &Volume, contents: &Bytes| {
-            owned.state().inodes.get(number).link_contents =
-                changed.map(|changed| (changed, contents.clone()));
-        };
-        let Ok(Answer::LinkToScratch(contents, target)) = outcome else {
-            if let Ok(Answer::Bytes(contents)) = &outcome {
-                keep(&owned, contents);
-            }
-            return then(outcome);
-        };
-        owned.runtime.clone().spawn(async move {
-            if owned.errands.0.clone().visit(target.clone().into()).await {
-                keep(&owned, &contents);
-            } else if !caller::is_reading_link(thread).await {
-                // The rank must not take home's file for absent.
-                return then(owned.session.ask(Request::Outside(Query::Lack(target))).await);
-            }
-            then(Ok(Answer::Bytes(contents)))
+impl Volume {
+    pub fn read_link(
+        self: &Arc<Self>,
+        thread: u32,
+        number: INodeNo,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        let (horizon, mut state) = (self.horizon(thread), self.state());
+        let inode = state.inodes.get(number);
+        if let Some(real) = inode.redirection.clone() {
+            return then(Ok(Answer::Bytes(real.into_os_string().into_encoded_bytes().into())));
+        }
+        let changed = inode.current(horizon).map(|known| known.stat.changed);
+        if let Some((_, contents)) =
+            inode.link_contents.clone().filter(|link| Some(link.0) == changed)
+        {
+            return then(Ok(Answer::Bytes(contents)));
+        }
+        let volume = self.clone();
+        drop(state);
+        self.call_about(number, Request::ReadLink, move |outcome| {
+            let keep = move |volume: &Volume, contents: &Bytes| {
+                volume.state().inodes.get(number).link_contents =
+                    changed.map(|changed| (changed, contents.clone()));
+            };
+            let Ok(Answer::LinkToScratch(contents, target)) = outcome else {
+                if let Ok(Answer::Bytes(contents)) = &outcome {
+                    keep(&volume, contents);
+                }
+                return then(outcome);
+            };
+            volume.runtime.clone().spawn(async move {
+                if volume.errands.0.clone().visit(target.clone().into()).await {
+                    keep(&volume, &contents);
+                } else if !caller::is_reading_link(thread).await {
+                    // The rank must not take home's file for absent.
+                    return then(volume.session.ask(Request::Outside(Query::Lack(target))).await);
+                }
+                then(Ok(Answer::Bytes(contents)))
+            });
         });
-    });
+    }
 }

@@ -1,17 +1,15 @@
 //! Reading a directory, a page of entries at a time.
 
-use std::collections::HashMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use fuser::{INodeNo, ReplyDirectory};
 
 use super::replies::{errno, kind};
 use super::volume::Volume;
-use super::{following, mappings};
 use crate::protocol::{Answer, Entry, Handle, Request};
 
 /// The entries that home last sent for an open directory.
-struct Page {
+pub struct Page {
     entries: Vec<Entry>,
     more: bool,
 }
@@ -35,21 +33,7 @@ fn answer(entries: &[Entry], mut reply: ReplyDirectory) {
     reply.ok();
 }
 
-/// Those that are under way in one volume.
-pub struct Listings {
-    volume: Arc<Volume>,
-    pages: Mutex<HashMap<Handle, Page>>,
-}
-
-impl Listings {
-    pub fn new(volume: Arc<Volume>) -> Arc<Self> {
-        Arc::new(Self { volume, pages: Mutex::default() })
-    }
-
-    pub fn close(&self, handle: Handle) {
-        self.pages.lock().unwrap().remove(&handle);
-    }
-
+impl Volume {
     pub fn list(
         self: &Arc<Self>,
         inode: INodeNo,
@@ -57,21 +41,21 @@ impl Listings {
         position: u64,
         reply: ReplyDirectory,
     ) {
-        let pages = self.pages.lock().unwrap();
-        if let Some(entries) = pages.get(&handle).and_then(|page| page.from(position)) {
+        let state = self.state();
+        if let Some(entries) = state.listings.get(&handle).and_then(|page| page.from(position)) {
             return answer(entries, reply);
         }
-        let listings = self.clone();
-        drop(pages);
+        let volume = self.clone();
+        drop(state);
         let request = move |target| Request::List { target, position };
-        following::call_about(&self.volume, inode, request, move |outcome| match outcome {
+        self.call_about(inode, request, move |outcome| match outcome {
             Ok(Answer::Entries { entries, more }) => {
                 // A name that has come or gone may be a sign that other files are ready.
-                listings.volume.session.fence.doubt();
-                mappings::with_fresh_pages(&listings.volume.clone(), move || {
-                    let mut pages = listings.pages.lock().unwrap();
+                volume.session.fence.doubt();
+                volume.clone().with_fresh_pages(move || {
+                    let mut state = volume.state();
                     answer(&entries, reply);
-                    pages.insert(handle, Page { entries, more });
+                    state.listings.insert(handle, Page { entries, more });
                 });
             }
             other => reply.error(errno(other)),

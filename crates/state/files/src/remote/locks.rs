@@ -1,14 +1,12 @@
 //! Locks, which are taken at home so that they hold for all nodes.
 
-use std::collections::HashSet;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{Errno, INodeNo, ReplyEmpty, ReplyIoctl};
 
 use super::replies::{done, errno};
 use super::volume::Volume;
-use super::{describing, following, mappings, naming};
 use crate::protocol::{Answer, Handle, Lock, Outcome, Records, Request};
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -31,24 +29,7 @@ pub fn directory_lock(operation: &[u8]) -> Option<(Lock, bool)> {
     Some((lock, operation & (libc::LOCK_NB | libc::LOCK_UN) == 0))
 }
 
-/// One volume's.
-pub struct Locks {
-    volume: Arc<Volume>,
-    /// The requests that wait for a lock and have not been interrupted.
-    waiters: Mutex<HashSet<u64>>,
-    /// The open directories that home has open too, since a lock was asked for.
-    directories: Mutex<HashSet<Handle>>,
-}
-
-impl Locks {
-    pub fn new(volume: Arc<Volume>) -> Arc<Self> {
-        Arc::new(Self { volume, waiters: Mutex::default(), directories: Mutex::default() })
-    }
-
-    pub fn interrupt(&self, request: u64) {
-        self.waiters.lock().unwrap().remove(&request);
-    }
-
+impl Volume {
     /// With a `waiter`, tries until it has the lock or that request is interrupted.
     pub fn lock(
         self: &Arc<Self>,
@@ -59,8 +40,8 @@ impl Locks {
         waiter: Option<u64>,
         reply: ReplyEmpty,
     ) {
-        self.waiters.lock().unwrap().extend(waiter);
-        let mut state = self.volume.state();
+        let mut state = self.state();
+        state.lock_waiters.extend(waiter);
         state.inodes.get(inode).has_record_locks |= records.is_some();
         state.files.entry(handle).and_modify(|file| file.has_locked = true);
         let request = match (waiter.is_some() && lock != Lock::None, records) {
@@ -69,16 +50,13 @@ impl Locks {
             (false, records) => Request::Lock { handle, lock, records },
         };
         drop(state);
-        let locks = self.clone();
+        let volume = self.clone();
         let negotiate = async move {
             let outcome = loop {
-                match (locks.try_lock(inode, handle, request.clone()).await, waiter) {
+                match (volume.try_lock(inode, handle, request.clone()).await, waiter) {
                     (Err(libc::EWOULDBLOCK), Some(waiter)) => {
-                        if !locks.waiters.lock().unwrap().contains(&waiter) {
-                            locks
-                                .volume
-                                .session
-                                .call(Request::Queue { handle, lock: Lock::None }, drop);
+                        if !volume.state().lock_waiters.contains(&waiter) {
+                            volume.session.call(Request::Queue { handle, lock: Lock::None }, drop);
                             break Err(libc::EINTR);
                         }
                         tokio::time::sleep(RETRY_DELAY).await;
@@ -86,23 +64,28 @@ impl Locks {
                     (outcome, _) => break outcome,
                 }
             };
-            locks.waiters.lock().unwrap().retain(|&other| Some(other) != waiter);
-            mappings::with_fresh_pages(&locks.volume, || done(reply, outcome));
+            volume.state().lock_waiters.retain(|&other| Some(other) != waiter);
+            volume.with_fresh_pages(|| done(reply, outcome));
         };
-        mappings::after_stores(&self.volume, |volume| drop(volume.runtime.spawn(negotiate)));
+        self.after_stores(|volume| drop(volume.runtime.spawn(negotiate)));
     }
 
     /// Whoever held the lock before may have changed any file. A look at this one follows in the same round trip.
-    async fn try_lock(&self, inode: INodeNo, handle: Handle, request: Request) -> Outcome {
-        let outcome = self.volume.session.ask(request);
-        self.volume.session.fence.doubt();
-        describing::look(&self.volume, inode, handle, self.volume.asking()).await;
+    async fn try_lock(
+        self: &Arc<Self>,
+        inode: INodeNo,
+        handle: Handle,
+        request: Request,
+    ) -> Outcome {
+        let outcome = self.session.ask(request);
+        self.session.fence.doubt();
+        self.look(inode, handle, self.asking()).await;
         outcome.await
     }
 
     /// Answers a keeper's [`LOCK_DIRECTORY`](causeway_watch::mounted::LOCK_DIRECTORY).
     pub fn lock_directory(
-        &self,
+        self: &Arc<Self>,
         inode: INodeNo,
         handle: Handle,
         operation: &[u8],
@@ -113,18 +96,13 @@ impl Locks {
             Some((lock, false)) => Request::Lock { handle, lock, records: None },
             None => return reply.error(Errno::EINVAL),
         };
-        if self.directories.lock().unwrap().insert(handle) {
+        if self.state().locked_directories.insert(handle) {
             // If this fails, so does the lock.
-            following::call_about(
-                &self.volume,
-                inode,
-                move |target| Request::OpenDirectory { target, handle },
-                drop,
-            );
+            self.call_about(inode, move |target| Request::OpenDirectory { target, handle }, drop);
         }
-        mappings::after_stores(&self.volume, |volume| {
-            naming::change_names(volume, request, |volume, _, outcome| {
-                mappings::with_fresh_pages(volume, || match outcome {
+        self.after_stores(|volume| {
+            volume.change_names(request, |volume, _, outcome| {
+                volume.with_fresh_pages(|| match outcome {
                     Ok(_) => reply.ioctl(0, &[]),
                     Err(libc::ESTALE) => reply.error(Errno::ENOLCK),
                     failed => reply.error(errno(failed)),
@@ -133,18 +111,17 @@ impl Locks {
         });
     }
 
-    pub fn close_directory(&self, handle: Handle) {
-        if self.directories.lock().unwrap().remove(&handle) {
-            mappings::after_stores(&self.volume, move |volume| {
-                volume.session.defer(Request::Close(handle), drop)
-            });
+    pub fn close_directory(self: &Arc<Self>, handle: Handle) {
+        self.state().listings.remove(&handle);
+        if self.state().locked_directories.remove(&handle) {
+            self.after_stores(move |volume| volume.session.defer(Request::Close(handle), drop));
         }
     }
 
-    pub fn describe(&self, handle: Handle, command: u32, room: u32, reply: ReplyIoctl) {
-        let state = self.volume.state();
+    pub fn describe_locks(&self, handle: Handle, command: u32, room: u32, reply: ReplyIoctl) {
+        let state = self.state();
         let has_locked = state.files.get(&handle).is_some_and(|file| file.has_locked)
-            || self.directories.lock().unwrap().contains(&handle);
+            || state.locked_directories.contains(&handle);
         drop(state);
         let request = match command {
             DESCRIBE_LOCKS if has_locked => Request::DescribeLocks(handle),
@@ -152,7 +129,7 @@ impl Locks {
             COUNT_USERS => Request::CountUsers(handle),
             _ => return reply.error(Errno::ENOTTY),
         };
-        self.volume.session.call(request, move |outcome| match outcome {
+        self.session.call(request, move |outcome| match outcome {
             Ok(Answer::Bytes(lines)) if lines.len() > room as usize => {
                 reply.error(Errno::EOVERFLOW)
             }

@@ -1,22 +1,26 @@
-//! Finding a file by its name, without a call to home where that is safe.
+//! Finding a file by its name, and describing it, without a call to home where that is safe.
 
 use std::ffi::OsStr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use causeway_fence::Stamp;
+use causeway_fence::{Horizon, Stamp};
 use fuser::INodeNo;
 
-use super::state::State;
-use super::state::holds::Confirmation;
-use super::state::inodes::Inode;
-use super::state::knowledge::Asked;
-use super::state::names::Finding;
-use super::volume::Volume;
-use super::{describing, following, holds, standing};
-use crate::protocol::{Answer, Request, Sighting, Stat, Urgency};
+use super::caller::session_of;
+use super::extents::Extents;
+use super::holds::Confirmation;
+use super::inodes::Inode;
+use super::knowledge::{Asked, Knowledge};
+use super::names::Finding;
+use super::volume::{State, Volume};
+use crate::protocol::{Answer, BlobId, Outcome, Request, Sighting, Stat, Urgency, is_fresh};
 
-/// Home has to read each file of a batch.
+/// How many kept files one round trip checks: at first, and at most. Home has to read each.
+pub const LOOKUPS_SAVED_FIRST: usize = 64 / VERIFIED_FILES_GROWTH;
+const VERIFIED_FILES_MAX: usize = 1024;
+/// Checking a small file costs home a thousandth of the round trip that it may save.
+const VERIFIED_FILES_GROWTH: usize = 8;
 const VERIFIED_BATCH_BYTES_MAX: u64 = 32 << 20;
 
 /// How many names below a directory are asked for along with it.
@@ -25,278 +29,389 @@ const NAMES_AHEAD_MAX: usize = 32;
 /// A file, with the time at which home was asked if this is its answer.
 pub type Found = Result<(Stat, Option<Asked>), i32>;
 
-/// Gives the file at this path. `parent` is its directory, if the volume has that.
-pub fn look_up(
-    volume: &Arc<Volume>,
-    thread: u32,
-    parent: Option<INodeNo>,
-    path: PathBuf,
-    then: impl FnOnce(Found) + Send + 'static,
-) {
-    let (owned, place) = (volume.clone(), path.clone());
-    let then = move |found: Found| {
-        let mut state = owned.state();
-        // A path's directories come before its file.
-        let is_end = !found.is_ok_and(|(stat, _)| !stat.is_regular());
-        let is_retry = is_end && state.holds.retrying.remove(&thread);
-        // If the directory turned out to have moved, the caller's path may lead elsewhere by now.
-        let directory = parent.and_then(|parent| state.inodes.find(parent));
-        let is_in_place = directory.is_none_or(|it| Some(&*it.path) == place.parent());
-        if let Some((stat, asked)) = found.ok().filter(|(stat, _)| stat.is_regular()) {
-            let confirmation = match asked {
-                Some(_) if is_retry => Confirmation::Final,
-                Some(_) if is_in_place => Confirmation::Fresh,
-                _ => Confirmation::None,
-            };
-            state.holds.note_lookup(thread, INodeNo(stat.number()), confirmation);
-        }
-        drop(state);
-        then(found)
-    };
-    let (horizon, mut state) = (volume.horizon(thread), volume.state());
-    let is_retrying = state.holds.retrying.contains(&thread);
-    let (Some(parent), Some(name), false) = (parent, path.file_name(), is_retrying) else {
-        let urgency = if is_retrying { Urgency::LastTry } else { Urgency::Awaited };
-        return send_lookup(volume, &mut state, parent, path, (volume.asking(), urgency), then);
-    };
-    state.inodes.get(parent).names.note_use(name);
-    let names = &state.inodes.get(parent).names;
-    let (finding, before) = (names.find(name, horizon), names.last_found(name));
-    let is_kept = |&(number, found): &(INodeNo, Stamp)| {
-        state
-            .inodes
-            .find(number)
-            .is_some_and(|inode| inode.keeps_name(&volume.session.fence, horizon, found))
-    };
-    match before.filter(is_kept).map_or(finding, |(number, _)| Finding::Present(number)) {
-        Finding::Present(number) => {
-            let inode = state.inodes.find(number);
-            let known = |inode: &mut Inode| {
-                Some((inode.stat_for_lookup(horizon)?, std::mem::take(&mut inode.was_batched)))
-            };
-            if let Some((stat, was_batched)) = inode.and_then(known) {
-                state.batches.count_lookup(was_batched);
-                // A new directory that is never entered is likely to be a lock, for whose removal the
-                // caller polls. Its holder sends no message when it lets go.
-                let is_lock = stat.mode & libc::S_IFMT == libc::S_IFDIR
-                    && describing::is_fresh(volume, &stat)
-                    && !state.inodes.get(number).names.are_used();
-                let renews = is_lock && state.inodes.get(parent).names.begin_early_renewal();
+impl Volume {
+    /// Gives the file at this path. `parent` is its directory, if the volume has that.
+    pub fn look_up(
+        self: &Arc<Self>,
+        thread: u32,
+        parent: Option<INodeNo>,
+        path: PathBuf,
+        then: impl FnOnce(Found) + Send + 'static,
+    ) {
+        let (volume, place) = (self.clone(), path.clone());
+        let then = move |found: Found| {
+            let mut state = volume.state();
+            // A path's directories come before its file.
+            let is_end = !found.is_ok_and(|(stat, _)| !stat.is_regular());
+            let is_retry = is_end && state.holds.retrying.remove(&thread);
+            // If the directory turned out to have moved, the caller's path may lead elsewhere by now.
+            let directory = parent.and_then(|parent| state.inodes.find(parent));
+            let is_in_place = directory.is_none_or(|it| Some(&*it.path) == place.parent());
+            if let Some((stat, asked)) = found.ok().filter(|(stat, _)| stat.is_regular()) {
+                let confirmation = match asked {
+                    Some(_) if is_retry => Confirmation::Final,
+                    Some(_) if is_in_place => Confirmation::Fresh,
+                    _ => Confirmation::None,
+                };
+                state.holds.note_lookup(thread, INodeNo(stat.number()), confirmation);
+            }
+            drop(state);
+            then(found)
+        };
+        let (horizon, mut state) = (self.horizon(thread), self.state());
+        let is_retrying = state.holds.retrying.contains(&thread);
+        let (Some(parent), Some(name), false) = (parent, path.file_name(), is_retrying) else {
+            let urgency = if is_retrying { Urgency::LastTry } else { Urgency::Awaited };
+            return self.send_lookup(&mut state, parent, path, (self.asking(), urgency), then);
+        };
+        state.inodes.get(parent).names.note_use(name);
+        let names = &state.inodes.get(parent).names;
+        let (finding, before) = (names.find(name, horizon), names.last_found(name));
+        let is_kept = |&(number, found): &(INodeNo, Stamp)| {
+            state
+                .inodes
+                .find(number)
+                .is_some_and(|inode| inode.keeps_name(&self.session.fence, horizon, found))
+        };
+        match before.filter(is_kept).map_or(finding, |(number, _)| Finding::Present(number)) {
+            Finding::Present(number) => {
+                let inode = state.inodes.find(number);
+                let known = |inode: &mut Inode| {
+                    Some((inode.stat_for_lookup(horizon)?, std::mem::take(&mut inode.was_batched)))
+                };
+                if let Some((stat, was_batched)) = inode.and_then(known) {
+                    state.lookups_saved += usize::from(was_batched);
+                    // A new directory that is never entered is likely to be a lock, for whose removal the
+                    // caller polls. Its holder sends no message when it lets go.
+                    let is_lock = stat.mode & libc::S_IFMT == libc::S_IFDIR
+                        && self.is_fresh(&stat)
+                        && !state.inodes.get(number).names.are_used();
+                    let renews = is_lock && state.inodes.get(parent).names.begin_early_renewal();
+                    drop(state);
+                    if renews {
+                        self.renew_name(parent, path);
+                    }
+                    return then(Ok((stat, None)));
+                }
+            }
+            Finding::Absent(asked) => {
+                let renews = state.inodes.get(parent).names.begin_renewal(asked);
                 drop(state);
                 if renews {
-                    renew_name(volume, parent, path);
+                    self.renew_name(parent, path);
                 }
-                return then(Ok((stat, None)));
+                return then(Err(libc::ENOENT));
+            }
+            Finding::Unknown => {}
+        }
+        drop(state);
+        self.ask_for_name(parent, path, then);
+    }
+
+    /// Asks in the background.
+    fn renew_name(self: &Arc<Self>, parent: INodeNo, path: PathBuf) {
+        let volume = self.clone();
+        self.ask_for_name(parent, path, move |_| {
+            if let Some(parent) = volume.state().inodes.find(parent) {
+                parent.names.end_renewal()
+            }
+        });
+    }
+
+    /// Asks which names are free, along with a path that is about to be.
+    pub fn ask_for_census(
+        self: &Arc<Self>,
+        parent: INodeNo,
+        path: PathBuf,
+    ) -> impl Future<Output = ()> + use<> {
+        let name = path.file_name().expect("it is in a directory");
+        self.state().inodes.get(parent).names.expect(name, None);
+        let (answered, answer) = tokio::sync::oneshot::channel();
+        self.ask_for_name(parent, path, |_| _ = answered.send(()));
+        async { answer.await.unwrap_or_default() }
+    }
+
+    fn ask_for_name(
+        self: &Arc<Self>,
+        parent: INodeNo,
+        path: PathBuf,
+        then: impl FnOnce(Found) + Send + 'static,
+    ) {
+        let mut state = self.state();
+        let asked = self.asking();
+        let name = path.file_name().expect("it is in a directory");
+        if let Some(number) = state.inodes.get(parent).names.last_known(name) {
+            self.verify_from(&mut state, number, asked);
+            self.keep_open(&mut state, number, asked.stamp);
+            self.renew_below(&mut state, number, asked);
+        }
+        self.send_lookup(&mut state, Some(parent), path, (asked, Urgency::Awaited), then);
+    }
+
+    /// A path is likely to go on from a directory as the last few did, and each part would cost a round trip.
+    fn renew_below(self: &Arc<Self>, state: &mut State, top: INodeNo, asked: Asked) {
+        let (mut pending, mut left) = (vec![top], NAMES_AHEAD_MAX);
+        while let Some(number) = pending.pop() {
+            let Some(directory) = state.inodes.find(number) else { continue };
+            for (name, file) in directory.names.last_used().into_iter().take(left) {
+                let path = state.inodes.get(number).path.join(name);
+                self.send_verify(state, file, asked);
+                self.send_lookup(state, Some(number), path, (asked, Urgency::Beside), drop);
+                pending.push(file);
+                left -= 1;
             }
         }
-        Finding::Absent(asked) => {
-            let renews = state.inodes.get(parent).names.begin_renewal(asked);
-            drop(state);
-            if renews {
-                renew_name(volume, parent, path);
-            }
-            return then(Err(libc::ENOENT));
-        }
-        Finding::Unknown => {}
     }
-    drop(state);
-    ask_for_name(volume, parent, path, then);
-}
 
-/// Asks in the background.
-fn renew_name(volume: &Arc<Volume>, parent: INodeNo, path: PathBuf) {
-    let owned = volume.clone();
-    ask_for_name(volume, parent, path, move |_| {
-        if let Some(parent) = owned.state().inodes.find(parent) {
-            parent.names.end_renewal()
-        }
-    });
-}
-
-/// Asks which names are free, along with a path that is about to be.
-pub fn ask_for_census(
-    volume: &Arc<Volume>,
-    parent: INodeNo,
-    path: PathBuf,
-) -> impl Future<Output = ()> + use<> {
-    let name = path.file_name().expect("it is in a directory");
-    volume.state().inodes.get(parent).names.expect(name, None);
-    let (answered, answer) = tokio::sync::oneshot::channel();
-    ask_for_name(volume, parent, path, |_| _ = answered.send(()));
-    async { answer.await.unwrap_or_default() }
-}
-
-/// Goes behind a call that makes a file at `path`, and whose answer will put all in doubt. It asks again for what the
-/// next new file beside that one needs: the directories on the way, and which names are free.
-pub fn renew_way(
-    volume: &Arc<Volume>,
-    parent: INodeNo,
-    path: PathBuf,
-) -> impl Future<Output = ()> + use<> {
-    let (mut state, asked) = (volume.state(), volume.asking());
-    let mut directory = parent;
-    for _ in 0..NAMES_AHEAD_MAX {
-        let inode = state.inodes.get(directory);
-        let (above, place) = (inode.parent, inode.path.clone());
-        let is_above = |above: &INodeNo| {
-            state.inodes.find(*above).is_some_and(|it| Some(&*it.path) == place.parent())
-        };
-        let Some(above) = above.filter(is_above) else { break };
-        send_lookup(volume, &mut state, Some(above), place, (asked, Urgency::Beside), drop);
-        directory = above;
-    }
-    let (answered, answer) = tokio::sync::oneshot::channel();
-    send_lookup(volume, &mut state, Some(parent), path, (asked, Urgency::Beside), |_| {
-        _ = answered.send(())
-    });
-    async { answer.await.unwrap_or_default() }
-}
-
-fn ask_for_name(
-    volume: &Arc<Volume>,
-    parent: INodeNo,
-    path: PathBuf,
-    then: impl FnOnce(Found) + Send + 'static,
-) {
-    let mut state = volume.state();
-    let asked = volume.asking();
-    let name = path.file_name().expect("it is in a directory");
-    if let Some(number) = state.inodes.get(parent).names.last_known(name) {
-        verify_from(volume, &mut state, number, asked);
-        standing::keep_open(volume, &mut state, number, asked.stamp);
-        renew_below(volume, &mut state, number, asked);
-    }
-    send_lookup(volume, &mut state, Some(parent), path, (asked, Urgency::Awaited), then);
-}
-
-/// A path is likely to go on from a directory as the last few did, and each part would cost a round trip.
-fn renew_below(volume: &Arc<Volume>, state: &mut State, top: INodeNo, asked: Asked) {
-    let (mut pending, mut left) = (vec![top], NAMES_AHEAD_MAX);
-    while let Some(number) = pending.pop() {
-        let Some(directory) = state.inodes.find(number) else { continue };
-        for (name, file) in directory.names.last_used().into_iter().take(left) {
-            let path = state.inodes.get(number).path.join(name);
-            describing::send_verify(volume, state, file, asked);
-            send_lookup(volume, state, Some(number), path, (asked, Urgency::Beside), drop);
-            pending.push(file);
-            left -= 1;
-        }
-    }
-}
-
-/// Every answer about a name goes through here, whether or not somebody waits for it.
-fn send_lookup(
-    volume: &Arc<Volume>,
-    state: &mut State,
-    parent: Option<INodeNo>,
-    path: PathBuf,
-    (asked, urgency): (Asked, Urgency),
-    then: impl FnOnce(Found) + Send + 'static,
-) {
-    let name = path.file_name().unwrap_or_default().to_owned();
-    let directory = parent.and_then(|parent| state.inodes.find(parent));
-    let wants_census = directory.is_some_and(|it| match urgency {
-        Urgency::Beside => it.names.expects_new_name(),
-        _ => it.names.wants_census(&name),
-    });
-    let (owned, hold) = (volume.clone(), volume.session.new_handle());
-    let request = Request::LookUp { path: path.into(), wants_census, hold, urgency };
-    volume.session.call(
-        following::inside(volume, state, parent.as_slice(), request),
-        move |outcome| {
+    /// Every answer about a name goes through here, whether or not somebody waits for it.
+    fn send_lookup(
+        self: &Arc<Self>,
+        state: &mut State,
+        parent: Option<INodeNo>,
+        path: PathBuf,
+        (asked, urgency): (Asked, Urgency),
+        then: impl FnOnce(Found) + Send + 'static,
+    ) {
+        let name = path.file_name().unwrap_or_default().to_owned();
+        let directory = parent.and_then(|parent| state.inodes.find(parent));
+        let wants_census = directory.is_some_and(|it| it.names.wants_census(&name));
+        let (volume, hold) = (self.clone(), self.session.new_handle());
+        let request = Request::LookUp { path: path.into(), wants_census, hold, urgency };
+        self.session.call(self.inside(state, parent.as_slice(), request), move |outcome| {
             let Ok(Answer::Sighted(sighting)) = outcome else {
                 let error = outcome.err().unwrap_or(libc::EIO);
                 // The directory has gone.
                 if matches!(error, libc::ENOENT | libc::ESTALE) {
-                    owned.session.fence.doubt_before(asked.stamp);
+                    volume.session.fence.doubt_before(asked.stamp);
                 }
                 return then(Err(error));
             };
             let (file, moved_to) = (sighting.file, sighting.moved_to.clone().map(PathBuf::from));
-            let mut state = owned.state();
-            if let Some((device, room)) = sighting.room {
-                state.rooms.note(device, room);
-            }
+            let mut state = volume.state();
+            state.rooms.extend(sighting.room);
             let root = &state.inodes.get(INodeNo::ROOT).path;
             let has_strayed = moved_to.as_ref().is_some_and(|path| !path.starts_with(root));
             state.has_strays |= has_strayed;
             if let Some(stat) = file.filter(|_| sighting.is_held) {
-                holds::take_hold(&owned, &mut state, &stat, hold);
+                volume.take_hold(&mut state, &stat, hold);
             }
             let has_moved = parent.is_some_and(|parent| {
-                learn_name(&owned, &mut state, (parent, &name), sighting, asked)
+                volume.learn_name(&mut state, (parent, &name), sighting, asked)
             });
             file.inspect(|&stat| {
-                describing::learn(&owned, &mut state, INodeNo(stat.number()), (stat, None), asked)
+                volume.learn(&mut state, INodeNo(stat.number()), (stat, None), asked)
             });
             drop(state);
             let answer = move || then(file.map(|stat| (stat, Some(asked))).ok_or(libc::ENOENT));
             match moved_to.filter(|_| has_moved) {
-                Some(path) => following::visit(&owned, path, answer),
+                Some(path) => volume.visit(path, answer),
                 None => answer(),
             }
-        },
-    );
-}
+        });
+    }
 
-/// A name that has come, gone or passed to another file may be a sign that other files are ready, so
-/// all older knowledge is then in doubt. Says whether the directory has a new path.
-fn learn_name(
-    volume: &Volume,
-    state: &mut State,
-    (parent, name): (INodeNo, &OsStr),
-    mut sighting: Sighting,
-    asked: Asked,
-) -> bool {
-    let Some(directory) = state.inodes.find(parent) else { return false };
-    let (names, fence) = (&mut directory.names, &volume.session.fence);
-    let file = sighting.file.map(|stat| INodeNo(stat.number()));
-    let is_news = match names.last_seen(name) {
-        Some((_, seen)) if seen > asked.stamp => false,
-        Some((before, _)) => before != file,
-        None => sighting.file.is_some_and(|stat| describing::is_fresh(volume, &stat)),
-    };
-    names.set(name, file, asked, fence);
-    names.note_prospects(&mut sighting, asked);
-    let moved_to = sighting.moved_to.map(PathBuf::from).filter(|path| *path != directory.path);
-    let has_moved = moved_to.map(|path| directory.path = path).is_some();
-    if is_news || has_moved {
-        fence.doubt_before(asked.stamp);
-    }
-    has_moved
-}
-
-/// Has home check this file's kept contents, and the names and contents of the files that were kept after
-/// it. For a long one that was read through the caches, its times tell.
-fn verify_from(volume: &Arc<Volume>, state: &mut State, first: INodeNo, asked: Asked) {
-    if state.inodes.kept_from(first).next().is_none() {
-        return;
-    }
-    let horizon = volume.session.fence.horizon(None);
-    // A node's ranks look their program up together, and each would have all the others' files checked again.
-    let is_asked = |inode: &Inode| inode.last_batch.is_some_and(|it| it.is_current(horizon));
-    if is_asked(state.inodes.get(first)) {
-        return describing::send_verify(volume, state, first, asked);
-    }
-    let count = state.batches.begin(asked, horizon);
-    let numbers: Vec<_> = state.inodes.kept_from(first).take(count).collect();
-    let mut bytes = 0;
-    for number in numbers {
-        let inode = state.inodes.get(number);
-        let is_doubted = number == first || !is_asked(inode) && inode.current(horizon).is_none();
-        let known = inode.knowledge.as_ref().filter(|_| is_doubted);
-        let Some(known) = known.filter(|it| it.is_verifiable() || it.blob.is_some()) else {
-            continue;
+    /// A name that has come, gone or passed to another file may be a sign that other files are ready, so
+    /// all older knowledge is then in doubt. Says whether the directory has a new path.
+    fn learn_name(
+        &self,
+        state: &mut State,
+        (parent, name): (INodeNo, &OsStr),
+        mut sighting: Sighting,
+        asked: Asked,
+    ) -> bool {
+        let Some(directory) = state.inodes.find(parent) else { return false };
+        let (names, fence) = (&mut directory.names, &self.session.fence);
+        let file = sighting.file.map(|stat| INodeNo(stat.number()));
+        let is_news = match names.last_seen(name) {
+            Some((_, seen)) if seen > asked.stamp => false,
+            Some((before, _)) => before != file,
+            None => sighting.file.is_some_and(|stat| self.is_fresh(&stat)),
         };
-        bytes += if known.is_verifiable() { known.stat.size } else { 0 };
-        let (parent, path) = (inode.parent, inode.path.clone());
-        (inode.was_batched, inode.last_batch) = (number != first, Some(asked));
-        describing::send_verify(volume, state, number, asked);
-        if number != first {
-            send_lookup(volume, state, parent, path, (asked, Urgency::Beside), drop);
+        names.set(name, file, asked, fence);
+        names.note_prospects(&mut sighting, asked);
+        let moved_to = sighting.moved_to.map(PathBuf::from).filter(|path| *path != directory.path);
+        let has_moved = moved_to.map(|path| directory.path = path).is_some();
+        if is_news || has_moved {
+            fence.doubt_before(asked.stamp);
         }
-        if bytes > VERIFIED_BATCH_BYTES_MAX {
-            break;
+        has_moved
+    }
+
+    fn is_fresh(&self, stat: &Stat) -> bool {
+        is_fresh(stat.changed, self.session.time_at_home())
+    }
+
+    /// Has home check this file's kept contents, and the names and contents of the files that were kept after
+    /// it. For a long one that was read through the caches, its times tell.
+    fn verify_from(self: &Arc<Self>, state: &mut State, first: INodeNo, asked: Asked) {
+        if state.inodes.kept_from(first).next().is_none() {
+            return;
         }
+        let horizon = self.session.fence.horizon(None);
+        // As with reading ahead, a batch grows with what the last one turned out to save. If that one's
+        // answers are still good, it was too small.
+        let too_few = state.last_batch.filter(|(last, _)| last.is_current(horizon));
+        let earned = std::mem::take(&mut state.lookups_saved).max(too_few.map_or(0, |last| last.1));
+        let count = (VERIFIED_FILES_GROWTH * earned).clamp(2, VERIFIED_FILES_MAX);
+        state.last_batch = Some((asked, count));
+        let numbers: Vec<_> = state.inodes.kept_from(first).take(count).collect();
+        let mut bytes = 0;
+        for number in numbers {
+            let inode = state.inodes.get(number);
+            let is_doubted = number == first || inode.current(horizon).is_none();
+            let known = inode.knowledge.as_ref().filter(|_| is_doubted);
+            let Some(known) = known.filter(|it| it.is_verifiable() || it.blob.is_some()) else {
+                continue;
+            };
+            bytes += if known.is_verifiable() { known.stat.size } else { 0 };
+            let (parent, path) = (inode.parent, inode.path.clone());
+            inode.was_batched = number != first;
+            self.send_verify(state, number, asked);
+            if number != first {
+                self.send_lookup(state, parent, path, (asked, Urgency::Beside), drop);
+            }
+            if bytes > VERIFIED_BATCH_BYTES_MAX {
+                break;
+            }
+        }
+    }
+
+    /// Goes before a question about a file, so that the answer need not cost its kept contents.
+    pub fn verify(self: &Arc<Self>, number: INodeNo, asked: Asked) {
+        self.send_verify(&mut self.state(), number, asked);
+    }
+
+    fn send_verify(self: &Arc<Self>, state: &mut State, number: INodeNo, asked: Asked) {
+        let known = state.inodes.find(number).and_then(|inode| inode.knowledge.as_ref());
+        let Some(digest) = known.and_then(Knowledge::digest) else { return };
+        let Some((target, anchor)) = self.target(state, number) else { return };
+        let (volume, request) = (self.clone(), Request::Verify { target, digest });
+        self.session.call(request.anchored(anchor), move |outcome| {
+            let mut state = volume.state();
+            let inode = state.inodes.find(number).filter(|inode| inode.changed < asked.stamp);
+            let known = inode.and_then(|inode| inode.knowledge.as_mut());
+            // An answer to a later question may have brought other contents.
+            let Some(known) = known.filter(|known| known.asked.stamp <= asked.stamp) else {
+                return;
+            };
+            match stat_in(outcome) {
+                Ok(stat) if stat.number() == number.0 => known.confirm(stat, asked),
+                _ => known.extents = Extents::default(),
+            }
+        });
+    }
+
+    /// For `stat`. A command such as `tar` or `make` must find that the times of earlier writes hold still, so it
+    /// waits for home's. The writer does not, since Fortran and HDF5 call `stat` at each `open`.
+    pub fn describe_to(
+        self: &Arc<Self>,
+        thread: u32,
+        number: INodeNo,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        let horizon = self.horizon(thread);
+        let stamped =
+            self.state().inodes.get(number).current(horizon).and_then(|it| it.stamped_here);
+        match stamped.is_some_and(|stamped| super::caller::is_younger_than(thread, stamped)) {
+            true => self.ask_for_description(number, then),
+            false => self.describe(horizon, number, then),
+        }
+    }
+
+    pub fn describe(
+        self: &Arc<Self>,
+        horizon: Horizon,
+        number: INodeNo,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        let mut state = self.state();
+        let inode = state.inodes.get(number);
+        inode.leasing.note_use();
+        if let Some(stat) = inode.current(horizon).map(|known| known.stat) {
+            drop(state);
+            return then(Ok(Answer::Stat(stat)));
+        }
+        drop(state);
+        self.ask_for_description(number, then)
+    }
+
+    fn ask_for_description(
+        self: &Arc<Self>,
+        number: INodeNo,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        let (volume, asked) = (self.clone(), self.asking());
+        self.verify(number, asked);
+        self.call_about(number, Request::Stat, move |mut outcome| {
+            let mut state = volume.state();
+            if let Ok(Answer::Stat(stat)) = outcome {
+                volume.learn(&mut state, number, (stat, None), asked);
+            } else if let Some(Inode { is_orphan: true, knowledge: Some(last), .. }) =
+                state.inodes.find(number)
+            {
+                outcome = Ok(Answer::Stat(Stat { links: 0, ..last.stat }));
+            }
+            drop(state);
+            then(outcome);
+        });
+    }
+
+    /// Takes home's description of a file. If it shows a fresh change, a program may take that for a sign
+    /// that other files are ready, so all older knowledge is then in doubt.
+    pub fn learn(
+        &self,
+        state: &mut State,
+        number: INodeNo,
+        (stat, blob): (Stat, Option<BlobId>),
+        asked: Asked,
+    ) {
+        let Some(inode) = state.inodes.find(number) else { return };
+        if number != INodeNo::ROOT && !inode.is_described_by(&stat) {
+            // Its number has gone to a new file, which the kernel has yet to look up.
+            inode.knowledge = None;
+            return self.session.fence.doubt_before(asked.stamp);
+        }
+        let is_outdated =
+            inode.knowledge.as_ref().is_some_and(|known| known.asked.stamp > asked.stamp);
+        if is_outdated || inode.changed > asked.stamp {
+            return;
+        }
+        let is_as_known = match &mut inode.knowledge {
+            // A directory's times change with every name in it, which is news only once it is looked up.
+            Some(known) => {
+                known.update(stat, blob, asked) || inode.is_directory || number == INodeNo::ROOT
+            }
+            unknown => {
+                *unknown = Some(Knowledge::new(stat, blob, asked));
+                inode.outline.take().is_some()
+            }
+        };
+        if !is_as_known && self.is_fresh(&stat) {
+            self.session.fence.doubt_before(asked.stamp);
+        }
+    }
+
+    /// For `access`, which the kernel calls straight after a lookup.
+    pub fn is_known_to_permit(&self, horizon: Horizon, number: INodeNo, access: u32) -> bool {
+        let mut state = self.state();
+        let inode = state.inodes.get(number);
+        let is_current = inode.current(horizon).is_some();
+        is_current && (access == libc::F_OK as u32 || inode.permits(access))
+    }
+
+    /// What this thread can have been told of.
+    pub fn horizon(&self, thread: u32) -> Horizon {
+        self.session.fence.horizon(session_of(thread))
+    }
+
+    pub fn child(&self, parent: INodeNo, name: &OsStr) -> PathBuf {
+        self.state().inodes.get(parent).path.join(name)
+    }
+}
+
+pub fn stat_in(outcome: Outcome) -> Result<Stat, i32> {
+    match outcome? {
+        Answer::Stat(stat) => Ok(stat),
+        _ => Err(libc::EIO),
     }
 }

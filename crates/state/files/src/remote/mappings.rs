@@ -10,204 +10,278 @@
 //! back a store past that size, even within the last page. So a refresh also gives it the size, for which home is asked
 //! if a mapping reaches past the end. It must be the true one: copies and seeks go by it too.
 
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use causeway_fence::Horizon;
 use fuser::INodeNo;
 
 use super::errands::Refresh;
-use super::state::State;
-use super::state::knowledge::TRUST_TIME;
-use super::state::twin::Twin;
-use super::volume::Volume;
-use super::{describing, leases, reading};
-use crate::protocol::{Answer, Handle, LeaseKind, Outcome};
+use super::knowledge::{Asked, TRUST_TIME};
+use super::volume::{State, Volume};
+use crate::protocol::{Answer, BlobId, Handle, LeaseKind, Outcome, Stat, Stores};
 
-/// Set by each mount, since only a mount is told.
-pub static SHARES_MAPPINGS: AtomicBool = AtomicBool::new(true);
+const PAGE_BYTES: u64 = 4096;
 
-/// Before Linux 6.6, `MAP_SHARED` fails for a file whose reads and writes go past the page cache.
-pub fn kernel_shares_mappings() -> bool {
-    SHARES_MAPPINGS.load(Ordering::Relaxed)
-}
+/// What the kernel's pages of one file held when they were last read or written. It lies on the node's
+/// disk, since a mapping may be larger than memory.
+pub struct Twin(File);
 
-/// A read for the kernel's page cache, which mappings and `sendfile` use.
-pub async fn read_pages(
-    volume: &Arc<Volume>,
-    number: INodeNo,
-    handle: Handle,
-    offset: u64,
-    length: u32,
-) -> Outcome {
-    note_pages(volume, number, handle).await;
-    // The pages are for every rank of the node.
-    let answer =
-        reading::read(volume, volume.session.fence.horizon(None), number, handle, offset, length)
-            .await?;
-    let mut state = volume.state();
-    let is_writable = state.is_open_for_writing(number);
-    volume.count_mappings(&mut state);
-    if let Answer::Bytes(bytes) = &answer
-        && is_writable
-    {
-        let twin = &mut state.inodes.get(number).twin;
-        let twin = match twin {
-            Some(twin) => twin,
-            None => twin.insert(Twin::new(&volume.places.spill).map_err(|_| libc::ENOMEM)?),
-        };
-        twin.record(offset, bytes, length as usize).map_err(|_| libc::ENOMEM)?;
+impl Twin {
+    pub fn new(directory: &Path) -> io::Result<Self> {
+        tempfile::tempfile_in(directory).map(Self)
     }
-    Ok(answer)
+
+    /// The kernel fills what a read lacks of its `length` with zeros.
+    fn record(&self, offset: u64, bytes: &[u8], length: usize) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)?;
+        self.0.write_all_at(&vec![0; length - bytes.len()], offset + bytes.len() as u64)
+    }
+
+    /// Takes the new bytes, and gives what has changed.
+    pub fn update(&self, offset: u64, new: &[u8]) -> io::Result<Stores> {
+        let mut old = vec![0; new.len()];
+        self.0.read_exact_at(&mut old, offset)?;
+        self.0.write_all_at(new, offset)?;
+        Ok(Stores::between(&old, new))
+    }
 }
 
-/// For a mapping that is about to be made. Runs `then` once the kernel has the file's size.
-pub fn expect_mapping(
-    volume: &Arc<Volume>,
-    number: INodeNo,
-    end: u64,
-    then: impl FnOnce() + Send + 'static,
-) {
-    let handle = volume.state().inodes.get(number).handles.last().copied();
-    let (Some(handle), owned) = (handle, volume.clone()) else { return then() };
-    let mut state = volume.state();
-    let inode = state.inodes.get(number);
-    inode.mapped_end = inode.mapped_end.max(end);
-    let is_covered = state.covering_stat(number).is_some();
-    drop(state);
-    volume.run(async move {
-        // No page of it may be read before another node has moved the end.
-        if !is_covered {
-            note_pages(&owned, number, handle).await;
+impl Volume {
+    /// A read for the kernel's page cache, which mappings and `sendfile` use.
+    pub async fn read_pages(
+        self: &Arc<Self>,
+        number: INodeNo,
+        handle: Handle,
+        offset: u64,
+        length: u32,
+    ) -> Outcome {
+        self.note_pages(number, handle).await;
+        // The pages are for every rank of the node.
+        let answer =
+            self.read(self.session.fence.horizon(None), number, handle, offset, length).await?;
+        let mut state = self.state();
+        let is_writable = state.is_open_for_writing(number);
+        self.count_mappings(&mut state);
+        if let Answer::Bytes(bytes) = &answer
+            && is_writable
+        {
+            let twin = &mut state.inodes.get(number).twin;
+            let twin = match twin {
+                Some(twin) => twin,
+                None => twin.insert(Twin::new(&self.places.spill).map_err(|_| libc::ENOMEM)?),
+            };
+            twin.record(offset, bytes, length as usize).map_err(|_| libc::ENOMEM)?;
         }
-        owned.runtime.clone().spawn_blocking(move || {
-            renew_size(&owned, number);
+        Ok(answer)
+    }
+
+    /// For a mapping that is about to be made. Runs `then` once the kernel has the file's size.
+    pub fn expect_mapping(
+        self: &Arc<Self>,
+        number: INodeNo,
+        end: u64,
+        then: impl FnOnce() + Send + 'static,
+    ) {
+        let handle = self.state().inodes.get(number).handles.last().copied();
+        let (Some(handle), volume) = (handle, self.clone()) else { return then() };
+        let mut state = self.state();
+        let inode = state.inodes.get(number);
+        inode.mapped_end = inode.mapped_end.max(end);
+        let is_covered = state.covering_stat(number).is_some();
+        drop(state);
+        self.run(async move {
+            // No page of it may be read before another node has moved the end.
+            if !is_covered {
+                volume.note_pages(number, handle).await;
+            }
+            volume.runtime.clone().spawn_blocking(move || {
+                volume.renew_size(number);
+                then()
+            });
+        });
+    }
+
+    pub fn is_mapped(&self, number: INodeNo) -> bool {
+        self.state().inodes.find(number).is_some_and(|inode| inode.mapped_end > 0)
+    }
+
+    /// What the mount itself tells the kernel of a file.
+    pub fn describe_for_pages(
+        self: &Arc<Self>,
+        number: INodeNo,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        let mut state = self.state();
+        if let Some(stat) = state.covering_stat(number) {
+            drop(state);
+            return then(Ok(Answer::Stat(stat)));
+        }
+        let inode = state.inodes.get(number);
+        let is_unchanging = inode.knowledge.as_ref().is_some_and(|known| known.blob.is_some());
+        if let Some(&handle) = inode.handles.first().filter(|_| is_unchanging) {
+            self.seek_lease(&mut state, number, handle, LeaseKind::Shared);
+        }
+        drop(state);
+        // The `stat` of a rank that has not had the news must not bring an older size back.
+        let horizon = self.session.fence.horizon(None);
+        self.session.fence.share(horizon);
+        self.describe(horizon, number, then)
+    }
+
+    /// Runs `then` once the kernel has dropped the file's pages.
+    pub fn after_dropping_pages(
+        self: &Arc<Self>,
+        number: INodeNo,
+        then: impl FnOnce() + Send + 'static,
+    ) {
+        let volume = self.clone();
+        self.runtime.spawn_blocking(move || {
+            volume.drop_pages(number);
             then()
         });
-    });
-}
+    }
 
-pub fn is_mapped(volume: &Volume, number: INodeNo) -> bool {
-    volume.state().inodes.find(number).is_some_and(|inode| inode.mapped_end > 0)
-}
+    /// The kernel does not say what it wants pages for. Only those of code are taken to stay as they are.
+    async fn note_pages(self: &Arc<Self>, number: INodeNo, handle: Handle) {
+        const ELF_MAGIC: &[u8] = b"\x7fELF";
+        let is_code = |state: &State| state.files.get(&handle).is_none_or(|file| file.is_code);
+        if self.state().mapped.contains(&number) || is_code(&self.state()) {
+            return;
+        }
+        let start = self.read(Horizon::default(), number, handle, 0, ELF_MAGIC.len() as u32).await;
+        let mut state = self.state();
+        let Some(file) = state.files.get_mut(&handle) else { return };
+        file.is_code =
+            !file.is_writable && matches!(start, Ok(Answer::Bytes(it)) if it == ELF_MAGIC);
+        if !file.is_code && state.mapped.insert(number) {
+            self.count_mappings(&mut state);
+            let inode = state.inodes.get(number);
+            if !std::mem::replace(&mut inode.has_page_watcher, true) {
+                self.runtime.spawn(self.clone().watch_pages(number));
+            }
+        }
+    }
 
-/// What the mount itself tells the kernel of a file.
-pub fn describe_for_pages(
-    volume: &Arc<Volume>,
-    number: INodeNo,
-    then: impl FnOnce(Outcome) + Send + 'static,
-) {
-    let mut state = volume.state();
-    if let Some(stat) = state.covering_stat(number) {
+    /// Refreshes a file's pages by time, unless it is only read and has not changed.
+    async fn watch_pages(self: Arc<Self>, number: INodeNo) {
+        let mut paged = None;
+        let mut next = tokio::time::sleep(TRUST_TIME / 2);
+        loop {
+            next.await;
+            next = tokio::time::sleep(TRUST_TIME / 2);
+            let Some(handle) = self.state().paged_handle(number) else { return };
+            let asked = self.asking();
+            self.look(number, handle, asked).await;
+            // Equal times prove nothing without a blob: a store through a mapping may leave them.
+            let version = self.state().unwritten_version(number, asked);
+            if version.is_none() || version != paged {
+                let volume = self.clone();
+                let _ = tokio::task::spawn_blocking(move || volume.drop_pages(number)).await;
+            }
+            paged = version;
+            let mut state = self.state();
+            if let Some(inode) = state.inodes.find(number) {
+                inode.leasing.covers_pages = inode.leasing.covers(asked.stamp);
+            }
+            self.count_mappings(&mut state);
+        }
+    }
+
+    /// Runs `then` once the stores so far are on their way home, ahead of any call that it makes.
+    pub fn after_stores(self: &Arc<Self>, then: impl FnOnce(&Arc<Self>) + Send + 'static) {
+        if !self.session.fence.has_mappings() {
+            return then(self);
+        }
+        let volume = self.clone();
+        self.runtime.spawn_blocking(move || {
+            volume.session.refresh_mappings();
+            then(&volume)
+        });
+    }
+
+    /// Runs `then` once no page is older than the last news from home.
+    pub fn with_fresh_pages(self: &Arc<Self>, then: impl FnOnce() + Send + 'static) {
+        if self.session.has_news_for_mappings() { self.after_stores(|_| then()) } else { then() }
+    }
+
+    /// Tells the node's ranks whether their messages have mappings to refresh.
+    pub fn count_mappings(&self, state: &mut State) {
+        let has_any = !exposed(state).is_empty();
+        if std::mem::replace(&mut state.has_exposed_mappings, has_any) != has_any {
+            self.session.count_mapping_volumes(if has_any { 1 } else { -1 });
+        }
+    }
+
+    pub fn refresh_mappings(&self) {
+        let numbers = exposed(&mut self.state());
+        numbers.into_iter().for_each(|number| self.drop_pages(number));
+    }
+
+    /// Has the kernel write back a file's changed pages, and drop the rest. It calls on the volume for that.
+    fn drop_pages(&self, number: INodeNo) {
+        // It writes nothing back that lies past its size.
+        self.renew_size(number);
+        let (errands, volume) = &self.errands;
+        errands.refresh(*volume, number, Refresh::Pages);
+    }
+
+    /// Gives the kernel a file's size, if its own may hide a part of a mapping.
+    fn renew_size(&self, number: INodeNo) {
+        let ((errands, volume), mut state) = (&self.errands, self.state());
+        let Some(end) = state.inodes.find(number).map(|inode| inode.mapped_end) else { return };
+        let wanted = end.min(state.covering_stat(number).map_or(u64::MAX, |stat| stat.size));
         drop(state);
-        return then(Ok(Answer::Stat(stat)));
+        errands.refresh(*volume, number, Refresh::SizeBelow(wanted));
     }
-    let inode = state.inodes.get(number);
-    let is_unchanging = inode.knowledge.as_ref().is_some_and(|known| known.blob.is_some());
-    if let Some(&handle) = inode.handles.first().filter(|_| is_unchanging) {
-        leases::seek_lease(volume, &mut state, number, handle, LeaseKind::Shared);
-    }
-    drop(state);
-    // The `stat` of a rank that has not had the news must not bring an older size back.
-    let horizon = volume.session.fence.horizon(None);
-    volume.session.fence.share(horizon);
-    describing::describe(volume, horizon, number, then)
 }
 
-/// Runs `then` once the kernel has dropped the file's pages.
-pub fn after_dropping_pages(
-    volume: &Arc<Volume>,
-    number: INodeNo,
-    then: impl FnOnce() + Send + 'static,
-) {
-    let owned = volume.clone();
-    volume.runtime.spawn_blocking(move || {
-        drop_pages(&owned, number);
-        then()
+impl State {
+    /// What is known of a file, however old, if by that it has all that is mapped. Growth then takes no question.
+    fn covering_stat(&mut self, number: INodeNo) -> Option<Stat> {
+        let inode = self.inodes.find(number)?;
+        let (stat, mapped_end) = (inode.knowledge.as_ref()?.stat, inode.mapped_end);
+        // Loads reach all of the last page, whatever the kernel's size.
+        let unit = if self.is_open_for_writing(number) { 1 } else { PAGE_BYTES };
+        (stat.size.next_multiple_of(unit) >= mapped_end).then_some(stat)
+    }
+
+    /// With none, the file's watcher must end.
+    fn paged_handle(&mut self, number: INodeNo) -> Option<Handle> {
+        let inode = self.inodes.find(number)?;
+        inode.has_page_watcher = self.mapped.contains(&number) && !inode.handles.is_empty();
+        inode.handles.first().copied().filter(|_| inode.has_page_watcher)
+    }
+
+    /// As of that question or a later one, if no store can come from this node.
+    fn unwritten_version(&mut self, number: INodeNo, asked: Asked) -> Option<BlobId> {
+        let known = self.inodes.find(number)?.knowledge.as_ref()?;
+        let blob = known.blob.filter(|_| known.asked.stamp >= asked.stamp);
+        blob.filter(|_| !self.is_open_for_writing(number))
+    }
+}
+
+/// The mapped files that this node or another may change with no word to the other.
+fn exposed(state: &mut State) -> Vec<INodeNo> {
+    let mut numbers: Vec<_> = state.mapped.iter().copied().collect();
+    numbers.retain(|&number| {
+        state.is_open_for_writing(number) || !state.inodes.get(number).leasing.covers_pages
     });
+    numbers
 }
 
-/// The kernel does not say what it wants pages for. Only those of code are taken to stay as they are.
-async fn note_pages(volume: &Arc<Volume>, number: INodeNo, handle: Handle) {
-    const ELF_MAGIC: &[u8] = b"\x7fELF";
-    let is_code = |state: &State| state.files.get(&handle).is_none_or(|file| file.is_code);
-    if volume.state().mapped.contains(&number) || is_code(&volume.state()) {
-        return;
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_bytes_that_differ_from_the_last_read_or_write_are_changed() {
+        let twin = Twin::new(&std::env::temp_dir()).unwrap();
+        twin.record(100, b"abcd", 6).unwrap();
+        assert_eq!(twin.update(100, b"XYcd\0Z").unwrap().runs, [0..2, 5..6]);
+        assert_eq!(twin.update(100, b"aYcD\0Z").unwrap().runs, [0..1, 3..4]);
     }
-    let start =
-        reading::read(volume, Horizon::default(), number, handle, 0, ELF_MAGIC.len() as u32).await;
-    let mut state = volume.state();
-    let Some(file) = state.files.get_mut(&handle) else { return };
-    file.is_code = !file.is_writable && matches!(start, Ok(Answer::Bytes(it)) if it == ELF_MAGIC);
-    if !file.is_code && state.mapped.insert(number) {
-        volume.count_mappings(&mut state);
-        let inode = state.inodes.get(number);
-        if !std::mem::replace(&mut inode.has_page_watcher, true) {
-            volume.runtime.spawn(watch_pages(volume.clone(), number));
-        }
-    }
-}
-
-/// Refreshes a file's pages by time, unless it is only read and has not changed.
-async fn watch_pages(volume: Arc<Volume>, number: INodeNo) {
-    let mut paged = None;
-    let mut next = tokio::time::sleep(TRUST_TIME / 2);
-    loop {
-        next.await;
-        next = tokio::time::sleep(TRUST_TIME / 2);
-        let Some(handle) = volume.state().paged_handle(number) else { return };
-        let asked = volume.asking();
-        describing::look(&volume, number, handle, asked).await;
-        // Equal times prove nothing without a blob: a store through a mapping may leave them.
-        let version = volume.state().unwritten_version(number, asked);
-        if version.is_none() || version != paged {
-            let owned = volume.clone();
-            let _ = tokio::task::spawn_blocking(move || drop_pages(&owned, number)).await;
-        }
-        paged = version;
-        let mut state = volume.state();
-        if let Some(inode) = state.inodes.find(number) {
-            inode.leasing.covers_pages = inode.leasing.covers(asked.stamp);
-        }
-        volume.count_mappings(&mut state);
-    }
-}
-
-/// Runs `then` once the stores so far are on their way home, ahead of any call that it makes.
-pub fn after_stores(volume: &Arc<Volume>, then: impl FnOnce(&Arc<Volume>) + Send + 'static) {
-    if !volume.session.fence.has_mappings() {
-        return then(volume);
-    }
-    let owned = volume.clone();
-    volume.runtime.spawn_blocking(move || {
-        owned.session.refresh_mappings();
-        then(&owned)
-    });
-}
-
-/// Runs `then` once no page is older than the last news from home.
-pub fn with_fresh_pages(volume: &Arc<Volume>, then: impl FnOnce() + Send + 'static) {
-    if volume.session.has_news_for_mappings() { after_stores(volume, |_| then()) } else { then() }
-}
-
-pub fn refresh_mappings(volume: &Volume) {
-    let numbers = volume.state().exposed();
-    numbers.into_iter().for_each(|number| drop_pages(volume, number));
-}
-
-/// Has the kernel write back a file's changed pages, and drop the rest. It calls on the volume for that.
-fn drop_pages(volume: &Volume, number: INodeNo) {
-    // It writes nothing back that lies past its size.
-    renew_size(volume, number);
-    let (errands, place) = &volume.errands;
-    errands.refresh(*place, number, Refresh::Pages);
-}
-
-/// Gives the kernel a file's size, if its own may hide a part of a mapping.
-fn renew_size(volume: &Volume, number: INodeNo) {
-    let ((errands, place), mut state) = (&volume.errands, volume.state());
-    let Some(end) = state.inodes.find(number).map(|inode| inode.mapped_end) else { return };
-    let wanted = end.min(state.covering_stat(number).map_or(u64::MAX, |stat| stat.size));
-    drop(state);
-    errands.refresh(*place, number, Refresh::SizeBelow(wanted));
 }

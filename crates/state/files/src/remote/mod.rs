@@ -4,21 +4,24 @@ mod agent;
 mod attributes;
 mod by_number;
 pub(crate) mod caller;
-mod describing;
 mod entries;
 mod errands;
+mod extents;
 mod families;
 mod filesystem;
 mod following;
 mod forwarded;
 mod front;
 mod holds;
+mod inodes;
+mod knowledge;
 mod leases;
 mod links;
 mod listing;
 mod locks;
 mod lookup;
 mod mappings;
+mod names;
 mod namespace;
 mod naming;
 mod numbers;
@@ -28,12 +31,12 @@ mod reader;
 mod reading;
 mod renewal;
 mod replies;
+mod rooms;
 mod seen;
 mod session;
 mod settling;
 mod special;
 mod standing;
-mod state;
 mod stranded;
 mod view;
 mod volume;
@@ -56,7 +59,6 @@ use crate::listener::Listener;
 use crate::protocol::{MountRequest, Request};
 use agent::Agent;
 use filesystem::Filesystem;
-use forwarded::Forwarded;
 use front::Front;
 use namespace::Namespace;
 pub use namespace::{id_maps, lies_in_view};
@@ -140,13 +142,11 @@ pub fn mount(plan: MountPlan) -> io::Result<()> {
         runtime.spawn(requests.clone().release(move || agent.process(), device));
         requests
     };
-    let (mut volumes, forwarded) = (Vec::new(), Arc::<Forwarded>::default());
+    let mut volumes = Vec::new();
     for root in &plan.roots {
         let (volume, device) = (new_volume(volumes.len(), root), namespace.add_root(root)?);
-        let (filesystem, requests) = (
-            Filesystem::new(volume.clone(), forwarded.clone()),
-            watch(namespace.copy_device(&device)?),
-        );
+        let (filesystem, requests) =
+            (Filesystem(volume.clone()), watch(namespace.copy_device(&device)?));
         serve(Front { filesystem, requests, volume: volume.clone() }, device)?;
         volumes.push(volume);
     }
@@ -158,19 +158,16 @@ pub fn mount(plan: MountPlan) -> io::Result<()> {
         let (device, mount_points) = namespace.add_view()?;
         let requests = watch(namespace.copy_device(&device)?);
         let view = View::new(session.clone(), agent.clone(), own, mount_points);
-        let filesystem =
-            ViewFilesystem::new(view.clone(), Filesystem::new(targets.clone(), forwarded));
+        let filesystem = ViewFilesystem::new(view.clone(), Filesystem(targets.clone()));
         serve(Front { filesystem, requests, volume: targets.clone() }, device)?;
         volumes.push(targets);
         let _inside = runtime.enter();
         runtime.spawn(view.advise(Listener::bind(&directory.join(VIEW_SOCKET))?));
     }
-    volumes.iter().for_each(|volume| drop(runtime.spawn(writing::watch_rooms(volume.clone()))));
+    volumes.iter().for_each(|volume| drop(runtime.spawn(volume.clone().watch_rooms())));
     let fence = session.fence.clone();
     std::thread::spawn(move || {
-        fence.serve_refreshes(|| {
-            volumes.iter().for_each(|volume| mappings::refresh_mappings(volume))
-        })
+        fence.serve_refreshes(|| volumes.iter().for_each(|volume| volume.refresh_mappings()))
     });
     let (begin, begun) = oneshot::channel();
     let (arranged, is_arranged) = oneshot::channel();

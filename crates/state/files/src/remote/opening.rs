@@ -7,11 +7,9 @@ use causeway_undo::{Question, Seen};
 use fuser::INodeNo;
 
 use super::following::Reach;
-use super::state::State;
-use super::state::holds::Confirmation;
-use super::state::knowledge::{Asked, Knowledge};
-use super::volume::Volume;
-use super::{describing, families, following, holds, leases};
+use super::holds::Confirmation;
+use super::knowledge::{Asked, Knowledge};
+use super::volume::{State, Volume};
 use crate::protocol::{Answer, Handle, Opened, Request, Target};
 
 /// The bits of `access` that an open with these flags needs.
@@ -28,116 +26,114 @@ fn truncates(flags: u32) -> bool {
     flags as i32 & libc::O_TRUNC != 0
 }
 
-pub fn open(
-    volume: &Arc<Volume>,
-    thread: u32,
-    number: INodeNo,
-    flags: u32,
-    then: impl FnOnce(Result<Handle, i32>) + Send + 'static,
-) {
-    let (mut state, handle) = (volume.state(), volume.session.new_handle());
-    let only_reads = access_for(flags) == libc::R_OK as u32;
-    if only_reads {
-        state.inodes.get(number).note_reader(thread, handle);
-    }
-    if access_for(flags) & libc::R_OK as u32 != 0 && !truncates(flags) {
-        let path = &state.inodes.get(number).path;
-        volume.session.tell_seen(thread, (path, Question::Contents), Seen::Unknown, number.0);
-    }
-    let is_meant = match state.holds.take_confirmation(thread, number) {
-        Confirmation::Final => true,
-        // Another may rename the file and rely on its contents before a call by its handle is home.
-        _ if truncates(flags) => false,
-        Confirmation::Fresh => true,
-        Confirmation::None => only_reads || families::keeps_own_name(volume, &mut state, number),
-    };
-    let is_open = is_meant
-        && !truncates(flags)
-        && open_at_once(volume, &mut state, volume.horizon(thread), number, (handle, flags));
-    if !only_reads {
-        // It is no input after all, and its shared lease would be in a writer's way.
-        leases::let_go(volume, &mut state, number);
-    }
-    if is_open {
-        return then(Ok(handle));
-    }
-    if truncates(flags) {
-        state.inodes.get(number).change_blindly(&volume.session.fence);
-    }
-    let (owned, is_held) = (volume.clone(), state.handle_for(number).is_some());
-    let inode = state.inodes.get(number);
-    let checked = inode.parent.filter(|_| !is_meant).map(|parent| (parent, inode.path.clone()));
-    drop(state);
-    let request = move |target, anchor| Request::Open { target, handle, flags }.anchored(anchor);
-    let reach = if is_meant { Reach::Anyhow } else { Reach::ByPath };
-    following::call_anchored(
-        volume,
-        (number, reach),
-        request,
-        move |asked, outcome| match outcome {
+impl Volume {
+    pub fn open(
+        self: &Arc<Self>,
+        thread: u32,
+        number: INodeNo,
+        flags: u32,
+        then: impl FnOnce(Result<Handle, i32>) + Send + 'static,
+    ) {
+        let (mut state, handle) = (self.state(), self.session.new_handle());
+        let only_reads = access_for(flags) == libc::R_OK as u32;
+        if only_reads {
+            state.inodes.get(number).note_reader(thread, handle);
+        }
+        if access_for(flags) & libc::R_OK as u32 != 0 && !truncates(flags) {
+            let path = &state.inodes.get(number).path;
+            self.session.tell_seen(thread, (path, Question::Contents), Seen::Unknown, number.0);
+        }
+        let is_meant = match state.holds.take_confirmation(thread, number) {
+            Confirmation::Final => true,
+            // Another may rename the file and rely on its contents before a call by its handle is home.
+            _ if truncates(flags) => false,
+            Confirmation::Fresh => true,
+            Confirmation::None => only_reads || self.keeps_own_name(&mut state, number),
+        };
+        let is_open = is_meant
+            && !truncates(flags)
+            && self.open_at_once(&mut state, self.horizon(thread), number, (handle, flags));
+        if !only_reads {
+            // It is no input after all, and its shared lease would be in a writer's way.
+            self.let_go(&mut state, number);
+        }
+        if is_open {
+            return then(Ok(handle));
+        }
+        if truncates(flags) {
+            state.inodes.get(number).change_blindly(&self.session.fence);
+        }
+        let (volume, is_held) = (self.clone(), state.handle_for(number).is_some());
+        let inode = state.inodes.get(number);
+        let checked = inode.parent.filter(|_| !is_meant).map(|parent| (parent, inode.path.clone()));
+        drop(state);
+        let request =
+            move |target, anchor| Request::Open { target, handle, flags }.anchored(anchor);
+        let reach = if is_meant { Reach::Anyhow } else { Reach::ByPath };
+        self.call_anchored((number, reach), request, move |asked, outcome| match outcome {
             Ok(Answer::Opened(opened)) => {
-                let mut state = owned.state();
-                note_opened(&owned, &mut state, number, (handle, flags), opened, asked);
+                let mut state = volume.state();
+                volume.opened(&mut state, number, (handle, flags), opened, asked);
                 // A lease on the name's family covers it only from such an answer on.
                 if let Some((parent, path)) = checked
                     && let Some((parent, name)) = state.inodes.find(parent).zip(path.file_name())
                     && Some(&*parent.path) == path.parent()
                 {
-                    parent.names.set(name, Some(number), asked, &owned.session.fence);
+                    parent.names.set(name, Some(number), asked, &volume.session.fence);
                 }
                 drop(state);
                 then(Ok(handle));
             }
             other => then(Err(other.err().unwrap_or(libc::EIO))),
-        },
-    );
-    if !is_held && !truncates(flags) {
-        holds::hold_open_file(volume, handle);
+        });
+        if !is_held && !truncates(flags) {
+            self.hold_open_file(handle);
+        }
     }
-}
 
-/// Opens a file without waiting, if home has it at hand and has allowed that before.
-fn open_at_once(
-    volume: &Volume,
-    state: &mut State,
-    horizon: Horizon,
-    number: INodeNo,
-    (handle, flags): (Handle, u32),
-) -> bool {
-    let target = state.handle_for(number).filter(|_| volume.session.has_spare_descriptor());
-    let Some(target) = target.map(Target::Open) else { return false };
-    let (inode, access) = (state.inodes.get(number), access_for(flags));
-    let is_permitted = inode.permits(access);
-    let Some(known) = inode.current(horizon).filter(|_| is_permitted) else { return false };
-    // Home refuses to write to a program that is running.
-    if access != libc::R_OK as u32 && known.stat.mode & 0o111 != 0 {
-        return false;
+    /// Opens a file without waiting, if home has it at hand and has allowed that before.
+    fn open_at_once(
+        &self,
+        state: &mut State,
+        horizon: Horizon,
+        number: INodeNo,
+        (handle, flags): (Handle, u32),
+    ) -> bool {
+        let target = state.handle_for(number).filter(|_| self.session.has_spare_descriptor());
+        let Some(target) = target.map(Target::Open) else { return false };
+        let (inode, access) = (state.inodes.get(number), access_for(flags));
+        let is_permitted = inode.permits(access);
+        let Some(known) = inode.current(horizon).filter(|_| is_permitted) else { return false };
+        // Home refuses to write to a program that is running.
+        if access != libc::R_OK as u32 && known.stat.mode & 0o111 != 0 {
+            return false;
+        }
+        self.session.call(Request::Open { target, handle, flags }.deferred(), drop);
+        state.add_file(number, handle, flags);
+        true
     }
-    volume.session.call(Request::Open { target, handle, flags }.deferred(), drop);
-    state.add_file(number, handle, flags);
-    true
-}
 
-pub fn note_opened(
-    volume: &Volume,
-    state: &mut State,
-    number: INodeNo,
-    (handle, flags): (Handle, u32),
-    opened: Opened,
-    asked: Asked,
-) {
-    let Opened { stat, blob, room, .. } = opened;
-    state.add_file(number, handle, flags);
-    state.rooms.note(stat.device, room);
-    let inode = state.inodes.get(number);
-    // The descriptor that makes a file can write to it, whatever its mode.
-    let by_mode = if stat.size == 0 { stat.mode >> 6 } else { u32::MAX };
-    let before = if inode.permitted.1 == stat.mode { inode.permitted.0 } else { 0 };
-    inode.permitted = (before | access_for(flags) & by_mode, stat.mode);
-    if truncates(flags) {
-        // The change is this node's own, and so is no news.
-        let is_last = inode.changed < asked.stamp;
-        inode.knowledge = is_last.then(|| Knowledge::new(stat, blob, asked));
+    pub fn opened(
+        &self,
+        state: &mut State,
+        number: INodeNo,
+        (handle, flags): (Handle, u32),
+        opened: Opened,
+        asked: Asked,
+    ) {
+        let Opened { stat, blob, room, .. } = opened;
+        state.add_file(number, handle, flags);
+        state.rooms.insert(stat.device, room);
+        let inode = state.inodes.get(number);
+        // The descriptor that makes a file can write to it, whatever its mode.
+        let by_mode = if stat.size == 0 { stat.mode >> 6 } else { u32::MAX };
+        let before = if inode.permitted.1 == stat.mode { inode.permitted.0 } else { 0 };
+        inode.permitted = (before | access_for(flags) & by_mode, stat.mode);
+        if truncates(flags) {
+            // The change is this node's own, and so is no news.
+            let is_last = inode.changed < asked.stamp;
+            inode.knowledge = is_last.then(|| Knowledge::new(stat, blob, asked));
+        }
+        self.learn(state, number, (stat, blob), asked);
     }
-    describing::learn(volume, state, number, (stat, blob), asked);
 }

@@ -7,11 +7,11 @@ use std::time::Instant;
 use bytes::Bytes;
 use causeway_fence::Horizon;
 use fuser::INodeNo;
+use tokio::sync::oneshot;
 
-use super::state::extents::Extents;
-use super::state::knowledge::Asked;
+use super::extents::Extents;
+use super::knowledge::Asked;
 use super::volume::Volume;
-use super::{describing, leases};
 use crate::protocol::{Answer, BLOCK_BYTES, BlobId, Handle, LeaseKind, Outcome, Request};
 
 /// The least and the most that a read from home brings along. A reader in sequence doubles it each time.
@@ -27,144 +27,169 @@ enum Source {
     Doubted,
 }
 
-pub async fn read(
-    volume: &Arc<Volume>,
-    horizon: Horizon,
-    number: INodeNo,
-    handle: Handle,
-    offset: u64,
-    length: u32,
-) -> Outcome {
-    let wanted = offset..offset.saturating_add(length.into());
-    let mut source = find_source(volume, horizon, number, handle, &wanted, None);
-    if let Source::Doubted = source {
-        leases::seek_lease(volume, &mut volume.state(), number, handle, LeaseKind::Shared);
-        let asked = volume.asking();
-        describing::look(volume, number, handle, asked).await;
-        source = find_source(volume, horizon, number, handle, &wanted, Some(asked));
-    }
-    let bytes = match source {
-        Source::Kept(bytes) => Some(bytes),
-        Source::Blob(blob, size) => read_blob(volume, number, handle, (blob, size), &wanted).await,
-        Source::Home | Source::Doubted => None,
-    };
-    match bytes {
-        Some(bytes) => Ok(Answer::Bytes(bytes)),
-        None => read_from_home(volume, horizon, number, handle, wanted).await,
-    }
-}
-
-/// What home said when it was `asked` for this very read is good enough, whatever the node has heard since.
-fn find_source(
-    volume: &Arc<Volume>,
-    horizon: Horizon,
-    number: INodeNo,
-    handle: Handle,
-    wanted: &Range<u64>,
-    asked: Option<Asked>,
-) -> Source {
-    let mut state = volume.state();
-    let inode = state.inodes.get(number);
-    inode.leasing.note_use();
-    let is_current = inode.current(horizon).is_some();
-    let Some(known) = &mut inode.knowledge else { return Source::Home };
-    if !is_current && asked.is_none_or(|asked| known.asked.stamp < asked.stamp) {
-        return if known.blob.is_some() { Source::Doubted } else { Source::Home };
-    }
-    let size = known.stat.size;
-    let kept = known.extents.read(wanted.start.min(size)..wanted.end.min(size));
-    let source = kept.map(Source::Kept).or(known.blob.map(|blob| Source::Blob(blob, size)));
-    let can_renew = known.blob.is_some() || known.is_verifiable();
-    if can_renew && known.asked.is_ageing() && !std::mem::replace(&mut known.is_renewing, true) {
-        drop(state);
-        drop(describing::look(volume, number, handle, volume.asking()));
-    }
-    source.unwrap_or(Source::Home)
-}
-
-/// Gives nothing if the file has changed.
-async fn read_blob(
-    volume: &Volume,
-    number: INodeNo,
-    handle: Handle,
-    (blob, size): (BlobId, u64),
-    wanted: &Range<u64>,
-) -> Option<Bytes> {
-    let range = wanted.start.min(size)..wanted.end.min(size);
-    let is_small = size <= BLOCK_BYTES;
-    let ahead = (volume.state().files.get_mut(&handle)).map_or(0..0, |file| {
-        let allowance = |at| volume.reader.allowance(handle, at, Instant::now());
-        file.read_ahead.after(blob, &range, size, allowance)
-    });
-    let bytes =
-        volume.reader.read(blob, if is_small { 0..size } else { range.clone() }, ahead).await;
-    let mut state = volume.state();
-    let known =
-        state.inodes.get(number).knowledge.as_mut().filter(|known| known.blob == Some(blob));
-    let Some(bytes) = bytes else {
-        known.into_iter().for_each(|known| known.blob = None);
-        return None;
-    };
-    if !is_small {
-        if known.is_some() && range.start == 0 {
-            state.inodes.count_kept(number);
+impl Volume {
+    pub async fn read(
+        self: &Arc<Self>,
+        horizon: Horizon,
+        number: INodeNo,
+        handle: Handle,
+        offset: u64,
+        length: u32,
+    ) -> Outcome {
+        let wanted = offset..offset.saturating_add(length.into());
+        let mut source = self.source(horizon, number, handle, &wanted, None);
+        if let Source::Doubted = source {
+            self.seek_lease(&mut self.state(), number, handle, LeaseKind::Shared);
+            let asked = self.asking();
+            self.look(number, handle, asked).await;
+            source = self.source(horizon, number, handle, &wanted, Some(asked));
         }
-        return Some(bytes);
-    }
-    // With all of it here, the file can be opened again or changed, and still be read without home.
-    if let Some(known) = known {
-        known.extents = Extents::whole();
-        known.extents.write(0, bytes.clone());
-        state.inodes.count_kept(number);
-    }
-    Some(bytes.slice(range.start as usize..range.end as usize))
-}
-
-/// For a file that is changing. What comes along is kept for the next reads.
-async fn read_from_home(
-    volume: &Arc<Volume>,
-    horizon: Horizon,
-    number: INodeNo,
-    handle: Handle,
-    wanted: Range<u64>,
-) -> Outcome {
-    let asked = volume.asking();
-    let (fetched, is_writing) = {
-        let mut state = volume.state();
-        let inode = state.inodes.get(number);
-        let changed = inode.changed;
-        let is_writing = inode.current(horizon).is_some_and(|known| changed > known.asked.stamp);
-        let file = state.files.get_mut(&handle).ok_or(libc::EBADF)?;
-        let along = match wanted.start.checked_sub(file.fetched.start) {
-            Some(step) if step <= file.fetched.end - file.fetched.start => 2 * step,
-            _ => 0,
+        let bytes = match source {
+            Source::Kept(bytes) => Some(bytes),
+            Source::Blob(blob, size) => self.read_blob(number, handle, (blob, size), &wanted).await,
+            Source::Home | Source::Doubted => None,
         };
-        let start = wanted.start - wanted.start % FETCH_BYTES_MIN;
-        let end = wanted.start.saturating_add(along.min(FETCH_BYTES_MAX)).max(wanted.end);
-        file.fetched = start..end.next_multiple_of(FETCH_BYTES_MIN).min(i64::MAX as u64);
-        (file.fetched.clone(), is_writing)
-    };
-    // Home's word would cost a writer all that it has kept, since its own changes make a new version.
-    if !is_writing {
-        drop(describing::look(volume, number, handle, asked));
-    }
-    let length = (fetched.end - fetched.start) as u32;
-    let answer = volume.session.ask(Request::Read { handle, offset: fetched.start, length }).await;
-    let Answer::Bytes(bytes) = answer? else { return Err(libc::EIO) };
-    let mut state = volume.state();
-    let inode = state.inodes.get(number);
-    let is_unchanged = inode.changed < asked.stamp;
-    if let Some(known) =
-        inode.knowledge.as_mut().filter(|known| is_unchanged && known.asked.stamp <= asked.stamp)
-    {
-        // Another writer may have made the file longer since it was described.
-        let room = known.stat.size.saturating_sub(fetched.start).min(bytes.len() as u64);
-        // A blob's version vouches only for what was read as its blocks.
-        if !known.extents.is_whole() && known.blob.is_none() {
-            known.extents.write(fetched.start, bytes.slice(..room as usize));
-            state.inodes.count_kept(number);
+        match bytes {
+            Some(bytes) => Ok(Answer::Bytes(bytes)),
+            None => self.read_from_home(horizon, number, handle, wanted).await,
         }
     }
-    let within = |offset: u64| (offset - fetched.start).min(bytes.len() as u64) as usize;
-    Ok(Answer::Bytes(bytes.slice(within(wanted.start)..within(wanted.end))))
+
+    /// What home said when it was `asked` for this very read is good enough, whatever the node has heard since.
+    fn source(
+        self: &Arc<Self>,
+        horizon: Horizon,
+        number: INodeNo,
+        handle: Handle,
+        wanted: &Range<u64>,
+        asked: Option<Asked>,
+    ) -> Source {
+        let mut state = self.state();
+        let inode = state.inodes.get(number);
+        inode.leasing.note_use();
+        let is_current = inode.current(horizon).is_some();
+        let Some(known) = &mut inode.knowledge else { return Source::Home };
+        if !is_current && asked.is_none_or(|asked| known.asked.stamp < asked.stamp) {
+            return if known.blob.is_some() { Source::Doubted } else { Source::Home };
+        }
+        let size = known.stat.size;
+        let kept = known.extents.read(wanted.start.min(size)..wanted.end.min(size));
+        let source = kept.map(Source::Kept).or(known.blob.map(|blob| Source::Blob(blob, size)));
+        let can_renew = known.blob.is_some() || known.is_verifiable();
+        if can_renew && known.asked.is_ageing() && !std::mem::replace(&mut known.is_renewing, true)
+        {
+            drop(state);
+            drop(self.look(number, handle, self.asking()));
+        }
+        source.unwrap_or(Source::Home)
+    }
+
+    /// Asks home about the file at once, whenever the answer is awaited.
+    pub fn look(
+        self: &Arc<Self>,
+        number: INodeNo,
+        handle: Handle,
+        asked: Asked,
+    ) -> impl Future<Output = ()> + use<> {
+        let (volume, (looked, look)) = (self.clone(), oneshot::channel());
+        self.verify(number, asked);
+        self.session.call(Request::Look(handle), move |outcome| {
+            if let Ok(Answer::Opened(opened)) = outcome {
+                volume.learn(&mut volume.state(), number, (opened.stat, opened.blob), asked);
+            }
+            let _ = looked.send(());
+        });
+        async { look.await.unwrap_or_default() }
+    }
+
+    /// Gives nothing if the file has changed.
+    async fn read_blob(
+        &self,
+        number: INodeNo,
+        handle: Handle,
+        (blob, size): (BlobId, u64),
+        wanted: &Range<u64>,
+    ) -> Option<Bytes> {
+        let range = wanted.start.min(size)..wanted.end.min(size);
+        let is_small = size <= BLOCK_BYTES;
+        let ahead = (self.state().files.get_mut(&handle)).map_or(0..0, |file| {
+            let allowance = |at| self.reader.allowance(handle, at, Instant::now());
+            file.read_ahead.after(blob, &range, size, allowance)
+        });
+        let bytes =
+            self.reader.read(blob, if is_small { 0..size } else { range.clone() }, ahead).await;
+        let mut state = self.state();
+        let known =
+            state.inodes.get(number).knowledge.as_mut().filter(|known| known.blob == Some(blob));
+        let Some(bytes) = bytes else {
+            known.into_iter().for_each(|known| known.blob = None);
+            return None;
+        };
+        if !is_small {
+            if known.is_some() && range.start == 0 {
+                state.inodes.count_kept(number);
+            }
+            return Some(bytes);
+        }
+        // With all of it here, the file can be opened again or changed, and still be read without home.
+        if let Some(known) = known {
+            known.extents = Extents::whole();
+            known.extents.write(0, bytes.clone());
+            state.inodes.count_kept(number);
+        }
+        Some(bytes.slice(range.start as usize..range.end as usize))
+    }
+
+    /// For a file that is changing. What comes along is kept for the next reads.
+    async fn read_from_home(
+        self: &Arc<Self>,
+        horizon: Horizon,
+        number: INodeNo,
+        handle: Handle,
+        wanted: Range<u64>,
+    ) -> Outcome {
+        let asked = self.asking();
+        let (fetched, is_writing) = {
+            let mut state = self.state();
+            let inode = state.inodes.get(number);
+            let changed = inode.changed;
+            let is_writing =
+                inode.current(horizon).is_some_and(|known| changed > known.asked.stamp);
+            let file = state.files.get_mut(&handle).ok_or(libc::EBADF)?;
+            let along = match wanted.start.checked_sub(file.fetched.start) {
+                Some(step) if step <= file.fetched.end - file.fetched.start => 2 * step,
+                _ => 0,
+            };
+            let start = wanted.start - wanted.start % FETCH_BYTES_MIN;
+            let end = wanted.start.saturating_add(along.min(FETCH_BYTES_MAX)).max(wanted.end);
+            file.fetched = start..end.next_multiple_of(FETCH_BYTES_MIN).min(i64::MAX as u64);
+            (file.fetched.clone(), is_writing)
+        };
+        // Home's word would cost a writer all that it has kept, since its own changes make a new version.
+        if !is_writing {
+            drop(self.look(number, handle, asked));
+        }
+        let length = (fetched.end - fetched.start) as u32;
+        let answer =
+            self.session.ask(Request::Read { handle, offset: fetched.start, length }).await;
+        let Answer::Bytes(bytes) = answer? else { return Err(libc::EIO) };
+        let mut state = self.state();
+        let inode = state.inodes.get(number);
+        let is_unchanged = inode.changed < asked.stamp;
+        if let Some(known) = inode
+            .knowledge
+            .as_mut()
+            .filter(|known| is_unchanged && known.asked.stamp <= asked.stamp)
+        {
+            // Another writer may have made the file longer since it was described.
+            let room = known.stat.size.saturating_sub(fetched.start).min(bytes.len() as u64);
+            // A blob's version vouches only for what was read as its blocks.
+            if !known.extents.is_whole() && known.blob.is_none() {
+                known.extents.write(fetched.start, bytes.slice(..room as usize));
+                state.inodes.count_kept(number);
+            }
+        }
+        let within = |offset: u64| (offset - fetched.start).min(bytes.len() as u64) as usize;
+        Ok(Answer::Bytes(bytes.slice(within(wanted.start)..within(wanted.end))))
+    }
 }

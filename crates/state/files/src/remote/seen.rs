@@ -6,11 +6,14 @@ use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
+use causeway_fence::Stamp;
 use causeway_undo::{Question, Seen};
+use fuser::INodeNo;
 
 use super::agent::Agent;
 use super::caller::session_of;
 use super::session::Session;
+use super::volume::Volume;
 use crate::protocol::{Request, Stat};
 
 /// Past this many answers a mount forgets what it has told, and tells it again.
@@ -43,6 +46,36 @@ pub fn seen(stat: &Stat, is_homes: bool) -> Seen {
         Seen::File { size: stat.size, modified }
     } else {
         Seen::Present
+    }
+}
+
+impl Volume {
+    /// A thread asks for extended attributes, perhaps by a descriptor.
+    pub fn tell_asked(&self, thread: u32, number: INodeNo) {
+        if let Some(inode) = self.state().inodes.find(number).filter(|it| !it.is_orphan) {
+            self.session.tell_seen(
+                thread,
+                (&inode.path, Question::Status),
+                Seen::Unknown,
+                number.0,
+            );
+        }
+    }
+
+    /// A thread has a file's description, perhaps by `fstat` and with no lookup.
+    pub fn tell_described(&self, thread: u32, number: INodeNo, stat: &Stat) {
+        let mut state = self.state();
+        if let Some(inode) =
+            state.inodes.find(number).filter(|it| stat.is_regular() && !it.is_orphan)
+        {
+            let seen = seen(stat, inode.changed == Stamp::default());
+            self.session.tell_seen(
+                thread,
+                (&inode.path, Question::Status),
+                seen,
+                Some(stat.identity().number),
+            );
+        }
     }
 }
 

@@ -15,8 +15,9 @@ use tokio::io::AsyncWrite;
 use tokio::sync::{Notify, oneshot};
 
 use super::agent::{Agent, RETRY_DELAY};
+use super::forwarded::Forwarded;
+use super::knowledge::Asked;
 use super::seen::Told;
-use super::state::knowledge::Asked;
 use crate::protocol::{
     Call, Delivery, Handle, MountRequest, Outcome, POSTPONED, Reply, Request, now_since_1970,
 };
@@ -39,6 +40,7 @@ pub struct Session {
     pub fence: Arc<Fence>,
     pub deferred: Notify,
     pub told: Told,
+    pub forwarded: Mutex<Forwarded>,
     /// How many volumes have mappings that a message must refresh.
     mapping_volumes: Mutex<isize>,
     /// The node's horizon before the last refresh that a file call has waited for.
@@ -77,6 +79,7 @@ impl Session {
             fence,
             deferred: Notify::new(),
             told: Told::new(agent),
+            forwarded: Mutex::default(),
             mapping_volumes: Mutex::new(0),
             refreshed: Mutex::default(),
             leases: Mutex::default(),

@@ -15,76 +15,77 @@ use fuser::{Generation, INodeNo, ReplyEntry};
 use super::caller;
 use super::replies::{attributes, waypoint};
 use super::volume::Volume;
-use super::{following, opening};
 use crate::protocol::{Answer, Handle, NewMode, Request, Stat, Target};
 
-pub fn create_unnamed(
-    volume: &Arc<Volume>,
-    parent: INodeNo,
-    flags: u32,
-    mode: NewMode,
-    then: impl FnOnce(Result<(Stat, Generation, Handle), i32>) + Send + 'static,
-) {
-    let (owned, handle, asked) = (volume.clone(), volume.session.new_handle(), volume.asking());
-    let path = volume.state().inodes.get(parent).path.clone();
-    let directory = OsString::from(&path);
-    let request =
-        move |_| Request::CreateUnnamed { directory: directory.clone(), handle, flags, mode };
-    following::call_about(volume, parent, request, move |outcome| {
-        let Ok(Answer::Opened(opened)) = outcome else {
-            return then(Err(outcome.err().unwrap_or(libc::EIO)));
-        };
-        let mut state = owned.state();
-        // The kernel shows such a file under this name too.
-        let name = format!("#{}", opened.stat.inode);
-        let inode = state.inodes.found(path.join(name), &opened.stat);
-        inode.knowledge = None;
-        let generation = Generation(inode.generation);
-        opening::note_opened(
-            &owned,
-            &mut state,
-            INodeNo(opened.stat.number()),
-            (handle, flags),
-            opened,
-            asked,
-        );
-        drop(state);
-        then(Ok((opened.stat, generation, handle)));
-    });
-}
+impl Volume {
+    pub fn create_unnamed(
+        self: &Arc<Self>,
+        parent: INodeNo,
+        flags: u32,
+        mode: NewMode,
+        then: impl FnOnce(Result<(Stat, Generation, Handle), i32>) + Send + 'static,
+    ) {
+        let (volume, handle, asked) = (self.clone(), self.session.new_handle(), self.asking());
+        let path = self.state().inodes.get(parent).path.clone();
+        let directory = OsString::from(&path);
+        let request =
+            move |_| Request::CreateUnnamed { directory: directory.clone(), handle, flags, mode };
+        self.call_about(parent, request, move |outcome| {
+            let Ok(Answer::Opened(opened)) = outcome else {
+                return then(Err(outcome.err().unwrap_or(libc::EIO)));
+            };
+            let mut state = volume.state();
+            // The kernel shows such a file under this name too.
+            let name = format!("#{}", opened.stat.inode);
+            let inode = state.inodes.found(path.join(name), &opened.stat);
+            inode.knowledge = None;
+            let generation = Generation(inode.generation);
+            volume.opened(
+                &mut state,
+                INodeNo(opened.stat.number()),
+                (handle, flags),
+                opened,
+                asked,
+            );
+            drop(state);
+            then(Ok((opened.stat, generation, handle)));
+        });
+    }
 
-/// The kernel opens a pipe or socket with no call to the mount, so the lookup before it must decide. It may
-/// give the path of another to open.
-pub async fn admit_to_special(
-    volume: &Volume,
-    thread: u32,
-    path: &Path,
-    stat: Stat,
-) -> Result<Option<PathBuf>, i32> {
-    let is_own = volume.state().own_specials.contains(&INodeNo(stat.number()));
-    if is_own || !caller::is_opening(thread).await.unwrap_or(volume.places.beneath.is_some()) {
-        return Ok(None);
+    /// The kernel opens a pipe or socket with no call to the mount, so the lookup before it must decide. It may
+    /// give the path of another to open.
+    pub async fn admit_to_special(
+        &self,
+        thread: u32,
+        path: &Path,
+        stat: Stat,
+    ) -> Result<Option<PathBuf>, i32> {
+        let is_own = self.state().own_specials.contains(&INodeNo(stat.number()));
+        if is_own || !caller::is_opening(thread).await.unwrap_or(self.places.beneath.is_some()) {
+            return Ok(None);
+        }
+        let is_device = ![libc::S_IFIFO, libc::S_IFSOCK].contains(&(stat.mode & libc::S_IFMT));
+        if let Some(beneath) = self.places.beneath.as_ref().filter(|_| !is_device)
+            && let Ok(rest) = path.strip_prefix(&self.state().inodes.get(INodeNo::ROOT).path)
+        {
+            return Ok(Some(beneath.join(rest)));
+        }
+        if stat.mode & libc::S_IFMT == libc::S_IFIFO && caller::owns_pipe(thread, path.into()).await
+        {
+            return Ok(None);
+        }
+        let target = Target::Path(path.into());
+        let handle = self.session.new_handle();
+        self.session.ask(Request::Open { target, handle, flags: 0 }).await?;
+        // An ordinary file has taken the name meanwhile.
+        self.session.call(Request::Close(handle), drop);
+        Err(libc::ESTALE)
     }
-    let is_device = ![libc::S_IFIFO, libc::S_IFSOCK].contains(&(stat.mode & libc::S_IFMT));
-    if let Some(beneath) = volume.places.beneath.as_ref().filter(|_| !is_device)
-        && let Ok(rest) = path.strip_prefix(&volume.state().inodes.get(INodeNo::ROOT).path)
-    {
-        return Ok(Some(beneath.join(rest)));
-    }
-    if stat.mode & libc::S_IFMT == libc::S_IFIFO && caller::owns_pipe(thread, path.into()).await {
-        return Ok(None);
-    }
-    let target = Target::Path(path.into());
-    let handle = volume.session.new_handle();
-    volume.session.ask(Request::Open { target, handle, flags: 0 }).await?;
-    // An ordinary file has taken the name meanwhile.
-    volume.session.call(Request::Close(handle), drop);
-    Err(libc::ESTALE)
-}
 
-/// Answers a lookup with a link that home does not have.
-pub fn redirect(volume: &Volume, path: PathBuf, real: PathBuf, reply: ReplyEntry) {
-    let link = Stat { mode: libc::S_IFLNK | 0o777, ..waypoint(&real) };
-    volume.state().inodes.found(path, &link).redirection = Some(real);
-    reply.entry(&Duration::ZERO, &attributes(&link), Generation(0));
+    /// Answers a lookup with a link that home does not have.
+    pub fn redirect(&self, path: PathBuf, real: PathBuf, reply: ReplyEntry) {
+        let link = Stat { mode: libc::S_IFLNK | 0o777, ..waypoint(&real) };
+        self.state().inodes.found(path, &link).redirection = Some(real);
+        reply.entry(&Duration::ZERO, &attributes(&link), Generation(0));
+    }
 }

@@ -1,21 +1,28 @@
-//! One mounted directory: its [state](super::state), and its ways to home and to the kernel.
-//!
-//! Each kind of request has a module of functions that work on a volume. They import each other in one direction only.
+//! One mounted directory, and what is open in it.
 
-use std::ffi::OsStr;
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Waker};
 
-use causeway_fence::Horizon;
+use causeway_fence::Mark;
 use fuser::INodeNo;
 
-use super::caller::session_of;
 use super::errands::Errands;
-use super::reader::Reader;
+use super::forwarded::Append;
+use super::holds::Holds;
+use super::inodes::Inodes;
+use super::knowledge::Asked;
+use super::listing::Page;
+use super::lookup::LOOKUPS_SAVED_FIRST;
+use super::numbers::Numbers;
+use super::reader::{ReadAhead, Reader};
 use super::session::Session;
-use super::state::State;
-use super::state::knowledge::Asked;
+use crate::protocol::{Handle, Request};
+
+/// The kernel's `__FMODE_EXEC`, among the flags of an open.
+const OPENED_BY_EXEC: u32 = 0x20;
 
 pub struct Volume {
     pub session: Arc<Session>,
@@ -38,6 +45,70 @@ pub struct Places {
     pub spill: PathBuf,
 }
 
+pub struct State {
+    pub inodes: Inodes,
+    pub files: HashMap<Handle, OpenFile>,
+    /// The files that the mount itself keeps open.
+    pub standing: HashMap<INodeNo, Handle>,
+    pub listings: HashMap<Handle, Page>,
+    pub holds: Holds,
+    /// The requests that wait for a lock and have not been interrupted.
+    pub lock_waiters: HashSet<u64>,
+    /// The open directories that home has open too, since a lock was asked for.
+    pub locked_directories: HashSet<Handle>,
+    /// The files, other than code, of which the kernel has read pages.
+    pub mapped: HashSet<INodeNo>,
+    /// How far the node may write ahead, on each of home's devices.
+    pub rooms: HashMap<u64, u64>,
+    /// Whether a message must refresh any of the mapped files.
+    pub has_exposed_mappings: bool,
+    pub numbers: Numbers,
+    /// Whether something has been renamed into another volume, while the kernel keeps it in this one.
+    pub has_strays: bool,
+    /// The pipes and sockets that this node has made.
+    pub own_specials: HashSet<INodeNo>,
+    /// How many files were found here since home last checked a batch of them.
+    pub lookups_saved: usize,
+    /// When that was, and how many it could have had.
+    pub last_batch: Option<(Asked, usize)>,
+}
+
+#[derive(Default)]
+pub struct OpenFile {
+    pub is_writable: bool,
+    /// Home's.
+    pub device: u64,
+    /// It is known to be a program or a library.
+    pub is_code: bool,
+    /// The fence's mark after its last write.
+    pub last_write: Option<Mark>,
+    /// How many deferred writes it has had, and how many of them a `close` or a sync has followed.
+    pub writes: u64,
+    pub flushed_writes: u64,
+    /// Whether a lock was ever asked for through it.
+    pub has_locked: bool,
+    pub last_append: Option<Append>,
+    /// The thread of a keeper that has a copy of the descriptor for a moment. Its `close` is not the rank's.
+    pub borrower: Option<u32>,
+    pub read_ahead: ReadAhead,
+    /// What its last read from home brought.
+    pub fetched: Range<u64>,
+}
+
+impl State {
+    pub fn add_file(&mut self, inode: INodeNo, handle: Handle, flags: u32) {
+        let inode = self.inodes.get(inode);
+        inode.handles.push(handle);
+        let is_writable = flags as i32 & libc::O_ACCMODE != libc::O_RDONLY;
+        let (device, is_code) = (inode.device, flags & OPENED_BY_EXEC != 0);
+        self.files.insert(handle, OpenFile { is_writable, device, is_code, ..OpenFile::default() });
+    }
+
+    pub fn is_open_for_writing(&mut self, inode: INodeNo) -> bool {
+        self.inodes.get(inode).handles.iter().any(|handle| self.files[handle].is_writable)
+    }
+}
+
 impl Volume {
     pub fn new(
         root: PathBuf,
@@ -47,7 +118,23 @@ impl Volume {
         runtime: tokio::runtime::Handle,
         errands: (Errands, usize),
     ) -> Arc<Self> {
-        let state = State::new(root);
+        let state = State {
+            inodes: Inodes::new(root),
+            files: HashMap::new(),
+            standing: HashMap::new(),
+            listings: HashMap::new(),
+            holds: Holds::default(),
+            lock_waiters: HashSet::new(),
+            locked_directories: HashSet::new(),
+            mapped: HashSet::new(),
+            rooms: HashMap::new(),
+            has_exposed_mappings: false,
+            numbers: Numbers::default(),
+            has_strays: false,
+            own_specials: HashSet::new(),
+            last_batch: None,
+            lookups_saved: LOOKUPS_SAVED_FIRST,
+        };
         Arc::new(Self { session, runtime, reader, errands, places, state: Mutex::new(state) })
     }
 
@@ -73,20 +160,19 @@ impl Volume {
         Asked::now(&self.session.fence)
     }
 
-    /// What this thread can have been told of.
-    pub fn horizon(&self, thread: u32) -> Horizon {
-        self.session.fence.horizon(session_of(thread))
-    }
-
-    pub fn child(&self, parent: INodeNo, name: &OsStr) -> PathBuf {
-        self.state().inodes.get(parent).path.join(name)
-    }
-
-    /// Tells the node's ranks whether their messages have mappings to refresh.
-    pub fn count_mappings(&self, state: &mut State) {
-        let has_any = !state.exposed().is_empty();
-        if std::mem::replace(&mut state.has_exposed_mappings, has_any) != has_any {
-            self.session.count_mapping_volumes(if has_any { 1 } else { -1 });
+    pub fn close(&self, number: INodeNo, handle: Handle) {
+        let mut state = self.state();
+        self.end_lease(&mut state, number, handle);
+        let read = state.files.remove(&handle).unwrap_or_default().read_ahead.run;
+        let inode = state.inodes.get(number);
+        self.fetch_next_record(inode, handle, read);
+        inode.handles.retain(|&open| open != handle);
+        if inode.handles.is_empty() {
+            (inode.twin, inode.mapped_end) = (None, 0);
+            if state.mapped.remove(&number) {
+                self.count_mappings(&mut state);
+            }
         }
+        self.session.call(Request::Close(handle), drop);
     }
 }

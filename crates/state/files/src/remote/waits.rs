@@ -29,30 +29,28 @@ impl Stopwatch {
     }
 }
 
-pub fn stopwatch(volume: &Volume, caller: u32) -> Stopwatch {
-    let (fence, taker) = (volume.session.fence.clone(), std::thread::current().id());
-    Stopwatch { fence, caller, begun: Instant::now(), taker }
-}
-
-/// Wraps what replies to a call of this thread.
-pub fn timed<T, F: FnOnce(T)>(
-    volume: &Volume,
-    caller: u32,
-    reply: F,
-) -> impl FnOnce(T) + use<T, F> {
-    let stopwatch = stopwatch(volume, caller);
-    move |answer| {
-        stopwatch.stop();
-        reply(answer)
+impl Volume {
+    pub fn stopwatch(&self, caller: u32) -> Stopwatch {
+        let (fence, taker) = (self.session.fence.clone(), std::thread::current().id());
+        Stopwatch { fence, caller, begun: Instant::now(), taker }
     }
-}
 
-pub fn describe_waits(volume: &Volume, caller: u32) -> Option<String> {
-    let waits = volume.session.fence.waits_of_session(session_of(caller))?;
-    Some(format!(
-        "{} {:.6} {}",
-        waits.count,
-        waits.time.as_secs_f64(),
-        volume.session.fence.holds()
-    ))
+    /// Wraps what replies to a call of this thread.
+    pub fn timed<T, F: FnOnce(T)>(&self, caller: u32, reply: F) -> impl FnOnce(T) + use<T, F> {
+        let stopwatch = self.stopwatch(caller);
+        move |answer| {
+            stopwatch.stop();
+            reply(answer)
+        }
+    }
+
+    pub fn describe_waits(&self, caller: u32) -> Option<String> {
+        let waits = self.session.fence.waits_of_session(session_of(caller))?;
+        Some(format!(
+            "{} {:.6} {}",
+            waits.count,
+            waits.time.as_secs_f64(),
+            self.session.fence.holds()
+        ))
+    }
 }

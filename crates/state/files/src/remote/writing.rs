@@ -1,6 +1,5 @@
 //! Writing to an open file, and closing it. The rank waits only for a sync, or when home's disk is nearly full.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,10 +7,8 @@ use fuser::INodeNo;
 
 use super::caller;
 use super::following::Reach;
-use super::state::Append;
-use super::state::knowledge::TRUST_TIME;
+use super::forwarded::Append;
 use super::volume::Volume;
-use super::{following, leases, mappings, standing};
 use crate::protocol::{Answer, Handle, LeaseKind, Outcome, Place, Request, Stat, Target};
 
 /// No file system refuses a size below this, so setting one need not wait.
@@ -35,240 +32,179 @@ enum Wait {
     Never,
 }
 
-/// A write by the kernel, with its descriptor's flags, or with none for a shared mapping's pages.
-pub fn take_write(
-    volume: &Arc<Volume>,
-    number: INodeNo,
-    handle: Handle,
-    (offset, bytes): (u64, &[u8]),
-    flags: Option<i32>,
-    then: impl FnOnce(Result<u32, i32>) + Send + 'static,
-) {
-    let has = |wanted| flags.is_some_and(|flags| flags & wanted == wanted);
-    let place = match &volume.state().inodes.get(number).twin {
-        Some(twin) if flags.is_none() => match twin.update(offset, bytes) {
-            Ok(stores) => Place::Runs(offset, stores),
-            Err(_) => Place::At(offset),
-        },
-        _ if has(libc::O_APPEND) => Place::End,
-        _ => Place::At(offset),
-    };
-    if let (Place::End, Some(file)) = (&place, volume.state().files.get_mut(&handle)) {
-        file.last_append = Some(Append { believed_end: offset + bytes.len() as u64, end: None });
-    }
-    let data = (place, Bytes::copy_from_slice(bytes));
-    if !has(libc::O_DSYNC) {
-        let wait = if flags.is_none() { Wait::Never } else { Wait::IfUnsure };
-        return write(volume, number, handle, data, wait, then);
-    }
-    let (owned, data_only) = (volume.clone(), !has(libc::O_SYNC));
-    write(volume, number, handle, data, Wait::Always, move |written| match written {
-        Ok(_) => sync(&owned, handle, data_only, move |synced| then(synced.and(written))),
-        failed => then(failed),
-    });
-}
-
-/// Gives `then` the number of bytes written.
-fn write(
-    volume: &Arc<Volume>,
-    number: INodeNo,
-    handle: Handle,
-    (place, bytes): (Place, Bytes),
-    wait: Wait,
-    then: impl FnOnce(Result<u32, i32>) + Send + 'static,
-) {
-    let (fence, mut state) = (&volume.session.fence, volume.state());
-    let (device, length) = (state.inodes.get(number).device, bytes.len() as u32);
-    let room = state.rooms.on(device);
-    let is_sure = !matches!(place, Place::At(SURE_SIZE_MAX..))
-        && volume.session.unanswered_bytes() + u64::from(length) <= room;
-    let deferred = wait == Wait::Never || wait == Wait::IfUnsure && is_sure;
-    let is_leased =
-        state.inodes.get(number).leasing.is_exclusive() && !state.mapped.contains(&number);
-    let inode = state.inodes.get(number);
-    // Only home knows where a file ends that others may be appending to.
-    let has_end = |since| inode.leasing.is_exclusive() && inode.leasing.covers(since);
-    let known = inode
-        .knowledge
-        .as_mut()
-        .filter(|known| deferred && (!matches!(place, Place::End) || has_end(known.asked.stamp)));
-    let size = known.and_then(|known| known.write(&place, &bytes).then_some(known.stat.size));
-    match size {
-        Some(_) => inode.changed = fence.stamp(),
-        None => inode.change_blindly(fence),
-    }
-    let append = state.files.get_mut(&handle).and_then(|file| file.last_append.as_mut());
-    if let (Place::End, Some(append)) = (&place, append) {
-        append.end = size;
-    }
-    state.inodes.count_kept(number);
-    let owned = volume.clone();
-    let note = move |outcome| match outcome {
-        Ok(Answer::Written { bytes, room, .. }) => {
-            owned.state().rooms.note(device, room);
-            Ok(bytes)
-        }
-        other => Err(other.err().unwrap_or(libc::EIO)),
-    };
-    let request = Request::Write { handle, place, bytes, deferred };
-    if !deferred {
-        drop(state);
-        return change(
-            volume,
-            (number, Reach::Anyhow),
-            move |_| request.clone(),
-            move |outcome| then(note(outcome)),
-        );
-    }
-    volume.session.call(request, move |outcome| _ = note(outcome));
-    let Some(file) = state.files.get_mut(&handle) else { return then(Err(libc::EBADF)) };
-    file.writes += 1;
-    if !is_leased {
-        let has_held_up = file.last_write.is_some_and(|mark| fence.wanted() >= mark);
-        file.last_write = Some(volume.session.raise_fence());
-        if has_held_up {
-            leases::seek_lease(volume, &mut state, number, handle, LeaseKind::Exclusive);
-        }
-    }
-    drop(state);
-    volume.session.when_there_is_room(move || then(Ok(length)));
-}
-
-/// Sets the size of a file that is open for writing, and describes it. Gives nothing if home must be asked.
-pub fn resize_at_once(volume: &Volume, number: INodeNo, handle: Handle, size: u64) -> Option<Stat> {
-    let mut state = volume.state();
-    state.files.get(&handle).filter(|file| file.is_writable && size < SURE_SIZE_MAX)?;
-    let inode = state.inodes.get(number);
-    let known = inode.knowledge.as_mut()?;
-    known.resize(size);
-    let (target, stat) = (Target::Open(handle), known.stat);
-    inode.changed = volume.session.fence.stamp();
-    let request =
-        Request::Alter { target, mode: None, group: None, size: Some(size), times: [None; 2] };
-    volume.session.defer(request.deferred(), drop);
-    Some(stat)
-}
-
-/// Makes a change whose effect only home can tell. While it waits for a lease, other calls overtake it.
-pub fn change(
-    volume: &Arc<Volume>,
-    (number, reach): (INodeNo, Reach),
-    request: impl Fn(Target) -> Request + Send + 'static,
-    then: impl FnOnce(Outcome) + Send + 'static,
-) {
-    let owned = volume.clone();
-    let forget = move || {
-        let mut state = owned.state();
-        let inode = state.inodes.get(number);
-        inode.change_blindly(&owned.session.fence);
-        inode.names.writable_device = None;
-    };
-    forget();
-    let request = move |target, anchor| request(target).anchored(anchor);
-    following::call_anchored(volume, (number, reach), request, move |_, outcome| {
-        forget();
-        then(outcome)
-    });
-}
-
-/// What closing one descriptor does. Nothing that the rank does next is seen before the file's writes are
-/// home, and its locks have gone.
-pub fn flush(
-    volume: &Arc<Volume>,
-    number: INodeNo,
-    handle: Handle,
-    closer: Closer,
-    then: impl FnOnce() + Send + 'static,
-) {
-    let mut state = volume.state();
-    let unlocks = state.inodes.get(number).has_record_locks;
-    let Some(file) = state.files.get_mut(&handle) else { return then() };
-    if file.borrower.take_if(|thread| *thread == closer.thread).is_some() {
-        return then();
-    }
-    // On NFS only this makes the writes visible before a name that the rank makes next.
-    let has_written = std::mem::replace(&mut file.flushed_writes, file.writes) < file.writes;
-    let (owned, owner) = (volume.clone(), closer.lock_owner);
-    let unlock = move |last| owned.session.defer(Request::Flush { handle, owner, last }, drop);
-    if file.has_locked {
-        // The kernel tells of a last close only after it has returned. By then the rank may have told
-        // another to go ahead, which would find the file still locked.
-        drop(state);
-        return mappings::after_stores(volume, move |owned| {
-            owned.runtime.spawn(async move {
-                unlock(caller::has_let_go(closer.thread, number.0).await);
-                then();
-            });
-        });
-    } else if unlocks {
-        drop(state);
-        return mappings::after_stores(volume, move |_| {
-            unlock(false);
-            then()
-        });
-    } else if has_written {
-        unlock(false);
-    }
-    then();
-}
-
-/// Runs `then` once the file is on home's disk.
-pub fn sync(
-    volume: &Arc<Volume>,
-    handle: Handle,
-    data_only: bool,
-    then: impl FnOnce(Outcome) + Send + 'static,
-) {
-    let (owned, state) = (volume.clone(), volume.state());
-    let writes = state.files.get(&handle).map(|file| file.writes);
-    volume.session.call(
-        Request::Sync { target: Target::Open(handle), data_only },
-        move |outcome| {
-            if let Some((file, writes)) = owned.state().files.get_mut(&handle).zip(writes) {
-                file.flushed_writes =
-                    file.flushed_writes.max(if outcome.is_ok() { writes } else { 0 });
-            }
-            then(outcome)
-        },
-    );
-}
-
-pub fn close(volume: &Volume, number: INodeNo, handle: Handle) {
-    let mut state = volume.state();
-    leases::end_lease(volume, &mut state, number, handle);
-    let file = state.files.remove(&handle).unwrap_or_default();
-    let inode = state.inodes.get(number);
-    standing::fetch_next_record(volume, inode, handle, file.read_ahead.run);
-    volume.session.call(Request::Close(handle), drop);
-    // A mapping may have kept its lock past the last `close`.
-    if file.has_locked && inode.mapped_end > 0 {
-        volume.session.raise_fence();
-    }
-    inode.handles.retain(|&open| open != handle);
-    if inode.handles.is_empty() {
-        (inode.twin, inode.mapped_end) = (None, 0);
-        if state.mapped.remove(&number) {
-            volume.count_mappings(&mut state);
-        }
-    }
-}
-
-/// Asks for the room on each device that has a file open for writing. Any other file must first be
-/// looked up, which tells it too.
-pub async fn watch_rooms(volume: Arc<Volume>) {
-    loop {
-        tokio::time::sleep(TRUST_TIME).await;
-        let handles: HashMap<_, _> = {
-            let state = volume.state();
-            let writers = state.files.iter().filter(|(_, file)| file.is_writable);
-            writers.map(|(&handle, file)| (file.device, handle)).collect()
+impl Volume {
+    /// A write by the kernel, with its descriptor's flags, or with none for a shared mapping's pages.
+    pub fn take_write(
+        self: &Arc<Self>,
+        number: INodeNo,
+        handle: Handle,
+        (offset, bytes): (u64, &[u8]),
+        flags: Option<i32>,
+        then: impl FnOnce(Result<u32, i32>) + Send + 'static,
+    ) {
+        let has = |wanted| flags.is_some_and(|flags| flags & wanted == wanted);
+        let place = match &self.state().inodes.get(number).twin {
+            Some(twin) if flags.is_none() => match twin.update(offset, bytes) {
+                Ok(stores) => Place::Runs(offset, stores),
+                Err(_) => Place::At(offset),
+            },
+            _ if has(libc::O_APPEND) => Place::End,
+            _ => Place::At(offset),
         };
-        for (device, handle) in handles {
-            if let Ok(Answer::Written { room, .. }) =
-                volume.session.ask(Request::Room(handle)).await
-            {
-                volume.state().rooms.note(device, room);
+        if let (Place::End, Some(file)) = (&place, self.state().files.get_mut(&handle)) {
+            file.last_append =
+                Some(Append { believed_end: offset + bytes.len() as u64, end: None });
+        }
+        let write = (place, Bytes::copy_from_slice(bytes));
+        if !has(libc::O_DSYNC) {
+            let wait = if flags.is_none() { Wait::Never } else { Wait::IfUnsure };
+            return self.write(number, handle, write, wait, then);
+        }
+        let (volume, data_only) = (self.clone(), !has(libc::O_SYNC));
+        self.write(number, handle, write, Wait::Always, move |written| match written {
+            Ok(_) => volume.sync(handle, data_only, move |synced| then(synced.and(written))),
+            failed => then(failed),
+        });
+    }
+
+    /// Gives `then` the number of bytes written.
+    fn write(
+        self: &Arc<Self>,
+        number: INodeNo,
+        handle: Handle,
+        (place, bytes): (Place, Bytes),
+        wait: Wait,
+        then: impl FnOnce(Result<u32, i32>) + Send + 'static,
+    ) {
+        let (fence, mut state) = (&self.session.fence, self.state());
+        let (device, length) = (state.inodes.get(number).device, bytes.len() as u32);
+        let room = state.rooms.get(&device).copied().unwrap_or(0);
+        let is_sure = !matches!(place, Place::At(SURE_SIZE_MAX..))
+            && self.session.unanswered_bytes() + u64::from(length) <= room;
+        let deferred = wait == Wait::Never || wait == Wait::IfUnsure && is_sure;
+        let is_leased =
+            state.inodes.get(number).leasing.is_exclusive() && !state.mapped.contains(&number);
+        let inode = state.inodes.get(number);
+        // Only home knows where a file ends that others may be appending to.
+        let has_end = |since| inode.leasing.is_exclusive() && inode.leasing.covers(since);
+        let known = inode.knowledge.as_mut().filter(|known| {
+            deferred && (!matches!(place, Place::End) || has_end(known.asked.stamp))
+        });
+        let size = known.and_then(|known| known.write(&place, &bytes).then_some(known.stat.size));
+        match size {
+            Some(_) => inode.changed = fence.stamp(),
+            None => inode.change_blindly(fence),
+        }
+        let append = state.files.get_mut(&handle).and_then(|file| file.last_append.as_mut());
+        if let (Place::End, Some(append)) = (&place, append) {
+            append.end = size;
+        }
+        state.inodes.count_kept(number);
+        let volume = self.clone();
+        let note = move |outcome| match outcome {
+            Ok(Answer::Written { bytes, room, .. }) => {
+                volume.state().rooms.insert(device, room);
+                Ok(bytes)
+            }
+            other => Err(other.err().unwrap_or(libc::EIO)),
+        };
+        let request = Request::Write { handle, place, bytes, deferred };
+        if !deferred {
+            drop(state);
+            return self.change(
+                (number, Reach::Anyhow),
+                move |_| request.clone(),
+                move |outcome| then(note(outcome)),
+            );
+        }
+        self.session.call(request, move |outcome| _ = note(outcome));
+        let Some(file) = state.files.get_mut(&handle) else { return then(Err(libc::EBADF)) };
+        file.writes += 1;
+        if !is_leased {
+            let has_held_up = file.last_write.is_some_and(|mark| fence.wanted() >= mark);
+            file.last_write = Some(self.session.raise_fence());
+            if has_held_up {
+                self.seek_lease(&mut state, number, handle, LeaseKind::Exclusive);
             }
         }
+        drop(state);
+        self.session.when_there_is_room(move || then(Ok(length)));
+    }
+
+    /// Sets the size of a file that is open for writing, and describes it. Gives nothing if home must be asked.
+    pub fn resize_at_once(&self, number: INodeNo, handle: Handle, size: u64) -> Option<Stat> {
+        let mut state = self.state();
+        state.files.get(&handle).filter(|file| file.is_writable && size < SURE_SIZE_MAX)?;
+        let inode = state.inodes.get(number);
+        let known = inode.knowledge.as_mut()?;
+        known.resize(size);
+        let (target, stat) = (Target::Open(handle), known.stat);
+        inode.changed = self.session.fence.stamp();
+        let request =
+            Request::Alter { target, mode: None, group: None, size: Some(size), times: [None; 2] };
+        self.session.defer(request.deferred(), drop);
+        Some(stat)
+    }
+
+    /// What closing one descriptor does. Nothing that the rank does next is seen before the file's writes are
+    /// home, and its locks have gone.
+    pub fn flush(
+        self: &Arc<Self>,
+        number: INodeNo,
+        handle: Handle,
+        closer: Closer,
+        then: impl FnOnce() + Send + 'static,
+    ) {
+        let mut state = self.state();
+        let unlocks = state.inodes.get(number).has_record_locks;
+        let Some(file) = state.files.get_mut(&handle) else { return then() };
+        if file.borrower.take_if(|thread| *thread == closer.thread).is_some() {
+            return then();
+        }
+        // On NFS only this makes the writes visible before a name that the rank makes next.
+        let has_written = std::mem::replace(&mut file.flushed_writes, file.writes) < file.writes;
+        let (volume, owner) = (self.clone(), closer.lock_owner);
+        let unlock = move |last| volume.session.defer(Request::Flush { handle, owner, last }, drop);
+        if file.has_locked {
+            // The kernel tells of a last close only after it has returned. By then the rank may have told
+            // another to go ahead, which would find the file still locked.
+            drop(state);
+            return self.after_stores(move |volume| {
+                volume.runtime.spawn(async move {
+                    unlock(caller::has_let_go(closer.thread, number.0).await);
+                    then();
+                });
+            });
+        } else if unlocks {
+            drop(state);
+            return self.after_stores(move |_| {
+                unlock(false);
+                then()
+            });
+        } else if has_written {
+            unlock(false);
+        }
+        then();
+    }
+
+    /// Runs `then` once the file is on home's disk.
+    pub fn sync(
+        self: &Arc<Self>,
+        handle: Handle,
+        data_only: bool,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        let (volume, state) = (self.clone(), self.state());
+        let writes = state.files.get(&handle).map(|file| file.writes);
+        self.session.call(
+            Request::Sync { target: Target::Open(handle), data_only },
+            move |outcome| {
+                if let Some((file, writes)) = volume.state().files.get_mut(&handle).zip(writes) {
+                    file.flushed_writes =
+                        file.flushed_writes.max(if outcome.is_ok() { writes } else { 0 });
+                }
+                then(outcome)
+            },
+        );
     }
 }

@@ -17,7 +17,7 @@ use crate::subject::{Subject, restorer_command};
 async fn a_damaged_image_gets_a_reason_and_never_a_crash() {
     let subject = Subject::running("counter.c", &[]);
     let (mut ours, theirs) = UnixStream::pair().unwrap();
-    ours.write_all(&[carrier::Purpose::Move as u8, 0, 0, 0, 0]).unwrap();
+    ours.write_all(&[carrier::Purpose::Move as u8]).unwrap();
     subject.freeze(theirs.into()).await.unwrap();
     let mut image = Vec::new();
     ours.read_to_end(&mut image).unwrap();
@@ -44,7 +44,6 @@ async fn a_damaged_image_gets_a_reason_and_never_a_crash() {
 
         let (mut ours, theirs) = UnixStream::pair().unwrap();
         let mut command = restorer_command(Restorer {
-            container: None,
             program: subject.directory.path().join("restorer"),
             arguments: carrier::restorer_arguments(
                 (Mode::Plain, Default::default()),

@@ -67,11 +67,6 @@ async fn threads_keep_their_registers_and_locks() {
 }
 
 #[tokio::test]
-async fn a_thread_that_gets_a_new_id_is_not_stopped_in_the_loader() {
-    survives_moves("loading.c").await;
-}
-
-#[tokio::test]
 async fn a_node_without_namespaces_takes_no_rank_and_lets_none_leave_home() {
     let mut subject = Subject::running("threads.c", &[]);
     subject.forbid_namespaces();
@@ -232,12 +227,11 @@ async fn pages_that_lasted_a_whole_stay_go_ahead_and_no_others() {
 async fn what_cannot_move_is_named_and_runs_on() {
     for (obstacle, cause) in [
         ("socket", "is a socket"),
-        ("option", "with option 5 of level 1"),
         ("child", "without Causeway's LD_PRELOAD"),
         ("pipe", "is a pipe to another process"),
         ("feed", "is a pipe to another process"),
         ("async", "is set to send signals"),
-        ("inotify", "an inotify that watches"),
+        ("inotify", "anon_inode:inotify"),
         ("epoll", "watches a closed descriptor"),
         ("shot", "has fired its one shot"),
         ("half", "is a socket"),
@@ -253,13 +247,9 @@ async fn what_cannot_move_is_named_and_runs_on() {
         ("linked", "still has another name"),
         ("proc", "/proc/uptime"),
         ("key", "a memory protection key"),
-        ("owner", "changed its user or group"),
     ] {
         if obstacle == "key" && !std::fs::read_to_string("/proc/cpuinfo").unwrap().contains("ospke")
         {
-            continue;
-        }
-        if obstacle == "owner" && !rustix::process::geteuid().is_root() {
             continue;
         }
         let mut subject = Subject::running("obstacles.c", &[obstacle]);

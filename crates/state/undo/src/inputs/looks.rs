@@ -30,8 +30,6 @@ pub enum Seen {
     },
     /// Whatever home finds.
     Unknown,
-    /// A directory's description, which has its time.
-    DirectoryTime,
 }
 
 impl Seen {

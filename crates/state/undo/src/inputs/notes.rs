@@ -15,7 +15,6 @@ use super::looks::{self, Seen, nanoseconds};
 use crate::disk::in_parallel;
 use crate::identity::{Volumes, own_kernel};
 use crate::interval::Interval;
-use crate::ledger::stamp_of;
 use crate::record::{Key, NameId, Shape, Was};
 
 /// Past this many answers a writer forgets what it has noted, and asks the store again.
@@ -128,16 +127,13 @@ pub struct Noter {
     /// A listing has no question.
     noted: HashSet<(NameId, Option<Question>, Glance)>,
     on_disk: HashSet<NameId>,
-    /// The times that it has noted of each directory.
-    times: HashMap<NameId, HashSet<u64>>,
 }
 
 impl Noter {
     /// `device` is the store's.
     pub fn new(interval: Interval, device: u64, is_local: bool) -> Self {
         let (notes, volumes) = (Notes::new(interval), Volumes::new(device));
-        let (noted, on_disk, times) = Default::default();
-        Self { notes, volumes, is_local, noted, on_disk, times }
+        Self { notes, volumes, is_local, noted: HashSet::new(), on_disk: HashSet::new() }
     }
 
     /// Comes before the notes about a name that only this host can reach.
@@ -161,7 +157,6 @@ impl Noter {
         note(self)?;
         if self.noted.len() >= REMEMBERED_MAX {
             self.noted.clear();
-            self.times.clear();
         }
         self.noted.insert(key);
         Ok(())
@@ -227,25 +222,6 @@ impl Noter {
         }
         let hash = looks::needs_hash(&version, question).then(|| looks::hash(&found)).flatten();
         self.notes.note_answer(name, question, Answer::File(Version { hash, ..version }))
-    }
-
-    /// For a `stat` of a directory. Two times show all that more could.
-    pub fn note_time(&mut self, directory: &Path) -> io::Result<()> {
-        let id = NameId::of(directory);
-        let times = self.times.entry(id).or_default();
-        if times.len() < 2
-            && let Some(found) = looks::look(directory)?
-            && let time = stamp_of(&found)
-            && !times.contains(&time)
-        {
-            self.notes.interval.offer(
-                Key::ToldTime(id, time),
-                nanoseconds(found.stat.stx_ctime),
-                directory,
-            )?;
-            times.insert(time);
-        }
-        Ok(())
     }
 
     /// For a file that a rank had open at the snapshot, and has been able to read since.

@@ -7,13 +7,13 @@ use std::path::{Path, PathBuf};
 use causeway_access::{Progress, Work};
 use causeway_watch::Found;
 
-use super::{looks, series};
+use super::looks;
 use crate::disk::in_parallel;
 use crate::identity::Volumes;
 use crate::record::{NameId, Was};
 use crate::rollback::Rollback;
 
-/// By name. The store's own name has the sum over all, and those below it count the [series](super::series).
+/// By name. The store's own name has the sum over all.
 pub type Goals = BTreeMap<PathBuf, Progress>;
 
 /// How often the job has filled and emptied a name, and its work on the file that is there, if any is.
@@ -45,9 +45,7 @@ fn sum(since: &Rollback, start: Progress) -> Progress {
 pub fn goals(rollback: &Rollback, left: &Goals) -> io::Result<Goals> {
     let past = &rollback.past;
     let edited = past.files.values().filter(|old| !old.shape.has_exempt_name).map(|old| &old.name);
-    let all = &rollback.store.directory;
-    let mut names = BTreeSet::from_iter(past.names.keys().chain(edited).chain(left.keys()));
-    names.retain(|name| !name.starts_with(all));
+    let names = BTreeSet::from_iter(past.names.keys().chain(edited).chain(left.keys()));
     let goals = in_parallel(&Vec::from_iter(names), |&name| {
         let ((arrivals, removals), work) = measure(rollback, name)?;
         let done = Progress { turns: arrivals + removals, work: work.unwrap_or_default() };
@@ -60,10 +58,8 @@ pub fn goals(rollback: &Rollback, left: &Goals) -> io::Result<Goals> {
         };
         Ok(goal.map(|goal| (name.clone(), goal)))
     })?;
-    let mut goals = Goals::from_iter(goals.into_iter().flatten().chain(series::counts(rollback)));
-    for (count, rest) in left.iter().filter(|(name, _)| name.starts_with(all)) {
-        goals.entry(count.clone()).or_default().turns += rest.turns;
-    }
+    let (mut goals, all) =
+        (Goals::from_iter(goals.into_iter().flatten()), &rollback.store.directory);
     goals.insert(all.clone(), sum(rollback, left.get(all).copied().unwrap_or_default()));
     Ok(goals)
 }
@@ -73,19 +69,16 @@ pub fn left(since: &Rollback, goals: &Goals) -> io::Result<Goals> {
     let all = &since.store.directory;
     let goal = goals.get(all).copied().unwrap_or_default();
     let rest_of_sum = sum(since, Progress::default()).short_of_sum(goal);
-    let left = in_parallel(
-        &Vec::from_iter(goals.iter().filter(|it| !it.0.starts_with(all))),
-        |&(name, &goal)| {
+    let left =
+        in_parallel(&Vec::from_iter(goals.iter().filter(|it| it.0 != all)), |&(name, &goal)| {
             let ((arrivals, removals), work) = measure(since, name)?;
             let done =
                 Progress { turns: arrivals + removals, work: work.unwrap_or(Work::COMPLETE) };
             // A timing line may be a digit shorter. But a mount joins and splits writes, so their count alone proves little.
             let is_only_shorter = rest_of_sum.is_none() && done.has_written_as_often(goal);
             Ok(done.short_of(goal).filter(|_| !is_only_shorter).map(|rest| (name.clone(), rest)))
-        },
-    )?;
+        })?;
     let mut left = Goals::from_iter(left.into_iter().flatten());
-    series::pass(since, goals, &mut left);
     if !left.is_empty() {
         left.insert(all.clone(), rest_of_sum.unwrap_or_default());
     }

@@ -8,18 +8,15 @@ use std::path::{Path, PathBuf};
 
 use causeway_access::{Answer, Listing, Progress, Question, ReadSet, Records, Version};
 use causeway_watch::Found;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::progress::{self, Goals};
 use super::{Noter, Notes, Seen, looks};
-use crate::deferred;
-use crate::directory_times::ToldTime;
 use crate::disk::{in_parallel, tolerate};
 use crate::identity::own_kernel;
 use crate::interval::Interval;
 use crate::link_record;
-use crate::places::is_derived;
+use crate::places::is_software;
 use crate::record::{Key, NameId};
 use crate::rollback::Rollback;
 use crate::store::Store;
@@ -36,35 +33,6 @@ pub struct Course {
 
 fn place(interval: &Interval) -> PathBuf {
     interval.directory.join("replay")
-}
-
-/// The names of the [deferred](crate::deferred) files, as a replay began.
-const DEFERRED: &str = "replay-deferred";
-
-/// The record of what a lost course had done, as a rollback to that snapshot found it before it changed the files.
-fn goals_name(rollback: &Rollback) -> String {
-    format!("goals-since-{}", rollback.first_interval().snapshot.0)
-}
-
-/// A record that may never have been written.
-fn read_or_default<T: DeserializeOwned + Default>(
-    interval: &Interval,
-    name: &str,
-) -> io::Result<T> {
-    match link_record::read(&interval.directory.join(name)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
-        record => Ok(record?.0),
-    }
-}
-
-/// The files that were waiting in the store when the replay in this interval began.
-pub fn deferred_at(interval: &Interval) -> io::Result<Vec<PathBuf>> {
-    let names: Vec<OsString> = read_or_default(interval, DEFERRED)?;
-    Ok(names.into_iter().map(Into::into).collect())
-}
-
-fn to_record(goals: Goals) -> Vec<(OsString, Progress)> {
-    goals.into_iter().map(|(name, goal)| (name.into(), goal)).collect()
 }
 
 impl Course {
@@ -102,38 +70,25 @@ pub struct Legacy {
     /// Which hosts have which names on their own disks.
     disks: Vec<Key>,
     restored: BTreeSet<PathBuf>,
-    times: Vec<ToldTime>,
 }
 
 impl Legacy {
-    pub fn of(rollback: &Rollback, feeds: &[PathBuf]) -> io::Result<Self> {
-        let mut goals = progress::goals(rollback, &Course::left(rollback.store)?)?;
-        // A rollback that stopped half-way has taken away files by which they are measured.
-        let saved: Vec<(OsString, Progress)> =
-            read_or_default(rollback.last_interval(), &goals_name(rollback))?;
-        goals.extend(saved.into_iter().map(|(name, goal)| (name.into(), goal)));
+    pub fn of(rollback: &Rollback) -> io::Result<Self> {
+        let goals = progress::goals(rollback, &Course::left(rollback.store)?)?;
         let (past, mut reads) = (&rollback.past, rollback.past.reads.clone());
-        let counts = |name: &Path| !(is_derived(name) && past.is_out_of_reach(name));
+        let counts = |name: &Path| !(is_software(name) && past.is_out_of_reach(name));
         reads.answers.retain(|(name, _), _| counts(name));
         reads.listings.retain(|name, _| counts(name));
         let restored = past.names.keys().cloned().collect();
         let here = own_kernel();
         let disks = past.on_own_disk.iter().map(|name| (name, &here)).chain(&past.on_other_disks);
         let disks = disks.map(|(&name, &kernel)| Key::OnDisk(name, kernel)).collect();
-        let times = ToldTime::all(past, &super::feed_names(feeds))?;
-        Ok(Self { goals, reads, restored, disks, times })
-    }
-
-    /// Comes before the rollback, for a console that has to finish it.
-    pub fn save_goals(&self, rollback: &Rollback) -> io::Result<()> {
-        let place = rollback.last_interval().directory.join(goals_name(rollback));
-        let saved = link_record::write(&place, &to_record(self.goals.clone()), Path::new("/"));
-        tolerate(io::ErrorKind::AlreadyExists, saved)
+        Ok(Self { goals, reads, restored, disks })
     }
 
     /// Comes after the rollback.
     pub fn leave_in(self, interval: &Interval, feeds: &[PathBuf]) -> io::Result<()> {
-        let feeds = super::feed_names(feeds);
+        let feeds = Vec::from_iter(feeds.iter().flat_map(|feed| super::names_of(feed)));
         let counts = |name: &Path| !feeds.iter().any(|feed| name.starts_with(feed));
         let here = own_kernel();
         in_parallel(&self.disks, |&key| interval.offer(key, (), Path::new("/")))?;
@@ -163,8 +118,6 @@ impl Legacy {
             )?;
             Ok(NameId::of(name))
         })?);
-        in_parallel(&self.times, |time| time.restore(interval))?;
-        names.extend(self.times.iter().map(|time| NameId::of(&time.directory)));
         let listings = Vec::from_iter(self.reads.listings.iter().filter(|(name, _)| counts(name)));
         let listed = in_parallel(&listings, |&(directory, then)| {
             let now = looks::listing(directory)?.unwrap_or_default();
@@ -175,9 +128,8 @@ impl Legacy {
             Ok(NameId::of(directory))
         })?;
         let (names, listed) = (HashSet::from_iter(names), HashSet::from_iter(listed));
-        let waiting = Vec::from_iter(deferred::waiting(&store)?.into_iter().map(OsString::from));
-        link_record::write(&interval.directory.join(DEFERRED), &waiting, Path::new("/"))?;
-        let course = Course { goals: to_record(self.goals), names, listed };
+        let goals = self.goals.into_iter().map(|(name, goal)| (name.into(), goal)).collect();
+        let course = Course { goals, names, listed };
         link_record::write(&place(interval), &course, Path::new("/"))
     }
 }

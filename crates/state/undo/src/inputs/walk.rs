@@ -66,7 +66,7 @@ fn start(path: &Path) -> Option<(PathBuf, &Path)> {
     };
     let link = PathBuf::from_iter(path.iter().take(length));
     let base = link.read_link().ok().filter(|base| base.is_absolute())?;
-    Some((causeway_watch::container::name_outside(&link, base), path.strip_prefix(link).ok()?))
+    Some((base, path.strip_prefix(link).ok()?))
 }
 
 fn follow(

@@ -69,11 +69,11 @@ fn others_files_in_a_new_directory_wait_until_the_replay_has_made_it() {
         job.run("mkdir -p year/month; echo 1 > year/month/out");
         job.outside("gzip year/month/out; mkdir year/plots; touch year/plots/empty");
         job.roll_back(1).unwrap();
-        job.journal.return_deferred().unwrap();
+        job.journal.drop_replayed().unwrap();
         assert_eq!(job.tree(), [].into());
         job.run(replay);
         if has_snapshot {
-            job.journal.return_deferred().unwrap();
+            job.journal.drop_replayed().unwrap();
             job.outside("test -e year/plots/empty");
         }
         let left = job.journal.close().unwrap();
@@ -93,39 +93,4 @@ fn a_file_that_the_job_has_found_in_its_new_directory_stops_the_rollback() {
         job.journal = job.journal.with_feeds([job.at("inbox")]);
         assert!(job.roll_back(1).unwrap_err().contains("/inbox/forcing has been put"), "{look}");
     }
-}
-
-#[test]
-fn a_job_that_misses_a_waiting_file_has_departed() {
-    // What the replay does before the file can return, what it does afterwards, and whether it has missed the file.
-    let cases = [
-        ("true", "cat inbox/forcing; ls inbox; rm inbox/forcing; ls inbox/forcing", false),
-        ("echo 1 > inbox/log; cat inbox/other", "mv inbox done", false),
-        ("test -e inbox/forcing", "true", true),
-        ("ls inbox", "true", true),
-        ("echo 2 >> inbox/forcing", "true", true),
-        ("mv inbox done; cat done/forcing", "true", true),
-    ];
-    for (before, after, has_missed) in cases {
-        let mut job = Job::new("true");
-        job.run("mkdir inbox");
-        job.outside("echo 1 > inbox/forcing");
-        job.roll_back(1).unwrap();
-        job.run(&format!("mkdir inbox; {before}"));
-        job.mark(2);
-        job.journal.return_deferred().unwrap();
-        job.run(after);
-        let missed = has_missed.then(|| job.at("inbox/forcing"));
-        assert_eq!(job.journal.departure().unwrap(), missed, "{before}");
-        assert_eq!(job.journal.with_feeds([job.at("inbox")]).departure().unwrap(), None);
-        assert_eq!(job.roll_back(2).is_err(), has_missed, "{before}");
-    }
-}
-
-#[test]
-fn a_file_cannot_wait_for_the_second_directory_of_a_name() {
-    let mut job = Job::new("true");
-    job.run("mkdir inbox; mv inbox old; mkdir inbox");
-    job.outside("echo 1 > inbox/forcing");
-    assert!(job.roll_back(1).unwrap_err().contains("/inbox/forcing has been put"));
 }

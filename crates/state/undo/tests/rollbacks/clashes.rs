@@ -260,8 +260,7 @@ fn an_edit_of_the_jobs_new_bytes_stops_the_rollback_though_no_stamp_shows_it() {
         (vec!["echo 1 >> out".into(), "echo 2 >> out".into()], 4),
         (vec!["rm out; seq 400000 > out".into()], 2_000_000),
         (vec!["seq 9 > out; seq 5 > out".into()], 2),
-        // A write is known to have landed once its thread has made another call.
-        (vec!["echo 1 2 3 > new; test -r new; mv new out".into()], 2),
+        (vec!["seq 9 > new; mv new out".into()], 2),
         (vec![python("os.writev(out, [b'ab', b'', b'cd' * 200000])")], 300_000),
         (
             vec![python(

@@ -6,14 +6,12 @@ use causeway_wire::SnapshotId;
 use crate::job::Job;
 
 const INPUTS: &str = "echo monday > day; seq 400000 > large; mkdir 1 2 inbox; echo 1 > 1/f; echo 2 > 2/f; \
-    ln -s 1 current; touch flag; cp /bin/true tool; touch -d yesterday day large 1 2";
+    ln -s 1 current; touch flag; cp /bin/true tool; touch -d yesterday day large";
 
-/// Its steps are the job's scripts, and after a `!` those of another process. A `+` marks a second rank's.
+/// Its steps are the job's scripts, and after a `!` those of another process.
 fn play(job: &mut Job, story: &str, has_snapshots_between: bool) -> u32 {
     let mut snapshot = 1;
     for step in story.split(" | ") {
-        job.member.0 = step.starts_with('+').into();
-        let step = step.trim_start_matches('+');
         match step.strip_prefix('!') {
             Some(script) => job.outside(script),
             None => assert_eq!(job.run(&format!("({step}) > /dev/null")), [], "{step}"),
@@ -98,10 +96,6 @@ fn a_changed_answer_stops_a_rollback_unless_it_is_a_feeds() {
         ("cd current; cat f | !ln -sfT 2 current", "current", "current"),
         ("cat $(realpath current/f) | !ln -sfT 2 current", "current", "current"),
         ("test -e 1/g | !mv 1 3; ln -s 3 1; touch 3/g", "1", "."),
-        // A directory's time.
-        ("stat 1 | !touch 1", "1", "1"),
-        ("test 1 -nt day | !touch 1/g | test 1 -nt day", "1", "1/g"),
-        ("stat 1 | !rm 1/f | touch 1/g", "1", "1"),
         // Listings.
         ("ls 1 | !touch 1/g", "1/g", "1"),
         ("ls 1 | !mv 1/f archived", "1/f", "1/f"),
@@ -134,8 +128,6 @@ fn an_input_that_changes_during_the_replay_shows() {
         ("cat day", "true | !echo friday > day", Some("day")),
         ("test -e flag", "!rm flag | test -e flag", Some("flag")),
         ("echo 1/*; touch 1/h", "!touch 1/g | echo 1/*", Some("1/g")),
-        ("stat 1", "!touch 1/g | stat 1", Some("1")),
-        ("stat 1; touch 1/h", "stat 1; touch 1/h | !gzip 1/h | stat 1", None),
         ("cat day", "cat day | !gzip day", None),
         ("echo 1 1<> day", "echo 1 1<> day | !gzip day", None),
         ("cat day; echo 1 > day", "cat day; echo 1 > day | cat day | echo 2 > day | cat day", None),
@@ -162,38 +154,6 @@ fn an_input_that_changes_during_the_replay_shows() {
             assert!(!job.journal.is_replaying());
         }
     }
-}
-
-#[test]
-fn a_console_that_finishes_anothers_rollback_knows_the_whole_lost_course() {
-    let mut job = Job::new(INPUTS);
-    play(&mut job, "cat day; ls inbox; echo 1 > out; echo 2 >> out", false);
-    let store = job.journal.directories().next().unwrap().to_owned();
-    job.roll_back(1).unwrap();
-    // As if the console had died just before its commit.
-    std::fs::rename(store.join("1-1"), store.join("draft-0")).unwrap();
-    job.journal.roll_back(job.timeline, SnapshotId(1)).unwrap();
-    play(&mut job, "echo 1 > out | !echo friday > day | cat day", false);
-    assert!(!job.journal.has_caught_up().unwrap());
-    assert_eq!(job.journal.departure().unwrap(), Some(job.at("day")));
-    play(&mut job, "echo 2 >> out", false);
-    assert!(job.journal.has_caught_up().unwrap());
-    assert!(job.journal.close().unwrap().is_empty() && !store.exists());
-}
-
-#[test]
-fn a_rollback_is_never_seen_to_be_done_without_its_lost_course() {
-    let mut job = Job::new("touch $(seq 300)");
-    play(&mut job, "cat $(seq 300)", false);
-    let interval = job.journal.directories().next().unwrap().join("1-1");
-    let successor = job.journal.clone();
-    std::thread::scope(|scope| {
-        let console = scope.spawn(|| job.roll_back(1).unwrap());
-        while !interval.exists() && !console.is_finished() {
-            std::thread::yield_now();
-        }
-        assert!(successor.is_replaying());
-    });
 }
 
 #[test]
@@ -247,47 +207,9 @@ fn a_replay_that_has_done_more_has_caught_up_with_a_shorter_file_but_not_with_an
 }
 
 #[test]
-fn a_name_that_the_replay_never_uses_is_passed_once_its_rank_has_made_as_many_of_its_series() {
-    // Each replay catches up with its last step.
-    for (lost, replay) in [
-        ("echo 1 > $(mktemp -p .)", "touch log | +mktemp -p . | mktemp -p 1 | mktemp -p ."),
-        ("touch $(mktemp -dp .)/part", "mkdir 3 | mktemp -dp ."),
-        ("touch restart.100 restart.200", "touch day1 day2 day3 restart.95 | touch restart.190"),
-        ("touch r1 | touch r2; rm r1", "touch r1 | touch r3; rm r1"),
-        ("touch a1 | +touch b1", "touch a1 a2 a3 | +touch b1"),
-    ] {
-        for is_lost_again in [false, true] {
-            let mut job = Job::new(INPUTS);
-            play(&mut job, lost, false);
-            job.roll_back(1).unwrap();
-            for (snapshot, step) in (2..).zip(replay.split(" | ")) {
-                if is_lost_again {
-                    job.mark(snapshot);
-                    job.roll_back(snapshot).unwrap();
-                }
-                assert!(!job.journal.has_caught_up().unwrap(), "{lost}: before {step}");
-                play(&mut job, step, false);
-            }
-            assert!(job.journal.has_caught_up().unwrap(), "{lost}");
-        }
-    }
-}
-
-#[test]
-fn a_replay_is_told_the_time_that_a_directory_had_before_the_job_changed_it() {
-    for (setup, change) in [("true", "gzip 1/f"), ("(cd 1; touch $(seq 4100))", "true")] {
-        let mut job = Job::new(&format!("{INPUTS}; {setup}; touch -d @100 1"));
-        play(&mut job, &format!("stat 1; touch 1/out | !{change}"), false);
-        job.roll_back(1).unwrap();
-        job.outside("test $(stat -c %Y 1) = 100");
-    }
-}
-
-#[test]
 fn the_ordinary_day_of_a_model_stops_nothing() {
     let stories = [
         "cat day large; test -e STOP | !echo note > notes; cp day large 2",
-        "stat . | !touch .causeway-job-marker; rm .causeway-job-marker",
         "read it < day | !ln day 2; cp day new; mv new day",
         "mv day d | echo 1 >> d | mv d day | cat day",
         "stat 1 day | chmod 700 1 day | stat 1 day",

@@ -10,29 +10,24 @@ use std::sync::{Arc, Mutex};
 
 use causeway_undo::{Caller, Journal, Places, Recorder, Refusal, STORE_PREFIX};
 use causeway_watch::{Call, Observer, Watched, Watcher};
-use causeway_wire::{MemberId, SnapshotId, Timeline};
+use causeway_wire::{SnapshotId, Timeline};
 
 pub struct Job {
     directory: tempfile::TempDir,
     pub places: Places,
     pub journal: Journal,
     pub timeline: Timeline,
-    /// The rank that runs the next script.
-    pub member: MemberId,
 }
 
 /// One writer of the job, and what its recorder has refused.
 #[derive(Clone)]
-pub struct Writer(Arc<Mutex<(Option<Recorder>, Vec<Refusal>)>>, MemberId);
+pub struct Writer(Arc<Mutex<(Option<Recorder>, Vec<Refusal>)>>);
 
 impl Observer for Writer {
     fn before(&mut self, thread: u32, call: &Call) {
         let (recorder, refusals) = &mut *self.0.lock().unwrap();
         refusals
             .extend(recorder.iter().flat_map(|it| it.before(Caller::Thread(thread), call).err()));
-        if let Call::Create(to) | Call::Rename { to, .. } = call {
-            recorder.iter().for_each(|it| it.note_maker(to, self.1));
-        }
     }
 
     fn enter(&mut self, thread: u32) {
@@ -54,13 +49,7 @@ impl Job {
         let directory = tempfile::tempdir().unwrap();
         let mut places = Places::new(format!("{STORE_PREFIX}test"), vec![directory.path().into()]);
         places.exempt = vec!["/tmp".into(), "/dev".into()];
-        let job = Self {
-            journal: Journal::new(&places),
-            directory,
-            places,
-            timeline: Timeline(0),
-            member: MemberId(0),
-        };
+        let job = Self { journal: Journal::new(&places), directory, places, timeline: Timeline(0) };
         job.outside(setup);
         job.mark(1);
         job
@@ -84,7 +73,7 @@ impl Job {
     #[allow(unsafe_code)]
     pub fn run_unended(&self, script: &str) -> Writer {
         let (name, recorder) = (rand::random(), Recorder::new(self.places.clone(), self.timeline));
-        let writer = Writer(Arc::new(Mutex::new((Some(recorder), Vec::new()))), self.member);
+        let writer = Writer(Arc::new(Mutex::new((Some(recorder), Vec::new()))));
         let (watcher, observer) =
             (Watcher::bind(name).unwrap().hiding(self.places.stores()), writer.clone());
         std::thread::spawn(move || watcher.serve(Watched::Lookups, observer));

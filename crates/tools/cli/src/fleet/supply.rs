@@ -2,10 +2,8 @@
 //! host, so that the clouds' credentials stay out of the job's console.
 
 use std::io::Read;
-use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::path::Path;
-use std::process::{Child, Command, ExitCode, Stdio};
-use std::time::Duration;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, ExitCode, Stdio};
 
 use anyhow::Context;
 use causeway_fleet::{Fleets, NodeList, Supplier};
@@ -13,25 +11,18 @@ use causeway_membership::OfferEvent;
 use causeway_membership_driver::Client;
 use causeway_wire::JobId;
 
-const RESTART_DELAY: Duration = Duration::from_secs(5);
-/// After so many failed starts in a row, the cluster or the offer is taken to be gone.
-const STARTS_MAX: u32 = 100;
-
 #[derive(clap::Args)]
 pub struct Arguments {
     job: String,
     /// `grow` has started it. The job is given by its id, and a line on standard output says that it has begun
     #[arg(long, hide = true)]
     background: bool,
-    /// As `--background`, in a child that is started again if it dies
-    #[arg(long, hide = true)]
-    pub restarting: bool,
 }
 
 pub async fn serve(
     client: &Client,
     fleets: &Fleets,
-    Arguments { job, background, .. }: &Arguments,
+    Arguments { job, background }: &Arguments,
 ) -> anyhow::Result<ExitCode> {
     anyhow::ensure!(fleets.can_start(), "the cluster file has no `start` command");
     let id = match background {
@@ -42,6 +33,7 @@ pub async fn serve(
     let supplier =
         supplier.with_context(|| format!("job {job:?} has no offer; `causeway grow` makes one"))?;
     if *background {
+        rustix::process::setsid()?;
         println!("begun");
     }
     supplier.serve().await.map(|()| ExitCode::SUCCESS)
@@ -62,39 +54,15 @@ pub async fn leave_running(
     {
         return Ok(());
     }
-    let file = std::path::absolute(&client.mesh().cluster().file)?;
-    let job = serde_json::to_string(&job)?;
-    tokio::task::spawn_blocking(move || start(&file, "--restarting", &job)).await?.map(drop)
-}
-
-/// Keeps a supplier running until it has no more to do, or is told to end. Machines cost money until one stops them.
-pub fn keep_running(cluster_file: &Path, arguments: &Arguments) -> anyhow::Result<ExitCode> {
-    rustix::process::setsid()?;
-    let start = || start(cluster_file, "--background", &arguments.job);
-    let mut supplier = start()?;
-    println!("begun");
-    loop {
-        let status = supplier.wait()?;
-        if status.success() || status.signal() == Some(libc::SIGTERM) {
-            return Ok(ExitCode::SUCCESS);
-        }
-        let restart = |_| {
-            std::thread::sleep(RESTART_DELAY);
-            start().ok()
-        };
-        supplier = (0..STARTS_MAX).find_map(restart).context("it cannot be started again")?;
-    }
-}
-
-/// Returns once the process has begun to supply the job.
-fn start(cluster_file: &Path, mode: &str, job: &str) -> anyhow::Result<Child> {
     let mut command = Command::new("/proc/self/exe");
-    command.arg0("causeway").arg("--cluster").arg(cluster_file);
-    command.args(["supply", mode, job]).current_dir("/");
+    command
+        .arg0("causeway")
+        .arg("--cluster")
+        .arg(std::path::absolute(&client.mesh().cluster().file)?);
+    command.args(["supply", "--background", &serde_json::to_string(&job)?]).current_dir("/");
     let mut child =
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
-    if child.stdout.take().expect("it is piped").read_exact(&mut [0]).is_err() {
-        anyhow::bail!("it ended at once, with {}", child.wait()?);
-    }
-    Ok(child)
+    let mut output = child.stdout.take().expect("it is piped");
+    let begun = tokio::task::spawn_blocking(move || output.read_exact(&mut [0]));
+    begun.await?.context("it ended at once")
 }

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use causeway_resize::rank_lists::in_worlds;
 use indicatif::{DecimalBytes, HumanBytes};
 
-use super::overload;
 use super::status::{Domain, Host, JobStatus, Link, Snapshots, Status};
 use super::table::{plain, table};
 
@@ -24,7 +23,6 @@ pub fn render(status: &Status) -> String {
         table("DOMAIN|STATE|NODES|CORES|MEMORY|RANKS|RELAYS", status.domains.iter().map(domain)),
         status.domains.iter().map(domain_news).collect(),
         links(status),
-        overload::of_links(&status.links).map_or_else(String::new, |line| plain(&line) + "\n"),
         table("JOB|ID|STATE|EPOCH|RANKS|RANKS/NODES BY DOMAIN", status.jobs.iter().map(job)),
     ];
     parts.extend(status.jobs.iter().flat_map(|job| [news(job), rank_waits(job)]));
@@ -123,13 +121,6 @@ fn job(job: &JobStatus) -> Vec<String> {
 }
 
 /// What is going on with a job, a line for each thing.
-fn direct_paths(job: &JobStatus) -> Option<String> {
-    let peers = job.rank_waits.iter().map(|rank| rank.direct_peers);
-    let (verbs, udp) = peers.fold((0, 0), |(verbs, udp), it| (verbs + it.verbs, udp + it.udp));
-    (verbs + udp > 0)
-        .then(|| format!("it has {verbs} paths from rank to rank by verbs, and {udp} by UDP"))
-}
-
 fn news(job: &JobStatus) -> String {
     let epoch =
         |epoch: Option<u32>| epoch.map(|epoch| format!(" epoch {epoch}")).unwrap_or_default();
@@ -153,8 +144,6 @@ fn news(job: &JobStatus) -> String {
         .chain(protection(&job.snapshots))
         .chain(job.offer.iter().flat_map(|offer| offer.lines()))
         .chain(waits)
-        .chain(overload::of_ranks(&job.rank_waits))
-        .chain(direct_paths(job))
         .chain(last)
         .chain(deaths)
         .chain(cause);

@@ -7,7 +7,6 @@ use causeway_membership::Job;
 use causeway_mesh::Mesh;
 use causeway_resize::inquire;
 use causeway_resize::rank_lists::ranks;
-use causeway_wire::inquiry::{DirectPeers, Queues};
 use causeway_wire::local::{Question, Wait};
 use causeway_wire::{DomainId, WorldId, codec};
 use futures::future::join_all;
@@ -26,8 +25,6 @@ pub struct RankWait {
     pub node: String,
     pub waiting_seconds: Option<f64>,
     pub waits_for: String,
-    pub queues: Option<Queues>,
-    pub direct_peers: DirectPeers,
 }
 
 pub async fn ask(mesh: &Mesh, job: &Job, is_reachable: impl Fn(DomainId) -> bool) -> Vec<RankWait> {
@@ -37,7 +34,7 @@ pub async fn ask(mesh: &Mesh, job: &Job, is_reachable: impl Fn(DomainId) -> bool
     )
     .await;
     let answers = answers.into_iter().flatten().flatten().flatten();
-    let answers: BTreeMap<_, (Wait, Queues, DirectPeers)> =
+    let answers: BTreeMap<_, Wait> =
         answers.filter_map(|(member, bytes)| Some((member, codec::decode(&bytes).ok()?))).collect();
     let seats = job.map().seats().iter().zip(ranks(job.map()));
     let wait = seats.map(|(seat, rank)| RankWait {
@@ -45,11 +42,9 @@ pub async fn ask(mesh: &Mesh, job: &Job, is_reachable: impl Fn(DomainId) -> bool
         rank,
         member: seat.member.to_string(),
         node: job.node_name(seat.node).into(),
-        waiting_seconds: answers.get(&seat.member).map(|(wait, ..)| wait.age.as_secs_f64()),
-        queues: answers.get(&seat.member).map(|&(_, queues, _)| queues),
-        direct_peers: answers.get(&seat.member).map(|&(.., peers)| peers).unwrap_or_default(),
+        waiting_seconds: answers.get(&seat.member).map(|wait| wait.age.as_secs_f64()),
         waits_for: match answers.get(&seat.member) {
-            Some((wait, ..)) => wait.description.clone(),
+            Some(wait) => wait.description.clone(),
             None if is_reachable(seat.node.domain()) => "(no answer)".into(),
             None => "(cut off)".into(),
         },

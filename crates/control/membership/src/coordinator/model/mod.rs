@@ -102,11 +102,7 @@ impl State {
             Event::Protect(event) => self.judge_protection(event, &job),
             Event::Lost(nodes) => self.ghost.lost.extend(nodes),
             Event::Settle { .. } | Event::SettleAndForget { .. } => {
-                let is_long = self.job().attempt().is_some_and(|it| it.resize.by_snapshot);
-                self.ghost.is_thinned |= is_long && !self.job().departing_holders().is_empty();
-                // That snapshot would also have brought a loss to light that no rollback has mended yet.
-                let has_open_fault = self.faults > 0 && job.recoveries().is_empty();
-                self.ghost.is_excused |= self.ghost.is_thinned && has_open_fault;
+                self.ghost.is_thinned |= !self.job().departing_holders().is_empty();
                 self.ghost.judge_done(&self.log[self.log.len() - 1].0, &job, &self.nodes);
             }
             _ => {}
@@ -268,9 +264,7 @@ impl Model for Protocol {
                 | Step::LosePower(_)
                 | Step::GiveUpCapture(_)
         );
-        let is_protected = before.faults == 0
-            && !before.ghost.is_thinned
-            && before.job().safe_snapshot().is_some();
+        let is_protected = before.faults == 0 && before.job().safe_snapshot().is_some();
         state.ghost.is_excused |= is_fault && (!is_protected || matches!(step, Step::Kill(..)));
         match step {
             Step::Ask => state.ask(self.script[state.asked])?,
@@ -331,7 +325,13 @@ impl Model for Protocol {
             }),
             Property::always(
                 "only a fault fails a job, and no loss of a node fails a protected one",
-                |_, state: &State| state.ghost.is_excused || state.job().exit_code() == 0,
+                |model: &Self, state: &State| {
+                    let is_long =
+                        model.script.iter().any(|ask| matches!(ask, Ask::MoveBySnapshot(_)));
+                    state.ghost.is_excused
+                        || is_long && state.ghost.is_thinned && state.faults > 0
+                        || state.job().exit_code() == 0
+                },
             ),
             Property::eventually("the job closes and leaves no process", |_, state: &State| {
                 state.job().is_closed() && state.nodes.iter().all(|node| node.processes.is_empty())

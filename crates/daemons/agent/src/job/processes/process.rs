@@ -29,8 +29,6 @@ pub struct Tag {
     pub stopped_for: Option<AttemptId>,
     /// Whether it arrived by a move, so that its keeper's child is the restorer.
     pub restored: bool,
-    /// What that restorer was started in.
-    pub container: Option<causeway_watch::container::Container>,
     /// If it arrived, the `--library` of its first node.
     pub library: Option<OsString>,
     pub instances: causeway_temporary::Instances,
@@ -150,14 +148,6 @@ impl Process {
         self.ending
             .clone()
             .filter(|exit| self.link.is_none() && (self.finished || *exit != Exit::Code(0)))
-    }
-
-    /// Whether its keeper could start it, once that is known.
-    pub fn start(&self) -> Option<Result<(), &str>> {
-        match &self.ending {
-            Some(Exit::NotStarted(cause)) => Some(Err(cause)),
-            _ => (self.has_ended() || self.pid.is_some()).then_some(Ok(())),
-        }
     }
 
     pub fn has_ended(&self) -> bool {

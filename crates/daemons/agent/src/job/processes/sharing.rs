@@ -1,6 +1,8 @@
-//! What a rank shares with others by their pids or by names.
+//! What a rank shares with others by their pids or by names, and namespaces of its own, which no image holds.
 
 use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
 use std::os::fd::AsFd;
 
 use anyhow::Context;
@@ -13,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::net::unix::OwnedWriteHalf;
 
+use super::ties::parent;
 use super::{Process, Processes};
 
 /// Ends the refusal of a rank that would share nothing if it were alone on its host.
@@ -47,10 +50,6 @@ impl Sharing {
 }
 
 impl Processes {
-    pub fn have_made(&self, kind: u8, id: i32) -> bool {
-        self.table().values().any(|process| process.tag().sharing.made.contains(&(kind, id)))
-    }
-
     /// Answers the rank whose ticket has this secret, and which waits to share something.
     pub async fn tie(&self, secret: u64, shared: Shared) -> TieAnswer {
         self.tie_asker(shared, |_, process| process.tag().secret == secret).await
@@ -155,7 +154,6 @@ impl Processes {
 
     /// Adds to a rank's survey whom it must stay with, and why it cannot be copied at all.
     pub fn add_sharing(&self, job: &Job, copy: CopyId, survey: &mut Survey) {
-        survey.allow(&job.spec().allowances.may_repeat);
         survey.obstacles.extend(self.entanglement(job, copy));
         let signal_partners = self.partners(copy, |sharing| &sharing.signalled);
         survey.needs.same_ids |= !signal_partners.is_empty();
@@ -216,7 +214,12 @@ impl Processes {
             (process.tag().sharing.has_queues && is_neighbour)
                 .then(|| format!("its host's ranks use message queues; {SMALL_HOSTS}"))
         };
-        table.iter().find_map(tie)
+        let own = || own_namespace(self.rank_pid(copy)?);
+        table.iter().find_map(tie).or_else(|| {
+            own().map(|what| {
+                format!("it has {what} of its own, as in a container, which a copy would lose")
+            })
+        })
     }
 }
 
@@ -249,4 +252,23 @@ fn ranks_of_host(job: &Job, member: MemberId) -> impl Iterator<Item = MemberId> 
     let host = job.seat_or_joiners(member).map(|seat| seat.host);
     let seats = job.map().seats().iter().chain(job.joiners());
     seats.filter(move |seat| Some(seat.host) == host).map(|seat| seat.member)
+}
+
+/// What a process has that its parent, which is its keeper or restorer, did not give it.
+fn own_namespace(pid: u32) -> Option<&'static str> {
+    let pids = [pid, parent(pid)?];
+    // Anybody may read this. Mounts have other numbers in each namespace, and other paths after a `chroot`.
+    let first_mount = |pid| {
+        let table = BufReader::new(File::open(format!("/proc/{pid}/mountinfo")).ok()?);
+        Some(table.split(b'\n').next().and_then(Result::ok))
+    };
+    let differs = |name: &str| {
+        let link = |pid| fs::read_link(format!("/proc/{pid}/ns/{name}"));
+        matches!(pids.map(link), [Ok(own), Ok(given)] if own != given)
+    };
+    if matches!(pids.map(first_mount), [Some(own), Some(given)] if own != given) {
+        return Some("mounts");
+    }
+    let others = [("user", "user ids"), ("net", "a network"), ("ipc", "System V keys")];
+    others.into_iter().find(|(name, _)| differs(name)).map(|(_, what)| what)
 }

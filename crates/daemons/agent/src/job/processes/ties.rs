@@ -154,11 +154,7 @@ impl Processes {
     }
 
     /// Adds to the surveys of a node's ranks what only their agent can see, for a planner.
-    pub async fn add_ties(
-        &self,
-        answers: &mut [(MemberId, Vec<u8>)],
-        obstacle: impl AsyncFn(CopyId) -> Option<String>,
-    ) {
+    pub async fn add_ties(&self, answers: &mut [(MemberId, Vec<u8>)]) {
         let job = self.scope.replica().await;
         let decode = |(member, answer): &(_, Vec<u8>)| Some((*member, codec::decode(answer).ok()?));
         let copy_of = |member| self.table().keys().copied().rfind(|it| it.member == member);
@@ -183,9 +179,6 @@ impl Processes {
             survey.obstacles.extend(lasting.map(|command| command.obstacle()));
             survey.obstacles.extend(pid_of(*member).and_then(|pid| survey.waiting_wrapper(pid)));
             copy_of(*member).inspect(|&copy| self.add_sharing(&job, copy, &mut survey));
-            if let Some(copy) = copy_of(*member) {
-                survey.obstacles.extend(obstacle(copy).await);
-            }
             *answer = codec::encode(&survey);
         }
     }

@@ -6,7 +6,6 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use causeway_program_store::Shown;
 use causeway_temporary::Journal;
 use rustix::fs::Access;
 use serde::{Deserialize, Serialize};
@@ -52,7 +51,7 @@ impl Setup {
 
     /// Makes what an arriving rank would miss here, or says why this node cannot take it. The `journal` is that
     /// of the rank's temporary directories.
-    pub async fn provide(
+    pub fn provide(
         &self,
         setting: &Setting,
         wanted: &Surroundings,
@@ -67,21 +66,16 @@ impl Setup {
         if library == self.scope.node.library_directory {
             return Ok(());
         }
-        let install = async {
-            if setting.view.as_ref().is_some_and(|view| view.covers(library)) {
-                let file = causeway_embedded_library::library_under(library);
-                let shown = self.look_in_view(vec![file.into()]).await?;
-                let is_homes = shown.values().any(|it| matches!(it, Shown::Code(_)));
-                ensure!(is_homes, "ranks there see the files of the host of `run`, which lacks it");
-                return Ok(());
-            }
+        let install = || {
+            let is_hidden = setting.view.as_ref().is_some_and(|view| view.covers(library));
+            ensure!(!is_hidden, "ranks there see home's files at that path");
             // The rank's instance of a temporary directory was mounted before it named this path. Later ones show the node's.
             for place in [library, &journal.reach(library)] {
                 causeway_embedded_library::install(&library_directory(place)?)?;
             }
             Ok(())
         };
-        install.await.with_context(|| {
+        install().with_context(|| {
             format!(
                 "the rank's commands need the MPI library in {}; give all agents the same --library",
                 library.display()

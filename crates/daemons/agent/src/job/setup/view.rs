@@ -8,8 +8,7 @@ use std::io::{self, BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use causeway_files::Cargo;
-use causeway_program_store::Shown;
-use causeway_watch::is_library;
+use causeway_program_store::{Shown, is_library};
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared, join_all};
 

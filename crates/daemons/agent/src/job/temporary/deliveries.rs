@@ -11,9 +11,7 @@ use std::time::Duration;
 
 use causeway_access::{ClaimMode, TemporaryName};
 use causeway_membership::{CopyId, Job};
-use causeway_temporary::{
-    Instances, Journal, Origin, PIECE_BYTES_MAX, Piece, Receipt, Sender, SetAside,
-};
+use causeway_temporary::{Instances, Journal, Origin, PIECE_BYTES_MAX, Piece, Sender};
 use causeway_wire::Host;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -78,20 +76,15 @@ impl Temporary {
                         Err(error) => Some(format!("the temporary files on {here} could not be put on {first}: {error}")),
                     };
                     if let Some(text) = text {
-                        this.say_kept(text).await;
+                        tracing::warn!("{text}");
+                        let _ = timeout(ANSWER_TIME_MAX, this.ask_table::<()>(&ToTable::Kept(text))).await;
                     }
                     this.deliveries.borrow_mut().entry(host).and_modify(|it| it.1 = false);
                     this.scope.touch();
                 });
             }
         }
-        self.settle_undone(job) | deliveries.values().any(|&(_, is_busy)| is_busy)
-    }
-
-    /// Has `run` say where files are kept.
-    pub(super) async fn say_kept(&self, text: String) {
-        tracing::warn!("{text}");
-        let _ = timeout(ANSWER_TIME_MAX, self.ask_table::<()>(&ToTable::Kept(text))).await;
+        deliveries.values().any(|&(_, is_busy)| is_busy)
     }
 
     /// The names that these copies have written here, and that no rank has written elsewhere.
@@ -179,10 +172,6 @@ impl Temporary {
             batch.add(Piece::removal(path), (self, setting)).await;
         }
         batch.send((self, setting)).await;
-        if let Some(text) = batch.set_aside.notice(self.scope.replica().await.node_name(host.node))
-        {
-            self.say_kept(text).await;
-        }
         kept.iter()
             .filter(|path| journal.size_of(path).is_some())
             .map(|path| journal.keep(path))
@@ -198,7 +187,6 @@ struct Batch {
     pieces: Vec<Piece>,
     bytes: u64,
     refused: BTreeSet<OsString>,
-    set_aside: SetAside,
     is_cut_off: bool,
 }
 
@@ -210,7 +198,6 @@ impl Batch {
             pieces: Vec::new(),
             bytes: 0,
             refused: BTreeSet::new(),
-            set_aside: SetAside::default(),
             is_cut_off: false,
         }
     }
@@ -227,7 +214,7 @@ impl Batch {
         let (pieces, sender) = (std::mem::take(&mut self.pieces), self.sender);
         let paths = Vec::from_iter(pieces.iter().map(|piece| piece.path.clone()));
         self.bytes = 0;
-        let receipt: Option<Receipt> = match &self.to {
+        let refused = match &self.to {
             _ if pieces.is_empty() => return,
             _ if self.is_cut_off => None,
             Some(origin) => {
@@ -244,9 +231,7 @@ impl Batch {
                 spawn_blocking(move || journal.receive(sender, pieces)).await.ok()
             }
         };
-        self.is_cut_off = receipt.is_none();
-        let receipt = receipt.unwrap_or(Receipt { refused: paths, ..Receipt::default() });
-        self.refused.extend(receipt.refused);
-        self.set_aside.add(receipt.set_aside);
+        self.is_cut_off = refused.is_none();
+        self.refused.extend(refused.unwrap_or(paths));
     }
 }

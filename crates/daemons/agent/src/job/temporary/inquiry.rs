@@ -9,14 +9,13 @@ use std::time::Duration;
 
 use causeway_membership::{Job, Phase};
 use causeway_temporary::{Origin, Original, Report, Topic};
-use causeway_wire::local::Resident;
 use causeway_wire::{Change, DomainId, Lane, MemberId, NodeId, codec};
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Temporary;
-use crate::services::temporary::{Question, SERVICE, is_here};
+use crate::services::temporary::{Question, SERVICE, has_process};
 
 /// A node that the job has left may have been switched off. It is taken to be after this silence, which is longer
 /// than a cut takes to show.
@@ -57,11 +56,11 @@ impl Temporary {
         self.ask_while_there(origin.node, Question::Originals(origin.ticket, originals)).await?
     }
 
-    pub async fn origin_has(self: &Rc<Self>, origin: Origin, resident: Resident) -> bool {
+    pub async fn origin_has_process(self: &Rc<Self>, origin: Origin, pid: u32) -> bool {
         if origin.node == self.scope.node.follower.node() {
-            return is_here(resident, |kind, id| self.processes.have_made(kind, id));
+            return has_process(pid);
         }
-        let question = Question::Has(origin.ticket, resident);
+        let question = Question::HasProcess(origin.ticket, pid);
         !self.silent.borrow().contains(&origin.node)
             && self.ask_while_there(origin.node, question).await == Some(true)
     }

@@ -1,10 +1,9 @@
 //! Has a host's ranks begin to claim their temporary names, before the first of them leaves.
 
-use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use causeway_files::MountTable;
 use causeway_membership::{CopyId, Job};
@@ -24,16 +23,7 @@ const WATCH_PATIENCE: Duration = Duration::from_secs(20);
 /// The running copies whose first claims the table has.
 pub type Seeded = Mutex<BTreeSet<CopyId>>;
 
-/// When each rank began here. Every rank's survey needs all of them.
-pub type Births = RefCell<BTreeMap<CopyId, SystemTime>>;
-
 impl Temporary {
-    fn birth(&self, copy: CopyId, pid: u32) -> Option<SystemTime> {
-        let mut births = self.births.borrow_mut();
-        let birth = births.get(&copy).copied().or_else(|| Ledger::of(pid)?.birth())?;
-        Some(*births.entry(copy).or_insert(birth))
-    }
-
     /// A whole host has its first node's own directories, and any other has instances.
     pub fn instances_of(&self, setting: &Setting, job: &Job, host: Host) -> Instances {
         let node = &self.scope.node;
@@ -84,7 +74,7 @@ impl Temporary {
     pub(super) fn origin(&self, setting: &Setting, instances: &Instances) -> io::Result<Origin> {
         let (earlier, natives) =
             (Origin::load(&self.origin_file(instances)), self.natives(instances));
-        let births = || natives.iter().filter_map(|&(copy, pid)| self.birth(copy, pid)).min();
+        let births = || natives.iter().filter_map(|&(_, pid)| Ledger::of(pid)?.birth()).min();
         let (mut pids, began) =
             earlier.map_or_else(|| (Default::default(), births()), |it| (it.pids, it.began));
         for &(copy, _) in &natives {

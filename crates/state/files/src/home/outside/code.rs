@@ -5,7 +5,7 @@ use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, OnceLock};
+use std::sync::Mutex;
 
 use bytes::Bytes;
 use rustix::fs::OFlags;
@@ -22,10 +22,6 @@ use crate::sight::{Sight, is_system};
 pub struct Code {
     /// The canonical paths of the job's programs and of the libraries that they start with.
     shipped: Mutex<HashSet<PathBuf>>,
-    /// The name of the directory in which any agent keeps the job's MPI library.
-    pub library_directory: OnceLock<&'static str>,
-    /// The `etc` of each prefix that has one of those, but for the system's.
-    settings: Mutex<HashSet<PathBuf>>,
     /// Every node asks about the same files, which are read once their version can vouch for them.
     described: Mutex<HashMap<PathBuf, (Option<Stat>, Cargo)>>,
     offered: Mutex<HashMap<BlobId, (PathBuf, Stat)>>,
@@ -34,22 +30,10 @@ pub struct Code {
 impl Code {
     pub fn ship(&self, cargo: &Cargo) {
         self.shipped.lock().unwrap().insert(cargo.real_path().into());
-        let is_for_code =
-            |it: &&Path| ["bin", "lib", "lib64", "libexec"].iter().any(|name| it.ends_with(name));
-        let prefix = cargo.real_path().ancestors().skip(1).find(is_for_code).and_then(Path::parent);
-        let prefix = prefix.filter(|it| it.parent().is_some() && !is_system(cargo.real_path()));
-        self.settings.lock().unwrap().extend(prefix.map(|it| it.join("etc")));
-    }
-
-    fn is_setting(&self, path: &Path) -> bool {
-        let settings = self.settings.lock().unwrap();
-        path.ancestors().any(|place| settings.contains(place))
     }
 
     pub fn is_shipped(&self, path: &Path) -> bool {
-        let library = path.parent().zip(self.library_directory.get());
-        library.is_some_and(|(parent, name)| parent.ends_with(name))
-            || self.shipped.lock().unwrap().contains(path)
+        self.shipped.lock().unwrap().contains(path)
     }
 
     /// A block, if the file is still the one that was offered.
@@ -74,8 +58,7 @@ impl Home {
         let (code, is_private) = (&self.outside.code, self.tree.is_private(path));
         let is_public = !is_private && is_public(path, metadata);
         let is_served = !is_private && self.tree.holds(path);
-        let is_known_code =
-            code.is_shipped(path) || is_public && (is_system(path) || code.is_setting(path));
+        let is_known_code = code.is_shipped(path) || is_public && is_system(path);
         if !(is_known_code || is_public || is_served || self.is_target(path)) {
             return Ok(None);
         }

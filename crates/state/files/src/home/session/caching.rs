@@ -13,7 +13,7 @@ use crate::home::tree::name_of;
 use crate::home::undoing::Admission;
 use crate::home::{Home, calls, nfs};
 use crate::protocol::{
-    Anchor, Answer, Call, Digest, LeaseKind, POSTPONED, Request, Sighting, Stat, Target,
+    Anchor, Answer, Call, Digest, LeaseKind, POSTPONED, Request, Sighting, Stat, Target, Urgency,
     VERIFIED_BYTES_MAX,
 };
 use crate::watchlist::Touch;
@@ -75,7 +75,7 @@ impl Session {
     ) -> io::Result<Answer> {
         match request {
             Request::LookUp { path, wants_census, hold, urgency } => self
-                .sight(home, admission, &path, wants_census, (hold, urgency))
+                .sight(home, admission, &path, wants_census, (hold, urgency == Urgency::LastTry))
                 .map(Answer::Sighted),
             Request::Hold { handle, hold } => {
                 match self.hold(home, &Target::Open(handle), hold, false)? {
@@ -172,7 +172,6 @@ impl Session {
             Request::FlushAll => return self.unsettled.clone(),
             Request::Stat(target)
             | Request::Verify { target, .. }
-            | Request::List { target, .. }
             | Request::Sync { target, .. } => (vec![target.clone()], false),
             Request::LookUp { path, .. } => (vec![named(path)], false),
             Request::Look(handle) | Request::Read { handle, .. } => {
@@ -204,25 +203,22 @@ impl Session {
             _ => Vec::new(),
         };
         let metadata = |target| self.files.find(home, &target).ok()?.metadata().ok();
-        let look = |target| {
-            let stat = Stat::from(&metadata(target)?);
-            Some(Touch::of_look(stat.inode, stat.changed))
-        };
-        // That a name has gone shows only in its directory.
-        let seen =
-            |path: &OsString| Path::new(path).ancestors().find_map(|it| look(named(it.as_ref())));
-        let inode_of = |target| metadata(target).map(|file| file.ino());
         let touch = |target| match target {
             Target::Open(handle) if changes && self.files.open.contains_key(&handle) => {
                 Some(Touch::of(self.files.open[&handle].inode, true))
             }
-            target if changes || is_deferred => Some(Touch::of(inode_of(target)?, changes)),
-            Target::Path(path) => seen(&path),
-            target => look(target),
+            target => {
+                let stat = Stat::from(&metadata(target)?);
+                let is_seen = !changes && !is_deferred;
+                Some(if is_seen {
+                    Touch::of_look(stat.inode, stat.changed)
+                } else {
+                    Touch::of(stat.inode, changes)
+                })
+            }
         };
+        let inode_of = |target| metadata(target).map(|file| file.ino());
         let mut touches: Vec<_> = targets.into_iter().filter_map(touch).collect();
-        // A change of names tells its caller whether they were there.
-        touches.extend(names.iter().copied().filter(|_| !is_deferred).filter_map(seen));
         let family_of = |path: &OsString| {
             Touch::of_name(path.as_ref(), |directory| inode_of(named(directory.as_ref())))
         };

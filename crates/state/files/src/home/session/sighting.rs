@@ -14,7 +14,7 @@ use super::Session;
 use crate::descriptors::{path_of, reopen};
 use crate::home::undoing::Admission;
 use crate::home::{Home, calls, nfs};
-use crate::protocol::{Answer, Handle, Request, Sighting, Stat, Target, Urgency};
+use crate::protocol::{Answer, Handle, Request, Sighting, Stat, Target};
 
 /// With fewer free inodes than this, a mount waits for each file that it makes.
 const FREE_FILES_MIN: u64 = 10_000;
@@ -26,13 +26,13 @@ impl Session {
         admission: &Admission,
         path: &OsStr,
         wants_census: bool,
-        (hold, urgency): (Handle, Urgency),
+        (hold, must_hold): (Handle, bool),
     ) -> io::Result<Sighting> {
         let target = Target::Path(path.into());
         let found = self.run(home, admission, Request::Stat(target.clone())).and_then(|answer| {
             let Answer::Stat(stat) = answer else { return Err(Errno::IO.into()) };
             if stat.is_regular() && !home.tree.is_private(path.as_ref()) {
-                self.hold(home, &target, hold, urgency == Urgency::LastTry)
+                self.hold(home, &target, hold, must_hold)
             } else {
                 Ok((stat, false))
             }
@@ -42,9 +42,7 @@ impl Session {
             Err(error) if error.kind() == io::ErrorKind::NotFound => (None, false),
             Err(error) => return Err(error),
         };
-        // A caller that has found its file is not about to make one.
-        let is_useful = file.is_none() || urgency == Urgency::Beside;
-        let prospects = self.prospects(home, path.as_ref(), wants_census && is_useful);
+        let prospects = self.prospects(home, path.as_ref(), wants_census && file.is_none());
         Ok(Sighting { file, is_held, ..prospects.unwrap_or_default() })
     }
 

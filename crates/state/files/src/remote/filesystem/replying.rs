@@ -6,7 +6,6 @@ use fuser::Request as Caller;
 
 use super::Filesystem;
 use crate::remote::volume::Volume;
-use crate::remote::{mappings, waits};
 
 type Replier<R, T> = fn(R, Result<T, i32>);
 
@@ -18,8 +17,8 @@ impl Filesystem {
         reply: R,
         send: Replier<R, T>,
     ) -> impl FnOnce(Result<T, i32>) + use<R, T> {
-        let (volume, thread) = (self.volume.clone(), caller.pid());
-        waits::timed(&self.volume, thread, move |answer: Result<T, i32>| {
+        let (volume, thread) = (self.0.clone(), caller.pid());
+        self.0.timed(thread, move |answer: Result<T, i32>| {
             if matches!(answer, Err(libc::ESTALE)) {
                 volume.state().holds.retrying.insert(thread);
             }
@@ -35,8 +34,8 @@ impl Filesystem {
         (reply, send): (R, Replier<R, T>),
         change: impl FnOnce(&Arc<Volume>, Box<dyn FnOnce(Result<T, i32>) + Send>) + Send + 'static,
     ) {
-        let (volume, reply) = (self.volume.clone(), self.reply(caller, reply, send));
-        let then = move |answer| mappings::with_fresh_pages(&volume, || reply(answer));
-        mappings::after_stores(&self.volume, |volume| change(volume, Box::new(then)));
+        let (volume, reply) = (self.0.clone(), self.reply(caller, reply, send));
+        let then = move |answer| volume.with_fresh_pages(|| reply(answer));
+        self.0.after_stores(|volume| change(volume, Box::new(then)));
     }
 }

@@ -13,7 +13,7 @@ use tokio::sync::Mutex;
 
 use super::{Node, View, error_number};
 use crate::protocol::{Answer, Stat};
-use crate::remote::state::knowledge::{Asked, TRUST_TIME};
+use crate::remote::knowledge::{Asked, TRUST_TIME};
 use crate::sight::{Finding, Fingerprint, Query};
 
 pub struct LocalCopy {

@@ -21,7 +21,6 @@ use super::numbers::stat_of;
 use super::reading::Opened;
 use super::{Node, View};
 use crate::protocol::{Answer, Lock, Stat};
-use crate::remote::entries;
 use crate::remote::filesystem::Filesystem;
 use crate::remote::locks::directory_lock;
 use crate::remote::replies::{attributes, done, errno, extended, group_attribute, kind, waypoint};
@@ -60,12 +59,12 @@ impl ViewFilesystem {
     }
 
     fn path(&self, ino: INodeNo) -> PathBuf {
-        let target = || self.targets.volume.state().inodes.get(ino).path.clone();
+        let target = || self.targets.0.state().inodes.get(ino).path.clone();
         self.node(ino).map_or_else(target, |(path, _)| path)
     }
 
     fn spawn<F: Future<Output = ()> + Send + 'static>(&self, work: impl FnOnce(Self) -> F) {
-        self.targets.volume.runtime.spawn(work(self.clone()));
+        self.targets.0.runtime.spawn(work(self.clone()));
     }
 
     /// Home says whether a rank there could have made the change, and if so fails the job.
@@ -109,16 +108,14 @@ impl ViewFilesystem {
 
 impl fuser::Filesystem for ViewFilesystem {
     fn init(&mut self, caller: &Caller, config: &mut KernelConfig) -> io::Result<()> {
-        Filesystem::clone(&self.targets).init(caller, config)
+        Filesystem(self.targets.0.clone()).init(caller, config)
     }
 
     fn lookup(&self, caller: &Caller, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let (path, thread) = (self.path(parent).join(name), caller.pid());
         self.spawn(async move |this| match this.find(thread, &path).await {
             Err(number) => reply.error(Errno::from_i32(number)),
-            Ok(Node::Target) => {
-                entries::find_entry(&this.targets.volume, thread, None, path, reply)
-            }
+            Ok(Node::Target) => this.targets.0.find_entry(thread, None, path, reply),
             Ok(node) => {
                 let (attributes, trust) =
                     (attributes(&stat_of(&path, &node)), this.view.trust_time(&path, &node));

@@ -27,9 +27,9 @@ use sights::Sights;
 
 use super::agent::Agent;
 use super::caller::{is_restorer, is_thread_of, session_of};
+use super::knowledge::Asked;
 use super::replies::waypoint;
 use super::session::Session;
-use super::state::knowledge::Asked;
 use crate::programs::{Cargo, Landed};
 use crate::protocol::{Answer, Request, Stat};
 use crate::sight::{Finding, Query, Sight, describes_machine, is_fixed, is_system};

@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use causeway_fence::{Horizon, Stamp};
-use causeway_watch::is_library;
+use causeway_program_store::is_library;
 
-use crate::remote::state::knowledge::Asked;
+use crate::remote::knowledge::Asked;
 use crate::sight::{Sight, is_fixed, is_system};
 
 /// With the kernel's own share, a change at home reaches a rank within a second.

@@ -1,9 +1,6 @@
-//! What this machine's kernel, processor and fabric allow.
-
-use std::net::Ipv4Addr;
+//! What this machine's kernel and processor allow.
 
 use causeway_mover::Mover;
-use causeway_verbs::{DEVICE_VARIABLE, Device};
 
 use super::{Findings, Verdict};
 
@@ -14,21 +11,6 @@ pub fn examine(findings: &mut Findings) {
             super::kernel::examine(mover.platform().keeps_ids, findings);
         }
         Err(error) => findings.add(Verdict::Warning, "kernel", format!("not tested: {error:#}")),
-    }
-    if causeway_verbs::is_present() {
-        examine_verbs(findings);
-    }
-}
-
-fn examine_verbs(findings: &mut Findings) {
-    let wanted = std::env::var(DEVICE_VARIABLE).ok().filter(|name| name != "off");
-    match Device::open(wanted.as_deref(), Ipv4Addr::UNSPECIFIED.into()) {
-        Ok(device) => {
-            findings.add(Verdict::Ok, "verbs", format!("ranks can use {}", device.name()))
-        }
-        Err(error) => {
-            findings.add(Verdict::Warning, "verbs", format!("ranks use UDP instead: {error}"))
-        }
     }
 }
 

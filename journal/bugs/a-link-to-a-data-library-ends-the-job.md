@@ -1,9 +1,0 @@
-# Making or removing another conda environment ends a job
-
-- Status: fixed
-- Test: `tests/bugs/rollback/a-link-to-a-data-library-ends-the-job`
-- Found by: a tester (a model)
-- Promise: the ordinary day of a real model needs no option.
-- Shows: conda links its files among environments, which changes their times. For ICU's `libicudata.so`, which conda's netCDF loads, that stopped a rollback.
-
-A mapped file counted as an input unless some of it was executable, and that library has only tables. A private mapping of a file with a library's name now counts as code too.

@@ -1,12 +1,0 @@
-# `sem_open` gives another address after a move
-
-- Status: fixed
-- Test: `tests/bugs/moves/sem-open-gives-another-address-after-a-move`
-- Found by: a tester (a model)
-- Promise: a program cannot tell that it has moved.
-- Shows: POSIX gives a process one address for a semaphore, however often it opens that. After a move there is a second. No model is known to compare them.
-- The tester's cause, not checked: the C library knows an open semaphore by its file's device and inode numbers.
-- Repeats: 2 of 2 runs; the control is right.
-
-The cause was that. The library now counts the openings itself, and after a move compares the new mapping's file with those of the open ones. Comparing `stat` of the name was
-rejected: a neighbour may replace the semaphore between the two calls, and the rank would then get the wrong one.
