@@ -15,7 +15,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::codec;
 
 /// The format in which the registrars' log is written.
-pub const FORMAT: u32 = 7;
+pub const FORMAT: u32 = 8;
 
 thread_local! {
     static READING: Cell<u32> = const { Cell::new(FORMAT) };
@@ -62,6 +62,12 @@ pub fn since_7<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     input: D,
 ) -> Result<T, D::Error> {
     since(7, input)
+}
+
+pub fn since_8<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    input: D,
+) -> Result<T, D::Error> {
+    since(8, input)
 }
 
 fn since<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
