@@ -1,0 +1,14 @@
+# A detached job ends with its console if the directory that it was started from is gone
+
+- Status: open
+- Test: `tests/bugs/endings/a-detached-job-ends-with-its-console-if-the-directory-of-its-start-is-gone`
+- Rank: 3 (model-labelled)
+- Group: single
+- Found by: a tester (a model)
+- Kind: crash
+- Trigger: unusual
+- Promise: A console silent for 3 s is replaced: with no mounts nothing is lost or repeated; otherwise the job rolls back.
+- Shows: The job has `--wdir` and a relative `--feed`. The directory of `run --detach` is removed, and later the console's node is lost. Both standbys say only "No such file or directory", and the job ends with 1.
+- The tester's cause: Each new console resolves the options again (console/src/start.rs:215, allowed.rs:30), in its working directory, though the log has the result.
+- The tester's remedy: Let a standby take all that it can from the log, and let none of its preparations be fatal.
+- Repeats at 953f10fe: 2 of 2; control right 2 of 2

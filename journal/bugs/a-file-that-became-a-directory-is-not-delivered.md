@@ -1,0 +1,14 @@
+# If a moved rank replaces its temporary file by a directory, that and its content never reach the first node
+
+- Status: open
+- Test: `tests/bugs/files/a-file-that-became-a-directory-is-not-delivered`
+- Rank: 2 (model-labelled)
+- Group: delivery
+- Found by: a tester (a model)
+- Kind: broken promise
+- Trigger: plain use
+- Promise: Files left at the end reach the first node; past 256 MiB, or if the name is taken, `run` says where they are.
+- Shows: status 0 and "kept on east-0"; the first node has nothing under the name
+- The tester's cause: `receive_piece` (`temporary/src/delivery.rs:166`) calls `mkdir` over the job's own older file, which is removed only after the refusal
+- The tester's remedy: one placer for images and deliveries, which first removes what may be replaced
+- Repeats at 953f10fe: 3 of 3; control right 2 of 2

@@ -1,0 +1,14 @@
+# After a move home fails on a full scratch disk, the next replay is killed
+
+- Status: open
+- Test: `tests/bugs/disks/a-move-that-a-full-source-breaks-off-kills-the-next-replay`
+- Rank: 2 (model-labelled)
+- Group: single
+- Found by: a tester (a model)
+- Kind: crash
+- Trigger: unusual
+- Promise: A failed check or broken stream refuses the move with its cause, and the rank runs on. A fixed-size job that loses a node rolls back, and ends with the bits, files and output of an undisturbed run.
+- Shows: The replay makes its own temporary file again, and is stopped: it "stayed on a node that it has left". Status 137.
+- The tester's cause: The broken move seems to leave the rank's newer files on its first node, where crates/state/temporary/src/left_behind.rs:111 takes them for files that stayed (read).
+- The tester's remedy: Remove what an arriving copy has placed whenever it never runs.
+- Repeats at 953f10fe: 3 of 3; control right 1 of 1

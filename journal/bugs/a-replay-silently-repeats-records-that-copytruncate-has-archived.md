@@ -1,0 +1,14 @@
+# A replay silently repeats records that the user had archived by copy and cut
+
+- Status: open
+- Test: `tests/bugs/undo/a-replay-silently-repeats-records-that-copytruncate-has-archived`
+- Rank: 1 (model-labelled)
+- Group: own-names
+- Found by: a tester (a model)
+- Kind: wrong answer
+- Trigger: ordinary fault
+- Promise: Other processes' changes stay; a byte that no recorded call wrote rules the rollback out. Archived output whose name the job reused may be replayed with only a warning.
+- Shows: archive and log together have day 1 twice. Status 0, no warning
+- The tester's cause: crates/state/undo/src/clash.rs:253 looks for no clash in an empty new file, and :91 knows only rotation by name
+- The tester's remedy: hold a new file's size against what the job's calls left
+- Repeats at 953f10fe: 3 of 3; control right 2 of 2

@@ -1,0 +1,14 @@
+# A snapshot is called safe though it needs a staged input on its rank's own node
+
+- Status: open
+- Test: `tests/bugs/images/a-safe-snapshot-needs-an-open-input-on-the-node-that-it-is-to-outlive`
+- Rank: 2 (model-labelled)
+- Group: survey
+- Found by: a tester (a model)
+- Kind: broken promise
+- Trigger: ordinary fault
+- Promise: `snapshot` returns when it is safe and synced; one also follows each resize and rollback. A safe snapshot outlives any two nodes, and a random third of a cloud 99 times in 100; a bad image is fetched again. A failed snapshot leaves the earlier one; `run` warns if there is none, after a move, or after four failures.
+- Shows: a rank reads 70 MB that a script put in `/tmp`. `snapshot` succeeds, with no warning. When that node is lost, no other can restore the rank, and the job ends.
+- The tester's cause: crates/library/checkpoint/src/descriptors/saved.rs:154 lists an open temporary file that does not follow as the target's to have. A snapshot has no target to ask.
+- The tester's remedy: refuse the snapshot, or warn, when it needs a file on the node's own disk; or carry that.
+- Repeats at 953f10fe: 3 of 3; control right 2 of 2

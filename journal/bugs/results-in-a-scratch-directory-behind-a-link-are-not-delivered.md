@@ -1,0 +1,14 @@
+# If `$TMPDIR` lies behind a symbolic link at home, nothing in it is delivered
+
+- Status: open
+- Test: `tests/bugs/files/results-in-a-scratch-directory-behind-a-link-are-not-delivered`
+- Rank: 1 (model-labelled)
+- Group: scratch
+- Found by: a tester (a model)
+- Kind: lost data
+- Trigger: plain use
+- Promise: Files left at the end reach the first node; past 256 MiB, or if the name is taken, `run` says where they are.
+- Shows: status 0, and "kept on east-0". If the cloud lacked the directory, that copy is deleted too
+- The tester's cause: each node resolves the path by itself (`agent/src/job/temporary.rs:96`), so the first node does not know the cloud's spelling, and `receive_piece` (`delivery.rs:137`) refuses it
+- The tester's remedy: name a temporary file by its directory's number and a relative path, in images, claims and deliveries
+- Repeats at 953f10fe: 3 of 3; control right 2 of 2

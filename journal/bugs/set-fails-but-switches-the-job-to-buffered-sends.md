@@ -1,0 +1,14 @@
+# `set` fails, yet has switched the job to buffered sends
+
+- Status: open
+- Test: `tests/bugs/control/set-fails-but-switches-the-job-to-buffered-sends`
+- Rank: 1 (model-labelled)
+- Group: answers
+- Found by: a tester (a model)
+- Kind: wrong answer
+- Trigger: plain use
+- Promise: In a cut, resizes are refused and crossing sends block or time out; neither reports success. In a cut, even one-way or during a move, no crossing send, `MPI_Bsend` or giving-only collective completes.
+- Shows: `set j --sends buffered --snapshots 60` on an elastic job exits with 1 and names no change. A send then succeeds across a cut. `status` does not show the mode.
+- The tester's cause: cli/src/set.rs:62 logs each option in turn, and stops at the first error.
+- The tester's remedy: Make `set` one request and one record, or say what was changed.
+- Repeats at 953f10fe: 2 of 2; control right 2 of 2

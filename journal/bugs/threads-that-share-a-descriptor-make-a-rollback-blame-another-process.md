@@ -1,0 +1,14 @@
+# A rollback is refused for the bytes of the job's own racing threads
+
+- Status: open
+- Test: `tests/bugs/undo/threads-that-share-a-descriptor-make-a-rollback-blame-another-process`
+- Rank: 2 (model-labelled)
+- Group: single
+- Found by: a tester (a model)
+- Kind: broken promise
+- Trigger: ordinary fault
+- Promise: A fixed-size job that loses a node rolls back, and ends with the bits, files and output of an undisturbed run.
+- Shows: status 75, "was changed where no recorded call of the job's wrote". Nobody else touched the log
+- The tester's cause: crates/library/watch/src/decode.rs:279 lets two writes through at one position. The later lands elsewhere, and once another rank overwrites part of it, crates/state/undo/src/checksums/proof.rs `by_chains` cannot find it
+- The tester's remedy: let writes at one position through in turn (`patches/racing-writes.diff`)
+- Repeats at 953f10fe: 3 of 3; control right 2 of 2
