@@ -63,8 +63,8 @@ impl Aside<'_> {
     /// Moves in the file that had this name.
     pub fn take(&self, path: &Path, found: &Found, name: &Path) -> io::Result<()> {
         let mut place = self.place(name, "")?;
-        // No record says whether such a link or pipe is older than the snapshot. If so, it must not keep this name.
-        let may_stay = found.kind() != FileType::RegularFile && found.stat.stx_nlink > 1;
+        // Its other name may lie where no record tells of it, as in a temporary directory. It must not keep this one.
+        let may_stay = found.stat.stx_nlink > 1;
         if !may_stay && renameat_with(CWD, path, CWD, &place, RenameFlags::NOREPLACE).is_ok() {
             return Ok(());
         }
