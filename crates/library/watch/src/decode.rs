@@ -1,6 +1,5 @@
 //! Turns a system call's number and arguments into its effects on files.
 
-use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
@@ -18,7 +17,8 @@ use crate::filter::{
 };
 use crate::naming::{Intent, Naming, may_store, open_flags};
 use crate::status::is_fstat;
-use crate::thread::{HERE, Progress, Thread, Unread, name, name_to_create};
+use crate::thread::{HERE, Thread, Unread, name, name_to_create};
+use crate::turns::Turns;
 
 /// Linux moves no more in one call.
 const TRANSFER_BYTES_MAX: u64 = 0x7fff_f000;
@@ -26,31 +26,22 @@ const TRANSFER_BYTES_MAX: u64 = 0x7fff_f000;
 /// Enough of a command line for its user to recognise it.
 const ARGUMENTS_SHOWN_MAX: u64 = 8;
 
-/// Past this many unfinished writes, those of threads that have ended are looked for.
-const WRITING_MAX: usize = 64;
-
 type Calls = Result<Vec<Call>, Unread>;
 
 pub struct Decoder {
     watched: Watched,
-    /// The threads whose last call was a write at a descriptor's position. It may not have moved that yet.
-    writing: HashMap<u32, Write>,
+    turns: Turns,
     /// The result of the last call, if it had to be made to learn its effects.
     pub result: Option<Result<(), Errno>>,
 }
 
-struct Write {
-    inode: u64,
-    length: u64,
-}
-
 impl Decoder {
     pub fn new(watched: Watched) -> Self {
-        Self { watched, writing: HashMap::new(), result: None }
+        Self { watched, turns: Turns::default(), result: None }
     }
 
     pub fn decode(&mut self, thread: u32, data: &libc::seccomp_data) -> Vec<Call> {
-        self.writing.remove(&thread);
+        self.turns.end(thread);
         if data.arch != ARCHITECTURE || data.nr as u32 >= FOREIGN_CALLS {
             return vec![Call::Hidden("it ran a 32-bit program".into())];
         }
@@ -255,12 +246,10 @@ impl Decoder {
             FileType::Socket => return contacts(sending::connected_peer(thread, descriptor)?),
             _ => return Ok(Vec::new()),
         }
-        // Only a position that is read afterwards is sure to be past the writes that have returned.
-        let is_crowded = self.writing.len() > WRITING_MAX;
-        self.writing.retain(|&other, write| {
-            let matters = is_crowded || write.inode == file.stat.stx_ino;
-            !matters || Progress::of(other) != Progress::Returned
-        });
+        let inode = file.stat.stx_ino;
+        if offset.is_none() {
+            self.turns.wait(thread, descriptor, inode);
+        }
         let (opening, length) = (thread.opening(descriptor)?, length.min(TRANSFER_BYTES_MAX));
         if !opening.flags.intersects(OFlags::WRONLY | OFlags::RDWR) {
             return Ok(Vec::new());
@@ -270,16 +259,9 @@ impl Decoder {
         let edit = match offset {
             _ if appends => Edit::Append { length },
             Some(offset) => Edit::Write { offset, length },
-            None => self.at_position(thread, file.stat.stx_ino, opening.position, length),
+            None => self.turns.take(thread, (descriptor, inode), opening.position, length),
         };
         Ok(vec![Call::Edit(file, edit)])
-    }
-
-    /// Threads that share a position may be let through together. The last one then writes after all the others.
-    fn at_position(&mut self, thread: Thread, inode: u64, offset: u64, length: u64) -> Edit {
-        self.writing.insert(thread.0, Write { inode, length });
-        let together = self.writing.values().filter(|write| write.inode == inode);
-        Edit::Write { offset, length: together.map(|write| write.length).sum() }
     }
 }
 

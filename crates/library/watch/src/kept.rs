@@ -54,7 +54,7 @@ impl Stores {
         at(directory).is_some_and(|directory| parents.any(|parent| parent == directory))
     }
 
-    /// The link count that a file would have with no journal, if the journal keeps it.
+    /// The link count that a file would have with no journal, if the journal keeps it or may have when it was found.
     pub fn own_links(&self, file: &Found) -> Option<u32> {
         let is_deleted = || {
             let name = file.path.read_link().unwrap_or_default().into_os_string();
@@ -75,7 +75,14 @@ impl Stores {
                 break;
             }
         }
-        own_links(&census)
+        // The console may have removed the journal's link since the file was found.
+        let fewer = |now: &Found| {
+            identity(now) == identity(file) && now.stat.stx_nlink < file.stat.stx_nlink
+        };
+        own_links(&census).or_else(|| {
+            let looks = [file.afresh(), Found::named(file.path.clone())];
+            looks.into_iter().flatten().find(fewer).map(|now| now.stat.stx_nlink)
+        })
     }
 
     /// The same, for when no links come or go.

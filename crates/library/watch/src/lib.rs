@@ -25,6 +25,7 @@ mod shield;
 mod status;
 mod thread;
 mod trace;
+mod turns;
 mod unwatched;
 
 pub use call::contact::Peer;

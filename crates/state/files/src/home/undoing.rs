@@ -22,9 +22,10 @@ use crate::sight::Query;
 /// Those of every job that this process has served. Their names are unique.
 static STORES: RwLock<Stores> = RwLock::new(Stores(Vec::new()));
 
-/// The link count that a file would have with no journal, if the journal keeps it.
+/// The link count that a file would have with no journal.
 pub fn own_links(file: &File) -> Option<u32> {
-    STORES.read().unwrap().own_links(&Found::at(path_of(file)).ok()?)
+    let found = Found::at(path_of(file)).ok()?;
+    Some(STORES.read().unwrap().own_links(&found).unwrap_or(found.stat.stx_nlink))
 }
 
 /// What lets one call of a session run.
