@@ -353,3 +353,18 @@ fn writes_that_overlap_fail_or_pass_no_buffer_are_not_taken_for_anothers() {
         }
     }
 }
+
+#[test]
+fn threads_that_go_back_to_a_position_do_not_wait_for_each_other_for_good() {
+    for descriptor in ["out", "os.open('out', os.O_WRONLY)"] {
+        let mut job = Job::new("echo old > out");
+        let before = job.tree();
+        let script = python(&format!(
+            "import threading, time\n\
+             work = lambda it: [(os.lseek(it, 0, 0), os.write(it, b'step'), time.sleep(0.001)) for _ in range(500)]\n\
+             for _ in range(4): threading.Thread(target=work, args=[{descriptor}]).start()"
+        ));
+        assert_eq!(job.run(&script), []);
+        assert_eq!((job.roll_back(1), job.tree()), (Ok(()), before), "{descriptor}");
+    }
+}
