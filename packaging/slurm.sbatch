@@ -99,7 +99,14 @@ suspend_job() {
     ln -sfn "$directory" "${directory%/*}/slurm-$SLURM_JOB_ID"
 }
 
-suspended_job() { compgen -G ".causeway-job-*/slurm-$SLURM_JOB_ID"; }
+# Another user may have left such a link too.
+suspended_job() {
+  local link
+  for link in .causeway-job-*/"slurm-$SLURM_JOB_ID"; do
+    [[ -L $link && -O ${link%/*} && $(stat -c %u "$link") == "$EUID" ]] && echo "$link" && return
+  done
+  return 1
+}
 
 verb=run name=''
 if [[ ${1:-} == resume ]]; then verb=resume && shift; fi

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use causeway_membership::CopyId;
+use causeway_process::own::OwnDirectory;
 use causeway_wire::{AttemptId, JobId, MemberId};
 
 /// Leaves room for a keeper's name within the 107 bytes of a Unix socket's path.
@@ -20,7 +21,17 @@ pub fn default_library_directory() -> PathBuf {
     let usual = ["/var/tmp", "/tmp"].map(PathBuf::from);
     let mut parents = usual.iter().cloned().chain(std::iter::once_with(cache).flatten());
     let parent = parents.find(|parent| allows_programs(parent));
-    parent.as_ref().unwrap_or(&usual[0]).join(format!("causeway-{user}"))
+    unless_taken(parent.as_ref().unwrap_or(&usual[0]), &format!("causeway-{user}"))
+}
+
+/// The path with this name. If another user has taken that, it is one which they cannot foresee.
+fn unless_taken(parent: &Path, name: &str) -> PathBuf {
+    let (usual, prefix) = (parent.join(name), format!("{name}-library-"));
+    if usual.symlink_metadata().is_err() || OwnDirectory::open(&usual).is_ok() {
+        return usual;
+    }
+    let earlier = OwnDirectory::all_in(parent, &prefix).into_iter().map(|(path, _)| path).min();
+    earlier.unwrap_or_else(|| parent.join(format!("{prefix}{:016x}", rand::random::<u64>())))
 }
 
 /// Whether code may run from this directory, which need not exist yet.

@@ -120,7 +120,7 @@ impl Custodian {
     /// Does one thing at a time, so that no ranks are let go while their images are copied.
     pub async fn serve(self: Arc<Self>, mut calls: Calls, mut versions: watch::Receiver<Arc<Job>>) {
         if let Some((directory, _)) = &*self.origin.lock().unwrap() {
-            tokio::spawn(images::supply(directory.images(), calls.images, versions.clone()));
+            tokio::spawn(images::supply(directory.clone(), calls.images, versions.clone()));
         }
         loop {
             let job = versions.borrow_and_update().clone();

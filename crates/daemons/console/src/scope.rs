@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use causeway_files::Scope;
 use causeway_fleet::{Fleets, reach};
 use causeway_mesh::Cluster;
+use causeway_undo::Places;
 use causeway_wire::{DomainId, Program, Seat};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,8 @@ use super::programs::directory;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Served {
     pub directories: Vec<OsString>,
+    /// Those that hold the job's undo journal. They never change, or a rollback would miss records.
+    pub holders: Vec<OsString>,
     secrets: Vec<OsString>,
     /// The directories, if the site has start or stop commands: any may be on an operator's search paths.
     pub to_mark: Vec<OsString>,
@@ -36,11 +39,12 @@ impl Served {
     ) -> anyhow::Result<Self> {
         let files = options.files.iter().chain(shared_scratch).map(PathBuf::as_path);
         let working = programs.iter().map(|program| Path::new(&program.directory));
-        let named = files.chain(working).chain(options.history.as_deref());
+        let named = working.chain(files).chain(options.history.as_deref());
         let directories: Vec<OsString> =
             named.map(|path| Ok(directory(path)?.into())).collect::<anyhow::Result<_>>()?;
         Self::of(
             cluster,
+            Places::choose_holders(&directories),
             directories,
             seats.iter().any(|seat| seat.node.domain() == DomainId::HOME),
         )
@@ -48,6 +52,7 @@ impl Served {
 
     fn of(
         cluster: &Cluster,
+        holders: Vec<OsString>,
         directories: Vec<OsString>,
         began_at_home: bool,
     ) -> anyhow::Result<Self> {
@@ -63,12 +68,18 @@ impl Served {
         });
         let real = secrets.iter().flat_map(|path| path.canonicalize());
         let secrets = real.chain(secrets.clone()).map(Into::into).collect();
-        Ok(Self { directories, secrets, to_mark, with_commands, began_at_home })
+        Ok(Self { directories, holders, secrets, to_mark, with_commands, began_at_home })
     }
 
     /// A resumed job has the directories that it had, and this cluster's secrets.
     pub fn again(cluster: &Cluster, invocation: &Invocation) -> anyhow::Result<Self> {
-        Self::of(cluster, invocation.served.clone(), invocation.began_at_home)
+        let holders = invocation.stores.iter().flat_map(|store| Path::new(store).parent());
+        Self::of(
+            cluster,
+            holders.map(Into::into).collect(),
+            invocation.served.clone(),
+            invocation.began_at_home,
+        )
     }
 
     /// What the user must hear of the temporary directories that are served unasked.

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
+use causeway_process::own::OwnDirectory;
 use causeway_wire::codec;
 
 use super::transcript::Entry;
@@ -28,16 +29,15 @@ pub fn name(directory: &Path, job: &str) -> io::Result<()> {
     std::fs::write(directory.join(NAME), job)
 }
 
-/// The spool at this path, or the working directory's latest of this name. It is not finished if the job
+/// The user's spool at this path, or their latest of this name in the working directory. It is not finished if the job
 /// has lost all its consoles.
 pub fn find(job: &str) -> Option<PathBuf> {
-    let spools = std::fs::read_dir(".").ok()?.flatten().filter(|entry| {
-        entry.file_name().to_string_lossy().starts_with(causeway_undo::STORE_PREFIX)
-            && std::fs::read(entry.path().join(NAME)).is_ok_and(|name| name == job.as_bytes())
-    });
-    let began = |directory: &PathBuf| directory.join(NAME).metadata().ok()?.modified().ok();
-    let latest = spools.map(|entry| entry.path()).max_by_key(began);
-    Some(PathBuf::from(job)).filter(|path| is_begun(path)).or(latest)
+    let mut spools = OwnDirectory::all_in(".".as_ref(), causeway_undo::STORE_PREFIX);
+    spools.retain(|(_, it)| std::fs::read(it.join(NAME)).is_ok_and(|name| name == job.as_bytes()));
+    let began = |spool: &OwnDirectory| spool.join(NAME).metadata().ok()?.modified().ok();
+    let latest = spools.into_iter().max_by_key(|(_, spool)| began(spool)).map(|(path, _)| path);
+    let is_spool = |path: &PathBuf| OwnDirectory::open(path).is_ok_and(|it| is_begun(&it.path()));
+    Some(PathBuf::from(job)).filter(is_spool).or(latest)
 }
 
 pub fn input_path(directory: &Path) -> PathBuf {

@@ -173,7 +173,8 @@ async fn run(
         Trouble::Irreversible(text) => book.enter(Entry::Irreversible(text)),
         Trouble::Warning(text) => book.say(text),
     })?;
-    let places = Places::new(tenure.store.clone(), files.roots().map(Into::into).collect());
+    let roots = files.roots().map(Into::into).collect();
+    let places = Places::with_holders(tenure.store.clone(), &served.holders, roots);
     let protector = Protector::new(tenure, files.clone(), places.clone());
     let origin = resumed.as_ref().map(|kept| kept.origin(&Journal::new(&places))).transpose()?;
     origin.iter().for_each(|origin| protector.mark_streams(origin.snapshot));

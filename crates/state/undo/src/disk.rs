@@ -4,12 +4,13 @@ use std::fs::{DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use causeway_process::own::OwnDirectory;
 use causeway_process::thread;
 use causeway_watch::Found;
-use rustix::fs::{CWD, FileType, Mode, OFlags, ResolveFlags};
+use rustix::fs::{CWD, Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
@@ -40,14 +41,7 @@ pub fn make_private_directory(path: &Path) -> io::Result<()> {
     if error.kind() != io::ErrorKind::AlreadyExists {
         return Err(error);
     }
-    let found = Found::named(path.into())?;
-    // A file server may give all of a user's files to another owner, as NFS does with root's.
-    let own_uid = || Some(tempfile::tempfile_in(path).ok()?.metadata().ok()?.uid());
-    let is_own = || found.is_own() || own_uid() == Some(found.stat.stx_uid);
-    match found.kind() == FileType::Directory && is_own() {
-        true => Ok(()),
-        false => Err(io::Error::other("another user has taken that name")),
-    }
+    OwnDirectory::open(path).map(drop)
 }
 
 pub fn path_of(file: &impl AsRawFd) -> PathBuf {

@@ -4,6 +4,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+use causeway_process::own::OwnDirectory;
 use causeway_watch::{ANNEX_PREFIX, Found, KEPT_PREFIX};
 
 use crate::disk::{self, make_private_directory, tolerate};
@@ -15,7 +16,10 @@ pub fn kept_name(inode: u64) -> String {
     format!("{KEPT_PREFIX}{inode:x}")
 }
 
+/// The file's own mode may let all read it, so the link goes only where no other user can look.
 fn link(file: &Path, directory: &Path, id: FileId) -> io::Result<()> {
+    let directory = OwnDirectory::open(directory)?;
+    directory.make_private()?;
     let linked = std::fs::hard_link(file, directory.join(kept_name(id.inode)));
     tolerate(io::ErrorKind::AlreadyExists, linked)
 }
@@ -36,7 +40,8 @@ pub fn keep(interval: &Interval, file: &Path, name: &Path, id: FileId) -> io::Re
 fn keep_in_annex(interval: &Interval, file: &Path, name: &Path, id: FileId) -> io::Result<()> {
     let store = interval.store();
     let link_in = |annex: &Path| {
-        let directory = interval.within(annex);
+        let annex = OwnDirectory::open(annex)?;
+        let directory = interval.within(&annex.path());
         tolerate(io::ErrorKind::AlreadyExists, std::fs::create_dir(&directory))?;
         link(file, &directory, id)
     };

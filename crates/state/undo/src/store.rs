@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use causeway_process::own::OwnDirectory;
 use causeway_watch::{ANNEX_PREFIX, STORE_PREFIX};
 use causeway_wire::{SnapshotId, Timeline};
 
@@ -162,6 +163,7 @@ impl Store {
     }
 
     pub fn names(&self) -> io::Result<Vec<OsString>> {
-        self.directory.read_dir()?.map(|entry| Ok(entry?.file_name())).collect()
+        let directory = OwnDirectory::open(&self.directory)?;
+        directory.path().read_dir()?.map(|entry| Ok(entry?.file_name())).collect()
     }
 }

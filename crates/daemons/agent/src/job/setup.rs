@@ -48,7 +48,7 @@ impl Setting {
     /// With only those of the job's directories that this node reaches directly.
     pub fn direct_places(&self) -> Places {
         let mut places = self.context.places.clone();
-        places.roots.retain(|root| self.served.iter().all(|served| served != root));
+        places.retain_roots(|root| self.served.iter().all(|served| served != root));
         places
     }
 }
@@ -134,11 +134,17 @@ impl Setup {
         }
         // Files that two users made could be changed neither from a cloud nor by a rollback.
         let own_user = rustix::process::geteuid().as_raw();
-        let is_direct = |share: &&Share| own_user == context.user && share.is_here(in_home_domain);
+        let here = context.shares.iter().filter(|share| share.is_here(in_home_domain));
+        let here: Vec<_> = here.map(Share::path).collect();
+        let is_direct = |share: &&Share| {
+            own_user == context.user
+                && here.contains(&share.path())
+                && context.places.reaches_store_of(share.path(), &here)
+        };
         let (shared, absent): (Vec<_>, Vec<_>) = context.shares.iter().partition(is_direct);
         let served: Vec<PathBuf> = absent.iter().map(|share| share.path().to_owned()).collect();
-        let covered = absent.iter().filter(|share| share.is_here(in_home_domain));
-        let covered: Vec<_> = covered.map(|share| share.path()).collect();
+        let covered: Vec<_> =
+            here.iter().copied().filter(|path| served.iter().any(|it| it == path)).collect();
         drop((reader, writer));
         // Home's nodes stay, and have file systems in common that the job need not name.
         let has_homes_disks =

@@ -37,11 +37,6 @@ impl Claim {
     pub fn take(journal: &Path, ticket: u64) -> anyhow::Result<Self> {
         const SPENT: &str = "the job has run on since, so its files no longer fit";
         let path = journal.join(TICKET);
-        ensure!(
-            journal.is_dir(),
-            "its undo journal {} has gone, or this host does not see it",
-            journal.display()
-        );
         ensure!(path.exists(), SPENT);
         let unusable = || format!("cannot lock {}", path.display());
         let mut file = File::options().read(true).write(true).open(&path).with_context(unusable)?;

@@ -14,15 +14,17 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
-use std::fs::{self, DirBuilder, File, Permissions};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use causeway_keeper::Limits;
 use causeway_membership::Job;
 use causeway_mover::Mover;
+use causeway_process::own::{OwnDirectory, backdate};
 use causeway_program_store::Content;
 use causeway_wire::{PROTOCOL_VERSION, SnapshotId, codec};
 use serde::{Deserialize, Serialize};
@@ -90,8 +92,31 @@ pub struct State {
     pub has_run_on: bool,
 }
 
+impl State {
+    /// Refuses an undo journal that is another user's or has gone. Ranks that have not run since the snapshot have left
+    /// nothing to undo, so their job needs only its first store.
+    pub fn check_stores(&mut self) -> anyhow::Result<()> {
+        let first = self.invocation.journal()?.to_owned();
+        let has_gone = |store: &Path| store.try_exists().is_ok_and(|exists| !exists);
+        let is_needed = |store: &Path| self.has_run_on || store == first;
+        self.invocation.stores.retain(|it| is_needed(it.as_ref()) || !has_gone(it.as_ref()));
+        for store in self.invocation.stores.iter().map(Path::new) {
+            let shown = store.display();
+            ensure!(
+                !has_gone(store),
+                "its undo journal {shown} has gone, or this host does not see it"
+            );
+            OwnDirectory::open(store)
+                .with_context(|| format!("cannot use its undo journal {shown}"))?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone)]
 pub struct Directory {
     pub path: PathBuf,
+    held: Arc<OwnDirectory>,
 }
 
 impl Directory {
@@ -102,42 +127,48 @@ impl Directory {
                 if path.read_dir()?.next().is_some() {
                     return Err(io::ErrorKind::DirectoryNotEmpty.into());
                 }
-                fs::set_permissions(&path, Permissions::from_mode(0o700))?;
             }
             made => made?,
         }
-        Ok(Self { path })
+        let this = Self::at(path)?;
+        this.held.make_private().map(|()| this)
+    }
+
+    /// Refuses another user's.
+    pub fn at(path: PathBuf) -> io::Result<Self> {
+        Ok(Self { held: OwnDirectory::open(&path)?.into(), path })
     }
 
     pub fn is_complete(path: &Path) -> bool {
-        path.join(MANIFEST).exists()
+        OwnDirectory::open(path).is_ok_and(|it| it.join(MANIFEST).exists())
     }
 
+    /// It is of use only while this lasts.
     pub fn images(&self) -> Mover {
-        Mover::for_images(&self.path)
+        Mover::for_images(&self.held.path())
     }
 
     pub fn create_input(&self) -> io::Result<File> {
-        File::create_new(self.path.join(INPUT))
+        File::create_new(self.held.join(INPUT))
     }
 
     pub fn open_input(&self) -> io::Result<File> {
-        File::open(self.path.join(INPUT))
+        File::open(self.held.join(INPUT))
     }
 
     /// Comes after the images and the input. All is on the disk when it returns.
     pub fn complete(&self, job: &Job, cause: &str, state: &State) -> anyhow::Result<()> {
         let ranks = self.check_images(job, state.snapshot)?;
-        fs::copy("/proc/self/exe", self.path.join(PROGRAM))?;
-        fs::write(self.path.join(RECORD), codec::encode(job))?;
-        fs::write(self.path.join(CONSOLE), codec::encode(state))?;
+        fs::copy("/proc/self/exe", self.held.join(PROGRAM))?;
+        fs::write(self.held.join(RECORD), codec::encode(job))?;
+        fs::write(self.held.join(CONSOLE), codec::encode(state))?;
         let mut names = Vec::from([PROGRAM, RECORD, CONSOLE, INPUT].map(String::from));
-        for entry in self.path.join(IMAGES).read_dir()? {
+        for entry in self.held.join(IMAGES).read_dir()? {
             let name = entry?.file_name().to_string_lossy().into_owned();
             names.extend(name.ends_with(".label").then(|| format!("{IMAGES}/{name}")));
         }
         let seal = |name: String| {
-            File::open(self.path.join(&name))?.sync_all()?;
+            File::open(self.held.join(&name))?.sync_all()?;
             self.hash(&name).map(|hash| (name, hash))
         };
         let release = env!("CARGO_PKG_VERSION").into();
@@ -148,11 +179,12 @@ impl Directory {
             cause: cause.into(),
             files: names.into_iter().map(seal).collect::<io::Result<_>>()?,
         };
-        File::open(&self.path)?.sync_all()?;
-        let mut draft = tempfile::NamedTempFile::new_in(&self.path)?;
+        self.held.sync()?;
+        let mut draft = tempfile::NamedTempFile::new_in(self.held.path())?;
         writeln!(draft, "{}", serde_json::to_string_pretty(&manifest)?)?;
+        backdate(draft.as_file())?;
         draft.as_file().sync_all()?;
-        draft.persist(self.path.join(MANIFEST))?;
+        draft.persist(self.held.join(MANIFEST))?;
         Ok(self
             .path
             .ancestors()
@@ -161,7 +193,7 @@ impl Directory {
     }
 
     fn hash(&self, name: &str) -> io::Result<String> {
-        let hash = Content::of(&File::open(self.path.join(name))?)?.hash;
+        let hash = Content::of(&File::open(self.held.join(name))?)?.hash;
         Ok(hash.iter().map(|byte| format!("{byte:02x}")).collect())
     }
 
@@ -174,9 +206,11 @@ impl Directory {
 
     /// Reads and checks every byte, and changes none.
     pub fn open(path: PathBuf) -> anyhow::Result<(Self, Job, State)> {
-        let this = Self { path };
-        ensure!(this.path.is_dir(), "there is no such directory");
-        let text = match fs::read(this.path.join(MANIFEST)) {
+        ensure!(path.is_dir(), "there is no such directory");
+        let this = Self::at(path)?;
+        // What is checked must stay as it is. On a disk that cannot be written, it does.
+        let _ = this.held.make_private();
+        let text = match this.held.read_trusted(MANIFEST) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 bail!("it has no {MANIFEST}, so it is incomplete, or holds no job")
             }
@@ -190,7 +224,7 @@ impl Directory {
         }
         let read = |name| {
             ensure!(manifest.files.contains_key(name), "{MANIFEST} is damaged: it lacks {name}");
-            Ok(fs::read(this.path.join(name))?)
+            Ok(fs::read(this.held.join(name))?)
         };
         let (job, state): (Job, State) =
             (codec::decode(&read(RECORD)?)?, codec::decode(&read(CONSOLE)?)?);
@@ -205,10 +239,10 @@ impl Directory {
             removed => removed,
         };
         for name in [MANIFEST, PROGRAM, RECORD, CONSOLE, INPUT] {
-            unless_absent(fs::remove_file(self.path.join(name)))?;
+            unless_absent(fs::remove_file(self.held.join(name)))?;
         }
         for name in [IMAGES, causeway_mover::SHIPPED_DIRECTORY] {
-            unless_absent(fs::remove_dir_all(self.path.join(name)))?;
+            unless_absent(fs::remove_dir_all(self.held.join(name)))?;
         }
         unless_absent(fs::remove_dir(&self.path))
     }

@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use causeway_membership::Job;
+use causeway_process::own::{OwnDirectory, backdate};
+use causeway_undo::STORE_PREFIX;
 use causeway_wire::{Allowances, PROTOCOL_VERSION, SnapshotId, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -44,6 +46,7 @@ fn replace(journal: &Path, name: &str, content: &impl Serialize) -> io::Result<F
             (tempfile::NamedTempFile::new_in(journal)?, codec::encode(content));
         draft.as_file().lock()?;
         draft.write_all(&[seal(&bytes).as_bytes(), &bytes[..]].concat())?;
+        backdate(draft.as_file())?;
         draft.as_file().sync_all()?;
         let file = draft.persist(journal.join(name))?;
         File::open(journal)?.sync_all().map(|()| file)
@@ -57,7 +60,8 @@ fn seal(bytes: &[u8]) -> blake3::Hash {
 
 fn load<T: DeserializeOwned>(journal: &Path, name: &str) -> anyhow::Result<T> {
     let path = journal.join(name);
-    let all = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    let all = OwnDirectory::open(journal).and_then(|it| it.read_trusted(name));
+    let all = all.with_context(|| format!("cannot read {}", path.display()))?;
     let whole = all.split_first_chunk().filter(|(hash, bytes)| seal(bytes) == **hash);
     let damaged = || format!("{} is damaged, or another release wrote it", path.display());
     Ok(codec::decode(whole.with_context(damaged)?.1)?)
@@ -72,22 +76,25 @@ impl Handover {
         load(journal, HANDOVER)
     }
 
-    /// The journal at this path, or the working directory's latest of a job with this name.
+    /// The user's journal at this path, or their latest of a job with this name that ran in the working directory.
     pub fn find(name: &Path) -> Option<PathBuf> {
-        if name.join(HANDOVER).exists() {
+        if OwnDirectory::open(name).is_ok_and(|it| it.join(HANDOVER).exists()) {
             return Some(name.into());
         }
-        let is_own = |it: fs::Metadata| {
-            std::os::unix::fs::MetadataExt::uid(&it) == rustix::process::geteuid().as_raw()
+        let here = std::env::current_dir().ok()?;
+        // The journal is above it if `--files` names a directory there, and below it if it may not be written.
+        let below = here.read_dir().ok()?.flatten().map(|entry| entry.path());
+        let is_frozen = rustix::fs::access(&here, rustix::fs::Access::WRITE_OK).is_err();
+        let places = here.ancestors().map(Path::to_owned).chain(below.take_while(|_| is_frozen));
+        let is_wanted = |journal: &PathBuf| {
+            Self::load(journal).is_ok_and(|Self { job, .. }| {
+                let ran_here = job.spec().programs.iter().any(|it| it.directory == here);
+                Path::new(&job.spec().name) == name && (ran_here || journal.parent() == Some(&here))
+            })
         };
-        let journals = fs::read_dir(".").ok()?.flatten().filter(|entry| {
-            entry.file_name().to_string_lossy().starts_with(causeway_undo::STORE_PREFIX)
-                && entry.metadata().is_ok_and(is_own)
-                && Self::load(&entry.path()).is_ok_and(|it| Path::new(&it.job.spec().name) == name)
-        });
-        journals
-            .map(|entry| entry.path())
-            .max_by_key(|it| it.join(HANDOVER).metadata().ok()?.modified().ok())
+        let journals = places.flat_map(|place| OwnDirectory::all_in(&place, STORE_PREFIX));
+        let journals = journals.map(|(path, _)| path).filter(is_wanted);
+        journals.max_by_key(|it| it.join(HANDOVER).metadata().ok()?.modified().ok())
     }
 
     pub fn lock(journal: &Path) -> anyhow::Result<File> {

@@ -13,6 +13,8 @@ use causeway_wire::{JobId, Lane, NodeId};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::watch;
 
+use super::directory::Directory;
+
 /// So many are fetched or checked at once.
 const IMAGES_AT_ONCE: usize = 8;
 
@@ -159,7 +161,7 @@ pub fn check(kept: &Mover, snapshot: &Snapshot) -> anyhow::Result<()> {
 }
 
 /// A node gets only the images of the ranks that it is to restore.
-pub async fn supply(kept: Mover, mut listener: Listener, versions: watch::Receiver<Arc<Job>>) {
+pub async fn supply(kept: Directory, mut listener: Listener, versions: watch::Receiver<Arc<Job>>) {
     let serve = async |kept: Mover, mut versions: watch::Receiver<Arc<Job>>, mut stream: Stream| {
         let ImageOrder { version, image, .. } = read_message(&mut stream).await?;
         let job = versions
@@ -173,7 +175,8 @@ pub async fn supply(kept: Mover, mut listener: Listener, versions: watch::Receiv
         // The peer closes the stream once it has read all.
         tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
     };
+    let images = kept.images();
     loop {
-        tokio::spawn(serve(kept.clone(), versions.clone(), listener.accept().await));
+        tokio::spawn(serve(images.clone(), versions.clone(), listener.accept().await));
     }
 }

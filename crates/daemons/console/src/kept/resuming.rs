@@ -91,7 +91,8 @@ impl KeptJob {
 
     fn open_at(path: PathBuf, more: &Allowances) -> anyhow::Result<Self> {
         let open = || {
-            let (directory, job, state) = Directory::open(path.clone())?;
+            let (directory, job, mut state) = Directory::open(path.clone())?;
+            state.check_stores()?;
             let claim = Claim::take(state.invocation.journal()?, state.ticket)?;
             let allowances = job.spec().allowances.and(more);
             if state.has_run_on {
@@ -181,15 +182,6 @@ impl KeptJob {
     /// Refuses it if the job's files cannot go back to its snapshot. That changes nothing.
     pub(crate) fn origin(&self, journal: &Journal) -> anyhow::Result<Arc<Origin>> {
         let check = || {
-            let stores = BTreeSet::from_iter(journal.directories());
-            let lost =
-                self.invocation().stores.iter().map(Path::new).find(|it| !stores.contains(it));
-            if let Some(store) = lost {
-                anyhow::bail!(
-                    "the directory of its undo journal {} has gone, or may not be written",
-                    store.display()
-                );
-            }
             let obstacles = journal.with_feeds(&self.allowances.feeds).obstacles(self.snapshot());
             let causes =
                 Vec::from_iter(obstacles.into_iter().filter(|it| it.is_certain).map(|it| it.cause));

@@ -1,6 +1,5 @@
 //! Gathers a job whose images are on its nodes' shelves into a directory, which is then like any kept job's.
 
-use std::ffi::OsString;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
@@ -84,7 +83,7 @@ impl Handover {
     ) -> anyhow::Result<(SnapshotId, PathBuf)> {
         let (path, mut first_error) = (default_place(self.invocation.journal()?, &self.job), None);
         ensure!(!Directory::is_complete(&path), "another command has gathered it meanwhile");
-        Directory { path: path.clone() }.remove()?;
+        Directory::at(path.clone()).iter().try_for_each(Directory::remove)?;
         for snapshot in snapshots.iter().rev().filter(|it| it.is_safe()) {
             let directory = Directory::create(path.clone())?;
             let write = async {
@@ -120,8 +119,8 @@ impl Handover {
             .job
             .with_snapshot(snapshot)
             .context("its console left no record of its snapshot")?;
-        let origin =
-            self.origin.as_ref().map(|path: &OsString| Directory { path: path.into() }.images());
+        let origin = self.origin.as_ref().and_then(|path| Directory::at(path.into()).ok());
+        let origin = origin.as_ref().map(Directory::images);
         images::collect((mesh, source), &job, snapshot, origin, &directory.images()).await?;
         block_in_place(|| {
             let claim = Claim::make(journal)?;
