@@ -6,16 +6,16 @@ use std::time::Duration;
 
 use causeway_harness::{Lab, Process, compile};
 
-fn start(arguments: &str) -> (Lab, Process) {
+fn start(command: &str) -> (Lab, Process) {
     let lab =
         Lab::up("--domain home:1 --domain east:1 --domain west:1 --rtt-ms 4 --private-files .");
     fs::copy(&*compile("tests/files/programs/model.c"), lab.path("model")).unwrap();
-    let job = lab.run(&format!("--name j --on home:1,east:2,west:1 -n 4 ./model {arguments}"));
+    let job = lab.run(&format!("--name j --on home:1,east:2,west:1 -n 4 {command}"));
     (lab, job)
 }
 
 fn agrees(seed: u32) {
-    let (_lab, job) = start(&format!("{seed} 20"));
+    let (_lab, job) = start(&format!("./model {seed} 20"));
     assert_eq!(job.wait().succeeded().stdout, "1200 steps agree\n");
 }
 
@@ -29,10 +29,18 @@ fn so_do_those_of_another_seed() {
     agrees(2);
 }
 
+#[test]
+fn so_do_calls_beside_an_outsider_that_signals_by_each_channel() {
+    let (lab, job) = start("env OUTSIDER=0 ./model 4 15");
+    let outsider = lab.spawn("home-login", "env OUTSIDER=4 ./model 4 15");
+    assert_eq!(job.wait().succeeded().stdout, "900 steps agree\n");
+    outsider.wait().succeeded();
+}
+
 /// Each event comes at a fixed step, while the ranks wait, so the next calls are sure to meet it.
 #[test]
 fn so_do_calls_through_moves_a_cut_and_dead_relays() {
-    let (lab, job) = start("3 28 4");
+    let (lab, job) = start("./model 3 28 4");
     let at = |step: u32, event: &dyn Fn()| {
         job.wait_for(&format!("waiting at step {step}"));
         event();

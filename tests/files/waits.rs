@@ -21,13 +21,12 @@ fn waits_seldom(lab: &Lab, case: &str) {
 }
 
 #[test]
-fn small_files_are_made_renamed_reread_and_removed_without_waiting_for_each() {
+fn small_files_are_made_and_reread_without_waiting_for_each() {
     let lab = lab_with_program();
     waits_seldom(&lab, "small_files");
     for number in 0..200_i32 {
-        let last =
-            fs::read(lab.path(format!("field.{number}.1"))).ok().map(|all| all[11996..].to_vec());
-        assert_eq!(last, (number % 2 == 0).then(|| number.to_le_bytes().into()));
+        let field = fs::read(lab.path(format!("field.{number}.1"))).unwrap();
+        assert_eq!(field[11996..], number.to_le_bytes());
     }
 }
 
@@ -41,22 +40,15 @@ fn records_are_read_and_rewritten_without_waiting_for_each() {
 }
 
 #[test]
-fn a_log_and_an_input_that_stay_open_hold_up_no_message() {
+fn a_log_that_stays_open_holds_up_no_message() {
     let lab = lab_with_program();
-    lab.write("table", "t");
     waits_seldom(&lab, "steps");
     assert_eq!(lab.read("log.0"), lab.read("log.1"));
 }
 
 #[test]
-fn an_input_that_is_opened_for_each_record_holds_up_no_step() {
-    waits_seldom(&lab_with_program(), "reopened");
-}
-
-#[test]
 fn a_lease_holds_against_a_rank_at_home_for_as_long_as_a_cut_lasts() {
     let lab = lab_with_program();
-    lab.write("table", "t");
     let job = lab.run("--snapshots off --on home:1,east:2 -n 3 ./waits onlooker");
     job.wait_for("ready");
     lab.cut("east");
@@ -85,7 +77,7 @@ fn changes_from_outside_the_job_reach_a_rank_that_hears_nothing() {
 }
 
 #[test]
-fn a_leased_input_can_be_replaced_from_outside_the_job() {
+fn a_reopened_input_can_be_replaced_from_outside_the_job() {
     sees_within_a_second("--on east:2 -n 2 ./waits replaced", "printf g > new; mv new forcing");
 }
 

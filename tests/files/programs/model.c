@@ -1,7 +1,10 @@
 /* model SEED PHASES [EVERY]: ranks take turns at random file calls, and pass the turn on by a message.
  * Every rank keeps the same model of the files, and checks its own calls against it. Within a phase few ranks
  * use few names in few ways, so that they earn leases.
- * After EVERY phases the ranks wait for a line of input, with their files open, and can be moved. */
+ * After EVERY phases the ranks wait for a line of input, with their files open, and can be moved.
+ *
+ * With $OUTSIDER set, a process outside the job takes turns too, and is told of them only through files.
+ * It is this program, with the job's size in that variable. The ranks have 0 there. */
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <errno.h>
@@ -16,7 +19,7 @@
 #include <unistd.h>
 
 enum { FOLDERS = 3, FOLDER_NAMES = 4, NAMES = FOLDERS * FOLDER_NAMES, RANKS = 8, FILES = NAMES + RANKS + 2 };
-enum { BYTES_MAX = 20000, PHASE_STEPS = 60, HISTORY = 40 };
+enum { BYTES_MAX = 20000, PHASE_STEPS = 60, VISIT_STEPS = 30, HISTORY = 40 };
 
 /* The first is no file. */
 static struct file { char bytes[BYTES_MAX]; long size; int links, opens, names_lost; } files[FILES];
@@ -218,6 +221,71 @@ static void pass_turn(int next) {
     actor = next, is_actor = rank == actor;
 }
 
+static const char *sign(const char *kind, long visit) {
+    static char name[40];
+    return sprintf(name, "signs/%s.%ld", kind, visit), name;
+}
+
+static int is_listed(long visit) {
+    DIR *listing = opendir("signs");
+    int count = 0;
+    for (struct dirent *entry; (entry = readdir(listing));) count += !strcmp(entry->d_name, basename(sign("done", visit)));
+    return closedir(listing), count;
+}
+
+static int lock_sign(long visit) {
+    int file = open(sign("lock", visit), O_RDWR | O_CREAT, 0644);
+    return flock(file, LOCK_EX) ? fail(__LINE__, "flock"), -1 : file;
+}
+
+/* The ways in which a rank can learn that the outsider's turn is over. Only the rank at home reads the index. */
+enum { BY_NAME, BY_LISTING, BY_LOST_NAME, BY_LOCK, BY_INDEX, CHANNELS };
+
+static int has_learnt(int channel, long visit, int index) {
+    char byte;
+    switch (channel) {
+    case BY_NAME: return access(sign("done", visit), F_OK) == 0;
+    case BY_LISTING: return is_listed(visit);
+    case BY_LOST_NAME: return access(sign("go", visit), F_OK) == -1;
+    case BY_LOCK: return close(lock_sign(visit)) == 0;
+    default: return pread(index, &byte, 1, visit) == 1;
+    }
+}
+
+static void act(const struct action *action, int name, int other) {
+    sprintf(history[step % HISTORY], "%ld: rank %d, %s %s %s", step, actor, action->name, path(name), path(other));
+    action->run(&uses[actor], name, other);
+}
+
+/* The last actor reads its file, the outsider changes that, and the actor reads it again. */
+static void visit_outsider(int name, int other) {
+    static const struct action changes[] = {ACTION(write_whole), ACTION(write_whole), ACTION(remove_name), ACTION(move)};
+    static long visit;
+    static int index = -1, lock = -1;
+    int reader = actor, channel = visit % CHANNELS, learner = channel == BY_INDEX || !pick(3) ? 0 : reader;
+    if (index < 0) index = open("signs/index", O_RDWR | O_CREAT, 0644);
+    for (int at = 0; at < NAMES; at++) name = named[at] && named[at] == uses[reader].file ? at : name;
+    /* An outsider is owed only what was synced or closed. */
+    for (int next = 0; next < size; next++) pass_turn(next), CHECK(!uses[next].file || fsync(uses[next].descriptor) == 0);
+    pass_turn(reader), read_open(&uses[reader], name, other), read_whole(NULL, name, other);
+    pass_turn(learner);
+    CHECK(mkdir(sign("go", visit), 0755) == 0);
+
+    actor = size, is_actor = rank == actor;
+    while (is_actor && access(sign("go", visit), F_OK)) usleep(1000);
+    act(&changes[pick(4)], name, other);
+    if (is_actor) {
+        int held = lock;
+        lock = lock_sign(visit + 1), close(held);
+        CHECK(rename(strdupa(sign("go", visit)), strdupa(sign("done", visit))) == 0 && pwrite(index, "", 1, visit) == 1);
+    }
+
+    actor = learner, is_actor = rank == actor;
+    while (is_actor && !has_learnt(channel, visit, index)) usleep(1000);
+    pass_turn(reader), read_open(&uses[reader], name, other), read_whole(NULL, name, other);
+    visit++;
+}
+
 static void phase(void) {
     int habits[4], ranks[2], names[4], pause = pick(2) * pick(10000);
     for (int at = 0; at < 4; at++) habits[at] = pick(ACTIONS), ranks[at % 2] = pick(size), names[at] = pick(NAMES);
@@ -227,8 +295,8 @@ static void phase(void) {
         pass_turn(is_odd ? pick(size) : ranks[pick(2)]);
         const struct action *action = &actions[is_odd ? pick(ACTIONS) : habits[pick(4)]];
         int name = is_odd ? pick(NAMES) : names[pick(4)], other = names[pick(4)];
-        sprintf(history[step % HISTORY], "%ld: rank %d, %s %s %s", step, actor, action->name, path(name), path(other));
-        action->run(&uses[actor], name, other);
+        act(action, name, other);
+        if (getenv("OUTSIDER") && turn % VISIT_STEPS == VISIT_STEPS - 1) visit_outsider(name, other);
         if (is_actor) usleep(pause);
     }
 }
@@ -246,14 +314,24 @@ static void await_input(void) {
     for (int next = 0; next < size; next++) pass_turn(next), map(&uses[next]), load(&uses[next], 0, 0);
 }
 
+static int stand_outside(char **words) {
+    rank = size, state = atol(words[1]);
+    while (chdir(words[1])) usleep(1000);
+    while (access("signs", F_OK)) usleep(1000);
+    for (int done = 0; done < atoi(words[2]); done++) phase();
+    return 0;
+}
+
 int main(int count, char **words) {
+    if (getenv("OUTSIDER") && (size = atoi(getenv("OUTSIDER")))) return stand_outside(words);
     MPI_Init(&count, &words);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank), MPI_Comm_size(MPI_COMM_WORLD, &size);
     state = atol(words[1]), is_actor = rank == actor;
     CHECK(size <= RANKS && mkdir(words[1], 0755) == 0);
     MPI_Barrier(MPI_COMM_WORLD);
     if (chdir(words[1])) fail(__LINE__, "chdir");
-    CHECK(mkdir("d1", 0755) == 0 && mkdir("d2", 0755) == 0);
+    CHECK(mkdir("d1", 0755) == 0 && mkdir("d2", 0755) == 0 && mkdir("signs", 0755) == 0);
+    MPI_Barrier(MPI_COMM_WORLD);
     for (int done = 0; done < atoi(words[2]); done++) {
         if (count > 3 && done > 0 && done % atoi(words[3]) == 0) await_input();
         phase();

@@ -4,7 +4,6 @@
 #include <mpi.h>
 #include <stdio.h>
 #include <string.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 #include <time.h>
@@ -29,18 +28,17 @@ static long waits(void) {
 
 static void meet(void) { MPI_Barrier(team); }
 
-/* Each file is looked for, written under another name (most with `O_EXCL`) and renamed.
- * After a message all are read, and half removed. */
+/* Each file is looked for and written. After a message all are read. */
 static void small_files(void) {
     static int field[3000];
-    char name[32], draft[32];
+    char name[32];
     struct stat status;
     for (int number = 0; number < COUNT; number++) {
-        sprintf(name, "field.%d.%d", number, rank), sprintf(draft, "draft.%04d.%d", number, rank);
+        sprintf(name, "field.%d.%d", number, rank);
         REQUIRE(stat(name, &status) == -1);
-        FILE *file = fopen(draft, number < COUNT / 10 ? "w" : "wx");
+        FILE *file = fopen(name, "w");
         field[2999] = number;
-        REQUIRE(fwrite(field, sizeof field, 1, file) == 1 && fclose(file) == 0 && rename(draft, name) == 0);
+        REQUIRE(fwrite(field, sizeof field, 1, file) == 1 && fclose(file) == 0);
     }
     meet();
     for (int number = 0; number < COUNT; number++) {
@@ -48,7 +46,6 @@ static void small_files(void) {
         FILE *file = fopen(name, "r");
         REQUIRE(fstat(fileno(file), &status) == 0 && status.st_size == sizeof field && status.st_nlink == 1);
         REQUIRE(fread(field, sizeof field, 1, file) == 1 && field[2999] == number && fclose(file) == 0);
-        if (number % 2) REQUIRE(unlink(name) == 0 && access(name, F_OK) == -1);
     }
 }
 
@@ -67,32 +64,15 @@ static void records(void) {
     REQUIRE(ftruncate(file, 8) == 0 && lseek(file, 0, SEEK_END) == 8 && close(file) == 0);
 }
 
-/* Each step reads its forcing, also through a mapping, writes a line of its log, and exchanges messages. The count
+/* Each step writes a line of its log and exchanges messages. The count
  * starts after the first run of steps in which nobody waits. */
 static void steps(void) {
-    char name[32], byte;
+    char name[32];
     sprintf(name, "log.%d", rank);
-    int log = open(name, O_WRONLY | O_CREAT | O_APPEND, 0644), forcing = open("forcing", O_RDWR);
-    volatile char *table = mmap(NULL, 1, PROT_READ, MAP_SHARED, open("table", O_RDONLY), 0);
-    for (int calm = 0, slow = 0, step = 0; calm < CALM + COUNT; step++) {
+    int log = open(name, O_WRONLY | O_CREAT | O_APPEND, 0644);
+    for (int calm = 0, slow = 0; calm < CALM + COUNT;) {
         long before = waits();
-        REQUIRE(pread(forcing, &byte, 1, step) == 1 && byte == 'f' && *table == 't');
         REQUIRE(write(log, "step\n", 5) == 5);
-        meet();
-        int has_waited = waits() != before;
-        MPI_Allreduce(MPI_IN_PLACE, &has_waited, 1, MPI_INT, MPI_MAX, team);
-        if (has_waited && calm < CALM) calm = 0, waits_before = waits(), REQUIRE(++slow < 60);
-        else calm++;
-    }
-}
-
-/* Each step opens its forcing, reads the next record, and exchanges messages. The count starts as for `steps`. */
-static void reopened(void) {
-    for (long calm = 0, slow = 0, step = 0; calm < CALM + COUNT; step++) {
-        long before = waits();
-        char byte;
-        int forcing = open("forcing", O_RDONLY);
-        REQUIRE(pread(forcing, &byte, 1, step << 12) == 1 && byte == 'f' && close(forcing) == 0);
         meet();
         int has_waited = waits() != before;
         MPI_Allreduce(MPI_IN_PLACE, &has_waited, 1, MPI_INT, MPI_MAX, team);
@@ -141,11 +121,11 @@ static void eager(void) {
     }
 }
 
-/* The test gives the forcing's name to another file, once that is leased. */
+/* The test gives the forcing's name to another file, once all have opened it between messages. */
 static void replaced(void) {
     double missed = 0;
     char byte;
-    reopened();
+    for (int step = 0; step < CALM; step++) REQUIRE(close(open("forcing", O_RDONLY)) == 0), meet();
     if (rank == 0) puts("ready"), fflush(stdout);
     do {
         struct timespec now;
@@ -171,7 +151,7 @@ static void since_start(void) { waits_before = 0; }
 
 int main(int argc, char **argv) {
 #define CASE(name) {#name, name}
-    struct { const char *name; void (*run)(void); } cases[] = {CASE(small_files), CASE(records), CASE(steps), CASE(reopened), CASE(onlooker),
+    struct { const char *name; void (*run)(void); } cases[] = {CASE(small_files), CASE(records), CASE(steps), CASE(onlooker),
         CASE(outsider), CASE(replaced), CASE(eager), CASE(since_start),
         CASE(overwritten)};
     MPI_Init(&argc, &argv);

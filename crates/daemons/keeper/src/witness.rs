@@ -252,8 +252,8 @@ struct Observer {
 
 impl causeway_watch::Observer for Observer {
     fn looks_wanted(&mut self) -> Option<Vec<u64>> {
-        let leased = self.guard.as_mut().map_or(Some(Vec::new()), LeaseGuard::barred_looks);
-        leased.filter(|_| !self.temporary.is_parted() && !self.mounts.has_local_groups())
+        let leased = self.guard.as_mut().map(LeaseGuard::barred_looks).unwrap_or_default();
+        (!self.temporary.is_parted() && !self.mounts.has_local_groups()).then_some(leased)
     }
 
     fn cannot_hold(&mut self, thread: u32, cause: &io::Error) {

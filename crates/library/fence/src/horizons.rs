@@ -112,10 +112,6 @@ impl Fence {
         }
     }
 
-    pub fn job_version(&self) -> u64 {
-        self.horizons().job_version.load(SeqCst)
-    }
-
     /// For a process that may be passing on what it knows without a message.
     pub fn share(&self, horizon: Horizon) {
         self.horizons().doubted.fetch_max(horizon.0, SeqCst);

@@ -19,11 +19,6 @@ pub struct Census {
 pub struct Family(u32);
 
 impl Family {
-    /// What stands for these names, in the directory of this inode, among the inodes that have leases.
-    pub fn key(self, directory: u64) -> u64 {
-        BuildHasherDefault::<DefaultHasher>::default().hash_one((directory, self))
-    }
-
     /// A tile has two short numbers of one width, which count as one.
     pub fn of(name: &OsStr) -> Self {
         const TILE_DIGITS_MAX: usize = 3;

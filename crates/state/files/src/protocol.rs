@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub use stat::{FileTime, Identity, Stat, inode_number, is_fresh, now_since_1970};
 pub use stores::Stores;
 
-use crate::census::{Census, Family};
+use crate::census::Census;
 use crate::programs::Cargo;
 use crate::sight::{Finding, Query};
 use crate::watchlist::Touch;
@@ -289,17 +289,8 @@ pub enum Request {
     },
     /// A change that has been reported as done already, so that its failure ends the job.
     Deferred(Box<Request>),
-    /// Fails with `EINPROGRESS` while home is finding out.
-    Lease {
-        handle: Handle,
-        kind: LeaseKind,
-    },
-    /// As an exclusive `Lease`, on adding and removing these names. The handle only names the lease.
-    LeaseFamily {
-        handle: Handle,
-        directory: OsString,
-        family: Family,
-    },
+    /// Asks that no other node of the job use the file. Fails with `EINPROGRESS` while home is finding out.
+    Lease(Handle),
     /// Gives a lease back. Closing its handle does so too.
     Return(Handle),
     /// A rank has had this answer about a path.
@@ -376,21 +367,12 @@ impl Request {
             | Request::MakeNode { path, .. }
             | Request::Symlink { path, .. }
             | Request::Remove { path, .. }
-            | Request::LookUp { path, .. }
-            | Request::LeaseFamily { directory: path, .. } => vec![Some(path)],
+            | Request::LookUp { path, .. } => vec![Some(path)],
             Request::Link { from, to } => vec![path_in(from), Some(to)],
             Request::Rename { from, to, .. } => vec![Some(from), Some(to)],
             _ => Vec::new(),
         }
     }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum LeaseKind {
-    /// No other node of the job changes the file.
-    Shared,
-    /// Nor looks at it.
-    Exclusive,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

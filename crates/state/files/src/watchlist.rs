@@ -3,11 +3,8 @@
 //! Home sends each such node the list of leased files. Its agent puts that where keepers can read it, and
 //! reports the files that its ranks already hold. A keeper sees each file call of its rank before the call
 //! runs, and has home recall any lease that is in the way.
-//!
-//! Such a rank may also see what a process outside the job has done, and tell others of it. Its reads are not
-//! watched, so a file that it uses at all gets no shared lease.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::unix::fs::MetadataExt;
@@ -19,16 +16,13 @@ use causeway_watch::{Call, Found};
 use causeway_wire::{JobId, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::census::Family;
-use crate::protocol::{LeaseKind, MountRequest, is_fresh, now_since_1970};
+use crate::protocol::MountRequest;
 use crate::remote::caller;
 
 /// The console's service for [`Inquiry`]s.
 pub const LEASE_SERVICE: &str = "leases";
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-
-const TOLD_MAX: usize = 64;
 
 /// An agent's first message.
 #[derive(Serialize, Deserialize)]
@@ -44,48 +38,16 @@ pub enum Inquiry {
     LockWaits,
 }
 
-/// One use of a file.
+/// A use of the file that has this inode number.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Touch {
-    pub(crate) inode: u64,
-    pub(crate) changes: bool,
-    /// When the file last changed, if that is so recent that a process outside the job may also have
-    /// changed a leased file, whose holders have yet to notice. The user of this one could tell them.
-    pub(crate) fresh_since: Option<Duration>,
-}
-
-impl Touch {
-    pub(crate) fn of(inode: u64, changes: bool) -> Self {
-        Self { inode, changes, fresh_since: None }
-    }
-
-    /// For a file that last `changed` at this time since 1970.
-    pub(crate) fn of_look(inode: u64, changed: Duration) -> Self {
-        Self {
-            inode,
-            changes: false,
-            fresh_since: is_fresh(changed, now_since_1970()).then_some(changed),
-        }
-    }
-
-    pub(crate) fn of_name(
-        path: &Path,
-        inode_of: impl FnOnce(&Path) -> Option<u64>,
-    ) -> Option<Self> {
-        Some(Self::of(Family::of(path.file_name()?).key(inode_of(path.parent()?)?), true))
-    }
-
-    pub(crate) fn clashes_with(self, lease: LeaseKind) -> bool {
-        self.changes || lease == LeaseKind::Exclusive
-    }
-}
+pub struct Touch(pub(crate) u64);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Watchlist {
     /// Goes up when a file is added.
     pub version: u64,
     /// By inode.
-    pub(crate) files: BTreeMap<u64, LeaseKind>,
+    pub(crate) files: BTreeSet<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,21 +72,17 @@ impl Watchlist {
             let each = ranks.iter().map(|&rank| caller::held_files(rank));
             each.collect::<io::Result<Vec<_>>>().ok().map(|each| each.concat())
         };
-        let mut clashes = ranks.and_then(held).unwrap_or_else(|| self.change_of_all());
+        let mut clashes = ranks.and_then(held).unwrap_or_else(|| self.use_of_all());
         clashes.retain(|&touch| self.bars(touch));
         Survey::Done { version: self.version, clashes }
     }
 
     fn bars(&self, touch: Touch) -> bool {
-        self.files.contains_key(&touch.inode)
+        self.files.contains(&touch.0)
     }
 
-    fn has_shared(&self) -> bool {
-        self.files.values().any(|&kind| kind == LeaseKind::Shared)
-    }
-
-    fn change_of_all(&self) -> Vec<Touch> {
-        self.files.keys().map(|&inode| Touch::of(inode, true)).collect()
+    fn use_of_all(&self) -> Vec<Touch> {
+        self.files.iter().copied().map(Touch).collect()
     }
 }
 
@@ -141,13 +99,11 @@ pub struct LeaseGuard {
     plan: GuardPlan,
     /// With the file that it came from. That has no name left once there is a newer list.
     list: Option<(Watchlist, File)>,
-    /// The last looks at fresh changes that home has been told of.
-    told: VecDeque<Touch>,
 }
 
 impl LeaseGuard {
     pub fn new(plan: GuardPlan) -> Self {
-        Self { plan, list: None, told: VecDeque::new() }
+        Self { plan, list: None }
     }
 
     fn refresh(&mut self) {
@@ -158,11 +114,10 @@ impl LeaseGuard {
         }
     }
 
-    /// The inode numbers of the only files at which a look must be seen. Nothing, if every look must be.
-    pub fn barred_looks(&mut self) -> Option<Vec<u64>> {
+    /// The inode numbers of the only files at which a look must be seen.
+    pub fn barred_looks(&mut self) -> Vec<u64> {
         self.refresh();
-        let Some((list, _)) = &self.list else { return Some(Vec::new()) };
-        (!list.has_shared()).then(|| list.files.keys().copied().collect())
+        self.list.iter().flat_map(|(list, _)| &list.files).copied().collect()
     }
 
     /// Returns when no lease is in the way of the call.
@@ -171,58 +126,31 @@ impl LeaseGuard {
         let Some((list, _)) = self.list.as_ref().filter(|(list, _)| !list.files.is_empty()) else {
             return;
         };
-        let touch = |Found { stat, .. }: &Found, changes| match changes {
-            true => Touch::of(stat.stx_ino, true),
-            false => {
-                let changed =
-                    Duration::new(stat.stx_ctime.tv_sec.max(0) as u64, stat.stx_ctime.tv_nsec);
-                Touch::of_look(stat.stx_ino, changed)
+        let named = |path: &PathBuf| Found::at(path.clone()).ok();
+        let files = match call {
+            Call::Look(path) | Call::Create(path) | Call::Remove(path) => {
+                Vec::from_iter(named(path))
             }
+            Call::Rename { from, to } => [from, to].into_iter().filter_map(named).collect(),
+            Call::Link { file, .. } | Call::Edit(file, _) => vec![file.clone()],
+            Call::Hidden(_) => return list.use_of_all().into_iter().for_each(|it| self.recall(it)),
+            _ => return,
         };
-        let named = |path: &PathBuf, changes| {
-            Found::at(path.clone()).ok().map(|found| touch(&found, changes))
-        };
-        let touches = match call {
-            Call::Look(path) | Call::Create(path) => Vec::from_iter(named(path, false)),
-            Call::Remove(path) => Vec::from_iter(named(path, true)),
-            Call::Rename { from, to } => {
-                [from, to].into_iter().filter_map(|path| named(path, true)).collect()
-            }
-            Call::Link { file, .. } | Call::Edit(file, _) => vec![touch(file, true)],
-            Call::Name(_)
-            | Call::List(_)
-            | Call::Reopen(_)
-            | Call::Lock { .. }
-            | Call::Carry(_)
-            | Call::Disarm(_)
-            | Call::Execute { .. }
-            | Call::Contact(_) => Vec::new(),
-            Call::Hidden(_) => list.change_of_all(),
-        };
-        let names = match call {
-            Call::Create(path) | Call::Remove(path) | Call::Link { to: path, .. } => vec![path],
-            Call::Rename { from, to } => vec![from, to],
-            _ => Vec::new(),
-        };
-        let inode_of = |directory: &Path| Some(Found::at(directory.into()).ok()?.stat.stx_ino);
-        let families = names.into_iter().filter_map(|path| Touch::of_name(path, inode_of));
-        for touch in touches.into_iter().chain(families) {
-            let is_news =
-                touch.fresh_since.is_some() && list.has_shared() && !self.told.contains(&touch);
-            if is_news {
-                self.told.truncate(TOLD_MAX - 1);
-                self.told.push_front(touch);
-            } else if !list.bars(touch) {
-                continue;
-            }
-            // The agent may be restarting.
-            while self.recall(touch).is_err() {
-                std::thread::sleep(RETRY_DELAY);
-            }
+        for file in files.iter().filter(|file| list.bars(Touch(file.stat.stx_ino))) {
+            self.recall(Touch(file.stat.stx_ino));
+            // An NFS client has the size from before the holder's last writes.
+            let _ = file.afresh();
         }
     }
 
-    fn recall(&self, touch: Touch) -> io::Result<()> {
+    fn recall(&self, touch: Touch) {
+        // The agent may be restarting.
+        while self.try_recall(touch).is_err() {
+            std::thread::sleep(RETRY_DELAY);
+        }
+    }
+
+    fn try_recall(&self, touch: Touch) -> io::Result<()> {
         let mut agent = UnixStream::connect(&self.plan.agent_socket)?;
         agent.write_all(&codec::frame(&MountRequest::Recall(self.plan.job, touch)))?;
         agent.read_exact(&mut [0])

@@ -72,8 +72,6 @@ impl Server {
         match reader.expect().await? {
             Inquiry::Follow => {}
             Inquiry::Recall(touch) => {
-                let home = self.home.clone();
-                tokio::task::spawn_blocking(move || home.leases.audit(&[touch])).await?;
                 self.recall(&[touch], None).await;
                 return writer.cast().send(&()).await;
             }

@@ -84,7 +84,6 @@ impl Runner {
             }
             if !is_cleared && !home.leases.is_empty() {
                 let touches = self.session.lock().unwrap().touches(home, &call);
-                home.leases.audit(&touches);
                 if !home.leases.clash(&touches, Some(self.id)).is_empty() {
                     return Stop::Clash(call, touches);
                 }
@@ -118,8 +117,7 @@ fn is_awaited(request: &Request) -> bool {
             | Request::Flush { .. }
             | Request::Look(_)
             | Request::Verify { .. }
-            | Request::Lease { .. }
-            | Request::LeaseFamily { .. }
+            | Request::Lease(_)
             | Request::Return(_)
     );
     !is_beside && !request.is_deferred()

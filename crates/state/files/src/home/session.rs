@@ -242,8 +242,7 @@ impl Session {
             | Request::Deferred(_)
             | Request::LookUp { .. }
             | Request::Verify { .. }
-            | Request::Lease { .. }
-            | Request::LeaseFamily { .. }
+            | Request::Lease(_)
             | Request::Postponed => return Err(Errno::INVAL.into()),
         }
         Ok(Answer::Done)

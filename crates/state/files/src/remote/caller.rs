@@ -39,7 +39,7 @@ pub fn is_thread_of(thread: u32, process: i32) -> bool {
 /// Whether no process of this thread's rank holds the file with this inode number in a descriptor or
 /// a mapping. In doubt, one does.
 pub async fn has_let_go(thread: u32, inode: u64) -> bool {
-    let holds = move |process| Ok(uses(process)?.iter().any(|touch| touch.inode == inode));
+    let holds = move |process| Ok(uses(process)?.contains(&Touch(inode)));
     let look = move || any_below(keeper_of(thread)?, &holds);
     let looked = tokio::time::timeout(PATIENCE, tokio::task::spawn_blocking(look));
     matches!(looked.await, Ok(Ok(Ok(false))))
@@ -162,25 +162,15 @@ fn uses(process: u32) -> io::Result<Vec<Touch>> {
         let open = open_files(&task);
         let mapped = mappings(&task)?;
         if !mapped.is_empty() {
-            let mapped = mapped.into_iter().map(|(inode, access)| {
-                Touch::of(inode, access.ends_with('s') && access.contains('w'))
-            });
-            return Ok(open?
-                .into_iter()
-                .map(|inode| Touch::of(inode, false))
-                .chain(mapped)
-                .collect());
+            return Ok(open?.into_iter().chain(mapped).map(Touch).collect());
         }
     }
     Ok(Vec::new())
 }
 
-/// The inode number and the access of each mapping.
-fn mappings(task: &Path) -> io::Result<Vec<(u64, String)>> {
-    let parse = |line: &str| match line.split(' ').take(5).collect::<Vec<_>>()[..] {
-        [_, access, _, _, inode] => Some((inode.parse().ok()?, access.to_owned())),
-        _ => None,
-    };
+/// The inode number of each mapping.
+fn mappings(task: &Path) -> io::Result<Vec<u64>> {
+    let parse = |line: &str| line.split(' ').nth(4)?.parse().ok();
     Ok(String::from_utf8_lossy(&fs::read(task.join("maps"))?).lines().filter_map(parse).collect())
 }
 

@@ -12,7 +12,7 @@ use super::caller;
 use super::following::Reach;
 use super::replies::errno;
 use super::volume::Volume;
-use crate::protocol::{Anchor, Answer, Handle, LeaseKind, Outcome, Request};
+use crate::protocol::{Anchor, Answer, Handle, Outcome, Request};
 
 /// By the keepers' threads, for all of a node's volumes.
 #[derive(Default)]
@@ -37,7 +37,7 @@ impl Name {
         (path, self.volume.anchor_in(&mut state, self.parent))
     }
 
-    /// Its volume has had no part in the change, and may hold a lease on the name.
+    /// Its volume has had no part in the change.
     fn relearn(&self) -> impl Future<Output = ()> + use<> {
         self.volume.ask_for_census(self.parent, self.volume.child(self.parent, &self.name))
     }
@@ -162,7 +162,7 @@ impl Volume {
             return reply.ioctl(0, &end.to_ne_bytes());
         }
         // Python asks after each line of a log.
-        self.seek_lease(&mut state, number, handle, LeaseKind::Exclusive);
+        self.seek_lease(&mut state, number, handle);
         self.session.call(Request::Room(handle), |outcome| match appended_to(outcome) {
             Ok(end) => reply.ioctl(0, &end.to_ne_bytes()),
             Err(error) => reply.error(errno(Err(error))),

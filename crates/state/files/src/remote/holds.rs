@@ -63,8 +63,7 @@ impl State {
     pub fn handle_for(&mut self, number: INodeNo) -> Option<Handle> {
         let inode = self.inodes.find(number)?;
         let held = self.holds.handles.get(&number).filter(|held| held.1.matches(inode.identity));
-        let standing = || inode.standing.as_ref()?.open_handle();
-        inode.handles.first().copied().or(held.map(|held| held.0)).or_else(standing)
+        inode.handles.first().copied().or(held.map(|held| held.0))
     }
 }
 

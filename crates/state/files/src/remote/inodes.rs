@@ -8,13 +8,10 @@ use causeway_fence::{Fence, Horizon, Stamp};
 use fuser::INodeNo;
 
 use super::extents::Extents;
-use super::families::Standing;
-use super::knowledge::{Asked, Knowledge, TRUST_TIME};
+use super::knowledge::{Asked, Knowledge};
 use super::leases::Leasing;
 use super::mappings::Twin;
 use super::names::Names;
-use super::standing::StandingOpen;
-use crate::census::Family;
 use crate::protocol::{Handle, Identity, Stat};
 
 /// For the contents of all files of a volume. Most of it is shared with writes that are on their way.
@@ -66,10 +63,6 @@ pub struct Inode {
     pub mapped_end: u64,
     pub has_page_watcher: bool,
     pub names: Names,
-    pub families: HashMap<Family, Standing>,
-    /// When it was last opened only to be read.
-    pub last_opened: Option<std::time::Instant>,
-    pub standing: Option<StandingOpen>,
     /// The names of its extended attributes, with the time of the last change that they belong to.
     pub attribute_names: Option<(std::time::Duration, Bytes)>,
     /// For a link of the mount's own making; see [`super::special`].
@@ -81,11 +74,7 @@ pub struct Inode {
 impl Inode {
     /// What is known of it, if that may be given as an answer.
     pub fn current(&mut self, horizon: Horizon) -> Option<&mut Knowledge> {
-        let Self { knowledge, leasing, .. } = self;
-        knowledge.as_mut().filter(|Knowledge { asked, .. }| {
-            let is_leased = leasing.covers(asked.stamp) && asked.time.elapsed() < TRUST_TIME;
-            is_leased || asked.is_current(horizon)
-        })
+        self.knowledge.as_mut().filter(|known| known.asked.is_current(horizon))
     }
 
     /// For a change whose effect only home can tell.

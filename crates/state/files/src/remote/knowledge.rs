@@ -1,7 +1,7 @@
 //! What a node knows of one file, and for how long it may answer from that.
 //!
 //! Knowledge is *current* for a rank until it hears from another node, since only a message can tell a rank that a file
-//! has changed. A lease carries it past that. Processes outside the job send no messages, so time ends it too.
+//! has changed. Processes outside the job send no messages, so time ends it too.
 
 use std::time::{Duration, Instant, SystemTime};
 

@@ -4,7 +4,7 @@ use std::ffi::OsStr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use causeway_fence::{Horizon, Stamp};
+use causeway_fence::Horizon;
 use fuser::INodeNo;
 
 use super::caller::session_of;
@@ -65,15 +65,7 @@ impl Volume {
             return self.send_lookup(&mut state, parent, path, (self.asking(), urgency), then);
         };
         state.inodes.get(parent).names.note_use(name);
-        let names = &state.inodes.get(parent).names;
-        let (finding, before) = (names.find(name, horizon), names.last_found(name));
-        let is_kept = |&(number, found): &(INodeNo, Stamp)| {
-            state
-                .inodes
-                .find(number)
-                .is_some_and(|inode| inode.keeps_name(&self.session.fence, horizon, found))
-        };
-        match before.filter(is_kept).map_or(finding, |(number, _)| Finding::Present(number)) {
+        match state.inodes.get(parent).names.find(name, horizon) {
             Finding::Present(number) => {
                 let inode = state.inodes.find(number);
                 let known = |inode: &mut Inode| {
@@ -142,7 +134,6 @@ impl Volume {
         let name = path.file_name().expect("it is in a directory");
         if let Some(number) = state.inodes.get(parent).names.last_known(name) {
             self.verify_from(&mut state, number, asked);
-            self.keep_open(&mut state, number, asked.stamp);
             self.renew_below(&mut state, number, asked);
         }
         self.send_lookup(&mut state, Some(parent), path, (asked, Urgency::Awaited), then);
@@ -326,7 +317,6 @@ impl Volume {
     ) {
         let mut state = self.state();
         let inode = state.inodes.get(number);
-        inode.leasing.note_use();
         if let Some(stat) = inode.current(horizon).map(|known| known.stat) {
             drop(state);
             return then(Ok(Answer::Stat(stat)));

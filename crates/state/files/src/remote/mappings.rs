@@ -22,7 +22,7 @@ use fuser::INodeNo;
 use super::errands::Refresh;
 use super::knowledge::{Asked, TRUST_TIME};
 use super::volume::{State, Volume};
-use crate::protocol::{Answer, BlobId, Handle, LeaseKind, Outcome, Stat, Stores};
+use crate::protocol::{Answer, BlobId, Handle, Outcome, Stat, Stores};
 
 const PAGE_BYTES: u64 = 4096;
 
@@ -115,17 +115,10 @@ impl Volume {
         number: INodeNo,
         then: impl FnOnce(Outcome) + Send + 'static,
     ) {
-        let mut state = self.state();
-        if let Some(stat) = state.covering_stat(number) {
-            drop(state);
+        let covering = self.state().covering_stat(number);
+        if let Some(stat) = covering {
             return then(Ok(Answer::Stat(stat)));
         }
-        let inode = state.inodes.get(number);
-        let is_unchanging = inode.knowledge.as_ref().is_some_and(|known| known.blob.is_some());
-        if let Some(&handle) = inode.handles.first().filter(|_| is_unchanging) {
-            self.seek_lease(&mut state, number, handle, LeaseKind::Shared);
-        }
-        drop(state);
         // The `stat` of a rank that has not had the news must not bring an older size back.
         let horizon = self.session.fence.horizon(None);
         self.session.fence.share(horizon);
@@ -183,11 +176,6 @@ impl Volume {
                 let _ = tokio::task::spawn_blocking(move || volume.drop_pages(number)).await;
             }
             paged = version;
-            let mut state = self.state();
-            if let Some(inode) = state.inodes.find(number) {
-                inode.leasing.covers_pages = inode.leasing.covers(asked.stamp);
-            }
-            self.count_mappings(&mut state);
         }
     }
 
@@ -210,14 +198,14 @@ impl Volume {
 
     /// Tells the node's ranks whether their messages have mappings to refresh.
     pub fn count_mappings(&self, state: &mut State) {
-        let has_any = !exposed(state).is_empty();
-        if std::mem::replace(&mut state.has_exposed_mappings, has_any) != has_any {
+        let has_any = !state.mapped.is_empty();
+        if std::mem::replace(&mut state.has_mappings, has_any) != has_any {
             self.session.count_mapping_volumes(if has_any { 1 } else { -1 });
         }
     }
 
     pub fn refresh_mappings(&self) {
-        let numbers = exposed(&mut self.state());
+        let numbers = self.state().mapped.clone();
         numbers.into_iter().for_each(|number| self.drop_pages(number));
     }
 
@@ -262,15 +250,6 @@ impl State {
         let blob = known.blob.filter(|_| known.asked.stamp >= asked.stamp);
         blob.filter(|_| !self.is_open_for_writing(number))
     }
-}
-
-/// The mapped files that this node or another may change with no word to the other.
-fn exposed(state: &mut State) -> Vec<INodeNo> {
-    let mut numbers: Vec<_> = state.mapped.iter().copied().collect();
-    numbers.retain(|&number| {
-        state.is_open_for_writing(number) || !state.inodes.get(number).leasing.covers_pages
-    });
-    numbers
 }
 
 #[cfg(test)]

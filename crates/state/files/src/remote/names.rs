@@ -64,11 +64,6 @@ impl Names {
         self.entries.get(name)?.0
     }
 
-    /// As [`Self::last_known`], with the time.
-    pub fn last_found(&self, name: &OsStr) -> Option<(INodeNo, Stamp)> {
-        self.entries.get(name).and_then(|(file, asked)| Some(((*file)?, asked.stamp)))
-    }
-
     /// The file that had this name, if any had, when the node last knew.
     pub fn last_seen(&self, name: &OsStr) -> Option<(Option<INodeNo>, Stamp)> {
         self.entries.get(name).map(|(file, asked)| (*file, asked.stamp))

@@ -1,17 +1,16 @@
-//! Making, renaming and removing files. Where no other node can be racing for the name, the rank does not wait.
+//! Making, renaming and removing files. Programs race for names, so every call that can pick a winner waits for home.
 
 use std::ffi::OsStr;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
-use causeway_fence::{Horizon, Stamp};
+use causeway_fence::Horizon;
 use fuser::{Generation, INodeNo};
 use tokio::sync::oneshot;
 
 use super::knowledge::{Asked, Knowledge};
 use super::names::Finding;
 use super::volume::{State, Volume};
-use crate::census::Family;
 use crate::protocol::{
     Answer, Handle, NewMode, Outcome, Request, Stat, inode_number, now_since_1970,
 };
@@ -48,7 +47,7 @@ impl Volume {
         });
     }
 
-    /// Home's device, if a change to this name is all but sure to succeed. Home hides some dot files.
+    /// Home's device, if making a file of this name is all but sure to succeed. Home hides some dot files.
     fn device_for(&self, state: &mut State, (parent, name): Name) -> Option<u64> {
         let device = state.inodes.get(parent).names.writable_device?;
         let has_room =
@@ -56,26 +55,9 @@ impl Volume {
         (has_room && !name.as_encoded_bytes().starts_with(b".")).then_some(device)
     }
 
-    /// The regular file of this name, if no other node can be taking it away. Programs race for that too.
-    fn own_file(self: &Arc<Self>, state: &mut State, (parent, name): Name) -> Option<INodeNo> {
-        let (number, found) = state.inodes.get(parent).names.last_found(name)?;
-        state.inodes.find(number)?.knowledge.as_ref().filter(|known| known.stat.is_regular())?;
-        self.has_family(state, parent, Family::of(name), found).then_some(number)
-    }
-
-    /// Whether no other node can have taken away the name under which this file was last seen.
-    pub fn keeps_own_name(self: &Arc<Self>, state: &mut State, number: INodeNo) -> bool {
-        let inode = state.inodes.get(number);
-        let (parent, path) = (inode.parent, inode.path.clone());
-        let name =
-            parent.filter(|&parent| state.inodes.find(parent).is_some()).zip(path.file_name());
-        name.is_some_and(|name| self.own_file(state, name) == Some(number))
-    }
-
-    /// Home recalls no lease for its holder's own change, and a removed file must not linger there.
+    /// A removed file must not linger at home.
     pub fn let_go_of_name(&self, state: &mut State, (parent, name): Name) {
         if let Some(number) = state.inodes.get(parent).names.last_known(name) {
-            self.let_go(state, number);
             self.drop_hold(state, number);
         }
     }
@@ -125,11 +107,7 @@ impl Volume {
         let finding = state.inodes.get(parent).names.find(name, horizon);
         let device = self.device_for(&mut state, (parent, name));
         let is_exclusive = flags as i32 & libc::O_EXCL != 0;
-        let found =
-            if let Finding::Absent(asked) = finding { asked.stamp } else { Stamp::default() };
-        let may_race =
-            is_exclusive && !self.has_family(&mut state, parent, Family::of(name), found);
-        let must_wait = may_race || !self.session.has_spare_descriptor();
+        let must_wait = is_exclusive || !self.session.has_spare_descriptor();
         let (Finding::Absent(absent), Some(device), false) = (finding, device, must_wait) else {
             let (request, name) =
                 (self.inside(&mut state, &[parent], request(None)), name.to_owned());
@@ -180,14 +158,6 @@ impl Volume {
         let mut state = self.state();
         self.let_go_of_name(&mut state, name);
         let orphan = self.named_only(&mut state, name);
-        if self.device_for(&mut state, name).is_some() && self.own_file(&mut state, name).is_some()
-        {
-            self.session.defer(self.inside(&mut state, &[name.0], request.deferred()), drop);
-            self.set_name(&mut state, name, None, self.asking());
-            state.inodes.orphaned(orphan);
-            drop(state);
-            return then(Ok(Answer::Done));
-        }
         let known = self.settled_version(&mut state, name);
         let request = self.inside(&mut state, &[name.0], request);
         let (volume, parent, name) = (self.clone(), name.0, name.1.to_owned());
@@ -233,19 +203,6 @@ impl Volume {
         [old, new].into_iter().for_each(|name| self.let_go_of_name(&mut state, name));
         let is_exchange = flags & libc::RENAME_EXCHANGE != 0;
         let orphan = self.named_only(&mut state, new).filter(|_| !is_exchange);
-        let devices = [old, new].map(|name| self.device_for(&mut state, name));
-        if let Some(number) = self.own_file(&mut state, old)
-            && flags == 0
-            && matches!(devices, [Some(one), Some(other)] if one == other)
-        {
-            self.session.defer(self.inside(&mut state, &[old.0, new.0], request.deferred()), drop);
-            self.set_name(&mut state, new, Some(number), self.asking());
-            self.set_name(&mut state, old, None, self.asking());
-            state.inodes.renamed(&[(Some(number), &from, (new.0, &to))]);
-            state.inodes.orphaned(orphan);
-            drop(state);
-            return then(Ok(Answer::Done));
-        }
         let [moved, displaced] =
             [old, new].map(|(parent, name)| state.inodes.get(parent).names.last_known(name));
         let request = self.inside(&mut state, &[old.0, new.0], request);

@@ -36,9 +36,6 @@ impl Volume {
     ) {
         let (mut state, handle) = (self.state(), self.session.new_handle());
         let only_reads = access_for(flags) == libc::R_OK as u32;
-        if only_reads {
-            state.inodes.get(number).note_reader(thread, handle);
-        }
         if access_for(flags) & libc::R_OK as u32 != 0 && !truncates(flags) {
             let path = &state.inodes.get(number).path;
             self.session.tell_seen(thread, (path, Question::Contents), Seen::Unknown, number.0);
@@ -48,15 +45,11 @@ impl Volume {
             // Another may rename the file and rely on its contents before a call by its handle is home.
             _ if truncates(flags) => false,
             Confirmation::Fresh => true,
-            Confirmation::None => only_reads || self.keeps_own_name(&mut state, number),
+            Confirmation::None => only_reads,
         };
         let is_open = is_meant
             && !truncates(flags)
             && self.open_at_once(&mut state, self.horizon(thread), number, (handle, flags));
-        if !only_reads {
-            // It is no input after all, and its shared lease would be in a writer's way.
-            self.let_go(&mut state, number);
-        }
         if is_open {
             return then(Ok(handle));
         }
@@ -64,24 +57,13 @@ impl Volume {
             state.inodes.get(number).change_blindly(&self.session.fence);
         }
         let (volume, is_held) = (self.clone(), state.handle_for(number).is_some());
-        let inode = state.inodes.get(number);
-        let checked = inode.parent.filter(|_| !is_meant).map(|parent| (parent, inode.path.clone()));
         drop(state);
         let request =
             move |target, anchor| Request::Open { target, handle, flags }.anchored(anchor);
         let reach = if is_meant { Reach::Anyhow } else { Reach::ByPath };
         self.call_anchored((number, reach), request, move |asked, outcome| match outcome {
             Ok(Answer::Opened(opened)) => {
-                let mut state = volume.state();
-                volume.opened(&mut state, number, (handle, flags), opened, asked);
-                // A lease on the name's family covers it only from such an answer on.
-                if let Some((parent, path)) = checked
-                    && let Some((parent, name)) = state.inodes.find(parent).zip(path.file_name())
-                    && Some(&*parent.path) == path.parent()
-                {
-                    parent.names.set(name, Some(number), asked, &volume.session.fence);
-                }
-                drop(state);
+                volume.opened(&mut volume.state(), number, (handle, flags), opened, asked);
                 then(Ok(handle));
             }
             other => then(Err(other.err().unwrap_or(libc::EIO))),

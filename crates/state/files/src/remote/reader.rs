@@ -32,7 +32,7 @@ pub struct Reader {
 #[derive(Default)]
 pub struct ReadAhead {
     blob: Option<BlobId>,
-    pub run: Range<u64>,
+    run: Range<u64>,
     asked_until: u64,
     allowed: u64,
 }

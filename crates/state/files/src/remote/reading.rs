@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use super::extents::Extents;
 use super::knowledge::Asked;
 use super::volume::Volume;
-use crate::protocol::{Answer, BLOCK_BYTES, BlobId, Handle, LeaseKind, Outcome, Request};
+use crate::protocol::{Answer, BLOCK_BYTES, BlobId, Handle, Outcome, Request};
 
 /// The least and the most that a read from home brings along. A reader in sequence doubles it each time.
 const FETCH_BYTES_MIN: u64 = 64 << 10;
@@ -39,7 +39,6 @@ impl Volume {
         let wanted = offset..offset.saturating_add(length.into());
         let mut source = self.source(horizon, number, handle, &wanted, None);
         if let Source::Doubted = source {
-            self.seek_lease(&mut self.state(), number, handle, LeaseKind::Shared);
             let asked = self.asking();
             self.look(number, handle, asked).await;
             source = self.source(horizon, number, handle, &wanted, Some(asked));
@@ -66,7 +65,6 @@ impl Volume {
     ) -> Source {
         let mut state = self.state();
         let inode = state.inodes.get(number);
-        inode.leasing.note_use();
         let is_current = inode.current(horizon).is_some();
         let Some(known) = &mut inode.knowledge else { return Source::Home };
         if !is_current && asked.is_none_or(|asked| known.asked.stamp < asked.stamp) {

@@ -48,8 +48,6 @@ pub struct Places {
 pub struct State {
     pub inodes: Inodes,
     pub files: HashMap<Handle, OpenFile>,
-    /// The files that the mount itself keeps open.
-    pub standing: HashMap<INodeNo, Handle>,
     pub listings: HashMap<Handle, Page>,
     pub holds: Holds,
     /// The requests that wait for a lock and have not been interrupted.
@@ -60,8 +58,8 @@ pub struct State {
     pub mapped: HashSet<INodeNo>,
     /// How far the node may write ahead, on each of home's devices.
     pub rooms: HashMap<u64, u64>,
-    /// Whether a message must refresh any of the mapped files.
-    pub has_exposed_mappings: bool,
+    /// Whether the session counts it among the volumes that a message must refresh.
+    pub has_mappings: bool,
     pub numbers: Numbers,
     /// Whether something has been renamed into another volume, while the kernel keeps it in this one.
     pub has_strays: bool,
@@ -121,14 +119,13 @@ impl Volume {
         let state = State {
             inodes: Inodes::new(root),
             files: HashMap::new(),
-            standing: HashMap::new(),
             listings: HashMap::new(),
             holds: Holds::default(),
             lock_waiters: HashSet::new(),
             locked_directories: HashSet::new(),
             mapped: HashSet::new(),
             rooms: HashMap::new(),
-            has_exposed_mappings: false,
+            has_mappings: false,
             numbers: Numbers::default(),
             has_strays: false,
             own_specials: HashSet::new(),
@@ -163,9 +160,8 @@ impl Volume {
     pub fn close(&self, number: INodeNo, handle: Handle) {
         let mut state = self.state();
         self.end_lease(&mut state, number, handle);
-        let read = state.files.remove(&handle).unwrap_or_default().read_ahead.run;
+        state.files.remove(&handle);
         let inode = state.inodes.get(number);
-        self.fetch_next_record(inode, handle, read);
         inode.handles.retain(|&open| open != handle);
         if inode.handles.is_empty() {
             (inode.twin, inode.mapped_end) = (None, 0);

@@ -8,8 +8,9 @@ use fuser::INodeNo;
 use super::caller;
 use super::following::Reach;
 use super::forwarded::Append;
+use super::knowledge::Asked;
 use super::volume::Volume;
-use crate::protocol::{Answer, Handle, LeaseKind, Outcome, Place, Request, Stat, Target};
+use crate::protocol::{Answer, Handle, Outcome, Place, Request, Stat, Target};
 
 /// No file system refuses a size below this, so setting one need not wait.
 const SURE_SIZE_MAX: u64 = 1 << 40;
@@ -83,13 +84,16 @@ impl Volume {
             && self.session.unanswered_bytes() + u64::from(length) <= room;
         let deferred = wait == Wait::Never || wait == Wait::IfUnsure && is_sure;
         let is_leased =
-            state.inodes.get(number).leasing.is_exclusive() && !state.mapped.contains(&number);
+            state.inodes.get(number).leasing.is_held() && !state.mapped.contains(&number);
         let inode = state.inodes.get(number);
         // Only home knows where a file ends that others may be appending to.
-        let has_end = |since| inode.leasing.is_exclusive() && inode.leasing.covers(since);
-        let known = inode.knowledge.as_mut().filter(|known| {
-            deferred && (!matches!(place, Place::End) || has_end(known.asked.stamp))
-        });
+        let has_end = |asked: Asked| {
+            inode.leasing.covers(asked.stamp) && asked.is_current(fence.horizon(None))
+        };
+        let known = inode
+            .knowledge
+            .as_mut()
+            .filter(|known| deferred && (!matches!(place, Place::End) || has_end(known.asked)));
         let size = known.and_then(|known| known.write(&place, &bytes).then_some(known.stat.size));
         match size {
             Some(_) => inode.changed = fence.stamp(),
@@ -124,7 +128,7 @@ impl Volume {
             let has_held_up = file.last_write.is_some_and(|mark| fence.wanted() >= mark);
             file.last_write = Some(self.session.raise_fence());
             if has_held_up {
-                self.seek_lease(&mut state, number, handle, LeaseKind::Exclusive);
+                self.seek_lease(&mut state, number, handle);
             }
         }
         drop(state);

@@ -13,8 +13,7 @@ use crate::home::tree::name_of;
 use crate::home::undoing::Admission;
 use crate::home::{Home, calls, nfs};
 use crate::protocol::{
-    Anchor, Answer, Call, Digest, LeaseKind, POSTPONED, Request, Sighting, Stat, Target, Urgency,
-    VERIFIED_BYTES_MAX,
+    Anchor, Answer, Call, Digest, POSTPONED, Request, Sighting, Target, Urgency, VERIFIED_BYTES_MAX,
 };
 use crate::watchlist::Touch;
 
@@ -34,7 +33,6 @@ impl Session {
             request => request,
         };
         let promised = is_deferred.then(|| self.promised_path(home, &request)).flatten();
-        let removes = matches!(request, Request::Remove { .. });
         let outcome = anchored.and_then(|()| {
             if request.opens() && !home.budget.take() && !is_deferred {
                 return Err(Errno::MFILE.into());
@@ -43,8 +41,7 @@ impl Session {
         });
         self.files.weigh_anchors();
         let mut answer = outcome.inspect_err(|error| {
-            let has_gone_already = removes && error.kind() == io::ErrorKind::NotFound;
-            promised.filter(|_| !has_gone_already).inspect(|path| home.lose(path, error));
+            promised.inspect(|path| home.lose(path, error));
         })?;
         self.use_provisional_numbers(&mut answer);
         if let Answer::Sighted(sighting) = &mut answer {
@@ -56,9 +53,7 @@ impl Session {
     /// What to call the file if this deferred request fails. A write through a handle tells that itself.
     fn promised_path(&self, home: &Home, request: &Request) -> Option<PathBuf> {
         let target = match request {
-            Request::Create { path, .. }
-            | Request::Remove { path, .. }
-            | Request::Rename { to: path, .. } => return Some(path.into()),
+            Request::Create { path, .. } => return Some(path.into()),
             Request::Write { handle, .. } if self.files.open.contains_key(handle) => return None,
             Request::Open { target, .. } | Request::Alter { target, .. } => Some(target),
             _ => None,
@@ -91,29 +86,9 @@ impl Session {
                 }
                 Ok(answer)
             }
-            Request::Lease { kind: LeaseKind::Exclusive, .. }
-                if home.leases.refuses_exclusive_files() =>
-            {
-                Err(Errno::BUSY.into())
-            }
-            Request::Lease { handle, kind } => {
+            Request::Lease(handle) => {
                 let (id, open) = (self.id.ok_or(Errno::INVAL)?, self.files.get(handle)?);
-                let stat = calls::stat(&open.file)?;
-                home.leases.seek(id, handle, open.inode, kind)?;
-                if kind == LeaseKind::Shared {
-                    home.leases.note_version(id, handle, open.file.clone(), stat);
-                }
-                Ok(Answer::Done)
-            }
-            Request::LeaseFamily { handle, directory, family } => {
-                let key =
-                    family.key(self.files.find(home, &Target::Path(directory))?.metadata()?.ino());
-                home.leases.seek(
-                    self.id.ok_or(Errno::INVAL)?,
-                    handle,
-                    key,
-                    LeaseKind::Exclusive,
-                )?;
+                home.leases.seek(id, handle, open.inode)?;
                 Ok(Answer::Done)
             }
             Request::Return(handle) | Request::Close(handle) => {
@@ -165,65 +140,36 @@ impl Session {
 
     fn touches_of(&self, home: &Home, request: &Request) -> Vec<Touch> {
         let (is_deferred, request) = (request.is_deferred(), request.bare());
-        let truncates = |flags: &u32| *flags as i32 & libc::O_TRUNC != 0;
         let named = |path: &OsStr| Target::Path(path.into());
-        let (targets, changes) = match request {
+        let targets = match request {
             // A change that went ahead of a recall is not settled until the recall is.
             Request::FlushAll => return self.unsettled.clone(),
+            // Nobody reads its answer. No message waits for it, so it must not hold up the writes behind it.
+            Request::Open { .. } if is_deferred => Vec::new(),
             Request::Stat(target)
             | Request::Verify { target, .. }
-            | Request::Sync { target, .. } => (vec![target.clone()], false),
-            Request::LookUp { path, .. } => (vec![named(path)], false),
-            Request::Look(handle) | Request::Read { handle, .. } => {
-                (vec![Target::Open(*handle)], false)
-            }
-            // Nobody reads its answer. No message waits for it, so it must not hold up the writes behind it.
-            Request::Open { .. } if is_deferred => (Vec::new(), false),
-            Request::Open { target, flags, .. } => (vec![target.clone()], truncates(flags)),
-            Request::Create { path, flags, .. } => (vec![named(path)], truncates(flags)),
-            Request::Alter { target, .. } | Request::SetAttribute { target, .. } => {
-                (vec![target.clone()], true)
-            }
-            Request::Write { handle, .. } | Request::Allocate { handle, .. } => {
-                (vec![Target::Open(*handle)], true)
-            }
-            Request::Remove { path, .. } => (vec![named(path)], true),
-            Request::Link { from, to } => (vec![from.clone(), named(to)], true),
-            Request::Rename { from, to, .. } => (vec![named(from), named(to)], true),
-            _ => (Vec::new(), false),
-        };
-        let names = match request {
-            Request::Create { path, .. }
-            | Request::MakeDirectory { path, .. }
-            | Request::MakeNode { path, .. }
-            | Request::Symlink { path, .. }
-            | Request::Remove { path, .. }
-            | Request::Link { to: path, .. } => vec![path],
-            Request::Rename { from, to, .. } => vec![from, to],
+            | Request::Sync { target, .. }
+            | Request::Open { target, .. }
+            | Request::Alter { target, .. }
+            | Request::SetAttribute { target, .. } => vec![target.clone()],
+            Request::LookUp { path, .. }
+            | Request::Create { path, .. }
+            | Request::Remove { path, .. } => vec![named(path)],
+            Request::Look(handle)
+            | Request::Read { handle, .. }
+            | Request::Write { handle, .. }
+            | Request::Allocate { handle, .. } => vec![Target::Open(*handle)],
+            Request::Link { from, to } => vec![from.clone(), named(to)],
+            Request::Rename { from, to, .. } => vec![named(from), named(to)],
             _ => Vec::new(),
         };
-        let metadata = |target| self.files.find(home, &target).ok()?.metadata().ok();
-        let touch = |target| match target {
-            Target::Open(handle) if changes && self.files.open.contains_key(&handle) => {
-                Some(Touch::of(self.files.open[&handle].inode, true))
+        let inode_of = |target| match target {
+            Target::Open(handle) if let Some(open) = self.files.open.get(&handle) => {
+                Some(open.inode)
             }
-            target => {
-                let stat = Stat::from(&metadata(target)?);
-                let is_seen = !changes && !is_deferred;
-                Some(if is_seen {
-                    Touch::of_look(stat.inode, stat.changed)
-                } else {
-                    Touch::of(stat.inode, changes)
-                })
-            }
+            target => Some(self.files.find(home, &target).ok()?.metadata().ok()?.ino()),
         };
-        let inode_of = |target| metadata(target).map(|file| file.ino());
-        let mut touches: Vec<_> = targets.into_iter().filter_map(touch).collect();
-        let family_of = |path: &OsString| {
-            Touch::of_name(path.as_ref(), |directory| inode_of(named(directory.as_ref())))
-        };
-        touches.extend(names.into_iter().filter_map(family_of));
-        touches
+        targets.into_iter().filter_map(inode_of).map(Touch).collect()
     }
 }
 
