@@ -1,5 +1,7 @@
 # Files at nearly home's speed
 
+Shared leases, standing opens and leases on families of names, which this page describes, [were later deleted](what-a-lease-vouches-for.md).
+
 ## The problem
 
 From a cloud at 60 ms, 50 small files took 13 s: a lookup, a second lookup, a create and a close each waited for home. One of MITgcm's dumps took 20 s, and the burst ran at 0.23

@@ -1,6 +1,6 @@
 # After a script rotates a log, a cloud rank opens the old file by its name, and synced records are lost
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/a-family-lease-sends-synced-appends-to-a-removed-file`
 - Rank: 1 (model-labelled)
 - Group: leases
@@ -12,3 +12,6 @@
 - The tester's cause: `keeps_own_name` (`files/src/remote/naming.rs:67`) lets a family's lease vouch for the name in an open for writing, and no outsider recalls that
 - The tester's remedy: home checks the name as it opens, and fails the job if it has gone
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause: under a lease on a family of names a node decided races by itself, and no process outside the job recalls a lease
+- Fix: [a lease vouches for nothing](../what-a-lease-vouches-for.md). Leases on names are gone, so home decides each race
+- Kept closed by: `so_do_calls_beside_an_outsider_that_signals_by_each_channel` in `tests/files/model.rs`
