@@ -159,3 +159,9 @@ The same reader finds the model of a long move excused too widely, since its spa
 
 `watch-spot` was once killed before it had printed, by all signs because the standing offer had already stopped its empty node. The test's cloud now waits for the watcher. A model that did not write this found the assertions unchanged, and the cancel's test as strict as before.
 It noted that the wait would also hide a stop that came too soon, and that `shrink` may still race with `supply`, which nine runs did not show.
+
+## "The ranks grew"
+
+`ten_bursts_leak_nothing` compared the ranks' resident memory, which counts what `malloc` keeps after the longest backlog: 18 pauses and no move took six ranks from 26 to 102 MB.
+The witness now trims its heap before each reading. A model that did not write this planted leaks: at 1 MiB a move both tests fail, at 0.75 only the new one, and at 0.5 neither.
+With no leak the old test used up to 83% of its margin, and the new one 65%.

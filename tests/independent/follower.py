@@ -34,6 +34,9 @@ class Follower:
         self.end.set()
         self.thread.join()
 
+    def count(self, word: bytes) -> int:
+        return sum(log.count(word) for log in list(self.seen.values()))
+
     def _follow(self) -> None:
         while not self.end.wait(PERIOD_SECONDS):
             for log in {*self.logs.glob("*.log"), *self.seen}:

@@ -52,7 +52,7 @@ class Plan:
         return not (self.is_elastic and "hand-over" in self.features)
 
     @staticmethod
-    def draw(draws: random.Random, nodes_each: int) -> "Plan":
+    def draw(draws: random.Random, extras: random.Random, nodes_each: int) -> "Plan":
         is_elastic, has_send_timeout = draws.random() < 0.65, draws.random() < 0.2
         possible = ["collect", "baton"] + (["hand-over"] if is_elastic else ["window", "spawn"])
         features = [feature for feature in possible if draws.random() < 0.5]
@@ -80,8 +80,7 @@ class Plan:
             plan.murmurs = True
             # A second thread would be waiting all the time.
             plan.features = [feature for feature in plan.features if feature != "thread"]
-        # From a stream of their own, so that a seed keeps the rest of its jobs and their faults.
-        extras = random.Random(str(plan))
+        # From a stream of their own, so that one more leaves a seed the rest of its jobs and their faults.
         plan.features += ["notes"] * (extras.random() < 0.7) + ["trespass"] * (extras.random() < 0.2)
         if not (is_elastic or plan.is_deadly or plan.ending == "lose a node"):
             plan.snapshots = extras.choice(["off", "auto", "2"])
@@ -89,18 +88,17 @@ class Plan:
         return plan
 
     @staticmethod
-    def draw_recovering(draws: random.Random, nodes_each: int) -> "Plan":
-        while (plan := Plan.draw(draws, nodes_each)).is_elastic or plan.is_deadly or "spawn" in plan.features:
+    def draw_recovering(draws: random.Random, extras: random.Random, nodes_each: int) -> "Plan":
+        while (plan := Plan.draw(draws, extras, nodes_each)).is_elastic or plan.is_deadly or "spawn" in plan.features:
             pass
-        # From a stream of its own, so that a seed keeps the rest of its jobs and their faults.
-        plan.features += ["spawn"] * (random.Random(str(plan)).random() < 0.5)
+        plan.features += ["spawn"] * (extras.random() < 0.5)
         # At home, `auto` takes none.
         snapshots = draws.choice(["auto", "2"]) if len(plan.places) > 1 else "2"
         ending = "finish" if plan.ending == "lose a node" else plan.ending
         return replace(plan, snapshots=snapshots, loses_nodes=True, ending=ending)
 
     @staticmethod
-    def draw_aimed(draws: random.Random, nodes_each: int) -> "Plan":
+    def draw_aimed(draws: random.Random, extras: random.Random, nodes_each: int) -> "Plan":
         return Plan(
             places={"home": 2, "east": 3, "west": 2},
             is_elastic=True,
@@ -112,6 +110,45 @@ class Plan:
             ending="finish",
             plays_scenes=True,
         )
+
+
+# The jobs that main.rs runs, by kind, seed, number and nodes. Changing how plans are drawn leaves them as they are.
+PINNED = {
+    ("drawn", 1, 0, 2): Plan(
+        places={"home": 1, "east": 6, "west": 1},
+        is_elastic=False,
+        is_deadly=False,
+        sends="confirmed",
+        has_send_timeout=True,
+        bytes_max=3_000_000,
+        features=["collect", "baton", "parts", "notes", "trees", "forcing"],
+        ending="finish",
+        snapshots="2",
+    ),
+    ("drawn", 11, 0, 2): Plan(
+        places={"home": 2, "east": 2, "west": 1},
+        is_elastic=True,
+        is_deadly=True,
+        sends="buffered",
+        has_send_timeout=False,
+        bytes_max=100_000,
+        features=["baton", "hand-over", "ping-pong", "notes", "trees", "forcing"],
+        ending="finish",
+        has_two_operators=True,
+    ),
+    ("recovering", 0, 0, 2): Plan(
+        places={"home": 2, "east": 2, "west": 1},
+        is_elastic=False,
+        is_deadly=False,
+        sends="confirmed",
+        has_send_timeout=False,
+        bytes_max=300,
+        features=["collect", "window", "ping-pong", "halo", "parts", "thread", "notes", "forcing"],
+        ending="finish",
+        snapshots="auto",
+        loses_nodes=True,
+    ),
+}
 
 
 class Job:
@@ -164,9 +201,11 @@ class Job:
         return self.run.poll() is not None
 
     def wait_for_steps(self) -> None:
-        """A client prints one line a step."""
+        """A client prints one line a step, and logs that. Only its log shows a line that is held."""
 
         def lines() -> int:
+            if self.lab.has_defaults:
+                return self.follower.count(b" line ")
             return (self.folder / "stdout").read_bytes().count(b"\n")
 
         enough = lines() + 5 * sum(self.plan.places.values())

@@ -35,18 +35,19 @@ def relays(domain: str) -> list[str]:
 
 
 class Lab:
-    def __init__(self, causeway: Path, root: Path, nodes_each: int, options: list[str]) -> None:
+    def __init__(self, causeway: Path, root: Path, nodes_each: int, options: list[str], has_defaults: bool) -> None:
         self.causeway, self.folder, self.work = causeway, root / "lab", root / "work"
-        self.nodes_each = nodes_each
+        self.nodes_each, self.has_defaults = nodes_each, has_defaults
         self.has_private_files = "--private-files" in options
         self.work.mkdir()
-        # Scenes follow a job by its lines, so those must not be held.
-        self.environment = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin", "CAUSEWAY_OUTPUT": "live"}
+        self.environment = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin"}
+        if not has_defaults:
+            self.environment["CAUSEWAY_OUTPUT"] = "live"
         domains = [word for domain in DOMAINS for word in ("--domain", f"{domain}:{nodes_each}")]
         self.nodes = [f"{domain}-{number}" for domain in DOMAINS for number in range(nodes_each)]
         # `--causeway` may name a release from before snapshots or feeds.
         usage = subprocess.check_output([causeway, "run", "--help"])
-        self.has_snapshots, self.has_feeds = b"--snapshots" in usage, b"--feed" in usage
+        self.has_snapshots, self.has_feeds = b"--snapshots" in usage, b"--feed" in usage and not has_defaults
         self.control("up", *domains, "--owner", str(os.getpid()), *options)
 
     def _line(self, action: str, *words: str) -> list[str]:

@@ -86,11 +86,8 @@ def lose_a_node_after_a_release(job: Job, draws: random.Random) -> None:
 
 
 def lose_a_node_during_a_spawn(job: Job, draws: random.Random) -> None:
-    def spawns() -> int:
-        return sum(log.count(b" spawning ") for log in list(job.follower.seen.values()))
-
-    earlier = spawns()
-    eventually("a spawn begins", lambda: job.has_ended() or spawns() > earlier)
+    earlier = job.follower.count(b" spawning ")
+    eventually("a spawn begins", lambda: job.has_ended() or job.follower.count(b" spawning ") > earlier)
     time.sleep(draws.uniform(0, 4 * job.faults.round_trip_seconds))
     lose(job, [draws.choice(job.lab.nodes)], draws)
 

@@ -1,6 +1,10 @@
 //! A job of `programs/chain.c`, judged against an undisturbed run of as many steps.
 
-use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use std::{fs, thread};
 
 use causeway_harness::{Finished, Lab, Process, compile, eventually};
 use serde_json::Value;
@@ -13,6 +17,21 @@ pub struct Chain<'a> {
     pub job: Process,
     /// What the commands before a `resume` have printed.
     earlier_output: String,
+    /// The furthest step in rank 0's file, where held lines cannot show it.
+    furthest_step: Option<Arc<AtomicUsize>>,
+}
+
+fn follow_steps(lab: &Lab) -> Arc<AtomicUsize> {
+    let furthest = Arc::new(AtomicUsize::new(0));
+    let (wanted, path) = (Arc::downgrade(&furthest), lab.path("out/0"));
+    thread::spawn(move || {
+        while let Some(furthest) = wanted.upgrade() {
+            let steps = fs::read_to_string(&path).unwrap_or_default().lines().count();
+            furthest.fetch_max(steps, Relaxed);
+            thread::sleep(Duration::from_millis(10));
+        }
+    });
+    furthest
 }
 
 impl<'a> Chain<'a> {
@@ -21,13 +40,22 @@ impl<'a> Chain<'a> {
         let program = compile("tests/recovery/programs/chain.c");
         fs::create_dir(lab.path("out")).unwrap();
         let job = lab.run(&format!("--name job {options} -n {ranks} {program} out {MEGABYTES}"));
-        job.wait_for("step ");
-        Self { lab, ranks, job, earlier_output: String::new() }
+        let furthest_step = lab.has_defaults().then(|| follow_steps(lab));
+        match &furthest_step {
+            Some(step) => job.wait_until("a step", || step.load(Relaxed) > 0),
+            None => _ = job.wait_for("step "),
+        }
+        Self { lab, ranks, job, earlier_output: String::new(), furthest_step }
     }
 
     #[track_caller]
     pub fn progresses(&self) {
-        self.job.wait_for_more("step ", 3);
+        let Some(step) = &self.furthest_step else {
+            self.job.wait_for_more("step ", 3);
+            return;
+        };
+        let goal = step.load(Relaxed) + 3;
+        self.job.wait_until("new steps", || step.load(Relaxed) >= goal);
     }
 
     /// Waits until the job is kept, and returns its directory.

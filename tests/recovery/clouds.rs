@@ -2,8 +2,9 @@
 
 use causeway_harness::eventually;
 
+use super::lab;
 use crate::chain::Chain;
-use crate::{SPREAD, images, lab};
+use crate::{SPREAD, images};
 
 const EAST: [&str; 4] = ["east-0", "east-1", "east-2", "east-3"];
 

@@ -221,3 +221,19 @@ fn a_job_whose_login_node_is_lost_is_gathered_from_its_rebooted_nodes_and_runs_o
     assert_eq!(output, String::from_iter((2..=6).map(|step| format!("step {step} done\n"))));
     assert_eq!(lab.read("results"), "1\n2\n3\n");
 }
+
+#[test]
+fn a_run_that_was_given_up_resumes_its_job_when_it_is_back() {
+    let lab = Lab::up_for_faults("--domain home:3 --relays 1 --registrars 1");
+    let chain =
+        Chain::start(&lab, "--snapshots 1 --output safe --feed out/stop --hosts home-1,home-2", 2);
+    chain.job.close_input();
+    chain.is_protected();
+    lab.pause("home-login");
+    let attach = format!("{} attach job", causeway_harness::causeway().display());
+    lab.exec("home-0", &attach).exited(75);
+    lab.resume("home-login");
+    chain.job.wait_for("the job runs again");
+    chain.goes_on_without(&["home-0"]);
+    chain.finish();
+}

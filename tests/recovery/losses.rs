@@ -2,8 +2,9 @@
 
 use causeway_harness::{Lab, eventually};
 
+use super::lab;
 use crate::chain::Chain;
-use crate::{SPREAD, images, lab};
+use crate::{SPREAD, images};
 
 fn protected(lab: &Lab) -> Chain<'_> {
     let chain = Chain::start(lab, SPREAD, 5);
@@ -142,20 +143,4 @@ fn a_rank_that_is_killed_alone_still_ends_the_job() {
     assert!(lab.signal_named("east-1", "chain", "KILL"));
     chain.job.wait().exited(137).said("on east-1 was killed by signal 9");
     assert_eq!(chain.rollbacks(), 0);
-}
-
-#[test]
-fn a_run_that_was_given_up_resumes_its_job_when_it_is_back() {
-    let lab = Lab::up_for_faults("--domain home:3 --relays 1 --registrars 1");
-    let chain =
-        Chain::start(&lab, "--snapshots 1 --output safe --feed out/stop --hosts home-1,home-2", 2);
-    chain.job.close_input();
-    chain.is_protected();
-    lab.pause("home-login");
-    let attach = format!("{} attach job", causeway_harness::causeway().display());
-    lab.exec("home-0", &attach).exited(75);
-    lab.resume("home-login");
-    chain.job.wait_for("the job runs again");
-    chain.goes_on_without(&["home-0"]);
-    chain.finish();
 }

@@ -20,6 +20,7 @@ pub struct Lab {
     handle: causeway_lab::Lab,
     root: PathBuf,
     janitor: Child,
+    has_defaults: bool,
 }
 
 /// What some processes hold.
@@ -46,7 +47,8 @@ impl Lab {
         up.args(["--owner", &process::id().to_string()]).current_dir(root.join("work"));
         let outcome = Process::start(up).wait();
         let handle = causeway_lab::Lab::open(&root.join("lab"));
-        let lab = Self { handle: handle.unwrap_or_else(|_| panic!("{outcome}")), root, janitor };
+        let handle = handle.unwrap_or_else(|_| panic!("{outcome}"));
+        let lab = Self { handle, root, janitor, has_defaults: false };
         outcome.succeeded();
         lab
     }
@@ -56,6 +58,16 @@ impl Lab {
     pub fn up_for_faults(options: &str) -> Self {
         let added = env::var("FAULTS_LAB").unwrap_or_default();
         Self::up(&format!("{options} {}", if options.contains(&added) { "" } else { &added }))
+    }
+
+    /// Gives jobs the settings that a user has: piped lines are held, and no file is a feed.
+    pub fn with_defaults(mut self) -> Self {
+        self.has_defaults = true;
+        self
+    }
+
+    pub fn has_defaults(&self) -> bool {
+        self.has_defaults
     }
 
     pub fn plan(&self) -> &Plan {
@@ -103,10 +115,12 @@ impl Lab {
         command.current_dir(self.path("")).env("PATH", env::join_paths(folders).unwrap());
         // This is cargo's, for the test itself. A cloud's loader would ask home about each of its folders.
         command.env_remove("LD_LIBRARY_PATH");
-        // Tests follow a job by its piped lines. `--output safe` overrides this.
-        command.env("CAUSEWAY_OUTPUT", "live");
-        // Tests end their jobs by these flags, also while a replay is catching up.
-        command.env("CAUSEWAY_FEED", "stop:out/stop");
+        if !self.has_defaults {
+            // Tests follow a job by its piped lines. `--output safe` overrides this.
+            command.env("CAUSEWAY_OUTPUT", "live");
+            // Tests end their jobs by these flags, also while a replay is catching up.
+            command.env("CAUSEWAY_FEED", "stop:out/stop");
+        }
         command
     }
 

@@ -1,0 +1,27 @@
+# Work that was set aside
+
+Commit 2b934b00, the whole of the range `953f10fe..2b934b00`, holds work that CI refused twice, each time for one test that fails now and then.
+94d73697 restores the tree of 953f10fe. The work's own commits were lost, so it stands as one. It has verbs, Open MPI's ABI, containers, listening sockets,
+PBS, and faster relays and snapshots. None of it lands while a known bug loses data or answers wrongly.
+
+## Its known defects
+
+The finders are models. `git show 2b934b00:journal/the-last-wide-runs.md` has the runs.
+
+| Defect | What is known |
+|---|---|
+| A message is delivered twice | `causeway-sim --protected --seed 9001195` there. By reading, a rebooted node believes a lagging relay and restores a rank again |
+| A rollback leaves a temporary file a link too many | 953f10fe has it too. It failed the independent check in CI |
+| After a snapshot, ranks fall back from verbs to UDP | 4 of 7 runs. Two cures failed |
+| A flood of 500 senders takes 263 to 283 MB, where 250 are allowed | 3 of 3 runs |
+| An upgrade changes the hashes of old jobs' epochs | 953f10fe has it too |
+| A calm move was once refused with "Address already in use" | Not traced |
+| Under Open MPI, mpi4py's float16 fails and three modules time out | Not traced |
+| With no spare, one loss gave no new step for 30 s | Not traced |
+| One test's bound was loosened after it failed, and four changed rules of the independent check had no second reader | |
+
+## What was taken back
+
+Of its eleven new scripts, four need its features, and two show bugs that were already listed. The other five are wrong on 953f10fe, and were taken in as open bugs:
+`env-i-with-a-preload-runs-each-rank-alone`, `a-hosts-only-rank-is-stopped-at-its-first-shmget`, `a-library-under-home-keeps-ranks-from-a-cloud`,
+`sem-open-gives-another-address-after-a-move` and `a-link-to-a-data-library-ends-the-job`.
