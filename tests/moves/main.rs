@@ -7,6 +7,7 @@ mod refusals;
 mod sharing;
 mod teams;
 mod temporary;
+mod trees;
 mod world;
 
 use causeway_harness::{Lab, Process, Program, compile_with, example};

@@ -11,7 +11,7 @@ use causeway_keeper::{Chunk, Input, Limits, OpenFile, Places};
 use causeway_membership::CopyId;
 use causeway_mover::Cpu;
 use causeway_temporary::Application;
-pub use causeway_temporary::Site;
+pub use causeway_temporary::{Scratch, Site};
 use causeway_wire::{JobId, SnapshotId, Timeline};
 use serde::{Deserialize, Serialize};
 
@@ -64,8 +64,9 @@ pub enum ToTable {
     Outdated(Vec<(TemporaryName, DirectoryId)>),
     /// Passes a [`TemporaryQuestion::Part`] to the nodes of the asker's domain.
     Part(Vec<Site>),
-    /// Tells the user of files that could not go back to their first node. The answer is `()`.
-    Kept(String),
+    /// Tells the user of files that could not go back to their first node. After a loss the job
+    /// runs on, and does not succeed. The answer is `()`.
+    Kept { text: String, is_loss: bool },
 }
 
 /// Which of the console's directories a node has too.
@@ -91,8 +92,8 @@ pub struct Context {
     /// For all of the job's directories. Each node takes out those that it mounts.
     pub places: Places,
     pub mount_table: MountTable,
-    /// Absolute paths of each node's own directories in which ranks may write.
-    pub scratch: Vec<OsString>,
+    /// Each node's own directories in which ranks may write, as the console's machine resolves them.
+    pub scratch: Vec<Scratch>,
     /// One for each program of the command line.
     pub programs: Vec<ProgramContext>,
 }

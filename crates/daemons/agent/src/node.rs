@@ -51,6 +51,8 @@ pub struct Node {
     pub topology: causeway_cores::Topology,
     pub state: State,
     pub starts: Starts,
+    /// Seals the tickets by which other nodes ask about this one's temporary directories.
+    pub ticket_key: [u8; 32],
     pub library_directory: PathBuf,
     pub mesh: Mesh,
     /// For the handshakes that give ranks their keys.
@@ -104,6 +106,10 @@ impl Node {
         tokio::spawn(Memory::keep(state.memory(), mesh.clone(), follower.jobs()));
         Ok(Self {
             tls: Tls::new(&options.credentials)?,
+            ticket_key: state.ticket_key(causeway_temporary::Ticket::key_of(
+                &options.name,
+                options.credentials.key.secret_der(),
+            )),
             starts: Starts::open(state.directory(), follower.incarnation())?,
             follower,
             warehouse: Warehouse::new(mover.store()),

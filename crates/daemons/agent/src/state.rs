@@ -113,14 +113,13 @@ impl State {
         self.directory.join("temporary")
     }
 
-    /// Seals the tickets by which other nodes ask about this one's temporary directories.
-    pub fn ticket_key(&self) -> io::Result<[u8; 32]> {
+    /// The first that was `derived` here, so that tickets outlive a change of credentials as well.
+    pub fn ticket_key(&self, derived: [u8; 32]) -> [u8; 32] {
         let path = self.directory.join("ticket-key");
-        if let Some(key) = fs::read(&path).ok().and_then(|bytes| bytes.try_into().ok()) {
-            return Ok(key);
-        }
-        let key: [u8; 32] = rand::random();
-        fs::write(path, key).map(|()| key)
+        fs::read(&path).ok().and_then(|bytes| bytes.try_into().ok()).unwrap_or_else(|| {
+            let _ = fs::write(path, derived);
+            derived
+        })
     }
 
     pub fn fence(&self, job: JobId) -> PathBuf {

@@ -101,7 +101,10 @@ impl ClaimsService {
                 inputs.retain(|(name, directory)| table.is_written_elsewhere(name, *directory));
                 codec::encode(&Vec::from_iter(inputs.into_iter().map(|(name, _)| name)))
             }
-            ToTable::Kept(text) => {
+            ToTable::Kept { text, is_loss } => {
+                if is_loss {
+                    self.book.enter(crate::transcript::Entry::FilesFailed);
+                }
                 let (book, text) = (self.book.clone(), text.replace(char::is_control, "?"));
                 codec::encode(&tokio::task::spawn_blocking(move || book.say(text)).await?)
             }

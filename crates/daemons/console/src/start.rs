@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context as _;
-use causeway_agent::console::Context;
+use causeway_agent::console::{Context, Scratch};
 use causeway_files::{MountTable, Server, Trouble};
 use causeway_history::command::Run;
 use causeway_keeper::{Limits, Places, RANKS_SIGNALS};
@@ -196,7 +196,7 @@ async fn run(
         !files.roots().any(|root| real.starts_with(root))
     };
     let context = Context {
-        scratch: scratch.into_iter().filter(is_nodes_own).map(Into::into).collect(),
+        scratch: scratch.into_iter().filter(is_nodes_own).map(|it| Scratch::named(&it)).collect(),
         environment,
         limits,
         baseline: options.cpu_baseline,

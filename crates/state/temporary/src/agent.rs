@@ -20,7 +20,7 @@ use crate::{Instances, Journal, Origin, Original, Report, Topic};
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Linux allows no longer value of an extended attribute.
-const ATTRIBUTE_BYTES_MAX: usize = 64 << 10;
+pub(crate) const ATTRIBUTE_BYTES_MAX: usize = 64 << 10;
 
 /// How a keeper reaches its agent.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -1,12 +1,11 @@
 //! Which of a node's directories are temporary for a job.
 
 use std::ffi::OsString;
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use causeway_checkpoint::temporary::{Site, environment};
-use causeway_watch::{Disk, STORE_PREFIX};
+use causeway_watch::Disk;
 use serde::{Deserialize, Serialize};
 
 use crate::origin::site_of;
@@ -36,9 +35,7 @@ impl Directories {
             self.roots().filter(|root| path.starts_with(root)).max_by_key(|it| length(it))?;
         let mut lasting = self.lasting.iter().map(Path::new);
         let is_lasting = lasting.any(|it| length(it) >= length(root) && path.starts_with(it));
-        let is_hidden =
-            path.iter().any(|part| part.as_bytes().starts_with(STORE_PREFIX.as_bytes()));
-        (!is_lasting && !is_hidden).then_some(root)
+        (!is_lasting && !crate::store::is_hidden(path)).then_some(root)
     }
 
     pub(crate) fn sites(&self) -> Vec<Site> {

@@ -25,7 +25,9 @@ pub struct Footprint {
 }
 
 impl Footprint {
-    pub fn take(journal: &Journal, origin: Option<Origin>, claims: Claims) -> Self {
+    pub fn take(journal: &Journal, origin: Option<Origin>, all: Claims) -> Self {
+        let mut claims = Claims::default();
+        claims.extend(all.into_iter().filter(|(name, _)| !journal.is_untaken(name.path())));
         let is_written_here = |(name, claim): &(&TemporaryName, &Claim)| {
             claim.mode != ClaimMode::Read && claim.directory == journal.directory_of(name.path())
         };

@@ -19,9 +19,10 @@ mod staged;
 mod uses;
 
 use std::collections::HashSet;
-use std::fs::{self, DirBuilder, Permissions};
+use std::fs::{self, DirBuilder, File, Permissions};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -33,7 +34,7 @@ use causeway_watch::{CallKind, Found, Intent, Naming, is_unwritable};
 use serde::{Deserialize, Serialize};
 
 use self::claiming::Claimer;
-use self::manifest::Manifest;
+pub(crate) use self::manifest::Manifest;
 use self::pids::Pids;
 use self::recording::JournalWriter;
 use self::seals::Seals;
@@ -47,7 +48,7 @@ use crate::origin::site_of;
 use crate::originals::Provenance;
 use crate::report::digest;
 use crate::resolver::Resolver;
-use crate::{AgentPlan, Covered, Directories, Instances, OpenCopies, Origin, Topic};
+use crate::{AgentPlan, Covered, Directories, Instances, OpenCopies, Origin, Report, Topic};
 
 /// The names of the library's own thread, which looks at a rank's files for its image.
 const LIBRARY_THREAD: [&[u8]; 2] = [b"causeway\n", b"causeway-frozen\n"];
@@ -221,6 +222,7 @@ impl Guard {
         };
         open.keys().for_each(|path| self.writer.before_look(path));
         let Some(placed) = placed else { return Ok(()) };
+        self.staged.describe_ways(&placed, &mut self.writer);
         self.origin = manifest.records().find_map(Origin::parse).map(Arc::new);
         let Some(origin) = self.origin.clone() else { return Ok(()) };
         // A move may have parted it from a rank that has its open files too.
@@ -331,7 +333,7 @@ impl Guard {
         if is_away && is_own && !name.is_dir() && !call.is_for_directory {
             // What it overwrites does not matter. A name in steady use costs no round trip for that.
             if need == Need::Way && self.seals.has(name) && !self.open_copies.has(name) {
-                let topic = Topic { path: name.into(), ..Topic::default() };
+                let topic = Topic { path: name.into(), overwrites: true, ..Topic::default() };
                 let (_, report) = self.claimer.apply(origin, Vec::new(), Some(topic), |_| true)?;
                 self.seals.note_replaced(
                     name,
@@ -343,7 +345,8 @@ impl Guard {
         }
         let opens = call.kind.opens() && need == Need::Content;
         let moment = (need != Need::Way).then(|| self.writer.moment());
-        let topic = Topic { path: name.into(), lists: need == Need::Listing, digest: None, moment };
+        let (lists, overwrites) = (need == Need::Listing, need == Need::Way);
+        let topic = Topic { path: name.into(), lists, digest: None, moment, overwrites };
         // A job script does not take a directory away from under its job.
         let question = Some(topic.clone()).filter(|it| has_left && (it.lists || !name.is_dir()));
         let (grant, report) = match wish.is_some() || question.is_some() {
@@ -390,6 +393,13 @@ impl Guard {
                 self.hold_against_original(origin, (&root, path), true, None);
             }
         } else if one.access == Access::Write && (need != Need::Content || !name.exists()) {
+            if let Some(report) = report.as_ref().filter(|it| !is_written && it.seal.is_some()) {
+                self.take_over(call, name, report).map_err(|error| {
+                    Objection::Stop(format!(
+                        "it was about to overwrite {name:?}, which cannot be made here as it is on its first node: {error}"
+                    ))
+                })?;
+            }
             self.seals.note_replaced(name, report.and_then(|it| it.seal), self.writer.moment().1);
         } else if (opens || is_written) && name.is_file() {
             let reported = reported.filter(|_| !is_written);
@@ -399,6 +409,29 @@ impl Guard {
             self.staged.settle(name);
         }
         Ok(())
+    }
+
+    /// For a call that replaces a file which has stayed on the first node. Overwriting would keep its permissions.
+    fn take_over(&mut self, call: &Naming, name: &Path, report: &Report) -> io::Result<()> {
+        if name.symlink_metadata().is_ok() {
+            return Ok(());
+        }
+        self.writer.journal.note_untaken(name)?;
+        let kept = report.permissions.as_ref().filter(|_| call.intent == Intent::Overwrite);
+        let Some(kept) = kept.filter(|it| it.mode & 0o200 != 0) else {
+            return Ok(());
+        };
+        let file = File::options().write(true).create_new(true).mode(0o600).open(name)?;
+        self.writer.note_placed(name);
+        for (list, value) in &kept.attributes {
+            let message = [name.as_os_str().as_bytes(), list, value].join(&0);
+            let request = Request::AccessList(message, self.plan.instances.clone());
+            if let [error @ (1..), ..] = self.plan.agent.ask::<Vec<u8>>(&request)[..] {
+                fs::remove_file(name)?;
+                return Err(io::Error::from_raw_os_error(error.into()));
+            }
+        }
+        file.set_permissions(Permissions::from_mode(kept.mode))
     }
 
     /// Gives this node the directories that the host's ranks have made elsewhere.

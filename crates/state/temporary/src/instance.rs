@@ -16,10 +16,13 @@ use rustix::fs::{Mode, OFlags};
 use rustix::mount::mount_bind_recursive;
 use serde::{Deserialize, Serialize};
 
-use crate::{Directories, Journal, store};
+use crate::{Directories, Journal, Origin, store};
 
 /// In a store, the timeline and the host follow this in the name of an instance.
 const PREFIX: &str = "instance-";
+
+/// In the store in an instance, the [`Origin`] of its host.
+const VISITOR: &str = "visitor";
 
 /// The directories of which a host has an instance. By default it has the node's own.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -123,12 +126,22 @@ impl Instances {
         Ok(covered)
     }
 
+    /// The timeline and the host, if this is an instance's name in a store.
+    pub(crate) fn parse(name: &OsStr) -> Option<(u32, u32)> {
+        let (timeline, host) = name.to_str()?.strip_prefix(PREFIX)?.split_once('-')?;
+        Some((timeline.parse().ok()?, host.parse().ok()?))
+    }
+
+    /// Whether a directory in an instance may be there just for what is mounted in it.
+    pub(crate) fn leads_to_mount(&self, directories: &Directories, path: &Path) -> bool {
+        let own = directories.lasting.iter().chain(&self.shown).map(Path::new);
+        directories.roots().chain(own).any(|mount| mount.starts_with(path))
+    }
+
     /// Removes from a store those of the timelines for which `is_over` holds. What resists goes with the store.
     pub(crate) fn discard(store: &Path, is_over: impl Fn(u32) -> bool) {
-        let timeline =
-            |name: &OsStr| name.to_str()?.strip_prefix(PREFIX)?.split_once('-')?.0.parse().ok();
         for entry in store.read_dir().into_iter().flatten().flatten() {
-            if timeline(&entry.file_name()).is_some_and(&is_over) {
+            if Self::parse(&entry.file_name()).is_some_and(|(timeline, _)| is_over(timeline)) {
                 let _ = fs::remove_dir_all(entry.path());
             }
         }
@@ -148,6 +161,21 @@ impl Covered {
 }
 
 impl Journal {
+    /// Notes where the host that has these instances began, in each that has room.
+    pub fn note_visitor(&self, origin: &Origin) -> io::Result<()> {
+        // No keeper may have made the instance yet.
+        let note = |root| {
+            store::make(self.own_place(root), self.store_name())?;
+            fs::create_dir_all(self.reach(root))?;
+            origin.store(&store::make(&self.reach(root), self.store_name())?.join(VISITOR))
+        };
+        self.instances.roots().map(note).reduce(Result::or).unwrap_or(Ok(()))
+    }
+
+    pub fn visitor(&self) -> Option<Origin> {
+        self.stores().find_map(|store| Origin::load(&store.join(VISITOR)))
+    }
+
     /// Gives a file a copy with the same mode and time, which has its name only once it is whole.
     pub(crate) fn copy_in(&self, original: &Path, name: &Path) -> io::Result<()> {
         let mut draft = tempfile::NamedTempFile::new_in(self.make_store(name)?)?;

@@ -19,7 +19,7 @@ use causeway_checkpoint::temporary::{
 use crate::census::{Ledger, path_of, records};
 use crate::counted::PathHash;
 use crate::origin::site_of;
-use crate::{Directories, Instances, store};
+use crate::{Directories, Instances, scratch, store};
 
 /// A node may die between a call and its keeper's look at what it made. The name was free when the record was
 /// written, and a keeper lets a call run within this time of that.
@@ -29,7 +29,7 @@ const CALL_TIME_MAX: Duration = Duration::from_secs(2);
 const LEDGER_PREFIX: &str = "ledger-";
 
 /// In a store, a file that was written when the job was last kept.
-const SUSPENSION: &str = "suspension";
+pub(crate) const SUSPENSION: &str = "suspension";
 
 /// The time of birth tells a file from a removed one that had its number. It is zero where none is kept.
 pub fn identity(status: &Metadata) -> (u64, u64) {
@@ -39,20 +39,27 @@ pub fn identity(status: &Metadata) -> (u64, u64) {
 
 pub struct Journal {
     pub(crate) directories: Directories,
-    /// Where a directory is found that was made for the job, and that only its ranks see.
-    ranks_root: Option<PathBuf>,
+    /// The directories that ranks have at other paths than their node does, each with the node's.
+    pub(crate) places: Vec<(PathBuf, PathBuf)>,
     /// What those ranks have in the place of the node's own directories.
     pub(crate) instances: Instances,
 }
 
 impl Journal {
     pub fn new(directories: Directories) -> Self {
-        Self { directories, ranks_root: None, instances: Instances::default() }
+        Self { directories, places: Vec::new(), instances: Instances::default() }
     }
 
-    /// For an agent, with the process in whose namespace the job's directories are mounted. That outlives the ranks.
-    pub fn beside(self, pid: Option<u32>, instances: Instances) -> Self {
-        Self { ranks_root: pid.map(|pid| format!("/proc/{pid}/root").into()), instances, ..self }
+    /// For an agent, which stands outside the namespaces of the ranks that have these instances.
+    pub fn beside(self, instances: Instances) -> Self {
+        let place = |root: &OsString| {
+            Some((root.into(), scratch::place_of(root.as_ref(), &self.directories.store)?))
+        };
+        Self {
+            places: self.directories.named.iter().filter_map(place).collect(),
+            instances,
+            ..self
+        }
     }
 
     /// No other job's is the same.
@@ -64,14 +71,16 @@ impl Journal {
         self.directories.root_of(path)
     }
 
+    /// The node's own directory for a root, whatever instance a host has of it.
+    pub(crate) fn own_place<'a>(&'a self, root: &'a Path) -> &'a Path {
+        self.places.iter().find(|it| it.0 == root).map_or(root, |it| &it.1)
+    }
+
     /// The path by which this process finds what a rank does.
     pub fn reach(&self, path: &Path) -> PathBuf {
         let holders = self.directories.roots().filter(|root| path.starts_with(root));
         let Some(root) = holders.max() else { return path.into() };
-        let own = match &self.ranks_root {
-            Some(base) if !root.is_dir() => base.join(root.strip_prefix("/").unwrap_or(root)),
-            _ => root.into(),
-        };
+        let own = self.own_place(root).to_owned();
         let mut place = self.instances.place((root, &own), &self.directories.store).unwrap_or(own);
         place.extend(path.components().skip(root.components().count()));
         place
@@ -223,12 +232,16 @@ impl Journal {
 
     /// Notes that the job changes or removes a file that an image may hold. Unlike a record, this lasts through rollbacks.
     pub(crate) fn mark_used(&self, path: &Path) -> io::Result<()> {
-        let marks = self.make_store(path)?.join(USES);
-        fs::create_dir_all(&marks)?;
-        match symlink(path, marks.join(link_name(path))) {
+        match symlink(path, self.make_mark(USES, path)?) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
             marked => marked,
         }
+    }
+
+    /// The place for a path's mark in this folder of its store.
+    pub(crate) fn make_mark(&self, folder: &str, path: &Path) -> io::Result<PathBuf> {
+        let marks = self.make_store(path)?.join(folder);
+        fs::create_dir_all(&marks).map(|()| marks.join(link_name(path)))
     }
 
     pub(crate) fn erase(&self, path: &Path) {
@@ -248,7 +261,12 @@ impl Journal {
         let written = |record| Entry::Written.of(record).or(Entry::Tree.of(record));
         let mut paths = records(&bytes).filter_map(written).map(path_of);
         let Some(path) = paths.find(|path| self.holder(path).is_some()) else { return Ok(()) };
-        fs::write(self.make_store(path)?.join(format!("{LEDGER_PREFIX}{member}")), &bytes)
+        let store = self.make_store(path)?;
+        fs::write(store.join(format!("{LEDGER_PREFIX}{member}")), &bytes)?;
+        match self.instances.is_empty() {
+            true => self.note_departure(member, bytes.clone(), &store),
+            false => Ok(()),
+        }
     }
 
     pub(crate) fn kept_ledgers(&self) -> Vec<(u32, Vec<u8>)> {
@@ -280,10 +298,10 @@ impl Journal {
     /// Images bring back whatever of that was there at the snapshot.
     pub fn undo(&self, is_undone: impl Fn(u32, u32) -> bool) -> io::Result<()> {
         // Nodes that share a directory take turns.
-        let find = |root| store::find(root, &self.directories.store);
-        let stores: Vec<_> = self.directories.roots().filter_map(find).collect();
+        let stores = Vec::from_iter(self.stores());
         let locks: Vec<_> = stores.iter().flat_map(File::open).collect();
         locks.iter().for_each(|lock| _ = lock.lock());
+        self.end_suspension(&stores)?;
         stores.iter().for_each(|store| Instances::discard(store, |it| is_undone(it, u32::MAX)));
         let mut undone = Vec::new();
         self.each(|record| {
@@ -295,14 +313,42 @@ impl Journal {
         // Backwards, what is in a directory comes before it.
         for (path, text) in undone.iter().rev() {
             let record = JournalRecord::parse(text).expect("it was a record");
-            if let Some(status) = path.symlink_metadata().ok().filter(|it| self.covers(&record, it))
+            let place = self.reach(path);
+            if let Some(status) =
+                place.symlink_metadata().ok().filter(|it| self.covers(&record, it))
             {
-                remove(path, &status, record.deed).map_err(|error| {
+                remove(&place, &status, record.deed).map_err(|error| {
                     io::Error::other(format!("cannot take back {}: {error}", path.display()))
                 })?;
             }
             self.erase(path);
         }
+        Ok(())
+    }
+
+    /// Fails if an image would overwrite what another process has done to a file while the job was kept.
+    fn end_suspension(&self, stores: &[PathBuf]) -> io::Result<()> {
+        let marks = stores.iter().map(|store| store.join(SUSPENSION));
+        let (marks, mut changed) = (Vec::from_iter(marks.filter(|mark| mark.exists())), None);
+        if marks.is_empty() {
+            return Ok(());
+        }
+        self.each(|record| {
+            let path = path_of(record.path);
+            let is_jobs = |status: Metadata| status.is_file() && self.covers(&record, &status);
+            if self.reach(path).symlink_metadata().is_ok_and(is_jobs)
+                && self.was_changed_while_kept(path)
+            {
+                changed = Some(path.to_owned());
+            }
+        });
+        if let Some(path) = changed {
+            return Err(io::Error::other(format!(
+                "another process has changed the job's temporary file {path:?} while the job was kept; \
+                 move that file away, or use other nodes"
+            )));
+        }
+        marks.iter().for_each(|mark| _ = fs::remove_file(mark));
         Ok(())
     }
 
@@ -314,27 +360,6 @@ impl Journal {
         kept.is_some()
             && self.place(path).and_then(changed) <= kept
             && kept < changed(self.reach(path))
-    }
-
-    /// For when the job is over. One that `may_resume` leaves its records, by which it will know its own files.
-    pub fn discard(&self, may_resume: bool) {
-        if !may_resume {
-            store::note_discarded(&self.directories.store);
-        }
-        let series = |root| store::series(root, &self.directories.store).unwrap_or_default();
-        for store in self.directories.roots().flat_map(series) {
-            let entries = store.read_dir().into_iter().flatten().flatten().map(|it| it.path());
-            let unkept = entries.filter(|it| !it.with_extension(crate::delivery::KEPT).exists());
-            for entry in Vec::from_iter(unkept) {
-                let _ = match may_resume && entry.ends_with(RECORDS) {
-                    true => {
-                        fs::remove_dir(&entry).or_else(|_| fs::write(store.join(SUSPENSION), "\n"))
-                    }
-                    false => fs::remove_dir_all(&entry).or_else(|_| fs::remove_file(&entry)),
-                };
-            }
-            let _ = fs::remove_dir(store);
-        }
     }
 }
 

@@ -1,8 +1,9 @@
 //! Decides by the census whether a call would have found something on the rank's first node.
 
 use std::collections::{HashMap, HashSet};
-use std::fs::{DirBuilder, Metadata};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self, DirBuilder, Metadata, Permissions};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 
 use crate::counted::{Counted, Kind, PathHash, version};
@@ -54,6 +55,11 @@ impl LeftBehind {
         self.versions.get(&PathHash::of(path)).filter(|counted| !counted.is_written)
     }
 
+    pub fn mode_of_directory(&self, path: &Path) -> Option<u32> {
+        let counted = self.versions.get(&PathHash::of(path))?;
+        counted.kind.is_directory().then_some(counted.version as u32)
+    }
+
     /// What has stayed behind under this name.
     pub fn kind_of(&self, path: &Path) -> Option<Kind> {
         self.names.get(&PathHash::of(path)).map(|it| it.kind)
@@ -102,8 +108,9 @@ impl LeftBehind {
             if is_directory && counted.is_written && step.symlink_metadata().is_err() {
                 return true;
             }
-            let mode = counted.version as u32 & 0o777;
-            if is_directory && counted.is_users && DirBuilder::new().mode(mode).create(step).is_ok()
+            if is_directory
+                && counted.is_users
+                && make_directory(step, counted.version as u32).is_ok()
             {
                 made(step);
             }
@@ -123,6 +130,12 @@ impl LeftBehind {
         let mut there = self.names.values().filter(|it| it.parent == parent && it.is_users);
         there.all(|it| here.contains(&it.name) || it.is_written)
     }
+}
+
+/// With just this mode, whatever the keeper's umask.
+pub fn make_directory(path: &Path, mode: u32) -> io::Result<()> {
+    DirBuilder::new().mode(0o700).create(path)?;
+    fs::set_permissions(path, Permissions::from_mode(mode))
 }
 
 fn is_alike(counted: &Counted, found: &Metadata) -> bool {

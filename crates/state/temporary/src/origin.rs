@@ -24,6 +24,11 @@ pub struct Ticket {
 }
 
 impl Ticket {
+    /// A key that a node finds again from its name and its private key, if it loses its state.
+    pub fn key_of(node: &str, private_key: &[u8]) -> [u8; 32] {
+        blake3::derive_key("causeway temporary ticket", &codec::encode(&(node, private_key)))
+    }
+
     pub fn issue(directories: Directories, key: &[u8; 32]) -> Self {
         let seal = blake3::keyed_hash(key, &codec::encode(&directories)).into();
         Self { directories, seal }
@@ -73,6 +78,14 @@ impl Origin {
     pub fn name(&self, root: &Path, path: &Path) -> TemporaryName {
         let site = self.site(root).or(self.sites.first().map(|it| it.1));
         TemporaryName { origin: directory_id(site), path: path.into() }
+    }
+
+    /// Whether the first node has this path for its agent or the job's directories, and not as a temporary one.
+    pub fn leads_to_lasting(&self, path: &Path) -> bool {
+        let directories = &self.ticket.directories;
+        let is_inside =
+            |place: &Path| path.starts_with(place) && directories.root_of(path).is_none();
+        directories.lasting.iter().map(Path::new).any(|it| it.starts_with(path) || is_inside(it))
     }
 
     pub(crate) fn has_site(&self, site: Site) -> bool {

@@ -67,9 +67,7 @@ impl Journal {
 
     /// Notes that the job itself may touch a file from this attempt on. A rank that is rolled back forgets that.
     pub(crate) fn unseal(&self, path: &Path, attempt: u32) -> io::Result<()> {
-        let marks = self.make_store(path)?.join(UNSEALED);
-        fs::create_dir_all(&marks)?;
-        fs::write(marks.join(link_name(path)), attempt.to_string())
+        fs::write(self.make_mark(UNSEALED, path)?, attempt.to_string())
     }
 
     pub(crate) fn unsealed_after(&self, path: &Path) -> Option<u32> {

@@ -11,6 +11,7 @@ use crate::Journal;
 use crate::answers::Moment;
 use crate::census::list;
 use crate::counted::{PathHash, links, seal, version};
+use crate::delivery::Description;
 use crate::journal::is_users;
 use crate::origin::site_of;
 
@@ -27,6 +28,8 @@ pub struct Topic {
     pub digest: Option<[u8; 32]>,
     /// When the rank looks, if a replay must find the same. That may run on this node, where it asks nobody.
     pub moment: Option<Moment>,
+    /// Whether the rank is about to replace what has the name, unread.
+    pub overwrites: bool,
 }
 
 pub fn digest(path: &Path) -> std::io::Result<[u8; 32]> {
@@ -58,6 +61,8 @@ pub struct Report {
     pub(crate) written: Vec<PathHash>,
     /// That of the file with the name, whoever has written it.
     pub(crate) seal: Option<u64>,
+    /// Who may use the file that is being overwritten, if that is the user's.
+    pub(crate) permissions: Option<Description>,
     /// Whether the file there holds what the digest says.
     pub(crate) is_equal: bool,
     /// Whether a name that it does not tell of is absent there.
@@ -119,6 +124,15 @@ impl Journal {
             if step == path {
                 report.seal = self.reach(path).symlink_metadata().ok().as_ref().map(seal);
             }
+            if step == path
+                && topic.overwrites
+                && let Ok(Some((description, status))) = Description::at(&self.reach(path))
+                && is_users(&status)
+            {
+                // Without the mark, the rank's version may be kept where it is.
+                let _ = self.note_overwritten(path, &status);
+                report.permissions = status.is_file().then(|| description.permissions());
+            }
             if let Some(theirs) = topic.digest.filter(|_| step == path) {
                 report.is_equal = holds(&self.reach(path), theirs);
             }
@@ -174,7 +188,7 @@ impl Journal {
     }
 }
 
-fn holds(path: &Path, theirs: [u8; 32]) -> bool {
+pub fn holds(path: &Path, theirs: [u8; 32]) -> bool {
     path.symlink_metadata().ok().filter(|status| status.is_file()).is_some_and(|status| {
         let is_guessable = status.mode() & 0o044 == 0 && status.len() <= GUESSABLE_BYTES_MAX;
         !is_guessable && digest(path).is_ok_and(|ours| ours == theirs)

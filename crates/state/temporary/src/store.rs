@@ -38,6 +38,11 @@ static LISTED: Mutex<BTreeMap<PathBuf, Listed>> = Mutex::new(BTreeMap::new());
 /// The names of the stores that this process has lately removed.
 static DISCARDED: Mutex<VecDeque<String>> = Mutex::new(VecDeque::new());
 
+/// Whether a path lies in any job's store.
+pub fn is_hidden(path: &Path) -> bool {
+    path.iter().any(|part| part.as_bytes().starts_with(causeway_watch::STORE_PREFIX.as_bytes()))
+}
+
 pub fn note_discarded(name: &str) {
     let mut all = DISCARDED.lock().unwrap();
     all.truncate(LISTED_MAX - 1);

@@ -24,6 +24,9 @@ use crate::state::Kept;
 
 type SyncRequest = oneshot::Sender<Result<(), String>>;
 
+/// The node's own directories in which ranks may write: at their own paths, and each at the path before it.
+pub type Writable<'a> = (&'a [&'a Path], &'a [(PathBuf, PathBuf)]);
+
 struct Server {
     keeper: Keeper,
     fence: Arc<Fence>,
@@ -72,18 +75,15 @@ impl Mount {
     pub async fn ensure(
         self: &Rc<Self>,
         (roots, covered): (&[PathBuf], &[&Path]),
-        writable: &[&Path],
+        writable: Writable<'_>,
         has_view: bool,
     ) -> anyhow::Result<u32> {
         if self.server.borrow().is_some() {
             // It is from the agent's last life, and may have died with the node.
             let found = self.await_mount().await;
-            let is_real =
-                |place: &&Path| place.exists() || roots.iter().any(|it| place.starts_with(it));
             // Otherwise the lost directory held some of what ranks use.
             if let Ok(&pid) = found.as_ref()
                 && covered.is_empty()
-                && writable.iter().all(is_real)
                 && let Err(error) = self.mend_stranded(pid).await
             {
                 tracing::warn!(
@@ -115,7 +115,7 @@ impl Mount {
     fn start_mount(
         self: &Rc<Self>,
         (roots, covered): (&[PathBuf], &[&Path]),
-        writable: &[&Path],
+        (writable, stand_ins): Writable,
         has_view: bool,
     ) -> anyhow::Result<()> {
         let node = &self.scope.node;
@@ -133,6 +133,9 @@ impl Mount {
             self.scope.known_replica().as_ref().map(|job| job.timeline()).unwrap_or_default();
         arguments.extend(["--timeline".into(), timeline.0.to_string().into()]);
         arguments.extend(writable.iter().flat_map(|path| ["--writable".into(), path.into()]));
+        for (root, place) in stand_ins {
+            arguments.extend(["--stand-in".into(), root.into(), place.into()]);
+        }
         arguments.extend(covered.iter().flat_map(|path| ["--covered".into(), path.into()]));
         if has_view {
             let _ = std::fs::remove_dir_all(self.view_directory());

@@ -14,12 +14,13 @@ use anyhow::Context as _;
 use causeway_embedded_library::Installed;
 use causeway_files::{Cargo, Landed, MountTable, Share};
 use causeway_keeper::{Places, forget_undone};
+use causeway_temporary::Scratch;
 use causeway_wire::{DomainId, HostId, Lane};
 use tokio::sync::OnceCell;
 use tokio::task::spawn_blocking;
 
 pub use self::surroundings::Surroundings;
-use self::surroundings::check_scratch_under_view;
+use self::surroundings::scratch_under_view;
 use self::view::View;
 use crate::console::{CONTEXT_SERVICE, Context, ProgramContext, REPLACED_SERVICE, TARGETS_SERVICE};
 use crate::job::leases::Leases;
@@ -38,6 +39,10 @@ pub struct Setting {
     pub mounted_by: Option<u32>,
     /// Present if ranks here see the rest of home's paths through that process too.
     pub view: Option<View>,
+    /// As ranks here resolve them.
+    pub scratch: Vec<Scratch>,
+    /// Whether the node has any of those at another path.
+    pub has_stand_ins: bool,
     /// Where each program's files are on this node, by their position in the context.
     landed: tokio::sync::Mutex<BTreeMap<usize, Shipment>>,
     replaced: OnceCell<Vec<u64>>,
@@ -149,22 +154,39 @@ impl Setup {
         // Home's nodes stay, and have file systems in common that the job need not name.
         let has_homes_disks =
             in_home_domain && (served.is_empty() || self.sees_link_targets(console).await?);
-        let scratch = context.scratch.iter().map(Path::new);
-        let writable: Vec<_> = (shared.iter().map(|share| share.path()).chain(scratch))
-            .chain(has_homes_disks.then_some(Path::new("/")))
-            .collect();
+        let may_write_all = has_homes_disks || context.scratch.iter().any(|it| it.root == "/");
+        let mut writable = Vec::from_iter(shared.iter().map(|share| share.path()));
+        writable.extend(may_write_all.then_some(Path::new("/")));
         let sees_all = context.mount_table == MountTable::of_this_host()?;
         let is_own_world = writable.contains(&Path::new("/")) || sees_all && served.is_empty();
-        let view = (!is_own_world)
-            .then(|| View::new(&self.scope.node, &self.mount.view_directory(), &served, &writable));
-        if view.is_some() {
-            check_scratch_under_view(&context.scratch)?;
-        }
+        let resolve = |it: &Scratch| match is_own_world {
+            true => Scratch::named(it.given.as_ref()),
+            false => it.under_view(),
+        };
+        let scratch = Vec::from_iter(context.scratch.iter().map(resolve));
+        let places = match is_own_world {
+            true => Vec::new(),
+            false => scratch_under_view(&scratch, &served, &context.places.store)?,
+        };
+        let (in_place, stand_ins): (Vec<_>, Vec<_>) =
+            places.into_iter().partition(|it| it.0 == it.1);
+        writable.extend(in_place.iter().map(|(root, _)| root.as_path()));
+        let view = (!is_own_world).then(|| {
+            View::new(
+                &self.scope.node,
+                &self.mount.view_directory(),
+                &served,
+                (&writable, &stand_ins),
+            )
+        });
         let mut mounted_by = None;
         if view.is_some() || !served.is_empty() {
             // Whether the console still answers decides when to give up on unwritten files.
             self.terminal.open();
-            let mounted = self.mount.ensure((&served, &covered), &writable, view.is_some()).await;
+            let mounted = self
+                .mount
+                .ensure((&served, &covered), (&writable, &stand_ins), view.is_some())
+                .await;
             mounted_by = Some(mounted.with_context(|| {
                 match served.first() {
                     Some(first) if in_home_domain && own_user != context.user => format!(
@@ -192,6 +214,8 @@ impl Setup {
             library,
             served,
             mounted_by,
+            scratch,
+            has_stand_ins: !stand_ins.is_empty(),
             view,
             landed: Default::default(),
             replaced: OnceCell::new(),

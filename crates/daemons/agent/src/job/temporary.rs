@@ -16,7 +16,9 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use causeway_membership::{CopyId, Job, KEPT_STATUS};
-use causeway_temporary::{AgentPlan, Census, Directories, Instances, Journal, Ledger};
+use causeway_temporary::{
+    AgentPlan, COMMON, Census, Closing, Directories, Instances, Journal, Ledger,
+};
 use causeway_wire::{AttemptId, MemberId};
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared};
@@ -28,9 +30,6 @@ use crate::job::mount::Mount;
 use crate::job::processes::Processes;
 use crate::job::scope::Scope;
 use crate::job::setup::{Setting, Setup};
-
-/// Besides those that the job names.
-const COMMON: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
 
 type Counting = Shared<LocalBoxFuture<'static, Result<Arc<Census>, String>>>;
 
@@ -96,8 +95,7 @@ impl Temporary {
         let real =
             |path: &Path| OsString::from(path.canonicalize().unwrap_or_else(|_| path.into()));
         let common = Vec::from(COMMON.map(|path| real(path.as_ref())));
-        let mut named: Vec<_> =
-            setting.context.scratch.iter().map(|it| real(it.as_ref())).collect();
+        let mut named: Vec<_> = setting.scratch.iter().map(|it| it.root.clone()).collect();
         named.retain(|path| !common.contains(path));
         named.sort();
         named.dedup();
@@ -135,7 +133,7 @@ impl Temporary {
     }
 
     pub fn journal(&self, setting: &Setting, instances: &Instances) -> Journal {
-        Journal::new(self.directories(setting)).beside(setting.mounted_by, instances.clone())
+        Journal::new(self.directories(setting)).beside(instances.clone())
     }
 
     /// In the agent's state directory, for what it keeps about this timeline's temporary files.
@@ -242,7 +240,7 @@ impl Temporary {
         if job.recoveries().is_empty() {
             return Ok(());
         }
-        let journal = Journal::new(self.directories(setting));
+        let journal = self.journal(setting, &Instances::default());
         let undo = move || {
             let is_undone = |timeline, since| is_undone(&job, timeline, since);
             journal.check_answers(is_undone, |path| {
@@ -256,15 +254,19 @@ impl Temporary {
     /// While the job runs elsewhere, a rollback may yet need the records, and other nodes may share them.
     pub fn discard_journal(&self) {
         self.claim_log().discard();
-        let is_over = self.scope.known_replica().as_ref().is_some_and(|job| job.ending().is_some());
         // A rollback may take a finished job back.
-        if let Some(setting) =
-            self.setup.known_setting().filter(|_| is_over && !self.scope.is_abandoned())
+        let is_over = |job: &Arc<Job>| job.ending().is_some() && !self.scope.is_abandoned();
+        if let Some((setting, job)) =
+            self.setup.known_setting().zip(self.scope.known_replica().filter(is_over))
         {
-            let journal = Journal::new(self.directories(setting));
-            let may_resume =
-                self.scope.known_replica().is_some_and(|job| job.exit_code() == KEPT_STATUS);
-            spawn_blocking(move || journal.discard(may_resume));
+            let journal = self.journal(setting, &Instances::default());
+            let closing = Closing {
+                may_resume: job.exit_code() == KEPT_STATUS,
+                timeline: job.timeline().0,
+                delivered: self.deliveries.confirmed_hosts(),
+                elsewhere: deliveries::members_elsewhere(&job, self.scope.node.follower.node()),
+            };
+            spawn_blocking(move || journal.discard(&closing));
         }
     }
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use causeway_membership::CopyId;
 use causeway_mesh::{MessageReader, Stream};
 use causeway_temporary::{
-    Answer, Journal, Original, Piece, Request, Sender, Ticket, Topic, serve_owner,
+    Answer, Journal, Original, Piece, Refusal, Request, Sender, Ticket, Topic, serve_owner,
 };
 use causeway_watch::ProcessStatus;
 use causeway_wire::{AttemptId, DomainId, HostId, JobId, MemberId, NodeId, Role, codec};
@@ -87,37 +87,36 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
     let (mut reader, mut writer) = stream.messages();
     let (id, question): (JobId, _) = reader.expect().await?;
     let job = agent.find(id);
-    // A directory that was made for the job is only where its ranks are.
-    let mounted_by = job.as_ref().and_then(|job| job.setup.known_setting()?.mounted_by);
     let redeem = |ticket: Ticket| {
-        let directories = ticket.redeem(&agent.node.state.ticket_key()?);
-        anyhow::Ok(directories.map(|it| Journal::new(it).beside(mounted_by, Default::default())))
+        ticket.redeem(&agent.node.ticket_key).map(|it| Journal::new(it).beside(Default::default()))
     };
     let answer = match question {
         Question::Name(ticket, topic) => {
-            let journal = redeem(ticket)?;
+            let journal = redeem(ticket);
             let report = move || journal.map(|it| it.report(&topic)).unwrap_or_default();
             codec::encode(&spawn_blocking(report).await?)
         }
         Question::Originals(ticket, originals) => {
-            let journal = redeem(ticket)?;
+            let journal = redeem(ticket);
             codec::encode(&spawn_blocking(move || journal?.find_changed(&originals)).await?)
         }
         Question::HasProcess(ticket, pid) => {
-            let may_ask = ticket.redeem(&agent.node.state.ticket_key()?).is_some();
+            let may_ask = ticket.redeem(&agent.node.ticket_key).is_some();
             codec::encode(&(may_ask && has_process(pid)))
         }
         Question::Deliver(ticket, console, sender, pieces) => {
             let (mesh, node) = (&agent.node.mesh, NodeId(peer));
-            let journal = match redeem(ticket)? {
+            let journal = match redeem(ticket) {
                 Some(it) => {
                     is_vouched_for(mesh, console, it.store_name(), node).await?.then_some(it)
                 }
                 None => None,
             };
             let receive = move || match journal {
-                Some(journal) => journal.receive(sender, pieces),
-                None => pieces.into_iter().map(|piece| piece.path).collect(),
+                Some(journal) => journal.receive(&sender, pieces),
+                None => Err(Refusal::Failed(
+                    "that node cannot tell that the files are the job's".into(),
+                )),
             };
             codec::encode(&spawn_blocking(receive).await?)
         }

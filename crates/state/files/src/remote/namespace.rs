@@ -59,6 +59,10 @@ impl Namespace {
             "/",
             MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC,
         )?;
+        // A copy that is taken before the seal stays writable.
+        let hold = |[root, place]: &[PathBuf; 2]| Ok((root.clone(), copy_tree(place)?));
+        let stand_ins: Vec<_> =
+            plan.stand_in.as_chunks().0.iter().map(hold).collect::<io::Result<_>>()?;
         let open = own_disk::seal(&[&local[..], writable].concat()).map_err(explain(
             "cannot make the node's own disk read-only, which needs Linux 5.12",
         ))?;
@@ -72,15 +76,7 @@ impl Namespace {
         // Daemons come and go.
         let services = own_disk::services().filter(is_beside_view);
         own.extend(services.filter_map(|path| Some((path.clone(), copy_tree(&path).ok()?))));
-        // Slurm makes a job's TMPDIR only on the nodes of its allocation.
-        let missing = writable.iter().filter(|place| !place.exists() && !is_covered(place));
-        for (index, place) in missing.enumerate() {
-            let Some(backing) = plan.view.as_ref().map(|view| view.join(index.to_string())) else {
-                break;
-            };
-            fs::create_dir(&backing)?;
-            own.push((place.clone(), copy_tree(&backing)?));
-        }
+        own.extend(stand_ins);
         for root in &plan.covered {
             let (place, tree) = (plan.uncovered(root), copy_tree(root)?);
             fs::create_dir_all(&place)?;

@@ -124,6 +124,7 @@ impl JournalWriter {
     /// The rank has been stopped for this attempt, and is about to run on.
     pub fn release(&mut self, manifest: &Manifest, attempt: u32) {
         self.finish_calls(|_| true);
+        self.journal.forget_departure(self.member);
         self.since = self.since.max(attempt);
         self.answers = (!self.has_instances).then(HashSet::new);
         if std::mem::take(&mut self.is_arriving) {
@@ -138,14 +139,13 @@ impl JournalWriter {
     /// The names that this rank's restore has made. Ask before it is released.
     pub fn placed_names<'a>(&mut self, manifest: &'a Manifest) -> Vec<&'a Path> {
         self.finish_calls(|_| true);
-        let is_placed = |name: &&Path| {
-            let record = self.status(name).and_then(|status| self.journal.author(name, &status));
-            record.is_some_and(|it| {
-                it.deed == Deed::Placed && it.member == self.member && !it.has_run
-            })
-        };
         let held = manifest.paths(Entry::HeldInput).chain(manifest.paths(Entry::HeldOutput));
-        held.filter(is_placed).collect()
+        held.filter(|name| self.has_placed(name)).collect()
+    }
+
+    pub fn has_placed(&self, name: &Path) -> bool {
+        let record = self.status(name).and_then(|status| self.journal.author(name, &status));
+        record.is_some_and(|it| it.deed == Deed::Placed && it.member == self.member && !it.has_run)
     }
 
     /// Records that what came with the image is in use, and which of it the rank has written.
@@ -238,6 +238,9 @@ impl JournalWriter {
         let is_input = self.inputs.as_ref().is_some_and(|it| it.contains(&PathHash::of(name)));
         self.before_change(name);
         if let Some(status) = self.status(name) {
+            if self.has_instances {
+                self.journal.note_taken(name);
+            }
             // The original of an input goes too, if the rank comes back to it.
             if is_input {
                 self.note(name, Deed::Changed, identity(&status));

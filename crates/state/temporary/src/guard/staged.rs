@@ -1,8 +1,8 @@
 //! Makes sure that a rank which has left its first node misses nothing that a job script has put there.
 
 use std::collections::HashSet;
-use std::fs::DirBuilder;
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self, DirBuilder, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use causeway_checkpoint::temporary::Entry;
@@ -11,7 +11,7 @@ use super::Objection;
 use super::manifest::Manifest;
 use super::recording::JournalWriter;
 use crate::counted::{Counted, Kind, PathHash};
-use crate::left_behind::{LeftBehind, Need};
+use crate::left_behind::{LeftBehind, Need, make_directory};
 use crate::report::{Found, Report, way};
 use crate::{Covered, Directories};
 
@@ -43,6 +43,19 @@ impl StagedFiles {
         let unlike = elsewhere.iter_mut().filter(|it| it.kind == Kind::File);
         unlike.filter(|it| self.unplaced.contains(&it.name)).for_each(|it| it.version = 0);
         self.left_behind = LeftBehind::new(elsewhere, settled);
+    }
+
+    /// A restore makes the directories that lead to its files private, since no image describes them.
+    pub fn describe_ways(&self, placed: &[&Path], writer: &mut JournalWriter) {
+        let ways: HashSet<_> = placed.iter().flat_map(|path| path.ancestors().skip(1)).collect();
+        for way in ways {
+            if let Some(mode) = self.left_behind.mode_of_directory(way)
+                && writer.has_placed(way)
+                && fs::set_permissions(way, Permissions::from_mode(mode)).is_ok()
+            {
+                writer.note_placed(way);
+            }
+        }
     }
 
     /// For a name whose state here is a rank's doing.
@@ -145,10 +158,7 @@ impl StagedFiles {
             for sighting in news.extract_if(.., |it| it.name == PathHash::of(step)) {
                 let is_alike = match (sighting.found, Found::at(step)) {
                     (Found::Directory { mode }, None) if sighting.is_users => {
-                        let _ = DirBuilder::new()
-                            .mode(mode)
-                            .create(step)
-                            .map(|()| writer.note_placed(step));
+                        let _ = make_directory(step, mode).map(|()| writer.note_placed(step));
                         step.is_dir()
                     }
                     (Found::Directory { .. }, ours) => {

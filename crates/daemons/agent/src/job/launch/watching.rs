@@ -22,7 +22,7 @@ impl Launcher {
         let mut places = setting.direct_places();
         let own = [self.scope.node.state.directory(), &self.scope.node.library_directory]
             .map(OsString::from);
-        let scratch = setting.context.scratch.iter().flat_map(std::fs::canonicalize);
+        let scratch = setting.scratch.iter().map(|it| it.root.clone().into());
         places.exempt.extend(own.into_iter().chain(NODES_OWN.map(OsString::from)));
         // Some systems have these links lead into `/run`.
         let targets = NODES_OWN.into_iter().flat_map(std::fs::canonicalize);

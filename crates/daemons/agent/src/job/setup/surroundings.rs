@@ -3,10 +3,10 @@
 use std::ffi::OsString;
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use causeway_temporary::Journal;
+use causeway_temporary::{Journal, Scratch, provide_scratch};
 use rustix::fs::Access;
 use serde::{Deserialize, Serialize};
 
@@ -35,15 +35,20 @@ fn unwritable(directory: &Path) -> String {
     )
 }
 
-/// Fails if a view would show ranks a scratch directory that they cannot use. It makes those that are missing.
-pub fn check_scratch_under_view(scratch: &[OsString]) -> anyhow::Result<()> {
-    let mut present = scratch.iter().map(Path::new).filter(|directory| directory.exists());
-    present.try_for_each(|directory| check_writable(directory).context(unwritable(directory)))
+/// Each scratch directory's path under a view, and the node's own directory for it. Ranks must be able to use that.
+pub fn scratch_under_view(
+    scratch: &[Scratch],
+    served: &[PathBuf],
+    store: &str,
+) -> anyhow::Result<Vec<(PathBuf, PathBuf)>> {
+    let places = provide_scratch(scratch, served, store)?;
+    places.iter().try_for_each(|(_, place)| check_writable(place).context(unwritable(place)))?;
+    Ok(places)
 }
 
 impl Setup {
     pub fn surroundings(&self, setting: &Setting, tag: &Tag) -> Surroundings {
-        let mut scratch = setting.context.scratch.clone();
+        let mut scratch = Vec::from_iter(setting.scratch.iter().map(|it| it.given.clone()));
         scratch.retain(|path| setting.view.is_some() || check_writable(path.as_ref()).is_ok());
         let own = || self.scope.node.library_directory.clone().into();
         Surroundings { library: tag.library.clone().unwrap_or_else(own), scratch }
@@ -61,6 +66,10 @@ impl Setup {
         for directory in wanted.scratch.iter().map(Path::new).filter(|path| !is_served(path)) {
             let made = DirBuilder::new().recursive(true).mode(0o700).create(directory);
             made.and_then(|()| check_writable(directory)).context(unwritable(directory))?;
+        }
+        for scratch in &setting.scratch {
+            let linked = scratch.link(|path| journal.reach(path));
+            linked.with_context(|| format!("cannot make the link {:?}", scratch.given))?;
         }
         let library = Path::new(&wanted.library);
         if library == self.scope.node.library_directory {

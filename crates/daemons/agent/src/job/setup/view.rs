@@ -13,6 +13,7 @@ use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared, join_all};
 
 use super::{Setting, Setup};
+use crate::job::mount::Writable;
 use crate::node::Node;
 
 /// A longer file would push itself out of the mount's cache.
@@ -27,9 +28,15 @@ pub struct View {
 }
 
 impl View {
-    pub fn new(node: &Node, directory: &Path, roots: &[PathBuf], writable: &[&Path]) -> Self {
+    pub fn new(
+        node: &Node,
+        directory: &Path,
+        roots: &[PathBuf],
+        (writable, stand_ins): Writable,
+    ) -> Self {
         let local = [node.state.directory(), &node.library_directory];
         let own = writable.iter().map(|&path| path.canonicalize().unwrap_or_else(|_| path.into()));
+        let own = own.chain(stand_ins.iter().map(|(root, _)| root.clone()));
         let own = own.chain(local.map(PathBuf::from)).collect();
         Self {
             socket: directory.join(causeway_files::VIEW_SOCKET),

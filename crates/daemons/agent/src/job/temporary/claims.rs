@@ -122,9 +122,12 @@ impl Temporary {
 
     pub fn expect(&self, copy: CopyId, footprint: &Footprint) -> io::Result<()> {
         self.claim_log().expect(claimant(copy), footprint)?;
-        let instances = self.processes.instances(copy);
-        let visitor = footprint.origin.as_ref().filter(|_| !instances.is_empty());
-        visitor.map_or(Ok(()), |origin| origin.store(&self.visitor_file(&instances)))
+        match footprint.origin.as_ref().zip(self.setup.known_setting()) {
+            Some((origin, setting)) => {
+                self.journal(setting, &self.processes.instances(copy)).note_visitor(origin)
+            }
+            None => Ok(()),
+        }
     }
 
     /// Each of a rollback's ranks must have its old claims in the table, and no later ones, before any runs.

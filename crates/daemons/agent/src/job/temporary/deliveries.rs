@@ -1,237 +1,300 @@
-//! Once a host's ranks here have ended, sends what they have left in its instances to its first node.
+//! Once a host's ranks here have ended or left, sends what they have left in its instances to its first node.
 
-use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::OsString;
-use std::io;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_access::{ClaimMode, TemporaryName};
+use causeway_access::{Claims, TemporaryName};
 use causeway_membership::{CopyId, Job};
-use causeway_temporary::{Instances, Journal, Origin, PIECE_BYTES_MAX, Piece, Sender};
-use causeway_wire::Host;
+use causeway_temporary::{Instances, Journal, Leftovers, Origin, Piece, Receipt, Refusal, Sender};
+use causeway_wire::{DomainId, Host, NodeId, Seat};
+use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::Temporary;
-use super::claims::claimant;
 use crate::console::ToTable;
 use crate::job::setup::Setting;
 use crate::services::temporary::Question;
 
-/// More is likely to be spill, and the job's end must not wait long for that.
-const SENT_BYTES_MAX: u64 = 256 << 20;
-
-/// Nor for a cut to heal.
+/// A job that has failed waits this long for each answer, cuts aside, since its console may be gone.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(30);
+const LOOK_PERIOD: Duration = Duration::from_secs(1);
 
-/// By host: the copies whose files were last sent, and whether that is still under way.
-pub type Deliveries = RefCell<BTreeMap<Host, (Vec<CopyId>, bool)>>;
+#[derive(Default)]
+pub struct Deliveries {
+    hosts: RefCell<BTreeMap<Host, Delivery>>,
+    /// Whether the user has heard of the files in directories that were made for the job.
+    has_told_of_stand_ins: Cell<bool>,
+}
+
+#[derive(Default)]
+struct Delivery {
+    instances: Instances,
+    /// Those that have ended here so far.
+    ended: Vec<CopyId>,
+    is_due: bool,
+    is_busy: bool,
+    /// Whether the instances hold nothing that their first node lacks.
+    is_confirmed: bool,
+}
+
+impl Deliveries {
+    pub fn confirmed_hosts(&self) -> Vec<u32> {
+        let is_whole = |it: &Delivery| it.is_confirmed && !it.is_due && !it.is_busy;
+        self.hosts.borrow().iter().filter(|it| is_whole(it.1)).map(|it| it.0.first.0).collect()
+    }
+}
+
+fn seats(job: &Job) -> impl Iterator<Item = &Seat> {
+    job.map().seats().iter().chain(job.leavers().map(|leaver| &leaver.seat))
+}
+
+/// The members whose last place is another node, in order.
+pub fn members_elsewhere(job: &Job, node: NodeId) -> Vec<u32> {
+    let mut all = Vec::from_iter(seats(job).filter(|it| it.node != node).map(|it| it.member.0));
+    all.sort_unstable();
+    all
+}
 
 impl Temporary {
-    /// Where the [`Origin`] of a host that has come here is noted.
-    pub(super) fn visitor_file(&self, instances: &Instances) -> PathBuf {
-        self.folder().join(format!("visitor-{}", instances.host().unwrap_or_default()))
-    }
-
     /// Says whether any is under way.
-    pub fn deliver(self: &Rc<Self>, job: &Job) -> bool {
-        let (node, mut hosts) =
-            (self.scope.node.follower.node(), BTreeMap::<_, (Instances, Vec<_>, bool)>::new());
-        for (&copy, process) in
-            self.processes.table().iter().filter(|it| !it.1.tag().instances.is_empty())
-        {
-            if let Some(seat) = job.seat(copy.member).filter(|seat| seat.node == node) {
-                let new = || (process.tag().instances.clone(), Vec::new(), true);
-                let (_, copies, have_ended) = hosts.entry(seat.host).or_insert_with(new);
-                // A member's later copy comes after its earlier.
-                copies.retain(|earlier: &CopyId| earlier.member != copy.member);
-                copies.push(copy);
-                *have_ended &= process.finished;
+    pub fn deliver(self: &Rc<Self>, job: &Arc<Job>) -> bool {
+        let (mut deliveries, mut running) = (self.deliveries.hosts.borrow_mut(), Vec::new());
+        for (&copy, process) in self.processes.table().iter() {
+            let Some(seat) = job.seat(copy.member) else { continue };
+            let delivery = deliveries.entry(seat.host).or_default();
+            if delivery.instances.is_empty() {
+                delivery.instances = process.tag().instances.clone();
+            }
+            if !process.finished {
+                running.push(seat.host);
+                delivery.is_due = true;
+            } else if !delivery.ended.contains(&copy) {
+                delivery.ended.push(copy);
+                delivery.is_due = true;
             }
         }
-        let mut deliveries = self.deliveries.borrow_mut();
-        for (host, (instances, copies, have_ended)) in hosts {
-            let is_due = |(sent, is_busy): &(Vec<_>, bool)| {
-                !is_busy && copies.iter().any(|it| !sent.contains(it))
-            };
-            if have_ended && job.rollback().is_none() && deliveries.get(&host).is_none_or(is_due) {
-                deliveries.insert(host, (copies.clone(), true));
-                let (this, timeline) = (self.clone(), job.timeline().0);
-                let names = [node, host.node].map(|node| job.node_name(node).to_owned());
+        let has_stand_ins = self.setup.known_setting().is_some_and(|it| it.has_stand_ins);
+        for (&host, delivery) in deliveries.iter_mut() {
+            let is_ready = delivery.is_due && !delivery.is_busy && !running.contains(&host);
+            if is_ready
+                && job.rollback().is_none()
+                && (has_stand_ins || !delivery.instances.is_empty())
+            {
+                (delivery.is_due, delivery.is_busy) = (false, true);
+                let (this, job, instances) =
+                    (self.clone(), job.clone(), delivery.instances.clone());
                 self.scope.spawn(async move {
-                    let [here, first] = names;
-                    let text = match this.send_files((host, timeline), &instances, &copies).await {
-                        Ok(kept) => kept.first().map(|example| {
-                            format!(
-                                "{} temporary file(s) of member {}'s host could not be put on {first}, where it began, \
-                                 and are kept on {here}, such as {example:?}",
-                                kept.len(),
-                                host.first.0
-                            )
-                        }),
-                        Err(error) => Some(format!("the temporary files on {here} could not be put on {first}: {error}")),
-                    };
-                    if let Some(text) = text {
-                        tracing::warn!("{text}");
-                        let _ = timeout(ANSWER_TIME_MAX, this.ask_table::<()>(&ToTable::Kept(text))).await;
-                    }
-                    this.deliveries.borrow_mut().entry(host).and_modify(|it| it.1 = false);
+                    let is_confirmed = this.settle(&job, host, &instances).await;
+                    let mut deliveries = this.deliveries.hosts.borrow_mut();
+                    let delivery = deliveries.entry(host).or_default();
+                    (delivery.is_busy, delivery.is_confirmed) = (false, is_confirmed);
                     this.scope.touch();
                 });
             }
         }
-        deliveries.values().any(|&(_, is_busy)| is_busy)
+        deliveries.values().any(|delivery| delivery.is_busy)
     }
 
-    /// The names that these copies have written here, and that no rank has written elsewhere.
-    async fn left_names(
-        &self,
-        journal: &Arc<Journal>,
-        origin: Option<&Origin>,
-        (copies, walks): (&[CopyId], bool),
-    ) -> io::Result<BTreeSet<PathBuf>> {
-        let (walker, mut names) = (journal.clone(), BTreeSet::new());
-        if walks {
-            names.extend(spawn_blocking(move || walker.names_in_instances()).await?);
-        }
-        for &copy in copies {
-            let claims = self.claim_log().read(claimant(copy))?.into_iter();
-            let written = claims.filter(|(name, claim)| {
-                claim.mode != ClaimMode::Read
-                    && claim.directory == journal.directory_of(name.path())
-            });
-            names.extend(written.map(|(name, _)| name.path.into()));
-        }
-        if let Some(origin) = origin.filter(|_| !names.is_empty()) {
-            let question = ToTable::Outdated(
-                names.iter().filter_map(|it| journal.name_here(origin, it)).collect(),
-            );
-            let Ok(outdated) =
-                timeout(ANSWER_TIME_MAX, self.ask_table::<Vec<TemporaryName>>(&question)).await
-            else {
-                let kept: io::Result<Vec<_>> =
-                    names.iter().map(|path| journal.keep(path)).collect();
-                return Err(io::Error::other(format!(
-                    "the console does not answer, so they are kept, such as {:?}",
-                    kept?[0]
-                )));
+    /// Says whether all has got to the first node, and otherwise tells the user where it is.
+    async fn settle(self: &Rc<Self>, job: &Job, host: Host, instances: &Instances) -> bool {
+        let node = self.scope.node.follower.node();
+        let [here, first] = [node, host.node].map(|node| job.node_name(node));
+        let sent = async {
+            let setting = self.patiently(host.node, self.setup.setting()).await?;
+            let setting = setting.map_err(|error| Refusal::Failed(format!("{error:#}")))?;
+            if instances.is_empty() {
+                if seats(job).any(|seat| (seat.host, seat.node) == (host, node)) {
+                    self.tell_of_stand_ins(setting, here).await?;
+                }
+                return Ok(Vec::new());
+            }
+            self.send_files(job, setting, (host, instances)).await
+        };
+        // Small hosts may each leave a file of one name. Files whose node has gone would have gone with it.
+        let is_loss = |refusal: &Refusal| match refusal {
+            Refusal::Taken => !host.is_small,
+            Refusal::Homeless => false,
+            Refusal::Failed(_) => true,
+        };
+        let whose = format!(
+            "of member {}'s host could not be put on {first}, where it began,",
+            host.first.0
+        );
+        let (text, refusal) = match sent.await {
+            Ok(kept) => {
+                let count = kept.len();
+                let Some((example, refusal)) = kept.into_iter().max_by_key(|it| is_loss(&it.1))
+                else {
+                    return true;
+                };
+                (
+                    format!(
+                        "{count} temporary file(s) {whose} and are kept on {here}, such as {example:?}"
+                    ),
+                    refusal,
+                )
+            }
+            Err(refusal) => (
+                format!("the temporary files {whose} and are kept on {here} in .causeway-job-*"),
+                refusal,
+            ),
+        };
+        let text = format!("{text}: {refusal}");
+        tracing::warn!("{text}");
+        let is_loss = is_loss(&refusal) && !self.scope.replica().await.is_doomed();
+        let _ = self.patiently(node, self.ask_table::<()>(&ToTable::Kept { text, is_loss })).await;
+        false
+    }
+
+    /// For ranks that began here, in directories that a job script would not find.
+    async fn tell_of_stand_ins(&self, setting: &Setting, here: &str) -> Result<(), Refusal> {
+        let (journal, here) = (self.journal(setting, &Instances::default()), here.to_owned());
+        let describe = move || {
+            let text = |(root, place)| {
+                format!("{here} has no {root:?}, so what its ranks have left there is in {place:?}")
             };
-            outdated.iter().for_each(|name| _ = names.remove(name.path()));
+            Vec::from_iter(journal.filled_stand_ins().into_iter().map(text)).join("; ")
+        };
+        let text = blocking(describe).await?;
+        if !text.is_empty() && !self.deliveries.has_told_of_stand_ins.replace(true) {
+            let news = ToTable::Kept { text, is_loss: false };
+            let _ =
+                self.patiently(self.scope.node.follower.node(), self.ask_table::<()>(&news)).await;
         }
-        Ok(names)
+        Ok(())
     }
 
     /// Gives the places of the files that are kept here instead.
     async fn send_files(
         self: &Rc<Self>,
-        (host, timeline): (Host, u32),
-        instances: &Instances,
-        copies: &[CopyId],
-    ) -> io::Result<Vec<PathBuf>> {
-        let setting = self.setup.setting().await.map_err(io::Error::other)?;
-        let (journal, is_here) = (
-            Arc::new(self.journal(setting, instances)),
-            host.node == self.scope.node.follower.node(),
-        );
-        let origin = [self.origin_file(instances), self.visitor_file(instances)]
-            .iter()
-            .find_map(|it| Origin::load(it));
-        let names = self.left_names(&journal, origin.as_ref(), (copies, is_here)).await?;
-        let began = origin.as_ref().and_then(|origin| origin.began);
-        let sender = Sender { host: host.first.0, timeline, is_small: host.is_small, began };
-        let mut batch = Batch::new(sender, origin.filter(|_| !is_here));
-        let mut room = if is_here { u64::MAX } else { SENT_BYTES_MAX };
-        // What is in a directory goes before it, and comes after it.
-        for path in names.iter().rev().filter(|path| journal.size_of(path).is_none()) {
-            batch.add(Piece::removal(path), (self, setting)).await;
-        }
-        for (path, size) in names.iter().filter_map(|path| Some((path, journal.size_of(path)?))) {
-            let mut next = room.checked_sub(size).map(|left| room = left).map(|()| 0);
-            batch.refused.extend(next.is_none().then(|| path.into()));
-            while let Some(offset) = next.take().filter(|_| !batch.is_cut_off) {
-                let (journal, name) = (journal.clone(), path.clone());
-                match spawn_blocking(move || journal.piece(&name, offset)).await? {
-                    Ok((piece, after)) => {
-                        batch.add(piece, (self, setting)).await;
-                        next = after;
-                    }
-                    Err(_) => _ = batch.refused.insert(path.into()),
-                }
-            }
-            batch.refused.extend(batch.is_cut_off.then(|| path.into()));
-        }
-        batch.send((self, setting)).await;
-        // An older version must not be taken for the result.
-        let kept =
-            Vec::from_iter(std::mem::take(&mut batch.refused).into_iter().map(PathBuf::from));
-        for path in &kept {
-            batch.add(Piece::removal(path), (self, setting)).await;
-        }
-        batch.send((self, setting)).await;
-        kept.iter()
-            .filter(|path| journal.size_of(path).is_some())
-            .map(|path| journal.keep(path))
-            .collect()
-    }
-}
-
-/// The pieces on their way to one node.
-struct Batch {
-    /// Nothing, for this node's own directories.
-    to: Option<Origin>,
-    sender: Sender,
-    pieces: Vec<Piece>,
-    bytes: u64,
-    refused: BTreeSet<OsString>,
-    is_cut_off: bool,
-}
-
-impl Batch {
-    fn new(sender: Sender, to: Option<Origin>) -> Self {
-        Self {
-            to,
-            sender,
-            pieces: Vec::new(),
-            bytes: 0,
-            refused: BTreeSet::new(),
-            is_cut_off: false,
-        }
-    }
-
-    async fn add(&mut self, piece: Piece, node: (&Rc<Temporary>, &Setting)) {
-        self.bytes += piece.bytes();
-        self.pieces.push(piece);
-        if self.bytes >= PIECE_BYTES_MAX {
-            self.send(node).await;
-        }
-    }
-
-    async fn send(&mut self, (temporary, setting): (&Rc<Temporary>, &Setting)) {
-        let (pieces, sender) = (std::mem::take(&mut self.pieces), self.sender);
-        let paths = Vec::from_iter(pieces.iter().map(|piece| piece.path.clone()));
-        self.bytes = 0;
-        let refused = match &self.to {
-            _ if pieces.is_empty() => return,
-            _ if self.is_cut_off => None,
-            Some(origin) => {
-                let ask = async |console| {
-                    let question =
-                        Question::Deliver(origin.ticket.clone(), console, sender, pieces.clone());
-                    io::Result::Ok(temporary.ask_while_there(origin.node, question).await)
-                };
-                let answer = timeout(ANSWER_TIME_MAX, temporary.scope.with_console(ask)).await;
-                answer.ok().and_then(|answer| answer.ok()?)
-            }
-            None => {
-                let journal = temporary.journal(setting, &Instances::default());
-                spawn_blocking(move || journal.receive(sender, pieces)).await.ok()
+        job: &Job,
+        setting: &Setting,
+        (host, instances): (Host, &Instances),
+    ) -> Result<Vec<(PathBuf, Refusal)>, Refusal> {
+        let journal = Arc::new(self.journal(setting, instances));
+        let origin = Origin::load(&self.origin_file(instances)).or_else(|| journal.visitor());
+        let leftovers = self.leftovers(job, host, &journal, origin.as_ref()).await?;
+        let sender = Sender {
+            host: host.first.0,
+            timeline: job.timeline().0,
+            is_small: host.is_small,
+            began: origin.as_ref().and_then(|origin| origin.began),
+            scratch: setting.scratch.clone(),
+        };
+        let (batches, mut waiting) = mpsc::channel(1);
+        let exchange = move |pieces| {
+            let (answer, answered) = oneshot::channel();
+            let _ = batches.blocking_send((pieces, answer));
+            answered
+                .blocking_recv()
+                .unwrap_or_else(|_| Err(Refusal::Failed("the job has ended".into())))
+        };
+        let send = blocking(move || {
+            let refused = journal.deliver(&leftovers, exchange).into_iter();
+            refused.map(|(path, refusal)| (journal.reach(&path), refusal)).collect()
+        });
+        let carry = async {
+            while let Some((pieces, answer)) = waiting.recv().await {
+                let _ = answer.send(
+                    self.hand_over(setting, (host.node, origin.as_ref()), &sender, pieces).await,
+                );
             }
         };
-        self.is_cut_off = refused.is_none();
-        self.refused.extend(refused.unwrap_or(paths));
+        tokio::join!(send, carry).0
     }
+
+    /// Without the names that a rank has written elsewhere.
+    async fn leftovers(
+        &self,
+        job: &Job,
+        host: Host,
+        journal: &Arc<Journal>,
+        origin: Option<&Origin>,
+    ) -> Result<Leftovers, Refusal> {
+        let (node, log, walker) =
+            (self.scope.node.follower.node(), self.claim_log(), journal.clone());
+        let elsewhere = members_elsewhere(job, node);
+        let ended = seats(job).filter(|seat| (seat.host, seat.node) == (host, node));
+        let ended = Vec::from_iter(ended.map(|seat| seat.member.0));
+        let list = move || -> Result<_, Refusal> {
+            let mut all = walker.leftovers(|member| elsewhere.binary_search(&member).is_ok())?;
+            if !ended.is_empty() {
+                let (claimants, mut claims) = (log.claimants(), Claims::default());
+                for &member in &ended {
+                    if let Some(&latest) = claimants.iter().filter(|it| it.member == member).max() {
+                        claims.extend(log.read(latest)?);
+                    }
+                }
+                walker.add_changes(&mut all, claims);
+            }
+            Ok(all)
+        };
+        let mut all = blocking(list).await??;
+        if let Some(origin) = origin {
+            // The first node's MPI library may have been put in the instance.
+            all.retain(|path, _| !origin.leads_to_lasting(path));
+        }
+        if let Some(origin) = origin.filter(|_| !all.is_empty()) {
+            let names = all.keys().filter_map(|path| journal.name_here(origin, path));
+            let question = ToTable::Outdated(names.collect());
+            let outdated: Vec<TemporaryName> =
+                self.patiently(node, self.ask_table(&question)).await?;
+            outdated.iter().for_each(|name| _ = all.remove(name.path()));
+        }
+        Ok(all)
+    }
+
+    async fn hand_over(
+        self: &Rc<Self>,
+        setting: &Setting,
+        (first, origin): (NodeId, Option<&Origin>),
+        sender: &Sender,
+        pieces: Vec<Piece>,
+    ) -> Result<Vec<Receipt>, Refusal> {
+        if first == self.scope.node.follower.node() {
+            let (journal, sender) = (self.journal(setting, &Instances::default()), sender.clone());
+            return blocking(move || journal.receive(&sender, pieces)).await?;
+        }
+        let origin =
+            origin.ok_or_else(|| Refusal::Failed("the ticket for that node is lost".into()))?;
+        let ask = async |console| {
+            let question =
+                Question::Deliver(origin.ticket.clone(), console, sender.clone(), pieces.clone());
+            std::io::Result::Ok(self.ask_while_there(origin.node, question).await)
+        };
+        let answer = self.patiently(origin.node, self.scope.with_console(ask)).await??;
+        answer.unwrap_or(Err(Refusal::Homeless))
+    }
+
+    /// Waits for what needs home and this node.
+    async fn patiently<T>(
+        &self,
+        node: NodeId,
+        work: impl Future<Output = T>,
+    ) -> Result<T, Refusal> {
+        let (mut work, mut since) = (pin!(work), Instant::now());
+        while since.elapsed() < ANSWER_TIME_MAX {
+            if let Ok(outcome) = timeout(LOOK_PERIOD, &mut work).await {
+                return Ok(outcome);
+            }
+            let is_cut_off = |it| self.scope.node.mesh.reach().borrow().unreachable.contains(&it);
+            let is_doomed = self.scope.known_replica().is_none_or(|job| job.is_doomed());
+            if !is_doomed || is_cut_off(DomainId::HOME) || is_cut_off(node.domain()) {
+                since = Instant::now();
+            }
+        }
+        Err(Refusal::Failed("that node or the job's console does not answer".into()))
+    }
+}
+
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Refusal> {
+    Ok(spawn_blocking(work).await.map_err(std::io::Error::from)?)
 }

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use causeway_files::MountTable;
 use causeway_membership::{CopyId, Job};
-use causeway_temporary::{Instances, Ledger, Origin, Site, Ticket};
+use causeway_temporary::{COMMON, Instances, Ledger, Origin, Site, Ticket};
 use causeway_wire::{Change, DomainId, Epoch, Host, MemberId};
 use futures::future::try_join_all;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
-use super::{COMMON, Temporary};
+use super::Temporary;
 use crate::console::ToTable;
 use crate::job::setup::Setting;
 
@@ -84,7 +84,7 @@ impl Temporary {
         }
         Ok(Origin {
             node: self.scope.node.follower.node(),
-            ticket: Ticket::issue(self.directories(setting), &self.scope.node.state.ticket_key()?),
+            ticket: Ticket::issue(self.directories(setting), &self.scope.node.ticket_key),
             pids,
             sites: self.journal(setting, instances).sites(),
             began,

@@ -1,0 +1,347 @@
+//! The first node's part of a delivery. It follows no link, and replaces only what the host's ranks would have.
+
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
+use std::fs::{self, DirBuilder, File, Metadata, Permissions};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, PermissionsExt, symlink};
+use std::path::{Component, Path, PathBuf};
+use std::sync::Mutex;
+
+use causeway_checkpoint::temporary::{Deed, JournalRecord, UNKNOWN, Unsealed};
+use rustix::fs::{CWD, FileType, Mode, RenameFlags, renameat_with};
+
+use super::departures::{Departure, Departures};
+use super::description::{Kind, SET_GROUP};
+use super::{Description, Piece, Receipt, Refusal, Sender, Step};
+use crate::journal::{identity, is_users, link_name};
+use crate::report::{digest, holds, way};
+use crate::{Journal, real_path};
+
+/// Follows the name of a file whose successor could not come.
+const OUTDATED_SUFFIX: &str = ".outdated";
+
+/// A delivery comes after every snapshot, so any rollback removes it again.
+const AFTER_ALL: u32 = u32::MAX;
+
+impl Journal {
+    pub fn receive(&self, sender: &Sender, pieces: Vec<Piece>) -> Result<Vec<Receipt>, Refusal> {
+        // A name's record and its file must be one host's.
+        static TURN: Mutex<()> = Mutex::new(());
+        let _turn = TURN.lock().unwrap();
+        let receiver = Receiver { journal: self, sender, departures: OnceCell::new() };
+        let mut parents = BTreeSet::new();
+        let mut take = |Piece { path, step }| {
+            let name = receiver.look(path.as_ref())?;
+            let receipt = receiver.take(&name, &step)?;
+            if matches!(step, Step::Place(..) | Step::LinkTo(_)) {
+                parents.insert(name.parent().to_owned());
+            }
+            Ok(receipt)
+        };
+        let receipts = pieces.into_iter().map(|it| take(it).unwrap_or_else(Receipt::Refused));
+        let receipts = receipts.collect();
+        // The sender may remove its copies once it has the receipts.
+        parents.iter().flat_map(File::open).try_for_each(|directory| directory.sync_all())?;
+        Ok(receipts)
+    }
+}
+
+struct Receiver<'a> {
+    journal: &'a Journal,
+    sender: &'a Sender,
+    departures: OnceCell<Result<Departures, Refusal>>,
+}
+
+/// What the first node has under a name.
+struct Name {
+    path: PathBuf,
+    /// Where this process finds it.
+    place: PathBuf,
+    /// Whether only directories lead to it.
+    has_way: bool,
+    found: Option<(Description, Metadata)>,
+}
+
+impl Name {
+    fn status(&self) -> Option<&Metadata> {
+        self.found.as_ref().map(|(_, status)| status)
+    }
+
+    fn is_directory(&self) -> bool {
+        self.status().is_some_and(Metadata::is_dir)
+    }
+
+    fn parent(&self) -> &Path {
+        self.place.parent().expect("it lies in a temporary directory")
+    }
+
+    fn open_parent(&self) -> Option<Unsealed> {
+        Unsealed::new(self.parent().as_os_str().as_bytes())
+    }
+
+    fn is_like(&self, description: &Description) -> bool {
+        self.found.as_ref().is_some_and(|it| it.0.fingerprint() == description.fingerprint())
+    }
+}
+
+impl Receiver<'_> {
+    fn look(&self, path: &Path) -> Result<Name, Refusal> {
+        let (journal, path) = (self.journal, self.respell(path));
+        let is_plain = path.components().all(|part| part != Component::ParentDir);
+        let root = journal.directories.checked_root_of(&path).filter(|it| is_plain && *it != path);
+        let root =
+            root.ok_or_else(|| Refusal::Failed("that path is not temporary there".into()))?;
+        if !journal.reach(root).is_dir() {
+            return Err(Refusal::Homeless);
+        }
+        let is_directory =
+            |step| journal.reach(step).symlink_metadata().is_ok_and(|it| it.is_dir());
+        let has_way = way(root, &path).into_iter().filter(|step| *step != path).all(is_directory);
+        let place = journal.reach(&path);
+        let found = if has_way { Description::at(&place)? } else { None };
+        Ok(Name { path, place, has_way, found })
+    }
+
+    /// A scratch directory may lie behind other links here.
+    fn respell(&self, path: &Path) -> PathBuf {
+        let around = self.sender.scratch.iter();
+        let around = around.filter_map(|it| Some((it, path.strip_prefix(&it.root).ok()?)));
+        match around.max_by_key(|(it, _)| it.root.len()) {
+            Some((it, rest)) if self.journal.directories.roots().all(|root| root != it.root) => {
+                real_path(it.given.as_ref()).join(rest)
+            }
+            _ => path.into(),
+        }
+    }
+
+    fn take(&self, name: &Name, step: &Step) -> Result<Receipt, Refusal> {
+        match step {
+            Step::Offer(description, digest) => return self.judge(name, description, *digest),
+            Step::Remove if name.found.is_none() || !self.may_replace(name)? => {}
+            // It stays if others have files in it.
+            Step::Remove if name.is_directory() => drop(self.clear(name)),
+            Step::Remove => self.clear(name)?,
+            _ if !name.has_way => return Err(Refusal::Taken),
+            Step::MakeDirectory if name.is_directory() => {}
+            Step::MakeDirectory => self.make_directory(name)?,
+            Step::Bytes { after, offset, bytes } => {
+                let draft = self.draft(name)?;
+                let written =
+                    open_draft(&draft, *after).and_then(|it| it.write_all_at(bytes, *offset));
+                written.inspect_err(|_| _ = fs::remove_file(&draft))?
+            }
+            Step::Place(description, _) if description.kind == Kind::Directory => {
+                self.describe_directory(name, description)?
+            }
+            Step::Place(description, length) => self.place(name, description, *length)?,
+            Step::LinkTo(first) => {
+                let (first, draft) = (self.look(first.as_ref())?, self.draft(name)?);
+                if first.found.is_none() || !self.may_replace(&first)? {
+                    return Err(Refusal::Taken);
+                }
+                let _ = fs::remove_file(&draft);
+                fs::hard_link(&first.place, &draft)?;
+                self.publish(&draft, name)?
+            }
+            Step::Outdate(newer) => self.outdate(name, newer)?,
+        }
+        Ok(Receipt::Done)
+    }
+
+    fn departure(&self, name: &Name) -> Result<Option<&Departure>, Refusal> {
+        let all = self.departures.get_or_init(|| Ok(Departures::load(self.journal)?));
+        let left = all.as_ref().map_err(Clone::clone)?.of(self.journal, &name.path, name.status());
+        Ok(left.filter(|_| !self.sender.is_small))
+    }
+
+    fn judge(
+        &self,
+        name: &Name,
+        offered: &Description,
+        theirs: Option<[u8; 32]>,
+    ) -> Result<Receipt, Refusal> {
+        let is_as_left =
+            self.departure(name)?.is_some_and(|left| left.fingerprint == offered.fingerprint());
+        if offered.kind == Kind::Directory && name.is_directory() {
+            let is_wanted = offered.is_changed && !is_as_left && !name.is_like(offered);
+            return Ok(if is_wanted { Receipt::Wanted } else { Receipt::Done });
+        }
+        let may_replace = self.may_replace(name)?;
+        // Only another process has changed or removed it.
+        if is_as_left && (name.found.is_none() || !may_replace) {
+            return Ok(Receipt::Done);
+        }
+        let has_group = offered.group.is_none_or(|it| name.status().map(Metadata::gid) == Some(it));
+        if name.is_like(offered) && (has_group || !may_replace) {
+            let is_equal = match (&offered.kind, theirs) {
+                (Kind::File { .. }, None) => return Ok(Receipt::Alike),
+                (Kind::File { .. }, Some(theirs)) if may_replace => digest(&name.place)? == theirs,
+                (Kind::File { .. }, Some(theirs)) => holds(&name.place, theirs),
+                _ => true,
+            };
+            if is_equal {
+                return Ok(Receipt::Equal);
+            }
+        }
+        if may_replace { Ok(Receipt::Wanted) } else { Err(Refusal::Taken) }
+    }
+
+    /// A directory gives way only if it is empty too.
+    fn may_replace(&self, name: &Name) -> Result<bool, Refusal> {
+        let (journal, path) = (self.journal, &name.path);
+        let Some((description, status)) = &name.found else { return Ok(true) };
+        let author = journal.author(path, status);
+        Ok(if self.sender.is_small {
+            author.is_some_and(|it| it.member == self.sender.host)
+                && !journal.was_changed_while_kept(path)
+        } else if status.is_dir() || journal.is_overwritten(path, status) {
+            is_users(status)
+        } else if let Some(left) = self.departure(name)? {
+            left.is_intact(description, status) && (author.is_some() || is_users(status))
+        } else if author.is_some() {
+            !journal.was_changed_while_kept(path)
+        } else {
+            is_users(status) && journal.is_untouched(path, self.sender.began)
+        })
+    }
+
+    fn is_delivered(&self, name: &Name) -> bool {
+        let author = name.status().and_then(|status| self.journal.author(&name.path, status));
+        author.is_some_and(|it| (it.member, it.since) == (self.sender.host, AFTER_ALL))
+    }
+
+    fn clear(&self, name: &Name) -> Result<(), Refusal> {
+        let _open = name.open_parent();
+        if name.is_directory() {
+            return fs::remove_dir(&name.place).map_err(|_| Refusal::Taken);
+        }
+        self.journal.unseal(&name.path, AFTER_ALL)?;
+        Ok(fs::remove_file(&name.place)?)
+    }
+
+    fn make_directory(&self, name: &Name) -> Result<(), Refusal> {
+        if !self.may_replace(name)? {
+            return Err(Refusal::Taken);
+        } else if name.found.is_some() {
+            self.clear(name)?;
+        }
+        let _open = name.open_parent();
+        match DirBuilder::new().mode(0o700).create(&name.place) {
+            // A node that shares the directory may be receiving the same.
+            Err(_) if name.place.symlink_metadata().is_ok_and(|it| it.is_dir()) => Ok(()),
+            made => Ok(made.and_then(|()| self.record(name, &name.place.metadata()?))?),
+        }
+    }
+
+    fn describe_directory(&self, name: &Name, description: &Description) -> Result<(), Refusal> {
+        let status = name.status().filter(|it| it.is_dir()).ok_or(Refusal::Taken)?;
+        let left = self.departure(name)?;
+        let is_changed = description.is_changed
+            && !self.sender.is_small
+            && is_users(status)
+            && left.is_none_or(|left| left.fingerprint != description.fingerprint());
+        if self.is_delivered(name) || is_changed && left.is_some() {
+            description.apply(&name.place, None)?;
+        } else if is_changed {
+            // The sender has had only the mode of a directory that no image has carried.
+            let mode = status.mode() & 0o7000 | description.mode & 0o777;
+            fs::set_permissions(&name.place, Permissions::from_mode(mode))?;
+        }
+        Ok(())
+    }
+
+    fn draft(&self, name: &Name) -> io::Result<PathBuf> {
+        let last = format!("delivery-{}-{}", self.sender.host, link_name(&name.path));
+        Ok(self.journal.make_store(&name.path)?.join(last))
+    }
+
+    fn place(&self, name: &Name, description: &Description, length: u64) -> Result<(), Refusal> {
+        let draft = self.draft(name)?;
+        match &description.kind {
+            // The receipt of an earlier try was lost.
+            Kind::File { .. }
+                if !draft.exists() && self.is_delivered(name) && name.is_like(description) =>
+            {
+                return Ok(());
+            }
+            Kind::File { size } => {
+                let file = open_draft(&draft, Some(length))?;
+                file.set_len(*size).and_then(|()| file.sync_all())?
+            }
+            other => {
+                let _ = fs::remove_file(&draft);
+                match other {
+                    Kind::Link(target) => symlink(target, &draft)?,
+                    _ => rustix::fs::mknodat(CWD, &draft, FileType::Fifo, Mode::RUSR, 0)
+                        .map_err(io::Error::from)?,
+                }
+            }
+        }
+        let parent = Some(name.parent().metadata()?).filter(|it| it.mode() & SET_GROUP != 0);
+        description.apply(&draft, name.status().or(parent.as_ref()).map(Metadata::gid))?;
+        self.publish(&draft, name)
+    }
+
+    fn publish(&self, draft: &Path, name: &Name) -> Result<(), Refusal> {
+        // A sync may have taken long.
+        let name = &self.look(&name.path)?;
+        if !name.has_way || !self.may_replace(name)? {
+            return Err(Refusal::Taken);
+        } else if name.is_directory() {
+            self.clear(name)?;
+        } else if name.found.is_some() {
+            self.journal.unseal(&name.path, AFTER_ALL)?;
+        }
+        self.record(name, &draft.symlink_metadata()?)?;
+        let _open = name.open_parent();
+        // Another host may just have taken a free name.
+        let how = if name.found.is_some() { RenameFlags::empty() } else { RenameFlags::NOREPLACE };
+        // NFS lacks that flag, and a link does the same.
+        renameat_with(CWD, draft, CWD, &name.place, how)
+            .or_else(|_| fs::hard_link(draft, &name.place))?;
+        let _ = fs::remove_file(draft);
+        Ok(())
+    }
+
+    fn outdate(&self, name: &Name, newer: &Description) -> Result<(), Refusal> {
+        if name.status().is_some_and(Metadata::is_file)
+            && !name.is_like(newer)
+            && self.may_replace(name)?
+        {
+            let mut aside = name.place.clone();
+            while aside.symlink_metadata().is_ok() {
+                aside.as_mut_os_string().push(OUTDATED_SUFFIX);
+            }
+            // The disk may be full, and a rename needs no room.
+            let _ = self.journal.unseal(&name.path, AFTER_ALL);
+            fs::rename(&name.place, aside)?;
+        }
+        Ok(())
+    }
+
+    fn record(&self, name: &Name, new: &Metadata) -> io::Result<()> {
+        self.journal.write(JournalRecord {
+            deed: if new.is_dir() { Deed::Placed } else { Deed::Made },
+            member: self.sender.host,
+            has_run: true,
+            timeline: self.sender.timeline,
+            since: AFTER_ALL,
+            identity: identity(new),
+            displaced: name.status().map_or(UNKNOWN, identity),
+            path: name.path.as_os_str().as_bytes(),
+        })
+    }
+}
+
+/// Begins one, unless it should have this `length` by now.
+fn open_draft(draft: &Path, length: Option<u64>) -> io::Result<File> {
+    match length {
+        None => drop(fs::remove_file(draft)),
+        Some(length)
+            if draft.symlink_metadata().is_ok_and(|it| it.is_file() && it.len() >= length) => {}
+        Some(_) => return Err(io::Error::other("a part of it has been lost")),
+    }
+    File::options().write(true).create_new(length.is_none()).open(draft)
+}
