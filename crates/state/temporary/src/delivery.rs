@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::description::Description;
 pub use self::leftovers::Leftovers;
-use crate::Scratch;
+use crate::{Scratch, SetAside};
 
 /// Whose files they are.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,7 +66,9 @@ enum Step {
     Outdate(Description),
 }
 
-/// The first node's answer to a [`Piece`].
+/// The first node's answer to each of a batch of pieces, and the older versions that it has set aside for them.
+pub type Receipts = (Vec<Receipt>, SetAside);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Receipt {
     /// Nothing more is needed.

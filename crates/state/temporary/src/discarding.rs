@@ -3,16 +3,18 @@
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::time::SystemTime;
 
 use causeway_checkpoint::temporary::{RECORDS, Unsealed};
 
-use crate::journal::SUSPENSION;
+use crate::aside::UNDONE;
+use crate::suspension::mark_kept;
 use crate::{Instances, Journal, scratch, store};
 
 /// How a job has ended on a node.
 pub struct Closing {
-    /// It then leaves its records and marks, by which it will know its own files.
-    pub may_resume: bool,
+    /// When it last did anything here, if it may resume. It then leaves the records by which it knows its own files.
+    pub kept_since: Option<SystemTime>,
     pub timeline: u32,
     /// The hosts whose first nodes have confirmed all that their instances hold.
     pub delivered: Vec<u32>,
@@ -22,7 +24,7 @@ pub struct Closing {
 
 impl Journal {
     pub fn discard(&self, closing: &Closing) {
-        if !closing.may_resume {
+        if closing.kept_since.is_none() {
             store::note_discarded(&self.directories.store);
         }
         // The named ones come first, since the store of a common one may hold them.
@@ -34,7 +36,7 @@ impl Journal {
 
     fn clear(&self, root: &Path, store: &Path, closing: &Closing) {
         let has_records = store.join(RECORDS).read_dir().is_ok_and(|mut it| it.next().is_some());
-        let keeps_records = closing.may_resume && has_records;
+        let kept_since = closing.kept_since.filter(|_| has_records);
         for entry in Vec::from_iter(store.read_dir().into_iter().flatten().flatten()) {
             let (name, path) = (entry.file_name(), entry.path());
             let stays = match Instances::parse(&name) {
@@ -46,17 +48,14 @@ impl Journal {
                 None if name.as_bytes().starts_with(scratch::ENTRY_PREFIX.as_bytes()) => {
                     !path.is_symlink() && holds_files(&path, &|_| true)
                 }
-                None => keeps_records,
+                None if name == UNDONE => holds_files(&path, &|_| true),
+                None => kept_since.is_some(),
             };
             if !stays {
                 remove_tree(&path);
             }
         }
-        let _ = if keeps_records {
-            fs::write(store.join(SUSPENSION), "\n")
-        } else {
-            fs::remove_dir(store)
-        };
+        let _ = kept_since.map_or_else(|| fs::remove_dir(store), |time| mark_kept(store, time));
     }
 
     /// In doubt it has. An empty file may be a mount's place.

@@ -28,7 +28,7 @@ use std::sync::Arc;
 
 use causeway_access::{Access, ClaimMode, Grant};
 use causeway_checkpoint::temporary::{
-    ACCESS_LIST, ARRIVING, Entry, FOR_IMAGE, RELEASED, UNSEEN_PID,
+    ACCESS_LIST, ARRIVING, Entry, FOR_IMAGE, RELEASED, SET_ASIDE, UNSEEN_PID,
 };
 use causeway_watch::{CallKind, Found, Intent, Naming, is_unwritable};
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,8 @@ use self::seals::Seals;
 use self::staged::StagedFiles;
 use self::uses::Use;
 use crate::agent::Request;
+use crate::aside::AwaitedFiles;
+use crate::census::path_of;
 use crate::counted::PathHash;
 use crate::left_behind::Need;
 use crate::open_files::{open_files, path_of_descriptor};
@@ -89,6 +91,7 @@ pub struct Guard {
     seals: Seals,
     writer: JournalWriter,
     pids: Pids,
+    awaited: AwaitedFiles,
     /// The names that its image holds of files that have several.
     linked: Vec<PathBuf>,
     open_copies: Arc<OpenCopies>,
@@ -104,6 +107,7 @@ impl Guard {
             seals: Seals::default(),
             writer: JournalWriter::new(&plan),
             pids: Pids::default(),
+            awaited: AwaitedFiles::default(),
             linked: Vec::new(),
             open_copies: Arc::default(),
             plan,
@@ -151,7 +155,7 @@ impl Guard {
         let is_restoring = self.writer.is_arriving() && call.kind == CallKind::Open;
         let is_recorded = match call.intent {
             Intent::Look | Intent::List => self.writer.notes_answers() || is_restoring,
-            Intent::Write => self.writer.awaits_writes(),
+            Intent::Write => self.writer.awaits_writes() || !self.awaited.is_empty(),
             Intent::Lock { .. } => false,
             _ => true,
         };
@@ -190,6 +194,14 @@ impl Guard {
         } else if let Some((answer, _)) = announcement(&call.path, ARRIVING) {
             let _ = fs::write(answer, "watched");
             Some(Ok(()))
+        } else if let Some((message, _)) = announcement(&call.path, SET_ASIDE) {
+            // No other process uses a host's own instance.
+            let set_aside = |path: Vec<u8>| match self.plan.instances.is_empty() {
+                true => self.writer.journal.set_aside(path_of(&path)).map(drop),
+                false => Ok(()),
+            };
+            let _ = fs::read(message).and_then(set_aside).and_then(|()| fs::write(message, ""));
+            Some(Ok(()))
         } else if let Some((message, pid)) = announcement(&call.path, UNSEEN_PID) {
             let origin = self.parted_origin();
             Some(
@@ -206,6 +218,10 @@ impl Guard {
     /// The rank has been stopped, for a move or a snapshot, and is about to run on.
     fn release(&mut self, thread: u32, manifest: &Manifest, attempt: u32) -> Result<(), Objection> {
         let placed = self.writer.is_arriving().then(|| self.writer.placed_names(manifest));
+        if placed.is_some() && self.plan.instances.is_empty() {
+            self.awaited = AwaitedFiles::load(&self.writer.journal);
+        }
+        self.awaited.compare_all();
         self.resolver.forget(Path::new("/"));
         self.writer.release(manifest, attempt);
         self.staged.release(manifest, &self.plan.directories);
@@ -455,6 +471,9 @@ impl Guard {
     }
 
     fn record(&mut self, call: &Naming, name: &Path, other: Option<&Path>) {
+        if !matches!(call.intent, Intent::Look | Intent::List | Intent::Lock { .. }) {
+            [name].into_iter().chain(other).for_each(|path| self.awaited.before_change(path));
+        }
         let (writer, thread) = (&mut self.writer, call.thread);
         match (&call.intent, other) {
             (Intent::Look, _) if writer.notes_answers() && !is_librarys_look(call) => {

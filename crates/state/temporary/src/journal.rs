@@ -28,9 +28,6 @@ const CALL_TIME_MAX: Duration = Duration::from_secs(2);
 /// In a store, the member's number follows this in the name of a mover's last ledger.
 const LEDGER_PREFIX: &str = "ledger-";
 
-/// In a store, a file that was written when the job was last kept.
-pub(crate) const SUSPENSION: &str = "suspension";
-
 /// The time of birth tells a file from a removed one that had its number. It is zero where none is kept.
 pub fn identity(status: &Metadata) -> (u64, u64) {
     let birth = status.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
@@ -290,7 +287,7 @@ impl Journal {
     }
 
     /// Whether it is that, or the file which the record's call is about to replace.
-    fn covers(&self, record: &JournalRecord, status: &Metadata) -> bool {
+    pub(crate) fn covers(&self, record: &JournalRecord, status: &Metadata) -> bool {
         self.describes(record, status) || record.displaced == identity(status)
     }
 
@@ -301,8 +298,8 @@ impl Journal {
         let stores = Vec::from_iter(self.stores());
         let locks: Vec<_> = stores.iter().flat_map(File::open).collect();
         locks.iter().for_each(|lock| _ = lock.lock());
-        self.end_suspension(&stores)?;
         stores.iter().for_each(|store| Instances::discard(store, |it| is_undone(it, u32::MAX)));
+        self.check_room_for_undone(crate::aside::free_bytes)?;
         let mut undone = Vec::new();
         self.each(|record| {
             if record.deed != Deed::Changed && is_undone(record.timeline, record.since) {
@@ -317,49 +314,14 @@ impl Journal {
             if let Some(status) =
                 place.symlink_metadata().ok().filter(|it| self.covers(&record, it))
             {
-                remove(&place, &status, record.deed).map_err(|error| {
+                let saved = self.set_aside(path);
+                saved.and_then(|_| remove(&place, &status, record.deed)).map_err(|error| {
                     io::Error::other(format!("cannot take back {}: {error}", path.display()))
                 })?;
             }
             self.erase(path);
         }
         Ok(())
-    }
-
-    /// Fails if an image would overwrite what another process has done to a file while the job was kept.
-    fn end_suspension(&self, stores: &[PathBuf]) -> io::Result<()> {
-        let marks = stores.iter().map(|store| store.join(SUSPENSION));
-        let (marks, mut changed) = (Vec::from_iter(marks.filter(|mark| mark.exists())), None);
-        if marks.is_empty() {
-            return Ok(());
-        }
-        self.each(|record| {
-            let path = path_of(record.path);
-            let is_jobs = |status: Metadata| status.is_file() && self.covers(&record, &status);
-            if self.reach(path).symlink_metadata().is_ok_and(is_jobs)
-                && self.was_changed_while_kept(path)
-            {
-                changed = Some(path.to_owned());
-            }
-        });
-        if let Some(path) = changed {
-            return Err(io::Error::other(format!(
-                "another process has changed the job's temporary file {path:?} while the job was kept; \
-                 move that file away, or use other nodes"
-            )));
-        }
-        marks.iter().for_each(|mark| _ = fs::remove_file(mark));
-        Ok(())
-    }
-
-    /// Whether a file has changed since the job that recorded it was kept.
-    pub(crate) fn was_changed_while_kept(&self, path: &Path) -> bool {
-        let changed =
-            |path: PathBuf| path.symlink_metadata().ok().map(|it| (it.ctime(), it.ctime_nsec()));
-        let kept = self.store_of(path).and_then(|store| changed(store.join(SUSPENSION)));
-        kept.is_some()
-            && self.place(path).and_then(changed) <= kept
-            && kept < changed(self.reach(path))
     }
 }
 

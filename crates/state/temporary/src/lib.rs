@@ -8,6 +8,7 @@
 
 mod agent;
 mod answers;
+mod aside;
 mod census;
 mod claim_log;
 mod counted;
@@ -27,12 +28,14 @@ mod report;
 mod resolver;
 mod scratch;
 mod store;
+mod suspension;
 
 pub use agent::{AgentPlan, Answer, Application, Request, Ruling, serve_owner};
+pub use aside::SetAside;
 pub use causeway_checkpoint::temporary::{Gate, Site};
 pub use census::{Census, Ledger};
 pub use claim_log::ClaimLog;
-pub use delivery::{Leftovers, Piece, Receipt, Refusal, Sender};
+pub use delivery::{Leftovers, Piece, Receipts, Refusal, Sender};
 pub use directories::Directories;
 pub use discarding::Closing;
 pub use footprint::Footprint;

@@ -1,12 +1,13 @@
 //! The job's temporary directories on this node: counting what they hold, claiming their names, and taking them back.
 
+mod aside;
 mod claims;
 mod deliveries;
 mod gates;
 mod inquiry;
 mod parting;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ffi::OsString;
 use std::fs::File;
 use std::io;
@@ -57,6 +58,9 @@ pub struct Temporary {
     arrivals: claims::Arrivals,
     seeded: parting::Seeded,
     deliveries: deliveries::Deliveries,
+    settling: Cell<aside::Settling>,
+    /// Since when the job has had no process here.
+    idle_since: Cell<Option<SystemTime>>,
 }
 
 impl Temporary {
@@ -78,6 +82,8 @@ impl Temporary {
             arrivals: Default::default(),
             seeded: Default::default(),
             deliveries: Default::default(),
+            settling: Default::default(),
+            idle_since: Default::default(),
         })
     }
 
@@ -243,9 +249,10 @@ impl Temporary {
         let journal = self.journal(setting, &Instances::default());
         let undo = move || {
             let is_undone = |timeline, since| is_undone(&job, timeline, since);
-            journal.check_answers(is_undone, |path| {
-                job.spec().allowances.feeds.iter().any(|feed| path.starts_with(feed))
-            })?;
+            let feeds = &job.spec().allowances.feeds;
+            let is_feed = |path: &Path| feeds.iter().any(|feed| path.starts_with(feed));
+            journal.check_resumption(is_feed)?;
+            journal.check_answers(is_undone, is_feed)?;
             journal.undo(is_undone)
         };
         self.undone.get_or_try_init(async || spawn_blocking(undo).await?).await.map(drop)
@@ -261,7 +268,8 @@ impl Temporary {
         {
             let journal = self.journal(setting, &Instances::default());
             let closing = Closing {
-                may_resume: job.exit_code() == KEPT_STATUS,
+                kept_since: (job.exit_code() == KEPT_STATUS)
+                    .then(|| self.idle_since.get().unwrap_or_else(SystemTime::now)),
                 timeline: job.timeline().0,
                 delivered: self.deliveries.confirmed_hosts(),
                 elsewhere: deliveries::members_elsewhere(&job, self.scope.node.follower.node()),

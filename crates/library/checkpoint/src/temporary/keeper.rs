@@ -21,6 +21,9 @@ pub const ACCESS_LIST: &str = "causeway-access-list";
 /// The rank is being rebuilt. A keeper that watches it answers with any text.
 pub const ARRIVING: &str = "causeway-arriving";
 
+/// The message is the path of a file that is about to go. The keeper empties it once the file's bytes are safe.
+pub const SET_ASIDE: &str = "causeway-set-aside";
+
 /// Comes before the path of a file that is opened only to be put into an image, which is no use of it.
 pub const FOR_IMAGE: &[u8] = b"/./.";
 
@@ -44,6 +47,11 @@ pub fn require_watch() -> Result<(), Failure> {
         )),
         _ => Ok(()),
     }
+}
+
+pub fn set_aside(path: &[u8]) -> Result<(), Errno> {
+    let is_done = fs::fstat(tell(SET_ASIDE, 0, &[path])?)?.st_size == 0;
+    is_done.then_some(()).ok_or(Errno(libc::EEXIST))
 }
 
 pub fn tell(subject: &str, token: u32, message: &[&[u8]]) -> Result<OwnedFd, Errno> {

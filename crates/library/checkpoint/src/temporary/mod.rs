@@ -27,7 +27,9 @@ pub use self::attributes::ACCESS_LISTS;
 pub use self::gate::Gate;
 pub(crate) use self::gate::pass as await_neighbours;
 pub use self::journal::{Deed, JournalRecord, UNKNOWN, each_record};
-pub use self::keeper::{ACCESS_LIST, ARRIVING, FOR_IMAGE, RELEASED, UNSEEN_PID, lives_elsewhere};
+pub use self::keeper::{
+    ACCESS_LIST, ARRIVING, FOR_IMAGE, RELEASED, SET_ASIDE, UNSEEN_PID, lives_elsewhere,
+};
 pub use self::ledger::{Entry, LEDGER_NAME};
 pub use self::placing::Unsealed;
 pub(crate) use self::roots::contain as is_temporary;

@@ -131,11 +131,12 @@ pub struct Original<'a> {
     pub own_from: usize,
 }
 
-/// `may_replace` is asked about any other file that has the name.
+/// `may_replace` is asked about any other file that has the name, and `save` is called before that goes.
 pub fn place(
     path: &[u8],
     original: &Original,
     may_replace: impl Fn() -> bool,
+    save: impl FnOnce() -> Result<(), Errno>,
 ) -> Result<(), Obstacle> {
     let (parent, status) = (split(path).0, original.status);
     let (same_as, _lock) = (original.same_as.map(PathText::from_bytes), make_and_lock(parent));
@@ -162,7 +163,10 @@ pub fn place(
         return Err(Errno(libc::EEXIST).into());
     }
     let _unsealed = Unsealed::new(parent);
-    found.map_or(Ok(()), |_| unlink(&path))?;
+    if found.is_some() {
+        save()?;
+        unlink(&path)?;
+    }
     match (kind(status), same_as) {
         (_, Some(other)) => return Ok(fs::link(other.as_c_str(), path.as_c_str())?),
         (FileType::Directory, _) => fs::mkdir(path.as_c_str(), Mode::RWXU)?,

@@ -1,6 +1,6 @@
 //! The first node's part of a delivery. It follows no link, and replaces only what the host's ranks would have.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, Metadata, Permissions};
 use std::io;
@@ -14,7 +14,8 @@ use rustix::fs::{CWD, FileType, Mode, RenameFlags, renameat_with};
 
 use super::departures::{Departure, Departures};
 use super::description::{Kind, SET_GROUP};
-use super::{Description, Piece, Receipt, Refusal, Sender, Step};
+use super::{Description, Piece, Receipt, Receipts, Refusal, Sender, Step};
+use crate::aside::Undone;
 use crate::journal::{identity, is_users, link_name};
 use crate::report::{digest, holds, way};
 use crate::{Journal, real_path};
@@ -26,11 +27,16 @@ const OUTDATED_SUFFIX: &str = ".outdated";
 const AFTER_ALL: u32 = u32::MAX;
 
 impl Journal {
-    pub fn receive(&self, sender: &Sender, pieces: Vec<Piece>) -> Result<Vec<Receipt>, Refusal> {
+    pub fn receive(&self, sender: &Sender, pieces: Vec<Piece>) -> Result<Receipts, Refusal> {
         // A name's record and its file must be one host's.
         static TURN: Mutex<()> = Mutex::new(());
         let _turn = TURN.lock().unwrap();
-        let receiver = Receiver { journal: self, sender, departures: OnceCell::new() };
+        let receiver = Receiver {
+            journal: self,
+            sender,
+            departures: OnceCell::new(),
+            displaced: RefCell::default(),
+        };
         let mut parents = BTreeSet::new();
         let mut take = |Piece { path, step }| {
             let name = receiver.look(path.as_ref())?;
@@ -44,7 +50,7 @@ impl Journal {
         let receipts = receipts.collect();
         // The sender may remove its copies once it has the receipts.
         parents.iter().flat_map(File::open).try_for_each(|directory| directory.sync_all())?;
-        Ok(receipts)
+        Ok((receipts, self.settle(receiver.displaced.take())))
     }
 }
 
@@ -52,6 +58,7 @@ struct Receiver<'a> {
     journal: &'a Journal,
     sender: &'a Sender,
     departures: OnceCell<Result<Departures, Refusal>>,
+    displaced: RefCell<Vec<Undone>>,
 }
 
 /// What the first node has under a name.
@@ -212,12 +219,23 @@ impl Receiver<'_> {
         author.is_some_and(|it| (it.member, it.since) == (self.sender.host, AFTER_ALL))
     }
 
+    /// For a file that may be replaced. If its rank was restored elsewhere, no departure says who has written it last.
+    fn give_up(&self, name: &Name) -> Result<(), Refusal> {
+        let (journal, path) = (self.journal, &name.path);
+        let is_in_doubt =
+            |it| journal.author(path, it).is_some() && !journal.is_overwritten(path, it);
+        if name.status().is_some_and(is_in_doubt) && self.departure(name)?.is_none() {
+            self.displaced.borrow_mut().extend(journal.set_aside(path)?);
+        }
+        Ok(journal.unseal(path, AFTER_ALL)?)
+    }
+
     fn clear(&self, name: &Name) -> Result<(), Refusal> {
         let _open = name.open_parent();
         if name.is_directory() {
             return fs::remove_dir(&name.place).map_err(|_| Refusal::Taken);
         }
-        self.journal.unseal(&name.path, AFTER_ALL)?;
+        self.give_up(name)?;
         Ok(fs::remove_file(&name.place)?)
     }
 
@@ -292,7 +310,7 @@ impl Receiver<'_> {
         } else if name.is_directory() {
             self.clear(name)?;
         } else if name.found.is_some() {
-            self.journal.unseal(&name.path, AFTER_ALL)?;
+            self.give_up(name)?;
         }
         self.record(name, &draft.symlink_metadata()?)?;
         let _open = name.open_parent();

@@ -10,9 +10,9 @@ use causeway_wire::codec;
 use rustix::fs::{SeekFrom, seek};
 
 use super::description::Kind;
-use super::{Description, Leftovers, Piece, Receipt, Refusal, Step};
-use crate::Journal;
+use super::{Description, Leftovers, Piece, Receipt, Receipts, Refusal, Step};
 use crate::report::{digest, way};
+use crate::{Journal, SetAside};
 
 /// A file travels in pieces of this size, and smaller pieces in batches of it.
 const PIECE_BYTES_MAX: u64 = 1 << 20;
@@ -28,14 +28,15 @@ impl Journal {
     pub fn deliver(
         &self,
         leftovers: &Leftovers,
-        exchange: impl FnMut(Vec<Piece>) -> Result<Vec<Receipt>, Refusal>,
-    ) -> BTreeMap<PathBuf, Refusal> {
+        exchange: impl FnMut(Vec<Piece>) -> Result<Receipts, Refusal>,
+    ) -> (BTreeMap<PathBuf, Refusal>, SetAside) {
         let mut courier = Courier {
             journal: self,
             exchange,
             batch: Vec::new(),
             batch_bytes: 0,
             receipts: BTreeMap::new(),
+            set_aside: SetAside::default(),
             breakdown: None,
         };
         let mut present = BTreeMap::new();
@@ -66,7 +67,7 @@ impl Journal {
             courier.add(path, Step::Outdate(description));
         }
         courier.flush();
-        refused
+        (refused, courier.set_aside)
     }
 }
 
@@ -77,11 +78,12 @@ struct Courier<'a, E> {
     batch_bytes: usize,
     /// The latest for each name, but of several refusals in a row the first.
     receipts: BTreeMap<PathBuf, Receipt>,
+    set_aside: SetAside,
     /// Why nothing more is sent.
     breakdown: Option<Refusal>,
 }
 
-impl<E: FnMut(Vec<Piece>) -> Result<Vec<Receipt>, Refusal>> Courier<'_, E> {
+impl<E: FnMut(Vec<Piece>) -> Result<Receipts, Refusal>> Courier<'_, E> {
     fn offer(&mut self, present: &BTreeMap<&Path, (Description, Inode)>) {
         present.iter().for_each(|(path, (it, _))| self.add(path, Step::Offer(it.clone(), None)));
         self.flush();
@@ -201,7 +203,9 @@ impl<E: FnMut(Vec<Piece>) -> Result<Vec<Receipt>, Refusal>> Courier<'_, E> {
             None => (self.exchange)(pieces),
         };
         self.breakdown = answer.as_ref().err().cloned();
-        let receipts = answer.unwrap_or_else(|it| vec![Receipt::Refused(it); paths.len()]);
+        let (receipts, set_aside) = answer
+            .unwrap_or_else(|it| (vec![Receipt::Refused(it); paths.len()], SetAside::default()));
+        self.set_aside.add(set_aside);
         paths.into_iter().zip(receipts).for_each(|(path, receipt)| self.note(path, receipt));
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use causeway_access::{Claims, TemporaryName};
 use causeway_membership::{CopyId, Job};
-use causeway_temporary::{Instances, Journal, Leftovers, Origin, Piece, Receipt, Refusal, Sender};
+use causeway_temporary::{Instances, Journal, Leftovers, Origin, Piece, Receipts, Refusal, Sender};
 use causeway_wire::{DomainId, Host, NodeId, Seat};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
@@ -98,7 +98,8 @@ impl Temporary {
                 });
             }
         }
-        deliveries.values().any(|delivery| delivery.is_busy)
+        let is_busy = deliveries.values().any(|delivery| delivery.is_busy);
+        self.settle_undone(job, is_busy) || is_busy
     }
 
     /// Says whether all has got to the first node, and otherwise tells the user where it is.
@@ -145,11 +146,16 @@ impl Temporary {
                 refusal,
             ),
         };
-        let text = format!("{text}: {refusal}");
-        tracing::warn!("{text}");
         let is_loss = is_loss(&refusal) && !self.scope.replica().await.is_doomed();
-        let _ = self.patiently(node, self.ask_table::<()>(&ToTable::Kept { text, is_loss })).await;
+        self.say_kept(format!("{text}: {refusal}"), is_loss).await;
         false
+    }
+
+    /// Has `run` say where files are kept.
+    pub(super) async fn say_kept(&self, text: String, is_loss: bool) {
+        tracing::warn!("{text}");
+        let (node, news) = (self.scope.node.follower.node(), ToTable::Kept { text, is_loss });
+        let _ = self.patiently(node, self.ask_table::<()>(&news)).await;
     }
 
     /// For ranks that began here, in directories that a job script would not find.
@@ -163,9 +169,7 @@ impl Temporary {
         };
         let text = blocking(describe).await?;
         if !text.is_empty() && !self.deliveries.has_told_of_stand_ins.replace(true) {
-            let news = ToTable::Kept { text, is_loss: false };
-            let _ =
-                self.patiently(self.scope.node.follower.node(), self.ask_table::<()>(&news)).await;
+            self.say_kept(text, false).await;
         }
         Ok(())
     }
@@ -196,8 +200,9 @@ impl Temporary {
                 .unwrap_or_else(|_| Err(Refusal::Failed("the job has ended".into())))
         };
         let send = blocking(move || {
-            let refused = journal.deliver(&leftovers, exchange).into_iter();
-            refused.map(|(path, refusal)| (journal.reach(&path), refusal)).collect()
+            let (refused, set_aside) = journal.deliver(&leftovers, exchange);
+            let kept = refused.into_iter().map(|(path, refusal)| (journal.reach(&path), refusal));
+            (kept.collect(), set_aside)
         });
         let carry = async {
             while let Some((pieces, answer)) = waiting.recv().await {
@@ -206,7 +211,11 @@ impl Temporary {
                 );
             }
         };
-        tokio::join!(send, carry).0
+        let (kept, set_aside) = tokio::join!(send, carry).0?;
+        if let Some(text) = set_aside.notice(job.node_name(host.node)) {
+            self.say_kept(text, false).await;
+        }
+        Ok(kept)
     }
 
     /// Without the names that a rank has written elsewhere.
@@ -256,7 +265,7 @@ impl Temporary {
         (first, origin): (NodeId, Option<&Origin>),
         sender: &Sender,
         pieces: Vec<Piece>,
-    ) -> Result<Vec<Receipt>, Refusal> {
+    ) -> Result<Receipts, Refusal> {
         if first == self.scope.node.follower.node() {
             let (journal, sender) = (self.journal(setting, &Instances::default()), sender.clone());
             return blocking(move || journal.receive(&sender, pieces)).await?;

@@ -1,13 +1,14 @@
 //! Puts an image's temporary files on its target.
 
+use std::cell::RefCell;
 use std::ops::Range;
 
 use rustix::fs;
 
 use super::{Name, TemporaryFiles, is_listed, kind};
 use crate::list::List;
-use crate::shared::sys::Attempt;
-use crate::shared::text::{Failure, Lossy, PathText, Text};
+use crate::shared::sys::{Attempt, Errno};
+use crate::shared::text::{Failure, Lossy, PathText, Text, number};
 use crate::temporary::journal::{self, Deed, UNKNOWN};
 use crate::temporary::keeper;
 use crate::temporary::ledger::{self, Entry};
@@ -32,6 +33,8 @@ struct Claims<'a> {
     traces: List<Trace>,
     /// The places there of the names that the job has changed or removed on this node, in order.
     used: List<usize>,
+    /// The files with several names that may go. Each name that goes breaks their seal.
+    cleared: RefCell<List<(u64, u64)>>,
     is_rollback: bool,
 }
 
@@ -52,6 +55,34 @@ impl Claims<'_> {
         })
     }
 
+    /// For a file that is about to go. Unless it is a version that the process has had, anybody may have written it.
+    fn save(&self, path: &[u8], image: Option<&Name>) -> Result<(), Errno> {
+        let found = causeway_watch::lstat_unwatched(PathText::from_bytes(path).as_c_str());
+        let Some(found) = found.ok().filter(|it| kind(it).is_file()) else { return Ok(()) };
+        // A program can set a file's time back.
+        let seal = version::seal(found.st_ino, (found.st_ctime, found.st_ctime_nsec as i64));
+        let is_kept = |head: &[u8]| {
+            head.split(|&it| it == b' ').next().and_then(|it| number(it, 10)) == Some(seal)
+        };
+        let seals = || Site::around(path).into_iter().flat_map(|site| self.seals(site, path));
+        let is_unsealed = seals().next().is_some() && !seals().any(is_kept);
+        let is_leftover = image.and_then(|name| self.trace(name)).is_some_and(|it| !it.has_run);
+        let stamp = Stamp::of(&found);
+        let passes_for_images =
+            image.is_some_and(|it| Stamp::of(&it.status).bytes() == stamp.bytes());
+        let mut cleared = self.cleared.borrow_mut();
+        let is_intact = is_leftover
+            || !is_unsealed && !passes_for_images
+            || cleared.contains(&(found.st_dev, found.st_ino));
+        if !(self.has_had(&stamp, path) && is_intact) {
+            return keeper::set_aside(path);
+        }
+        if found.st_nlink > 1 {
+            let _ = cleared.push((found.st_dev, found.st_ino));
+        }
+        Ok(())
+    }
+
     fn trace(&self, name: &Name) -> Option<&Trace> {
         let at = self.traces.binary_search_by_key(&name.path.start, |trace| trace.path.start);
         at.ok().map(|at| &self.traces[at])
@@ -70,8 +101,14 @@ impl Claims<'_> {
 
     /// Whether an earlier image has taken the file from this very directory.
     fn has_taken(&self, site: Site, path: &[u8]) -> bool {
+        self.seals(site, path).next().is_some()
+    }
+
+    /// What each such image has noted, from the file's seal on.
+    fn seals(&self, site: Site, path: &[u8]) -> impl Iterator<Item = &[u8]> {
         let seals = self.records.iter().filter_map(|it| Site::split(Entry::Seal.of(it)?));
-        seals.filter(|it| it.0 == site).filter_map(|it| version::split(it.1)).any(|it| it.1 == path)
+        let here = seals.filter(move |it| it.0 == site).filter_map(|it| version::split(it.1));
+        here.filter(move |it| it.1 == path).map(|it| it.0)
     }
 
     fn may_replace(&self, name: &Name, path: &[u8]) -> bool {
@@ -112,7 +149,8 @@ impl TemporaryFiles {
         self.is_restored.set(true);
         self.is_rolled_back.set(is_rollback);
         let (records, traces, used) = (self.records.distinct()?, self.traces()?, self.used()?);
-        let claims = Claims { records, traces, used, is_rollback };
+        let claims =
+            Claims { records, traces, used, cleared: RefCell::new(List::new()), is_rollback };
         self.remove_deleted(&claims)?;
         for name in self.carried().filter(|name| !name.is_anothers) {
             self.put_back(name, &claims)?;
@@ -138,7 +176,7 @@ impl TemporaryFiles {
         // Backwards, what is in a directory comes before it.
         deleted.iter().rev().filter(|path| claims.has_left(path)).try_for_each(|path| {
             let what = format_args!("remove its old temporary file {} on the target", Lossy(path));
-            placing::remove(path).or_cannot(what)
+            claims.save(path, None).and_then(|()| placing::remove(path)).or_cannot(what)
         })
     }
 
@@ -166,7 +204,8 @@ impl TemporaryFiles {
             same_as: name.same_as.clone().map(|first| &self.bytes[first]),
             own_from: name.own_from,
         };
-        match placing::place(path, &original, || claims.may_replace(name, path)) {
+        let save = || claims.save(path, Some(name));
+        match placing::place(path, &original, || claims.may_replace(name, path), save) {
             // The keeper stops a rank that comes to want an offered file that could not be put here.
             Err(_) if name.entry == Entry::Offered => {
                 name.is_unplaced.set(true);
