@@ -1,6 +1,6 @@
 # A cut of 30 s at a job's end leaves its temporary results in the cloud, with status 0
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/control/a-cut-at-a-jobs-end-leaves-its-temporary-results-in-the-cloud`
 - Rank: 1 (model-labelled)
 - Group: clocks
@@ -12,3 +12,6 @@
 - The tester's cause: agent/src/job/temporary/deliveries.rs:114 and 226 time out after 30 s of wall time, cut or not.
 - The tester's remedy: One time-out helper that counts only reachable time, as streams do.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+- Cause: each answer was awaited for 30 s of wall time
+- Fix: only a job that has failed has a limit, and that leaves cuts out
+- See also: [the design](../delivery-of-temporary-files.md), and `tests/moves/trees.rs`, which compares whole trees

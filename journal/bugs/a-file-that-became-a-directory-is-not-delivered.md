@@ -1,6 +1,6 @@
 # If a moved rank replaces its temporary file by a directory, that and its content never reach the first node
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/a-file-that-became-a-directory-is-not-delivered`
 - Rank: 2 (model-labelled)
 - Group: delivery
@@ -12,3 +12,6 @@
 - The tester's cause: `receive_piece` (`temporary/src/delivery.rs:166`) calls `mkdir` over the job's own older file, which is removed only after the refusal
 - The tester's remedy: one placer for images and deliveries, which first removes what may be replaced
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause: a delivery knew only a file's bytes, mode and time, and only made directories under free names
+- Fix: each name has one description, with attributes and access lists. Links and holes are kept, and a name may change its kind
+- See also: [the design](../delivery-of-temporary-files.md), and `tests/moves/trees.rs`, which compares whole trees

@@ -1,6 +1,6 @@
 # After a first node's agent restarts with emptied `--state`, its temporary files silently look absent to moved ranks
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/a-first-nodes-emptied-state-makes-its-files-look-absent`
 - Rank: 2 (model-labelled)
 - Group: delivery
@@ -12,3 +12,6 @@
 - The tester's cause: the ticket's key went with the state. `agent/src/services/temporary.rs:98` answers a bad ticket with an empty report, which `guard.rs` takes for nothing to check
 - The tester's remedy: "cannot tell" must stop the rank; issue tickets that outlive the state
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause: the key of tickets was random, and lay only in the state directory
+- Fix: it is derived from the agent's name and private key
+- See also: [the design](../delivery-of-temporary-files.md), and `tests/moves/trees.rs`, which compares whole trees

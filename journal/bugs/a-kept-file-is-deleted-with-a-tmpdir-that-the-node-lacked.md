@@ -1,6 +1,6 @@
 # A file that `run` calls kept is deleted, if its scratch directory was made for the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/a-kept-file-is-deleted-with-a-tmpdir-that-the-node-lacked`
 - Rank: 1 (model-labelled)
 - Group: scratch
@@ -12,3 +12,6 @@
 - The tester's cause: the instance lies in the view's backing (`namespace.rs:78`), which `remove_view` (`agent/src/job.rs:180`) deletes whatever `Journal::keep` (`delivery.rs:232`) has marked
 - The tester's remedy: move kept files to a lasting place, and name that, before anything is removed
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause: a missing scratch directory lay in the view's folder in the agent's state
+- Fix: it lies in the job's store in `/var/tmp`. It stays if it holds files, and `run` says where
+- See also: [the design](../delivery-of-temporary-files.md), and `tests/moves/trees.rs`, which compares whole trees

@@ -21,5 +21,7 @@ The kind was wider: a rollback's removal of later files, a move back and the del
 A file that was set aside goes once the job has written its bytes again. A scratch file has those bytes only for one step of the replay, so the keeper compares before each change to the name.
 It remembers how far the two agreed, so a comparison that gets no further reads 16 KiB. What is left when the node's ranks end stays, and `run` says where.
 
-The price: a file that the job changes through a mapping, makes under a random name, or writes again on another node stays once for each rollback, though nobody edited it.
+The first version linked every file, so one that kept another name showed a link too many. Such a file is now copied.
+
+The price: the disk holds both versions until the replay has caught up. And a file that the job changes through a mapping, makes under a random name, or writes again on another node stays once for each rollback, though nobody edited it.
 A host's own instance is not set aside, since no other process has a path to it.

@@ -1,6 +1,6 @@
 # Files that reach the first node at the end lose access lists, attributes, hard links and holes
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/delivery-drops-access-lists-attributes-links-and-holes`
 - Rank: 1 (model-labelled)
 - Group: delivery
@@ -12,3 +12,6 @@
 - The tester's cause: `Content` (`temporary/src/delivery.rs:44`) carries only bytes, mode and time; images use other code
 - The tester's remedy: one description of a file, and one placer, for images and deliveries
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause: a delivery knew only a file's bytes, mode and time, and only made directories under free names
+- Fix: each name has one description, with attributes and access lists. Links and holes are kept, and a name may change its kind
+- See also: [the design](../delivery-of-temporary-files.md), and `tests/moves/trees.rs`, which compares whole trees

@@ -1,6 +1,6 @@
 # The job's end overwrites a script's edit of a temporary file that the moved rank never touched again
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/delivery-overwrites-a-scripts-edit-on-the-first-node`
 - Rank: 1 (model-labelled)
 - Group: delivery
@@ -12,3 +12,6 @@
 - The tester's cause: `temporary/src/delivery.rs:147` knows the job's file by inode and birth alone, and checks its time of change only after a suspension
 - The tester's remedy: replace or remove a file only while it has the seal with which the rank left it
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause: the first node had no record of how the rank had left the file, so it could not tell who had changed it
+- Fix: it notes each departure, and wants no file that the rank has not changed since
+- See also: [the design](../delivery-of-temporary-files.md), and `tests/moves/trees.rs`, which compares whole trees

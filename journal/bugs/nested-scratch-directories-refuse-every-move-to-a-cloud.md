@@ -1,6 +1,6 @@
 # With `$TMPDIR` inside a `--scratch` directory, no rank can move to a cloud that lacks both
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/nested-scratch-directories-refuse-every-move-to-a-cloud`
 - Rank: 2 (model-labelled)
 - Group: scratch
@@ -12,3 +12,6 @@
 - The tester's cause: each gets a backing of its own (`files/src/remote/namespace.rs:78`), and making the inner one's mount point leaves the outer one read-only (read)
 - The tester's remedy: back only the outermost missing directory, and make the others in it
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause: each missing directory had its own backing, and the inner one's mount point needed a read-only cover
+- Fix: the inner one is made in the outer one
+- See also: [the design](../delivery-of-temporary-files.md), and `tests/moves/trees.rs`, which compares whole trees
