@@ -132,14 +132,15 @@ impl Mount {
         let timeline =
             self.scope.known_replica().as_ref().map(|job| job.timeline()).unwrap_or_default();
         arguments.extend(["--timeline".into(), timeline.0.to_string().into()]);
-        arguments.extend(writable.iter().flat_map(|path| ["--writable".into(), path.into()]));
-        for (root, place) in stand_ins {
-            arguments.extend(["--stand-in".into(), root.into(), place.into()]);
-        }
+        let all = stand_ins.iter().map(|(root, _)| root.as_path()).chain(writable.iter().copied());
+        arguments.extend(all.flat_map(|path| ["--writable".into(), path.into()]));
         arguments.extend(covered.iter().flat_map(|path| ["--covered".into(), path.into()]));
         if has_view {
             let _ = std::fs::remove_dir_all(self.view_directory());
             std::fs::create_dir(self.view_directory())?;
+            for (index, (_, place)) in stand_ins.iter().enumerate() {
+                std::os::unix::fs::symlink(place, self.view_directory().join(index.to_string()))?;
+            }
             arguments.extend(["--view".into(), self.view_directory().into()]);
         }
         arguments.extend(roots.iter().map(OsString::from));

@@ -60,10 +60,16 @@ impl Namespace {
             MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC,
         )?;
         // A copy that is taken before the seal stays writable.
-        let hold = |[root, place]: &[PathBuf; 2]| Ok((root.clone(), copy_tree(place)?));
-        let stand_ins: Vec<_> =
-            plan.stand_in.as_chunks().0.iter().map(hold).collect::<io::Result<_>>()?;
-        let open = own_disk::seal(&[&local[..], writable].concat()).map_err(explain(
+        let (mut in_place, mut stand_ins) = (local.clone(), Vec::new());
+        for (index, path) in writable.iter().enumerate() {
+            // A link in the view's directory, named by its position, leads to one that the node has at another path.
+            match plan.view.as_ref().and_then(|view| view.join(index.to_string()).read_link().ok())
+            {
+                Some(place) => stand_ins.push((path.clone(), copy_tree(&place)?)),
+                None => in_place.push(path.clone()),
+            }
+        }
+        let open = own_disk::seal(&in_place).map_err(explain(
             "cannot make the node's own disk read-only, which needs Linux 5.12",
         ))?;
         // A served directory covers all that is in it, but for the agent's own.
