@@ -1,6 +1,12 @@
 """Seeded calls in a temporary directory. As a program, it prints all that can be told of such directories."""
 
-import hashlib, os, random, shutil, stat, struct, sys
+import hashlib
+import os
+import random
+import shutil
+import stat
+import struct
+import sys
 
 NAMES = "abcdef"
 ACCESS_LIST = struct.pack("<I" + "HHi" * 4, 2, 1, 6, -1, 4, 0, -1, 16, 4, -1, 32, 0, -1)
