@@ -26,6 +26,8 @@ pub enum Exit {
     Terminated,
     /// It exited with 0, but left commands running that had to be killed.
     KilledLeftovers,
+    /// One of Causeway's guards killed it, and has said why.
+    Stopped,
 }
 
 /// Why a member counts as dead.
@@ -67,7 +69,12 @@ impl Cause {
         matches!(
             self,
             Self::NodeLost
-                | Self::Exited(Exit::Vanished | Exit::Terminated | Exit::Signal(SIGKILL | SIGTERM))
+                | Self::Exited(
+                    Exit::Vanished
+                        | Exit::Terminated
+                        | Exit::Stopped
+                        | Exit::Signal(SIGKILL | SIGTERM)
+                )
         )
     }
 
@@ -77,6 +84,7 @@ impl Cause {
             Self::Aborted(code) | Self::Exited(Exit::Code(code)) => (code as u8).max(1),
             Self::Exited(Exit::Signal(signal)) => 128 | signal as u8,
             Self::Exited(Exit::Terminated) => 128 | SIGTERM as u8,
+            Self::Exited(Exit::Stopped) => 128 | SIGKILL as u8,
             Self::Exited(Exit::NotStarted(_)) => 127,
             _ => 1,
         }
@@ -101,6 +109,7 @@ impl fmt::Display for Cause {
                 f,
                 "left a command running that had to be killed (wait for it, or use --kill-leftovers)"
             ),
+            Self::Exited(Exit::Stopped) => write!(f, "was stopped by Causeway"),
             Self::SkippedFinalize => write!(f, "exited without calling MPI_Finalize"),
             Self::SkippedInit => {
                 write!(f, "exited without calling MPI_Init, which other ranks did")
@@ -116,13 +125,38 @@ impl Job {
         self.signals().any(|signal| signal == SIGTERM)
     }
 
+    /// Whether it has failed, and neither by its program's doing nor at its user's word.
+    pub(crate) fn was_cut_short(&self) -> bool {
+        let is_imposed = |death: &Death| match death.cause {
+            Cause::Exited(Exit::Signal(signal)) if self.signals().any(|it| it == signal) => false,
+            Cause::Exited(Exit::KilledLeftovers) => true,
+            ref cause => cause.is_external(),
+        };
+        match self.ending() {
+            Some(Ending::Cancelled) => false,
+            Some(Ending::ConsoleLost) => true,
+            _ if self.fault.is_some() || self.recovery_failure().is_some() => true,
+            _ => self.deaths().any(is_imposed),
+        }
+    }
+
     /// What `run` exits with. It is final once the job is closed.
     pub fn exit_code(&self) -> u8 {
         let fatal = self.deaths().filter(|death| !death.forgiven);
         let code = fatal.map(|death| death.cause.exit_code()).find(|&code| code != 0);
+        // As with MPICH. A script that resumed such a job at once might, say, run out of memory for ever.
+        let is_signalled = self.recovery_failure().is_none()
+            && self.deaths().any(|it| {
+                matches!(
+                    it.cause,
+                    Cause::Exited(Exit::Signal(SIGKILL | SIGTERM) | Exit::Terminated)
+                )
+            });
+        let is_kept = self.kept().is_some() || !self.shelved().is_empty();
         match self.ending() {
             Some(Ending::Cancelled) => 128 | SIGTERM as u8,
-            _ if self.kept().is_some() || !self.shelved().is_empty() => KEPT_STATUS,
+            Some(Ending::ConsoleLost) if is_kept => KEPT_STATUS,
+            _ if is_kept && !is_signalled => KEPT_STATUS,
             Some(Ending::ConsoleLost) => 1,
             _ if self.recovery_failure().is_some() => 1,
             _ => code.unwrap_or(self.fault.is_some().into()),

@@ -71,7 +71,7 @@ pub enum Event {
     Standbys(Vec<NodeId>),
     /// Nothing is left of the job on the hosts whose last ranks have died, so it lets them go.
     PruneHosts,
-    /// Whatever its ranks exit with, the job has failed, for this reason.
+    /// Whatever its ranks exit with, the job has failed, for this reason. One that can be kept ends at once.
     Fail(String),
     /// As `Lost`, for nodes of a finished job whose ranks had all exited, and so do not die.
     LostFinished(Vec<NodeId>),
@@ -117,10 +117,13 @@ impl Job {
     pub fn apply(&mut self, event: &Event) -> Result<(), Misfit> {
         let phase = self.attempt.as_ref().map(|attempt| attempt.phase);
         let running = self.life == Life::Running;
+        let is_shelved = !self.shelved().is_empty();
         let was_safe = self.is_transit_safe();
         match (event, phase) {
             // A console can judge a replay only after its end.
-            (Event::Fail(reason), _) => self.fault = Some(reason.clone()),
+            (Event::Fail(reason), _) => self.fail(reason),
+            (Event::End(Ending::Cancelled), _) if is_shelved => self.cancel_shelved(),
+            (Event::Protect(event), _) if is_shelved => self.unshelve(event)?,
             _ if self.is_closed() => return Err(Misfit::Ending),
             (Event::Begin { token, resize, spawn, nodes }, _) => {
                 self.begin(*token, resize, spawn, nodes)?;
@@ -470,11 +473,8 @@ impl Job {
             && survivor
             && !causes.values().any(|cause| matches!(cause, Cause::Aborted(_)));
         // The ranks may have saved their work because of the signal, and a rollback would undo that.
-        if self.life != Life::Running
-            && causes.values().any(|it| *it == Cause::Exited(Exit::Terminated))
-        {
-            self.drop_snapshots("the job ended after a SIGTERM");
-        }
+        let rules_rollback_out = self.life != Life::Running
+            && causes.values().any(|it| *it == Cause::Exited(Exit::Terminated));
         let deaths = causes.into_iter().filter_map(|(member, cause)| {
             let (rank, node) = (self.map().rank(member), self.seat(member)?.node);
             Some(Death { member, rank, node, forgiven: goes_on && cause.is_external(), cause })
@@ -484,6 +484,9 @@ impl Job {
         deaths.sort_by_key(|death| !matches!(death.cause, Cause::Aborted(_)));
         let reason = self.describe(&deaths[0]);
         self.kept_bytes += Arc::make_mut(&mut self.deaths).extend(deaths);
+        if rules_rollback_out {
+            self.put_snapshots_away();
+        }
         if needed.is_empty() {
             return Ok(());
         }
@@ -502,7 +505,7 @@ impl Job {
         self.spoil("the job ended");
         self.life = Life::Ending(ending);
         if self.is_doomed() {
-            self.drop_snapshots("the job ended");
+            self.put_snapshots_away();
         }
         if let Some(&Attempt { phase: Phase::Adopting(epoch), .. }) = self.attempt()
             && self.is_doomed()
@@ -515,7 +518,7 @@ impl Job {
         if let Some(&Attempt { phase: Phase::Adopting(epoch), .. }) = self.attempt() {
             self.conclude(Verdict::Done { epoch, stall: None });
         }
-        self.drop_snapshots("the job ended");
+        self.put_snapshots_away();
         self.life = Life::Closed(self.ending().unwrap_or(Ending::Finished));
         self.hosts = Arc::default();
         self.offered = Arc::default();

@@ -88,6 +88,9 @@ pub struct Job {
     /// The nodes that have done all their part in the current epoch, and may go.
     #[serde(deserialize_with = "stored::since_7")]
     pub(crate) finished: Arc<BTreeSet<NodeId>>,
+    /// See [`Creation::format`](crate::Creation::format).
+    #[serde(deserialize_with = "stored::since_8")]
+    pub(crate) format: u32,
 }
 
 impl Job {
@@ -147,9 +150,15 @@ impl Job {
             standbys: Vec::new(),
             fault: None,
             finished: Arc::default(),
+            format: stored::FORMAT,
         };
         job.arm();
         Ok(job)
+    }
+
+    /// Whether its events mean what they did before format 8 of the log.
+    pub(crate) fn began_before_format_8(&self) -> bool {
+        self.format < 8
     }
 
     pub fn id(&self) -> JobId {

@@ -2,10 +2,11 @@
 //!
 //! ```text
 //! suspend:  BeginAndHold ─▶ ... ─▶ Saved ─▶ Keep    or LetGo
-//! refused:  RollBack ─▶ Stopped ─▶ Keep
 //! no nodes: Strand ─▶ RollBack    or Strand(None), or Shelve
+//! shelved:  Keep    or End(Cancelled), or Forfeit
 //! ```
 //!
+//! Every ending shelves the job's safe snapshots, except success, `cancel` and the program's own failure.
 //! The log holds the snapshot until its console has copied the images, which `Keep` then says. A resumed job is a
 //! new one that begins in a rollback. It has the old one's epochs, since the ranks in the images know those.
 //! See `journal/keeping-a-job.md`.
@@ -17,9 +18,11 @@ use std::sync::Arc;
 use causeway_wire::{JobId, NodeId, SnapshotId, Timeline};
 use serde::{Deserialize, Serialize};
 
+use crate::planted::{Bug, planted};
 use crate::timing::SHELF_LIFE;
 use crate::{
-    Creation, Ending, HomeCopy, Job, Misfit, RollbackPlan, RollbackStep, Snapshot, Verdict,
+    Creation, Ending, HomeCopy, Job, Life, Misfit, Protect, RollbackPlan, RollbackStep, Snapshot,
+    Verdict,
 };
 
 /// What `run` exits with if its job is kept. It is `EX_TEMPFAIL`.
@@ -31,7 +34,7 @@ pub struct Keeping {
     pub timeline: Timeline,
     pub snapshot: SnapshotId,
     pub directory: OsString,
-    /// Why the job cannot roll back to it. A suspended job has no such reason.
+    /// Why the job could not go on. A suspended job has no such reason.
     pub refusal: Option<String>,
 }
 
@@ -64,7 +67,11 @@ impl Job {
     /// The safe snapshots with which it ended through no fault of its own, oldest first. Their holders keep the
     /// images for [`SHELF_LIFE`], or until a command gathers them into a directory.
     pub fn shelved(&self) -> &[Snapshot] {
-        if self.fault.is_some() { &[] } else { &self.protection.shelved }
+        if self.fault.is_some() && self.began_before_format_8() {
+            &[]
+        } else {
+            &self.protection.shelved
+        }
     }
 
     /// Where it was kept and how to run it on, for its user.
@@ -87,11 +94,55 @@ impl Job {
         ))
     }
 
-    /// A resumed job whose ranks have yet to run has its directory still.
+    /// Ends the job in a way that has shelved it in every format of the log.
     pub(crate) fn shelve(&mut self, ending: Ending) {
+        self.fill_shelf();
+        self.end(ending);
+    }
+
+    /// For a job that will not roll back again.
+    pub(crate) fn put_snapshots_away(&mut self) {
+        let has_better_place = self.kept().is_some() || !self.protection.shelved.is_empty();
+        let drops = self.began_before_format_8() || planted(Bug::DropByDefault);
+        if self.was_cut_short() && !has_better_place && !drops {
+            self.fill_shelf();
+        }
+        self.drop_snapshots("the job ended");
+    }
+
+    /// A resumed job whose ranks have yet to run has its directory still.
+    fn fill_shelf(&mut self) {
         let safe = self.snapshots().iter().filter(|it| it.is_safe() && self.is_past_resuming());
         self.protection.shelved = safe.cloned().collect();
-        self.end(ending);
+    }
+
+    /// A later snapshot would hold what the fault has done, and its `resume` would succeed. So none may follow.
+    pub(crate) fn fail(&mut self, reason: &str) {
+        self.fault = Some(reason.into());
+        if !self.is_doomed() && !self.began_before_format_8() {
+            self.spoil(reason);
+            if self.safe_snapshot().is_some() {
+                self.end(Ending::Failed);
+            }
+        }
+    }
+
+    pub(crate) fn cancel_shelved(&mut self) {
+        self.protection.shelved.clear();
+        let life = if self.is_closed() { Life::Closed } else { Life::Ending };
+        self.life = life(Ending::Cancelled);
+    }
+
+    pub(crate) fn unshelve(&mut self, event: &Protect) -> Result<(), Misfit> {
+        match event {
+            Protect::Keep(keeping) if self.awaits(keeping) => {
+                self.protection.kept = Some(Arc::new(keeping.clone()));
+            }
+            Protect::Forfeit(reason) => _ = self.fault.get_or_insert_with(|| reason.clone()),
+            _ => return Err(Misfit::Ending),
+        }
+        self.protection.shelved.clear();
+        Ok(())
     }
 
     /// This version of a job, with one snapshot as a later version has it. It must have been begun.
@@ -107,9 +158,9 @@ impl Job {
         let is_undoing = self.rollback().is_some_and(|rollback| {
             (rollback.snapshot, rollback.step) == (keeping.snapshot, RollbackStep::Undoing)
         });
-        self.timeline() == keeping.timeline
-            && self.snapshot(keeping.snapshot).is_some_and(|snapshot| snapshot.is_safe())
-            && (is_held || is_undoing)
+        let is_safe = self.snapshot(keeping.snapshot).is_some_and(|snapshot| snapshot.is_safe());
+        self.shelved().iter().any(|snapshot| snapshot.id == keeping.snapshot)
+            || self.timeline() == keeping.timeline && is_safe && (is_held || is_undoing)
     }
 
     /// False for a resumed job whose ranks have yet to run, or never did.

@@ -68,8 +68,8 @@ pub use ownership::{Drain, NodeUse, usable_nodes};
 pub use pace::{Pace, Pacer, SnapshotTimes};
 pub use parcel::{Fanout, Parcel};
 pub use participant::{
-    Action, CaptureStep, CopyId, Facts, ImageAction, ImageFacts, MoveStep, Mover, Process,
-    Progress, Review, Transfer, review,
+    Action, Blame, CaptureStep, CopyId, Facts, ImageAction, ImageFacts, MoveStep, Mover, Process,
+    Progress, Review, Setback, Transfer, review,
 };
 pub use power::{Switch, Switched, Switching};
 pub use protection::{Protect, Recovery, Rollback, RollbackPlan, RollbackStep};

@@ -218,8 +218,10 @@ pub enum ProtectionRequest {
     Hold,
     /// From the console: the ranks that are held after this snapshot are to run on.
     LetGo(SnapshotId),
-    /// From the console. The job shows whether it came in time.
+    /// From the console, or from whoever has gathered a shelved job. The job shows whether it came in time.
     Keep(crate::Keeping),
+    /// From the console: its shelved job can never be resumed, for this reason.
+    Forfeit(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -236,9 +238,9 @@ pub enum ConsoleRequest {
     Standbys(Vec<NodeId>),
     /// The pids of the job's ranks. The reply has those of all other jobs.
     Pids(crate::PidClaim),
-    /// The job runs on, but must not succeed, for this reason.
+    /// The job must not succeed, for this reason.
     Fail(String),
-    /// The job must end, for this reason.
+    /// The job must end, for this reason. It is shelved.
     GiveUp(String),
 }
 

@@ -13,7 +13,7 @@ use causeway_wire::{AttemptId, Change, MemberId, NodeId, Seat, WorldId};
 use serde::{Deserialize, Serialize};
 
 use self::images::is_settled;
-pub use self::images::{CaptureStep, ImageAction, ImageFacts, Progress};
+pub use self::images::{Blame, CaptureStep, ImageAction, ImageFacts, Progress, Setback};
 use crate::planted::{Bug, planted};
 use crate::{Attempt, Cause, Ending, Exit, Finding, Incarnation, Job, Life, Phase, Report};
 

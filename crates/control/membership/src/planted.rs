@@ -46,6 +46,10 @@ pub enum Bug {
     ReplaceLiveConsole,
     /// Ranks run on after the snapshot that carries their move, as after any other.
     RunInTransit,
+    /// A node that cannot take an image makes the job give its snapshot up.
+    BlameSnapshotForNode,
+    /// An ending drops the job's snapshots, unless it is one of a few that shelve them.
+    DropByDefault,
 }
 
 #[cfg(any(test, feature = "planted-bugs"))]

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! snapshot: Begin ─▶ Staged ─▶ Frozen ─▶ Marked ─▶ Saved [─▶ SendHome ─▶ SentHome]    or Spoil
-//! rollback: RollBack ─▶ Stopped ─▶ Undone ─▶ Resume    or RollBack again, or GiveUp
+//! rollback: RollBack ─▶ Stopped ─▶ Undone ─▶ Resume    or RollBack again, or Shelve
 //! ```
 //!
 //! `Marked` and `Undone` are the console's word. Every other step is the nodes' vote.
@@ -151,7 +151,7 @@ pub enum Protect {
     Stopped,
     Undone,
     Resume,
-    /// Ends the job, which cannot be saved for this reason.
+    /// As `Shelve`, but its snapshots are dropped. Only logs from before format 8 have it.
     GiveUp(String),
     /// A resize goes on without its snapshot, which cannot begin for this reason.
     Forgo(String),
@@ -163,13 +163,15 @@ pub enum Protect {
     },
     /// They run on, since the job could not be suspended.
     LetGo,
-    /// Ends the job, whose snapshot is in a directory.
+    /// The job's snapshot is in a directory. That ends a job that is held, and frees the nodes of one that is shelved.
     Keep(Keeping),
     /// Sets [`Job::stranded_by`].
     Strand(Option<String>),
-    /// As `GiveUp`, but its snapshots are [shelved](Job::shelved).
+    /// Ends the job, which cannot go on for this reason. Its snapshots are [shelved](Job::shelved).
     Shelve(String),
     SetPace(Pace),
+    /// A shelved job can never be resumed, for this reason.
+    Forfeit(String),
 }
 
 impl Job {
@@ -192,7 +194,8 @@ impl Job {
     }
 
     pub(crate) fn can_have_snapshots(&self) -> bool {
-        !self.spec.settings.elastic && self.life == Life::Running
+        let is_sound = self.fault.is_none() || self.began_before_format_8();
+        !self.spec.settings.elastic && self.life == Life::Running && is_sound
     }
 
     fn is_leaving_home(&self) -> bool {

@@ -71,14 +71,18 @@ pub struct Creation {
     pub nodes: Vec<NodeEntry>,
     #[serde(deserialize_with = "stored::since_4")]
     pub time: WallTime,
+    /// The log's format at the time, or zero before 8. The job's events keep the meaning that they had in it.
+    #[serde(deserialize_with = "stored::since_8")]
+    pub format: u32,
 }
 
 impl Creation {
     pub(crate) fn job(&self, id: JobId, origin: Option<&Origin>) -> Result<Job, Misfit> {
-        match origin {
+        let job = match origin {
             Some(origin) => Job::resumed(id, self, origin),
             None => Job::new(id, self.token, self.spec.clone(), self.seats.clone(), &self.nodes),
-        }
+        };
+        Ok(Job { format: self.format, ..job? })
     }
 }
 

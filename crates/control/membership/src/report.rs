@@ -6,7 +6,7 @@ use causeway_wire::local::{CallSite, SpawnRequest};
 use causeway_wire::{Epoch, MemberId, NodeId, SnapshotId, WorldId};
 use serde::{Deserialize, Serialize};
 
-use crate::Cause;
+use crate::{Blame, Cause};
 
 /// What is true of one version of a job. A domain's report is the union of its nodes' reports.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -69,7 +69,7 @@ pub enum Finding {
     Unrestored,
     Unrestorable {
         node: NodeId,
-        lacks_image: bool,
+        blame: Blame,
         reason: String,
     },
     /// A rank stands still until the console has taken its output. It only explains a wait.

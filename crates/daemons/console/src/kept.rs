@@ -17,12 +17,12 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use causeway_membership::messages::{ConsoleRequest, ProtectionRequest};
+use causeway_membership::messages::ProtectionRequest;
 use causeway_membership::{Ending, Job, Keeping, Outcome, Snapshot};
 use causeway_membership_driver::{Client, JOB_FORGOTTEN};
 use causeway_mesh::{Listener, Stream};
 use causeway_wire::{Role, SnapshotId};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::watch;
 use tokio::task::block_in_place;
 
 use self::claim::Claim;
@@ -40,13 +40,6 @@ use super::input::{Feeder, SavedInput};
 pub const SUSPEND_SERVICE: &str = "suspend";
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
-
-/// A rollback that the console has refused, and where to say why the job could not be kept either.
-struct Refused {
-    snapshot: SnapshotId,
-    cause: String,
-    outcome: oneshot::Sender<anyhow::Result<()>>,
-}
 
 /// The error of a `run` that was given up and has come back. Its process is to resume the job from this directory.
 #[derive(Debug)]
@@ -77,7 +70,6 @@ pub struct Custodian {
     origin: Mutex<Option<(Directory, SnapshotId)>>,
     /// Held from when a directory is written or opened until the ranks run, or this console ends.
     claim: Mutex<Option<Claim>>,
-    refusals: mpsc::Sender<Refused>,
     /// The last version of the job that had snapshots, and the lock on its [`Handover`].
     handed_over: Mutex<Option<(Arc<Job>, Option<File>)>>,
 }
@@ -86,7 +78,6 @@ pub struct Custodian {
 pub struct Calls {
     suspensions: Listener,
     images: Listener,
-    refusals: mpsc::Receiver<Refused>,
 }
 
 impl Custodian {
@@ -96,7 +87,7 @@ impl Custodian {
         invocation: Invocation,
         resumed: Option<KeptJob>,
     ) -> (Arc<Self>, Calls) {
-        let (mesh, (sender, refusals)) = (client.mesh(), mpsc::channel(1));
+        let mesh = client.mesh();
         let (suspensions, images) =
             (mesh.listen(SUSPEND_SERVICE), mesh.listen(causeway_agent::IMAGE_SERVICE));
         let (origin, claim) =
@@ -109,12 +100,11 @@ impl Custodian {
             invocation,
             origin,
             claim,
-            refusals: sender,
             handed_over: Mutex::default(),
             gathered: OnceLock::new(),
             has_open_input: false.into(),
         };
-        (Arc::new(this), Calls { suspensions, images, refusals })
+        (Arc::new(this), Calls { suspensions, images })
     }
 
     /// Does one thing at a time, so that no ranks are let go while their images are copied.
@@ -131,9 +121,6 @@ impl Custodian {
             }
             tokio::select! {
                 stream = calls.suspensions.accept() => drop(self.answer(stream, &mut versions).await),
-                Some(Refused { snapshot, cause, outcome }) = calls.refusals.recv() => {
-                    let _ = outcome.send(self.keep(&mut versions, snapshot, None, Some(cause)).await);
-                }
                 changed = versions.changed() => if changed.is_err() { return },
             }
         }
@@ -173,11 +160,12 @@ impl Custodian {
     pub async fn gather_shelved(&self, job: Arc<Job>) -> (Option<SnapshotId>, Arc<Job>) {
         let Some(newest) = job.shelved().last().map(|it| it.id) else { return (None, job) };
         let last_seen = self.handed_over.lock().unwrap().as_ref().map(|(job, _)| job.clone());
-        let check = || Effects::load(self.invocation.journal()?)?.check_reversible(newest);
-        if let Err(error) = check() {
+        let effects = self.book.open().lasting_effects();
+        if let Err(error) = effects.check_reversible(newest) {
             self.book.say(format!("the job cannot be kept: {error:#}"));
             // If the log does not hear of it, `resume` refuses the job for the same cause.
-            let _ = self.client.console(job.id(), ConsoleRequest::Fail(error.to_string())).await;
+            let _ =
+                self.client.protect(job.id(), ProtectionRequest::Forfeit(error.to_string())).await;
             return (None, self.client.job_by_id(job.id()).await.unwrap_or(job));
         }
         let domains = self.client.domains(&[]).await.unwrap_or_default();
@@ -192,12 +180,8 @@ impl Custodian {
             None => None,
         };
         let Some((snapshot, directory)) = gathered else { return (Some(newest), job) };
-        self.book.say(format!(
-            "its images have been gathered in {}, which needs no node and does not expire",
-            directory.display()
-        ));
         self.gathered.get_or_init(|| directory);
-        (Some(snapshot), job)
+        (Some(snapshot), self.client.job_by_id(job.id()).await.unwrap_or(job))
     }
 
     /// What came through a pipe while this process became `resume` would be lost.
@@ -222,7 +206,7 @@ impl Custodian {
         cause: &str,
     ) -> anyhow::Result<(SnapshotId, PathBuf)> {
         let input = async |snapshot, file: &mut File| self.save_input(snapshot, file).await;
-        self.handover(job).gather(self.client.mesh(), source, snapshots, cause, input).await
+        self.handover(job).gather(&self.client, source, snapshots, cause, input).await
     }
 
     /// Ranks that run change the files, so no directory from before can be resumed any more.
@@ -261,17 +245,6 @@ impl Custodian {
         let is_needed = job.keeping_advice().is_some() || !job.is_past_resuming();
         self.invocation.journal().into_iter().filter(|_| !is_needed).for_each(Handover::remove);
         is_needed
-    }
-
-    /// Ends a job that cannot roll back to this snapshot, unless another rollback begins meanwhile.
-    pub async fn keep_refused(&self, snapshot: SnapshotId, cause: String) -> anyhow::Result<()> {
-        let (outcome, told) = oneshot::channel();
-        self.refusals
-            .send(Refused { snapshot, cause, outcome })
-            .await
-            .ok()
-            .context(JOB_FORGOTTEN)?;
-        told.await?
     }
 
     async fn answer(
@@ -313,7 +286,7 @@ impl Custodian {
         // This frees the name of the directory that it was resumed from.
         block_in_place(|| (self.hand_over(&job), self.follow(&job)));
         let snapshot = job.held_snapshot().context("it has rolled back meanwhile; try again")?;
-        self.keep(versions, snapshot, place, None).await
+        self.keep(versions, snapshot, place).await
     }
 
     /// The job as the leader has it now, or later.
@@ -333,15 +306,18 @@ impl Custodian {
         versions: &mut watch::Receiver<Arc<Job>>,
         snapshot: SnapshotId,
         place: Option<PathBuf>,
-        refusal: Option<String>,
     ) -> anyhow::Result<()> {
         const OVERTAKEN: &str = "it has rolled back or ended meanwhile";
         let (job, journal) = (versions.borrow().clone(), self.invocation.journal()?);
         let path = place.unwrap_or_else(|| shelved::default_place(journal, &job));
         let unwritable = || format!("cannot write {}", path.display());
         let directory = Directory::create(path.clone()).with_context(unwritable)?;
-        let keeping =
-            Keeping { timeline: job.timeline(), snapshot, directory: path.clone().into(), refusal };
+        let keeping = Keeping {
+            timeline: job.timeline(),
+            snapshot,
+            directory: path.clone().into(),
+            refusal: None,
+        };
         let mut later = versions.clone();
         let written = tokio::select! {
             written = self.write(&directory, &job, &keeping) => written.with_context(unwritable),
@@ -366,8 +342,8 @@ impl Custodian {
     ) -> anyhow::Result<()> {
         let snapshot = job.snapshot(keeping.snapshot).context("its snapshot has gone")?;
         let input = self.save_input(snapshot.id, &mut directory.create_input()?).await?;
-        let (holders, cause) = ((self.client.mesh(), Source::Holders), keeping.refusal.as_deref());
-        let claim = self.handover(job).write(directory, holders, snapshot, input, cause).await?;
+        let holders = (self.client.mesh(), Source::Holders);
+        let claim = self.handover(job).write(directory, holders, snapshot, input, None).await?;
         *self.claim.lock().unwrap() = Some(claim);
         Ok(())
     }

@@ -22,7 +22,6 @@ use tokio::time::sleep;
 
 use super::book::Book;
 use super::input::Feeder;
-use super::kept::Custodian;
 use super::output::delays;
 use super::tenure::Tenure;
 use super::transcript::Entry;
@@ -60,8 +59,6 @@ struct Progress {
     marked: Option<SnapshotId>,
     covered: Option<SnapshotId>,
     undone: Timeline,
-    /// The snapshot of a rollback that an option, or mending the job's files, could let run if it is refused.
-    keepable: Option<SnapshotId>,
     kept: Vec<SnapshotId>,
     announced: Timeline,
     rolling_back_since: Option<Instant>,
@@ -118,12 +115,7 @@ impl Protector {
     }
 
     /// Does what each version of the job asks of the console.
-    pub async fn follow(
-        self: Arc<Self>,
-        client: Client,
-        custodian: Arc<Custodian>,
-        mut versions: watch::Receiver<Arc<Job>>,
-    ) {
+    pub async fn follow(self: Arc<Self>, client: Client, mut versions: watch::Receiver<Arc<Job>>) {
         tokio::spawn(self.clone().tidy(versions.clone()));
         tokio::spawn(
             self.clone().answer_inquiries(client.mesh().listen(OBSTACLE_SERVICE), versions.clone()),
@@ -145,14 +137,6 @@ impl Protector {
             progress = after;
             if let Some(ProtectionRequest::Undone(timeline, outcome @ Ok(()))) = &mut report {
                 *outcome = self.outwait_locks(*timeline, &versions).await;
-            }
-            if let Some(snapshot) = progress.keepable.take()
-                && let Some(ProtectionRequest::Undone(_, Err(cause))) = &mut report
-            {
-                match custodian.keep_refused(snapshot, cause.clone()).await {
-                    Ok(()) => report = None,
-                    Err(error) => *cause = format!("{cause}. Nor can it be kept: {error:#}"),
-                }
             }
             while let Some(report) = &report
                 && client.protect(id, report.clone()).await.is_err()
@@ -197,14 +181,22 @@ impl Protector {
             return is_new.then(|| {
                 ProtectionRequest::Undone(
                     job.timeline(),
-                    self.undo(job, rollback.snapshot, progress).map(open),
+                    self.undo(job, rollback.snapshot).map(open),
                 )
             });
         }
         let id =
             job.unsafe_snapshot().filter(|snapshot| snapshot.step == SnapshotStep::Marking)?.id;
         let is_new = progress.marked.replace(id) != Some(id);
-        is_new.then(|| ProtectionRequest::Marked(id, self.mark(job.timeline(), id)))
+        is_new.then(|| {
+            // The log may not have heard of the failure yet, and `resume` must never start from after it.
+            let has_failed = self.book.open().have_files_failed;
+            let failure = has_failed.then(|| "a rank's use of a file has failed".into());
+            ProtectionRequest::Marked(
+                id,
+                failure.map_or_else(|| self.mark(job.timeline(), id), Err),
+            )
+        })
     }
 
     fn announce(&self, job: &Job, progress: &mut Progress) {
@@ -449,12 +441,7 @@ impl Protector {
         self.book.enter(Entry::Mark(snapshot));
     }
 
-    fn undo(
-        &self,
-        job: &Arc<Job>,
-        snapshot: SnapshotId,
-        progress: &mut Progress,
-    ) -> Result<(), String> {
+    fn undo(&self, job: &Arc<Job>, snapshot: SnapshotId) -> Result<(), String> {
         let timeline = job.timeline();
         self.files.fence();
         self.book.fence(job);
@@ -465,8 +452,6 @@ impl Protector {
         if !transcript.printer.has_mark(snapshot) {
             return Err("the console has no record of its output at that snapshot".into());
         }
-        progress.keepable =
-            transcript.lasting_effects().check_reversible(snapshot).is_ok().then_some(snapshot);
         if let Some(cause) = transcript.obstacles(snapshot, &job.spec().allowances).next() {
             return Err(cause);
         }

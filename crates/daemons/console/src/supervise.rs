@@ -2,7 +2,7 @@
 
 mod signals;
 
-use std::io;
+use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,7 +34,7 @@ pub async fn until_closed(
 ) -> anyhow::Result<u8> {
     let (mut deaths_told, mut delay_told) = (job.death_count(), false);
     let mut versions = client.watch(job);
-    tokio::spawn(protector.clone().follow(client.clone(), custodian.clone(), versions.clone()));
+    tokio::spawn(protector.clone().follow(client.clone(), versions.clone()));
     let job = loop {
         let job = versions.borrow_and_update().clone();
         console.follow(&job);
@@ -65,20 +65,21 @@ pub async fn until_closed(
         tokio::task::block_in_place(|| protector.check_replay(&job));
     }
     let (shelved, job) = custodian.gather_shelved(job).await;
-    let refused = job.kept().filter(|kept| kept.refusal.is_some()).map(|kept| kept.snapshot);
-    if let Some(snapshot) = shelved.or(refused) {
+    if let Some(snapshot) = shelved {
         protector.leave_streams_at(job.timeline(), snapshot);
     }
     console.book.enter(Entry::Closed(Vec::new()));
     let have_files_failed = console.book.open().have_files_failed;
     protector.close(|| custodian.finish(&job));
     match console.book.broken.borrow().as_ref() {
+        _ if job.keeping_advice().is_some() => {}
         Some(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(BROKEN_PIPE),
         Some(error) => anyhow::bail!(describe_break(error)),
         None => {}
     }
     let is_spoilt = console.book.open().printer.is_spoilt();
-    if let Some(returned) = custodian.returned(&job).filter(|_| !have_files_failed && !is_spoilt) {
+    let is_sound = !have_files_failed && !is_spoilt && console.book.broken.borrow().is_none();
+    if let Some(returned) = custodian.returned(&job).filter(|_| is_sound) {
         return Err(returned.into());
     }
     Ok(conclude(&job).max((have_files_failed || is_spoilt).into()))
@@ -111,10 +112,11 @@ pub fn conclude(job: &Job) -> u8 {
     if let Some(failure) =
         job.failure().filter(|_| job.kept().is_none_or(|kept| kept.refusal.is_some()))
     {
-        eprintln!("causeway: job {name} failed: {failure}");
+        // The stream that has failed may be this one.
+        let _ = writeln!(io::stderr(), "causeway: job {name} failed: {failure}");
     }
     if let Some(advice) = job.keeping_advice() {
-        eprintln!("causeway: job {name} is {advice}");
+        let _ = writeln!(io::stderr(), "causeway: job {name} is {advice}");
     }
     job.exit_code()
 }

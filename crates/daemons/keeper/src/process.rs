@@ -353,8 +353,9 @@ impl Keeper {
             Some(Ending::Exited(0)) => reads.or(self.is_killed.then_some(false)),
             _ => Some(true),
         };
-        if may_stand == Some(false) && !self.told.ending {
-            self.ending = Some(Ending::Signalled(libc::SIGKILL));
+        let is_stopped = self.ending.is_some() && self.witness.has_stopped_command();
+        if (may_stand == Some(false) || is_stopped) && !self.told.ending {
+            self.ending = Some(Ending::Stopped);
         } else if may_stand == Some(false) {
             self.has_killed_leftovers = true;
         }

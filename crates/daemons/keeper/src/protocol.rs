@@ -113,6 +113,8 @@ pub enum Ending {
     Exited(i32),
     Signalled(i32),
     NotStarted(String),
+    /// A guard has killed it.
+    Stopped,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

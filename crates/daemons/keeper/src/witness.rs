@@ -201,9 +201,9 @@ impl Shared {
         self.tell(Channel::Error, &format!("causeway: {text}\n"));
         let pid = self.pid.load(Ordering::Relaxed);
         assert!(pid > 0, "only a rank that has run is stopped");
-        match self.has_ended.load(Ordering::Relaxed) {
-            true => self.has_stopped.store(true, Ordering::Relaxed),
-            false => crate::child::send_signal(pid as i32, libc::SIGKILL),
+        self.has_stopped.store(true, Ordering::Relaxed);
+        if !self.has_ended.load(Ordering::Relaxed) {
+            crate::child::send_signal(pid as i32, libc::SIGKILL);
         }
     }
 

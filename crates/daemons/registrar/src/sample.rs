@@ -319,7 +319,8 @@ fn records(
         job.apply(&event).unwrap();
         Record::Append { job: id, version, event: Arc::new(event), time: WallTime(1000 * version) }
     });
-    [Record::Create(Creation { token, spec, seats, nodes: nodes.to_vec(), time: WallTime(1) })]
+    let (nodes, time) = (nodes.to_vec(), WallTime(1));
+    [Record::Create(Creation { token, spec, seats, nodes, time, format: format::VERSION })]
         .into_iter()
         .chain(appends)
         .collect()

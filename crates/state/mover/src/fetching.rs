@@ -59,6 +59,31 @@ pub struct Fetch {
     lacking: OnceLock<Semaphore>,
 }
 
+/// Why one supplier has given nothing.
+#[derive(Debug, thiserror::Error)]
+pub enum FetchError {
+    /// It has said that it has no copy, or has sent a damaged one.
+    #[error(transparent)]
+    Lacking(Refusal),
+    #[error(transparent)]
+    NoRoom(Refusal),
+    /// Nothing is known of its copy.
+    #[error(transparent)]
+    Broken(Refusal),
+}
+
+impl From<io::Error> for FetchError {
+    fn from(error: io::Error) -> Self {
+        use io::ErrorKind::*;
+        match error.kind() {
+            StorageFull | QuotaExceeded | FileTooLarge | ReadOnlyFilesystem | PermissionDenied => {
+                Self::NoRoom(error.into())
+            }
+            _ => Self::Broken(error.into()),
+        }
+    }
+}
+
 impl Mover {
     /// Begins to fetch an image, or only one shard of it. None is needed if the whole image is here.
     pub fn begin_fetch(&self, image: Passage, wanted: Option<Shard>) -> Option<Fetch> {
@@ -159,9 +184,10 @@ impl Mover {
         &self,
         fetch: &Fetch,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    ) -> Result<bool, Refusal> {
-        let Offer { mut label, age, can_omit } =
-            protocol::read::<Offered>(stream).await?.map_err(Refusal::new)?;
+    ) -> Result<bool, FetchError> {
+        let Offer { mut label, age, can_omit } = protocol::read::<Offered>(stream)
+            .await?
+            .map_err(|it| FetchError::Lacking(Refusal::new(it)))?;
         label.taken = SystemTime::now().checked_sub(age).unwrap_or(SystemTime::UNIX_EPOCH);
         let Some(other) = label.shard.filter(|&shard| Some(shard) != fetch.wanted) else {
             let received = self.receive(fetch, &mut label, can_omit, stream).await?;
@@ -193,7 +219,7 @@ impl Mover {
         label: &mut Label,
         can_omit: bool,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    ) -> Result<(NamedTempFile, Content), Refusal> {
+    ) -> Result<(NamedTempFile, Content), FetchError> {
         let layout = label.shard.map(|shard| Layout::of(label.image.size, shard)).transpose()?;
         let bytes = layout.map_or(label.image.size, Layout::shard_bytes);
         let file = self.incoming(bytes).await?;
@@ -212,9 +238,9 @@ impl Mover {
         Ok((file, content))
     }
 
-    async fn incoming(&self, bytes: u64) -> Result<Hashing<NamedTempFile>, Refusal> {
+    async fn incoming(&self, bytes: u64) -> Result<Hashing<NamedTempFile>, FetchError> {
         let file = self.blocking(move |shared| shared.archive.incoming(bytes)).await;
-        file.map(Hashing::new).map_err(Refusal::new)
+        file.map(Hashing::new).map_err(|error| FetchError::NoRoom(Refusal::new(error)))
     }
 
     /// Answers an offer, and gets the mapped files that this node lacks.
@@ -248,9 +274,9 @@ impl Mover {
         fetch: &Fetch,
         (file, stored): (NamedTempFile, Content),
         label: Label,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), FetchError> {
         if label.shard.is_none() && stored != label.image {
-            return Err(Refusal::new("its copy is damaged"));
+            return Err(FetchError::Lacking(Refusal::new("its copy is damaged")));
         }
         let label = Label { stored, ..label };
         if fetch.is_durable {

@@ -50,7 +50,7 @@ use causeway_program_store::Store;
 use causeway_wire::{AttemptId, JobId, MemberId};
 pub use company::Company;
 pub use environment::{disks_variable, launch_environment};
-pub use fetching::Fetch;
+pub use fetching::{Fetch, FetchError};
 pub use host::{Passage, Restorer, Source, Target};
 pub use platform::Platform;
 pub use protocol::{read as read_message, write as write_message};

@@ -132,8 +132,13 @@ async fn cancel(
     globals: &Globals,
 ) -> anyhow::Result<ExitCode> {
     let job = client.job(name).await?;
-    let had_ended = job.is_closed();
-    client.cancel(job.id()).await?;
+    let had_ended = job.is_closed() && job.shelved().is_empty();
+    // That is how a job which is being kept stops waiting for nodes, so it must not give the job up.
+    if !force || job.is_closed() || job.shelved().is_empty() {
+        client.cancel(job.id()).await?;
+    }
+    let job = client.job_by_id(job.id()).await?;
+    let kept = job.keeping_advice().map(|advice| format!("had already ended, and is {advice}"));
     let (id, mut watch) = (job.id(), client.watch(job));
     let abandon = async {
         while force && client.abandon(id).await.is_ok() {
@@ -146,6 +151,7 @@ async fn cancel(
         never = abandon => never,
     };
     let (outcome, code, text) = match closed {
+        Ok(Ok(_)) if let Some(kept) = &kept => ("done", 0, kept.as_str()),
         _ if had_ended => ("done", 0, "had already ended"),
         Ok(Ok(_)) if force => {
             ("done", 0, "is cancelled, and its ranks are gone from every domain that answers")

@@ -42,7 +42,7 @@ impl Coordinator {
             }
             ConsoleRequest::Fail(reason) => job.fault.is_none().then(|| Event::Fail(clip(reason))),
             ConsoleRequest::GiveUp(reason) => (held.command == job.console() && !job.is_doomed())
-                .then(|| Event::Protect(Protect::GiveUp(clip(reason)))),
+                .then(|| Event::Protect(Protect::Shelve(clip(reason)))),
             ConsoleRequest::Pids(pids) => return Some(self.exchange_pids(job.id(), pids)),
         };
         let Some(event) = event else { return Some(Reply::Logged) };
@@ -101,7 +101,7 @@ impl Coordinator {
     /// Nothing, while the rollback waits for a node.
     fn leave_timeline(&self, job: &Job, cause: &str) -> Option<Event> {
         let plan = self.plan_rollback(job, Loss { cause: clip(cause), ..Loss::default() })?;
-        Some(Event::Protect(plan.map_or_else(Protect::GiveUp, Protect::RollBack)))
+        Some(Event::Protect(plan.map_or_else(Protect::Shelve, Protect::RollBack)))
     }
 }
 

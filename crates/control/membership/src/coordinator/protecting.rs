@@ -36,6 +36,9 @@ impl Coordinator {
                     ..keeping.clone()
                 })
             }),
+            ProtectionRequest::Forfeit(reason) => {
+                job.shelved().first().map(|_| Protect::Forfeit(clip(reason)))
+            }
             ProtectionRequest::Abandon(domains) => {
                 return self
                     .for_outcome(held, job, |this, held, job| this.abandon(held, job, domains));
@@ -70,10 +73,10 @@ impl Coordinator {
                         .rollback()
                         .is_some_and(|rollback| rollback.step == RollbackStep::Undoing);
                 let cause = job.recoveries().last().map_or("", |recovery| &recovery.cause);
-                let give_up = |why: &String| {
-                    Protect::GiveUp(format!("{cause}, and it cannot roll back: {}", clip(why)))
+                let shelve = |why: &String| {
+                    Protect::Shelve(format!("{cause}, and it cannot roll back: {}", clip(why)))
                 };
-                is_due.then(|| outcome.as_ref().map_or_else(give_up, |()| Protect::Undone))
+                is_due.then(|| outcome.as_ref().map_or_else(shelve, |()| Protect::Undone))
             }
         };
         let Some(step) = step else { return Some(Reply::Logged) };
@@ -116,7 +119,7 @@ impl Coordinator {
         if job.life() != Life::Running {
             return Err(Misfit::Ending.to_string());
         }
-        self.overflow().map_or(Ok(()), Err)?;
+        job.fault.clone().or_else(|| self.overflow()).map_or(Ok(()), Err)?;
         let domains = job.domains();
         let ballot = self.ballot(job, &domains);
         if let Some(freeze) = self.freeze(job, &ballot, Some(held.token)) {

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_wire::{Change, DomainId, HostId, JobId, JobSpec, MemberId, NodeId, Seat, codec};
+use causeway_wire::{
+    Change, DomainId, HostId, JobId, JobSpec, MemberId, NodeId, Seat, codec, stored,
+};
 
 use super::{Coordinator, JOBS_MAX, Order};
 use crate::messages::{Reply, Request, ToCommand};
@@ -118,7 +120,8 @@ impl Coordinator {
                 Some(Reply::Logged)
             }
             Request::Cancel(id) => self.with_job(*id, |this, job| {
-                this.log_unless(job.is_doomed(), job, Event::End(Ending::Cancelled))
+                let is_gone = job.is_doomed() && job.shelved().is_empty();
+                this.log_unless(is_gone, job, Event::End(Ending::Cancelled))
             }),
             Request::Abandon(id) => self.with_job(*id, |this, job| {
                 let is_cut_off =
@@ -259,7 +262,7 @@ impl Coordinator {
         let nodes =
             self.enlist(BTreeSet::new(), seats.iter().map(|seat| seat.node).collect(), None)?;
         let (spec, seats, time) = (spec.clone(), seats.to_vec(), self.wall_time());
-        let creation = Creation { token, spec, seats, nodes, time };
+        let creation = Creation { token, spec, seats, nodes, time, format: stored::FORMAT };
         let job = creation.job(JobId::default(), origin.map(Arc::as_ref));
         job.map_err(|misfit| Obstacle::Lasting(misfit.to_string()))?;
         Ok(match (origin, site) {

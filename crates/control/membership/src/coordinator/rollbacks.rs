@@ -11,12 +11,15 @@ use super::decide::clip;
 use crate::ending::SIGTERM;
 use crate::planted::{Bug, planted};
 use crate::{
-    Cause, Exit, Finding, Job, NodeEntry, NodeInfo, Protect, Rollback, RollbackPlan, RollbackStep,
-    Snapshot, Token,
+    Blame, Cause, Exit, Finding, Job, NodeEntry, NodeInfo, Protect, Rollback, RollbackPlan,
+    RollbackStep, Snapshot, Token,
 };
 
-/// A snapshot is given up once this many nodes have failed to restart a rank from it, or one node this often.
+/// A snapshot is given up once this many of its holders have had a whole image and could not restart its rank.
+/// One node fails this often only when all others have failed too.
 const FAILURES_MAX: usize = 3;
+/// However many nodes are left to try, a job is shelved after this many failures in a row.
+const TRIES_MAX: u32 = 64;
 
 /// The most nodes that a cause spells out.
 const NODES_NAMED_MAX: usize = 4;
@@ -27,10 +30,20 @@ pub(super) struct Loss {
     pub lost: BTreeSet<NodeId>,
     /// The node that could not do its part in the rollback in progress.
     pub failed: Option<NodeId>,
-    /// Whether the snapshot of that rollback is of no more use.
-    pub is_spent: bool,
+    pub prospect: Prospect,
     pub cause: String,
     pub token: Option<Token>,
+}
+
+/// What a failure means for the snapshot of the rollback in progress.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Prospect {
+    #[default]
+    Good,
+    /// Its images are of no use, so an older one must do.
+    Spent,
+    /// Nothing speaks against it, but no node can take it.
+    NoTaker,
 }
 
 impl Loss {
@@ -50,6 +63,8 @@ pub(super) enum Impasse {
     NoSnapshot(String),
     #[error("{0}, and no node is left for the ranks")]
     NoNode(String),
+    #[error("{0}, and no other node can take the rank")]
+    NoTaker(String),
 }
 
 /// The step that the votes call for.
@@ -93,28 +108,33 @@ pub(super) fn loss(
         loss.cause = format!("{} restarted without the job's ranks", list(job, &nodes.collect()));
     } else {
         let rollback = job.rollback()?;
-        let (node, lacks_image, reason) =
+        let (node, blame, reason) =
             ballot.findings().find_map(|(domain, finding)| match finding {
-                Finding::Unrestorable { node, lacks_image, reason } if node.domain() == domain => {
-                    Some((*node, *lacks_image, reason))
+                Finding::Unrestorable { node, blame, reason } if node.domain() == domain => {
+                    Some((*node, *blame, reason))
                 }
                 _ => None,
             })?;
-        // A node that was new to the image may itself be at fault, as with a full disk.
-        let mut ranks = job.map().seats().iter().filter(|seat| seat.node == node);
-        let is_newcomer = ranks.any(|seat| rollback.displaced.contains(&seat.member))
-            || job.attempt().iter().flat_map(|it| it.moves()).any(|&(_, target)| target == node);
-        loss.is_spent = lacks_image && !is_newcomer || is_last_failure(rollback, node);
-        (loss.failed, loss.cause) = (Some(node), clip(reason));
+        loss.prospect = prospect(job, rollback, node, blame);
+        (loss.failed, loss.cause) = ((blame != Blame::Neither).then_some(node), clip(reason));
     }
     Some(loss)
 }
 
-/// Whether the rollback's snapshot has had all its tries, now that `node` has failed.
-fn is_last_failure(rollback: &Rollback, node: NodeId) -> bool {
+/// A node's own failure never counts against a snapshot.
+fn prospect(job: &Job, rollback: &Rollback, node: NodeId, blame: Blame) -> Prospect {
     let failures = rollback.failed.iter().rev().take(rollback.tries as usize).chain([&node]);
-    failures.clone().filter(|&&at| at == node).count() >= FAILURES_MAX
-        || BTreeSet::from_iter(failures).len() >= FAILURES_MAX
+    let is_last_try = rollback.tries >= TRIES_MAX
+        || failures.clone().filter(|&&at| at == node).count() >= FAILURES_MAX;
+    let holders = job.snapshot(rollback.snapshot).into_iter().flat_map(Snapshot::holders);
+    let failed_holders = &BTreeSet::from_iter(holders) & &failures.copied().collect();
+    match blame {
+        Blame::Image => Prospect::Spent,
+        Blame::Node if planted(Bug::BlameSnapshotForNode) => Prospect::Spent,
+        Blame::Either if is_last_try || failed_holders.len() >= FAILURES_MAX => Prospect::Spent,
+        Blame::Node if is_last_try => Prospect::NoTaker,
+        _ => Prospect::Good,
+    }
 }
 
 /// Whether the job cannot simply go on without these hosts. The loss of any aborts a spawn, and that
@@ -155,9 +175,12 @@ pub(super) fn plan<'a>(
     loss: Loss,
     usable: impl Fn(DomainId) -> Vec<&'a NodeInfo>,
 ) -> Result<RollbackPlan, Impasse> {
-    let Loss { lost, failed, is_spent, cause, token } = loss;
+    let Loss { lost, failed, prospect, cause, token } = loss;
+    if prospect == Prospect::NoTaker {
+        return Err(Impasse::NoTaker(cause));
+    }
     let rollback = job.rollback();
-    let spent = rollback.filter(|_| is_spent).map(|rollback| rollback.snapshot);
+    let spent = rollback.filter(|_| prospect == Prospect::Spent).map(|rollback| rollback.snapshot);
     let mut snapshots = job.snapshots().iter().rev().filter(|at| Some(at.id) != spent);
     let snapshot = snapshots.find(|snapshot| snapshot.survives(|node| lost.contains(&node)));
     let snapshot = snapshot.ok_or_else(|| Impasse::NoSnapshot(cause.clone()))?;

@@ -7,7 +7,7 @@ use causeway_wire::MemberId;
 
 use super::Coordinator;
 use super::rollbacks::Loss;
-use crate::{Cause, Event, Exit, Finding, Job, Protect};
+use crate::{Cause, Event, Exit, Job, Protect};
 
 /// When the leader first and last found that a job could not roll back.
 #[derive(Debug, Default)]
@@ -24,21 +24,18 @@ impl Coordinator {
     ) -> Option<Event> {
         let (now, may_return, cause) =
             (self.vigil.now(), !loss.lost.is_empty(), loss.cause.clone());
-        let impasse = match self.plan_rollback(job, loss)? {
-            Ok(plan) => {
-                // Nodes that went together return within moments of each other.
-                let is_fresh = |(_, last)| now < last + self.settings.node_timeout;
-                let waits = may_return && times.is_some_and(is_fresh);
-                return (!waits).then_some(Event::Protect(Protect::RollBack(plan)));
-            }
-            Err(impasse) => impasse,
-        };
+        if let Ok(plan) = self.plan_rollback(job, loss)? {
+            // Nodes that went together return within moments of each other.
+            let is_fresh = |(_, last)| now < last + self.settings.node_timeout;
+            let waits = may_return && times.is_some_and(is_fresh);
+            return (!waits).then_some(Event::Protect(Protect::RollBack(plan)));
+        }
         let (since, _) = *times.insert((times.map_or(now, |(since, _)| since), now));
         // Ranks may have saved their work at a signal, and only their user may have that undone.
         let were_signalled = deaths.iter().any(|it| !matches!(it.1, Cause::Exited(Exit::Vanished)));
         let shortage = format!("{cause}, and too few nodes are left for a rollback");
         Some(Event::Protect(if !may_return {
-            if self.lacks_image(job) { Protect::GiveUp(impasse) } else { Protect::Shelve(cause) }
+            Protect::Shelve(cause)
         } else if were_signalled || now - since >= self.settings.return_timeout {
             Protect::Shelve(shortage)
         } else if job.undecided().is_some_and(|attempt| attempt.spawn.is_none()) {
@@ -60,11 +57,5 @@ impl Coordinator {
         }
         let answers = |&node| self.domains.node(node, self.vigil.now()).is_some();
         job.hosts().iter().all(answers).then_some(Event::Protect(Protect::Strand(None)))
-    }
-
-    fn lacks_image(&self, job: &Job) -> bool {
-        let ballot = self.ballot(job, &job.domains());
-        let mut findings = ballot.findings().map(|(_, finding)| finding);
-        findings.any(|it| matches!(it, Finding::Unrestorable { lacks_image: true, .. }))
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use causeway_wire::{AttemptId, NodeId, Seat, SnapshotId};
+use serde::{Deserialize, Serialize};
 
 use super::{CopyId, Process, Reviewer};
 use crate::planted::{Bug, planted};
@@ -13,7 +14,34 @@ use crate::{Cause, Finding, HomeCopy, ImageId, Job, RollbackStep, Snapshot, Snap
 pub enum Progress {
     Working,
     Done,
-    Failed(String),
+    Failed(Setback),
+}
+
+/// Why a node has no image, or no rank from it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error)]
+#[error("{reason}")]
+pub struct Setback {
+    pub blame: Blame,
+    pub reason: String,
+}
+
+/// What a [`Setback`] counts against.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Blame {
+    /// Every holder has answered, and together they do not have it whole.
+    Image,
+    /// It could not take the image, as with a full disk.
+    Node,
+    /// The node had the whole image, and could not make a rank of it.
+    Either,
+    /// A restart broke the work off.
+    Neither,
+}
+
+impl Blame {
+    pub fn of(self, reason: impl Into<String>) -> Setback {
+        Setback { blame: self, reason: reason.into() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -177,12 +205,14 @@ impl Reviewer<'_> {
         let copy = self.living_copy(seat.member);
         let process = self.unclaimed.remove(&copy);
         let exit = process.and_then(|process| process.exit.clone());
-        let (reason, lacks_image) = match (self.facts.images.restores.get(&copy), held, exit) {
-            (_, Progress::Failed(reason), _) => (reason, true),
-            (Some(Progress::Failed(reason)), ..) => (reason.clone(), false),
+        let Setback { blame, reason } = match (self.facts.images.restores.get(&copy), held, exit) {
+            (_, Progress::Failed(setback), _) => setback,
+            (Some(Progress::Failed(setback)), ..) => setback.clone(),
             (Some(Progress::Done), _, None) => return,
-            (Some(Progress::Done), _, Some(exit)) => (format!("it {}", Cause::Exited(exit)), false),
-            (None, ..) if process.is_some() => ("its agent restarted".into(), false),
+            (Some(Progress::Done), _, Some(exit)) => {
+                Blame::Either.of(format!("it {}", Cause::Exited(exit)))
+            }
+            (None, ..) if process.is_some() => Blame::Neither.of("its agent restarted"),
             (None, Progress::Done, _) if step == RollbackStep::Restoring => {
                 self.image_actions.push(ImageAction::Restore(copy, image));
                 return self.find(Finding::Unrestored, true);
@@ -194,7 +224,7 @@ impl Reviewer<'_> {
             format!("rank {rank} cannot restart on {}: {reason}", self.job.node_name(seat.node));
         self.findings.insert(Finding::Unrestored);
         if !self.findings.iter().any(|finding| matches!(finding, Finding::Unrestorable { .. })) {
-            self.findings.insert(Finding::Unrestorable { node: seat.node, lacks_image, reason });
+            self.findings.insert(Finding::Unrestorable { node: seat.node, blame, reason });
         }
     }
 }

@@ -35,7 +35,7 @@ impl Reviewer<'_> {
                 (Some(Progress::Done), _, None) => continue,
                 _ if !is_safe => None,
                 (Some(Progress::Failed(cause)), ..) | (_, Some(Progress::Failed(cause)), _) => {
-                    Some(cause.clone())
+                    Some(cause.reason.clone())
                 }
                 (Some(Progress::Done), _, Some(exit)) => {
                     Some(format!("its new copy {}", Cause::Exited(exit)))

@@ -12,7 +12,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_membership::{CaptureStep, CopyId, ImageFacts, ImageId, Job, Progress, Snapshot};
+use causeway_membership::{
+    Blame, CaptureStep, CopyId, ImageFacts, ImageId, Job, Progress, Snapshot,
+};
 use causeway_mover::{Arrivals, Buffer, Passage, Pause, Restorer, Survey, Target};
 use causeway_program_store::Shown;
 use causeway_wire::{Epoch, JobId, MemberId, SnapshotId};
@@ -191,7 +193,7 @@ impl Recovery {
                 job.with_capture(snapshot, |capture| {
                     capture.step = CaptureStep::Failed(cause.clone())
                 });
-                Err(cause)
+                Err(Blame::Node.of(cause))
             });
         }
         // Without this, a cut or the loss of the registrars would stop ranks that have no need of either.
@@ -280,8 +282,7 @@ impl Recovery {
         self.restores.borrow_mut().insert(copy, Progress::Working);
         let job = self.clone();
         self.scope.spawn(async move {
-            let restored = async {
-                job.scope.node.complete_image(job.scope.id, image).await?;
+            let rebuilt = async {
                 let target = Restoring { recovery: job.clone(), copy, snapshot: image.snapshot };
                 let report = |cause| job.terminal.tell(ToConsole::RollbackWaits(cause));
                 let restored = job.scope.node.mover.restore_image(
@@ -296,9 +297,13 @@ impl Recovery {
                 job.note_restored_inputs(copy).await?;
                 job.temporary.note_restored(copy).await.map_err(|error| format!("{error:#}"))
             };
+            let restored = async {
+                job.scope.node.complete_image(job.scope.id, image).await?;
+                rebuilt.await.map_err(|cause: String| Blame::Either.of(cause))
+            };
             let progress = tokio::select! {
                 restored = restored => restored.map_or_else(Progress::Failed, |()| Progress::Done),
-                () = job.end_of_move(copy, image.snapshot) => Progress::Failed("the move has ended".into()),
+                () = job.end_of_move(copy, image.snapshot) => Progress::Failed(Blame::Neither.of("the move has ended")),
             };
             job.restores.borrow_mut().insert(copy, progress);
             job.scope.touch();

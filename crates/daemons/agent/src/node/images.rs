@@ -8,9 +8,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_membership::{Finding, ImageId, Job, Jobs, Progress, Supplier};
+use causeway_membership::{
+    Blame, Finding, ImageId, Job, Jobs, Progress, Setback, Snapshot, Supplier,
+};
 use causeway_mesh::Stream;
-use causeway_mover::{Fetch, Passage, read_message, write_message};
+use causeway_mover::{Fetch, FetchError, Passage, Refusal, read_message, write_message};
 use causeway_wire::{JobId, Lane, NodeId, Shard, SnapshotId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -25,6 +27,8 @@ pub const SERVICE: &str = "image";
 
 /// Every supplier is asked this often, and this far apart, since its agent may be restarting.
 const ROUNDS: u32 = 3;
+/// Or this often, while one whose stream breaks is a living holder of a safe snapshot. That is about two minutes.
+const ROUNDS_IN_DOUBT: u32 = 130;
 const ROUND_PAUSE: Duration = Duration::from_millis(300);
 
 /// Data shards need no decoding, so their holders get this start over the others of a parity group.
@@ -128,7 +132,7 @@ impl Node {
         self: &Rc<Self>,
         job: JobId,
         image: ImageId,
-        work: impl Future<Output = Result<(), String>> + 'static,
+        work: impl Future<Output = Result<(), Setback>> + 'static,
     ) {
         let node = self.clone();
         let task = tokio::task::spawn_local(async move {
@@ -184,19 +188,19 @@ impl Node {
     }
 
     /// Turns a shard that is here into the whole image, and replaces a copy that has gone bad.
-    pub async fn complete_image(&self, job: JobId, image: ImageId) -> Result<(), String> {
+    pub async fn complete_image(&self, job: JobId, image: ImageId) -> Result<(), Setback> {
         self.mover.discard_damaged_image(passage(job, image)).await;
         self.fetch(job, image, None).await
     }
 
-    async fn fetch(&self, job: JobId, image: ImageId, shard: Option<Shard>) -> Result<(), String> {
-        let mut cause = "too few other nodes have it".to_owned();
-        for round in 0..ROUNDS {
+    async fn fetch(&self, job: JobId, image: ImageId, shard: Option<Shard>) -> Result<(), Setback> {
+        let mut setback = Blame::Image.of("too few other nodes have it");
+        for round in 0..ROUNDS_IN_DOUBT {
             let Some(mut fetch) = self.mover.begin_fetch(passage(job, image), shard) else {
                 return Ok(());
             };
             if round > 0 {
-                tokio::time::sleep(ROUND_PAUSE * round).await;
+                tokio::time::sleep(ROUND_PAUSE * round.min(ROUNDS)).await;
             }
             let replica = self.replica_when(job, |_| true).await;
             let snapshot = replica.snapshot(image.snapshot);
@@ -211,22 +215,32 @@ impl Node {
                 if part(&supplier).and_then(Shard::check).is_some() {
                     tokio::time::sleep(CHECKS_DELAY).await;
                 }
-                let fetched = self.fetch_from(&replica, image, &fetch, supplier).await;
-                fetched.map_err(|why| format!("from {}: {why}", replica.node_name(supplier.node)))
+                (supplier.node, self.fetch_from(&replica, image, &fetch, supplier).await)
             };
+            let (mut is_in_doubt, mut lacks_room) = (false, false);
             for together in suppliers.chunk_by(|one, next| part(one).and(part(next)).is_some()) {
                 let mut answers = FuturesUnordered::from_iter(together.iter().map(&ask));
-                while let Some(answer) = answers.next().await {
+                while let Some((node, answer)) = answers.next().await {
                     match answer {
                         Ok(true) => return Ok(()),
                         Ok(false) => {}
-                        Err(why) => cause = why,
+                        Err(error) => {
+                            is_in_doubt |= matches!(error, FetchError::Broken(_));
+                            lacks_room |= matches!(error, FetchError::NoRoom(_));
+                            setback.reason = format!("from {}: {error}", replica.node_name(node));
+                        }
                     }
                 }
             }
+            setback.blame = if is_in_doubt || lacks_room { Blame::Node } else { Blame::Image };
+            let may_come = is_in_doubt && !lacks_room && snapshot.is_some_and(Snapshot::is_safe);
+            if round + 1 >= ROUNDS && !may_come {
+                break;
+            }
         }
         let rank = self.replica_when(job, |_| true).await.map().rank(image.member);
-        Err(format!("cannot get the image of rank {} ({cause})", rank.unwrap_or_default()))
+        let rank = rank.unwrap_or_default();
+        Err(setback.blame.of(format!("cannot get the image of rank {rank} ({setback})")))
     }
 
     /// Says whether the fetch is then complete.
@@ -236,7 +250,7 @@ impl Node {
         image: ImageId,
         fetch: &Fetch,
         supplier: Supplier,
-    ) -> Result<bool, String> {
+    ) -> Result<bool, FetchError> {
         let Supplier { node, is_awaited } = supplier;
         let mut stream = self.mesh.connect(node.0, SERVICE, Lane::Bulk).for_job(job.id());
         let unfinished = Unfinished::new(&stream);
@@ -249,18 +263,14 @@ impl Node {
         // A stream to a dead node waits for ever.
         let lost = self.replica_when(job.id(), |job| !takes_part(job, node));
         tokio::select! {
-            fetched = fetching => fetched.inspect(|_| unfinished.finish()).map_err(|cause| cause.0),
-            _ = lost => Err("it stopped answering".into()),
+            fetched = fetching => fetched.inspect(|_| unfinished.finish()),
+            _ = lost => Err(FetchError::Broken(Refusal("it stopped answering".into()))),
         }
     }
 
     /// The image, once it is here, if the job's log lets `peer` have it.
     async fn grant(&self, peer: NodeId, order: Order) -> Result<Passage, String> {
-        let Order { job, version, image, is_awaited, .. } = order;
-        let heard = self.replica_when(job, |replica| replica.version() >= version);
-        tokio::time::timeout(LOG_DELAY_MAX, heard)
-            .await
-            .map_err(|_| "it has not heard of the snapshot")?;
+        let Order { job, image, is_awaited, .. } = order;
         loop {
             let changed = self.images.changed.notified();
             let replica = self.replica_when(job, |_| true).await;
@@ -270,7 +280,7 @@ impl Node {
                     return Err("it is not wanted".into());
                 }
                 Some(Progress::Done) => return Ok(passage(job, image)),
-                Some(Progress::Failed(cause)) => return Err(cause),
+                Some(Progress::Failed(cause)) => return Err(cause.reason),
                 None | Some(Progress::Working) if is_coming => {}
                 None | Some(Progress::Working) => return Err("it has lost its copy".into()),
             }
@@ -287,6 +297,9 @@ pub async fn serve(node: Rc<Node>, mut stream: Stream) -> anyhow::Result<()> {
     let (peer, order): (_, Order) = (NodeId(stream.peer()), read_message(&mut stream).await?);
     let (job, shard, unfinished) = (order.job, order.shard, Unfinished::new(&stream));
     let supply = async {
+        // A node that cannot tell gives no answer, since a refusal says that it has no copy.
+        let heard = node.replica_when(job, |replica| replica.version() >= order.version);
+        tokio::time::timeout(LOG_DELAY_MAX, heard).await?;
         node.mover.supply_image(node.grant(peer, order).await, shard, &mut stream).await?;
         // The peer closes the stream once it has read all.
         tokio::io::copy(&mut stream, &mut tokio::io::sink()).await

@@ -4,7 +4,8 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use causeway_membership::{Job, Snapshot};
+use causeway_membership::messages::ProtectionRequest;
+use causeway_membership::{Job, Keeping, Snapshot};
 use causeway_membership_driver::{Client, NoLeader};
 use causeway_mesh::Mesh;
 use causeway_wire::SnapshotId;
@@ -46,7 +47,7 @@ impl ShelvedJob {
             let input =
                 async |_, file: &mut File| handover.input.save(effects.has_read_input, file);
             let cause = "its console or its nodes were lost";
-            handover.gather(client.mesh(), Source::Shelves, &snapshots, cause, input).await
+            handover.gather(client, Source::Shelves, &snapshots, cause, input).await
         };
         gather.await.map(drop).with_context(|| super::resuming::refusal(journal))
     }
@@ -75,13 +76,14 @@ impl Handover {
     /// Makes a directory of the newest of these snapshots that can be had.
     pub(super) async fn gather(
         &self,
-        mesh: &Mesh,
+        client: &Client,
         source: Source,
         snapshots: &[Snapshot],
         cause: &str,
         save_input: impl AsyncFn(SnapshotId, &mut File) -> anyhow::Result<SavedInput>,
     ) -> anyhow::Result<(SnapshotId, PathBuf)> {
         let (path, mut first_error) = (default_place(self.invocation.journal()?, &self.job), None);
+        let mesh = client.mesh();
         ensure!(!Directory::is_complete(&path), "another command has gathered it meanwhile");
         Directory::at(path.clone()).iter().try_for_each(Directory::remove)?;
         for snapshot in snapshots.iter().rev().filter(|it| it.is_safe()) {
@@ -92,6 +94,14 @@ impl Handover {
             };
             match write.await {
                 Ok(_) => {
+                    let keeping = Keeping {
+                        timeline: self.job.timeline(),
+                        snapshot: snapshot.id,
+                        directory: path.clone().into(),
+                        refusal: Some(cause.into()),
+                    };
+                    // If the log does not hear of it, the job only goes on holding its nodes.
+                    let _ = client.protect(self.job.id(), ProtectionRequest::Keep(keeping)).await;
                     images::clear_shelves(mesh, &self.job, snapshots).await;
                     return Ok((snapshot.id, path));
                 }

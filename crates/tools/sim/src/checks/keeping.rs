@@ -1,4 +1,4 @@
-//! No job with a safe snapshot is lost because its nodes or its console are.
+//! No job with a safe snapshot is lost, unless it is cancelled or its program fails.
 
 use causeway_membership::{Cause, Ending, Exit, Job};
 
@@ -19,12 +19,10 @@ impl Checks {
         } else if job.shelved().last() == Some(newest) {
             self.summary.shelved += 1;
         } else {
-            let with_node =
-                |it: &Cause| matches!(it, Cause::NodeLost | Cause::Exited(Exit::Vanished));
-            let has_crashed = job.deaths().any(|death| !with_node(&death.cause));
-            let lacks_image = job.failure().is_some_and(|it| it.contains("no other node has it"));
-            let is_over = matches!(job.ending(), Some(Ending::Finished | Ending::Cancelled));
-            self.require(is_over || has_crashed || lacks_image, || {
+            let has_crashed = job.deaths().any(|it| it.cause == Cause::Exited(Exit::Signal(11)));
+            let has_succeeded = job.ending() == Some(Ending::Finished) && job.exit_code() == 0;
+            let is_cancelled = job.ending() == Some(Ending::Cancelled);
+            self.require(has_succeeded || is_cancelled || has_crashed, || {
                 format!("{id} is not kept: {:?}", job.failure())
             });
         }

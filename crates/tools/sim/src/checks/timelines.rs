@@ -39,6 +39,9 @@ struct Course {
     /// The last timeline for which the log says that the files have gone back.
     undone: Timeline,
     has_failed_restore: bool,
+    has_failed_fetch: bool,
+    /// Its console has refused a rollback, or lost a stream or a write.
+    has_failed_console: bool,
     /// When the last rollback began and ended.
     rollback_times: (Duration, Option<Duration>),
 }
@@ -93,6 +96,14 @@ impl Checks {
 
     pub fn see_failed_restore(&mut self, job: JobId) {
         self.course(job).has_failed_restore = true;
+    }
+
+    pub fn see_failed_fetch(&mut self, job: JobId) {
+        self.course(job).has_failed_fetch = true;
+    }
+
+    pub fn see_failed_console(&mut self, job: JobId) {
+        self.course(job).has_failed_console = true;
     }
 
     pub(super) fn see_spawn(&mut self, job: JobId, spawn: SpawnId) {
@@ -280,7 +291,8 @@ impl Checks {
     /// A job loses its last snapshot, or its life with one, only for cause.
     fn judge_exposure(&mut self, before: &Job, job: &Job) {
         let (id, Some(snapshot)) = (job.id(), before.safe_snapshot()) else { return };
-        if job.safe_snapshot().is_some() || job.is_closed() || job.kept().is_some() {
+        let remains = job.safe_snapshot().is_some_and(|safe| safe.id >= snapshot.id);
+        if remains || job.is_closed() || job.kept().is_some() {
             return;
         }
         let course = &self.timelines.0[&id];
@@ -294,18 +306,23 @@ impl Checks {
             |cause: &Cause| matches!(cause, Cause::NodeLost | Cause::Exited(Exit::Vanished));
         let has_crashed =
             job.deaths_since(before.death_count()).any(|death| !with_node(&death.cause));
+        let has_failed_restore =
+            before.rollback().is_some() && (course.has_failed_restore || self.has_killed_in(id));
         let has_cause = match job.ending() {
             Some(Ending::Cancelled | Ending::ConsoleLost) => true,
+            Some(Ending::Failed) if course.has_failed_console => true,
             Some(Ending::Failed) => {
                 // A console that is replaced while the ranks finish cannot bring their open files back.
                 let is_too_late = before.ending().is_some() && job.console() != job.spec().console;
-                let has_failed_restore = before.rollback().is_some()
-                    && (course.has_failed_restore || self.has_killed_in(id));
-                is_spent || has_crashed || has_failed_restore || is_too_late
+                let has_no_taker = before.rollback().is_some() && course.has_failed_fetch;
+                is_spent || has_crashed || has_failed_restore || has_no_taker || is_too_late
             }
             // A resize releases holders after one try at a new snapshot.
             Some(Ending::Finished) | None => {
-                is_spent || before.attempt().is_some_and(|attempt| attempt.spawn.is_none())
+                is_spent
+                    || has_failed_restore
+                    || self.fates.has_abandoned
+                    || before.attempt().is_some_and(|attempt| attempt.spawn.is_none())
             }
         };
         self.require(has_cause, || {

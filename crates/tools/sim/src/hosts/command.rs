@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use causeway_membership::messages::{Link, Reply, Request};
+use causeway_membership::messages::{ConsoleRequest, Link, ProtectionRequest, Reply, Request};
 use causeway_membership::timing::TICK;
 use causeway_membership::{Outcome, Requester, Token, Unanswered};
 use causeway_wire::HostId;
@@ -15,6 +15,9 @@ use crate::world::Context;
 
 /// A standby asks this often whether the console has fallen silent, as the real one does.
 const CLAIM_PERIOD: Duration = Duration::from_millis(500);
+
+/// For each of a console's steps.
+const FAILURE_CHANCE: f64 = 0.01;
 
 pub struct Command {
     id: HostId,
@@ -79,6 +82,7 @@ impl Command {
         let request = console.step(context.spools.entry(console.job.id()).or_default());
         let may_ask = self.asking.is_none() && (!console.is_standby() || now >= self.next_claim);
         let Some(request) = request.filter(|_| may_ask) else { return false };
+        let request = with_failures(request, context);
         let token = Token(context.agenda.random.random());
         (self.asking, self.next_claim) = (Some(token), now + CLAIM_PERIOD);
         if !console.is_standby() {
@@ -109,6 +113,29 @@ impl Command {
         context.trace(|| format!("{:?} ends with {outcome:?}", self.id));
         self.outcome = Some((outcome, context.agenda.now));
     }
+}
+
+/// Now and then a console refuses a rollback, or has lost a stream or a rank's write when a mark is due.
+fn with_failures(request: Request, context: &mut Context) -> Request {
+    let Request::Protect(job, step) = &request else { return request };
+    if context.is_calm || !context.agenda.chance(FAILURE_CHANCE) {
+        return request;
+    }
+    let failure = match *step {
+        ProtectionRequest::Undone(timeline, _) => Request::Protect(
+            *job,
+            ProtectionRequest::Undone(timeline, Err("an input has changed".into())),
+        ),
+        ProtectionRequest::Marked(..) if context.agenda.chance(0.5) => {
+            Request::Console(*job, ConsoleRequest::GiveUp("its pipe is closed".into()))
+        }
+        ProtectionRequest::Marked(..) => {
+            Request::Console(*job, ConsoleRequest::Fail("a write has failed".into()))
+        }
+        _ => return request,
+    };
+    context.checks.see_failed_console(*job);
+    failure
 }
 
 impl Host for Command {

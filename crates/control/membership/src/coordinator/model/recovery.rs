@@ -122,7 +122,10 @@ impl State {
                 self.nodes[at].images.images.insert(image, Progress::Done);
                 self.ghost.images.had.insert((id, image));
             } else if suppliers.iter().all(|supplier| !supplier.is_awaited) {
-                self.nodes[at].images.images.insert(image, Progress::Failed(String::new()));
+                self.nodes[at]
+                    .images
+                    .images
+                    .insert(image, Progress::Failed(crate::Blame::Image.of("")));
             }
         }
     }
@@ -153,7 +156,7 @@ impl State {
         let dead = if let Some(Event::Died(dead)) = deaths { &dead[..] } else { &[] };
         let plan = plan(self.job(), loss(self.job(), ballot, lost, dead)?, usable);
         let plan = plan.map_err(|impasse| impasse.to_string());
-        Some(Event::Protect(plan.map_or_else(Protect::GiveUp, Protect::RollBack)))
+        Some(Event::Protect(plan.map_or_else(Protect::Shelve, Protect::RollBack)))
     }
 
     pub fn judge_protection(&mut self, event: &Protect, after: &Job) {

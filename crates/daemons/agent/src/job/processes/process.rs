@@ -114,6 +114,7 @@ impl Process {
                 self.ending = Some(match ending {
                     Ending::Exited(code) => Exit::Code(code),
                     Ending::Signalled(signal) => Exit::Signal(signal),
+                    Ending::Stopped => Exit::Stopped,
                     Ending::NotStarted(cause) => Exit::NotStarted(cause),
                 });
             }

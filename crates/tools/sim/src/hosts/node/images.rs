@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use causeway_membership::{
-    CaptureStep, CopyId, ImageAction, ImageFacts, ImageId, Job, Progress, Snapshot,
+    Blame, CaptureStep, CopyId, ImageAction, ImageFacts, ImageId, Job, Progress, Snapshot,
 };
 use causeway_wire::{JobId, NodeId, SnapshotId, Timeline};
 
@@ -15,6 +15,8 @@ use crate::world::Context;
 /// The chance that a node cannot capture its ranks, or cannot restore one. A larger job than of ten
 /// ranks has a smaller one, or it would never have a snapshot.
 const FAILURE_CHANCE: f64 = 0.02;
+/// The chance that a rollback would meet a full disk, if it had to fetch all its images.
+const FULL_DISK_CHANCE: f64 = 0.5;
 /// A fetch that has to wait looks again within this many milliseconds.
 const RETRY_MS: u64 = 300;
 
@@ -71,6 +73,10 @@ impl Archives {
 fn fails(context: &mut Context) -> bool {
     let tens = context.scenario.jobs[0].0.div_ceil(10);
     !context.is_calm && context.agenda.chance(FAILURE_CHANCE / tens as f64)
+}
+
+fn lacks_room(context: &mut Context) -> bool {
+    !context.is_calm && context.agenda.chance(FULL_DISK_CHANCE / context.scenario.jobs[0].0 as f64)
 }
 
 impl Node {
@@ -211,7 +217,12 @@ impl Node {
                 _ => None,
             }
         });
-        let progress = answer.unwrap_or(Progress::Failed("no other node has it".into()));
+        let mut progress =
+            answer.unwrap_or(Progress::Failed(Blame::Image.of("no other node has it")));
+        if progress == Progress::Done && job.rollback().is_some() && lacks_room(context) {
+            context.checks.see_failed_fetch(job.id());
+            progress = Progress::Failed(Blame::Node.of("it has no room"));
+        }
         match progress {
             Progress::Working => {
                 let again = NodeEvent::Images(job.id(), ImageEvent::Fetched(image));
@@ -234,7 +245,7 @@ impl Node {
             context.archives.contents.get(&(job, image)).cloned().filter(|_| !fails(context))
         else {
             context.checks.see_failed_restore(job);
-            return Progress::Failed("it cannot".into());
+            return Progress::Failed(Blame::Either.of("it cannot"));
         };
         // A move's two copies share one state here, which the checks require to be that of the image.
         if copy.made_by > image.snapshot.attempt() {
