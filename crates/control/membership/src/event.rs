@@ -473,8 +473,7 @@ impl Job {
             && survivor
             && !causes.values().any(|cause| matches!(cause, Cause::Aborted(_)));
         // The ranks may have saved their work because of the signal, and a rollback would undo that.
-        let rules_rollback_out = self.life != Life::Running
-            && causes.values().any(|it| *it == Cause::Exited(Exit::Terminated));
+        let is_terminated = causes.values().any(|it| *it == Cause::Exited(Exit::Terminated));
         let deaths = causes.into_iter().filter_map(|(member, cause)| {
             let (rank, node) = (self.map().rank(member), self.seat(member)?.node);
             Some(Death { member, rank, node, forgiven: goes_on && cause.is_external(), cause })
@@ -484,7 +483,9 @@ impl Job {
         deaths.sort_by_key(|death| !matches!(death.cause, Cause::Aborted(_)));
         let reason = self.describe(&deaths[0]);
         self.kept_bytes += Arc::make_mut(&mut self.deaths).extend(deaths);
-        if rules_rollback_out {
+        // Its nodes must hear of a shelf before the job closes.
+        let is_cut_short = self.was_cut_short() && !self.began_before_format_8();
+        if self.life != Life::Running && (is_terminated || is_cut_short) {
             self.put_snapshots_away();
         }
         if needed.is_empty() {
@@ -518,7 +519,7 @@ impl Job {
         if let Some(&Attempt { phase: Phase::Adopting(epoch), .. }) = self.attempt() {
             self.conclude(Verdict::Done { epoch, stall: None });
         }
-        self.put_snapshots_away();
+        self.drop_snapshots("the job ended");
         self.life = Life::Closed(self.ending().unwrap_or(Ending::Finished));
         self.hosts = Arc::default();
         self.offered = Arc::default();

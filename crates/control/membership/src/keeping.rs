@@ -113,7 +113,12 @@ impl Job {
     /// A resumed job whose ranks have yet to run has its directory still.
     fn fill_shelf(&mut self) {
         let safe = self.snapshots().iter().filter(|it| it.is_safe() && self.is_past_resuming());
-        self.protection.shelved = safe.cloned().collect();
+        let rollback = self.rollback().filter(|_| !self.began_before_format_8());
+        let before = rollback.map_or(&[][..], |it| &it.snapshots_before);
+        let with_all_holders = safe.map(|now| {
+            before.iter().find(|it| it.id == now.id && it.home == now.home).unwrap_or(now)
+        });
+        self.protection.shelved = with_all_holders.cloned().collect();
     }
 
     /// A later snapshot would hold what the fault has done, and its `resume` would succeed. So none may follow.

@@ -85,6 +85,9 @@ pub struct Rollback {
     /// The nodes that could not restore a rank meanwhile.
     pub(crate) failed: Vec<NodeId>,
     tokens: Vec<Token>,
+    /// The job's snapshots as it began. A holder that is given up since may turn out to have the last copy.
+    #[serde(deserialize_with = "stored::since_8")]
+    pub(crate) snapshots_before: Vec<Snapshot>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -485,6 +488,7 @@ impl Job {
             displaced: Arc::default(),
             failed: Vec::new(),
             tokens: Vec::new(),
+            snapshots_before: protection.snapshots.clone(),
         });
         let tries = rollback.tries + u32::from(plan.failed.is_some());
         rollback.tries = if rollback.snapshot == plan.snapshot { tries } else { 0 };

@@ -8,8 +8,8 @@ use causeway_wire::NodeId;
 use super::Coordinator;
 use super::decide::deaths;
 use super::rollbacks::Loss;
-use crate::Job;
 use crate::timing::{LOSS_GRACE, node_silence};
+use crate::{ImageSet, Job, Snapshot};
 
 /// A node's loss waits for those of its job that have fallen silent up to this long after it.
 const TOGETHER: Duration = Duration::from_secs(3);
@@ -44,9 +44,21 @@ impl Coordinator {
     /// Home's copy may be far older than the newest snapshot. It will do only once ranks have died, as
     /// in a cloud that shuts down: their nodes' return would then not save the job.
     fn can_spare(&self, job: &Job, lost: BTreeSet<NodeId>) -> bool {
-        let loss = Loss { lost, ..Loss::default() };
+        let loss = Loss { lost: lost.clone(), ..Loss::default() };
         let Some(Ok(plan)) = self.plan_rollback(job, loss) else { return false };
-        job.safe_snapshot().is_some_and(|newest| newest.id == plan.snapshot)
-            || deaths(job, &self.ballot(job, &job.domains())).is_some()
+        let newest = job.safe_snapshot().filter(|newest| newest.id == plan.snapshot);
+        newest.is_some_and(|newest| {
+            let doubtful = self.doubtful_holders(job, newest);
+            newest.survives(|node| lost.contains(&node) || doubtful.contains(&node))
+        }) || deaths(job, &self.ballot(job, &job.domains())).is_some() && newest.is_none()
+    }
+
+    /// Those that may have come back with an empty disk, and have had no time to get their images again.
+    fn doubtful_holders(&self, job: &Job, snapshot: &Snapshot) -> BTreeSet<NodeId> {
+        let has_restarted = |set: &&ImageSet| {
+            let node = self.domains.node(set.owner, self.vigil.now());
+            job.rollback().is_some() && node.is_some_and(|it| it.incarnation != set.incarnation)
+        };
+        snapshot.sets.iter().filter(has_restarted).map(|set| set.owner).collect()
     }
 }
