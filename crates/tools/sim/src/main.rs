@@ -32,6 +32,9 @@ struct Arguments {
     /// The same, with outages of all nodes, and jobs that are suspended or kept
     #[arg(long, conflicts_with_all = ["ranks", "protected"])]
     keeping: bool,
+    /// As --keeping or --offers, with full disks, refused rollbacks and failed streams
+    #[arg(long, conflicts_with_all = ["ranks", "protected", "keeping", "offers"])]
+    mishaps: bool,
     /// In place of all that, send this many small messages a second from each of 1,000 slow nodes
     #[arg(long, value_name = "RATE", conflicts_with_all = ["ranks", "count", "trace"])]
     load: Option<u32>,
@@ -54,6 +57,7 @@ fn main() -> ExitCode {
         protected,
         offers,
         keeping,
+        mishaps,
         load,
         straight,
         trace,
@@ -79,6 +83,7 @@ fn main() -> ExitCode {
             (Some(ranks), false) => Scenario::large(seed, ranks, script.clone()),
             (Some(ranks), true) => Scenario::large_protected(seed, ranks, script.clone()),
             (None, false) if keeping => Scenario::keeping(seed),
+            (None, false) if mishaps => Scenario::mishaps(seed),
             (None, _) if offers => Scenario::offered(seed),
             (None, false) => Scenario::random(seed),
             (None, true) => Scenario::protected(seed),

@@ -28,6 +28,8 @@ pub struct Scenario {
     pub standbys: usize,
     /// With this, whole domains lose their nodes, a job waits so long for them, and jobs are suspended.
     pub return_timeout: Option<Duration>,
+    /// Whether disks fill up, rollbacks are refused, and consoles lose their streams or a rank's writes.
+    pub has_mishaps: bool,
     pub round_trip: Duration,
     /// The share of datagrams that is lost, and likewise repeated, and late. Streams are only late.
     pub loss: f64,
@@ -85,6 +87,7 @@ impl Scenario {
             snapshots: SnapshotPolicy::Off,
             standbys: 0,
             return_timeout: None,
+            has_mishaps: false,
             domains: pick(random, &[2, 3, 3, 4]),
             spares_each: 0,
             nodes_on_offer: None,
@@ -137,6 +140,12 @@ impl Scenario {
         Self { spares_each, nodes_on_offer: Some(limit), ..Self::protected(seed) }
     }
 
+    /// As [`Self::keeping`] or [`Self::offered`], with [mishaps](Self::has_mishaps).
+    pub fn mishaps(seed: u64) -> Self {
+        let base = if seed.is_multiple_of(2) { Self::keeping } else { Self::offered };
+        Self { has_mishaps: true, ..base(seed) }
+    }
+
     /// As [`Self::large`], with a fixed-size job that takes a snapshot only when something calls for it.
     pub fn large_protected(seed: u64, ranks: usize, script: Script) -> Self {
         Self {
@@ -164,6 +173,7 @@ impl Scenario {
             snapshots: SnapshotPolicy::Off,
             standbys: 0,
             return_timeout: None,
+            has_mishaps: false,
             round_trip: Duration::from_millis(60),
             loss: if matches!(script, Script::Measure(_)) { 0.0 } else { 0.001 },
             has_links: true,

@@ -65,6 +65,9 @@ caught! { protected, causeway_membership::planted:
     answering_a_spawn_that_was_taken_back = KeepSpawnAnswers,
     adopting_abandoned_epochs = AdoptAbandonedEpochs,
     replacing_a_live_console = ReplaceLiveConsole,
+}
+
+caught! { mishaps, causeway_membership::planted:
     blaming_a_snapshot_for_a_full_disk = BlameSnapshotForNode,
     dropping_snapshots_at_an_ending = DropByDefault,
 }

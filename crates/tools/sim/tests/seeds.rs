@@ -42,6 +42,17 @@ fn jobs_outlast_the_loss_of_all_their_nodes_or_are_kept() {
 }
 
 #[test]
+fn no_mishap_costs_a_job_its_whole_snapshot() {
+    let (summary, failures) = sweep(0..600, 2, Scenario::mishaps);
+    assert_eq!(
+        failures,
+        [],
+        "replay with `cargo run -p causeway-sim -- --mishaps --seed N --trace`"
+    );
+    assert!(summary.shelved > 50 && summary.finished > 50, "{summary:?}");
+}
+
+#[test]
 fn two_thousand_ranks_keep_every_promise() {
     let script = Script::Faults { span: Duration::from_secs(5), size: 500 };
     // In two seeds of five the job finishes before any resize, and each new message changes which.

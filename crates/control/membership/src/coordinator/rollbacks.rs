@@ -64,7 +64,7 @@ pub(super) enum Impasse {
     #[error("{0}, and no node is left for the ranks")]
     NoNode(String),
     #[error("{0}, and no other node can take the rank")]
-    NoTaker(String),
+    AllFailed(String),
 }
 
 /// The step that the votes call for.
@@ -177,7 +177,7 @@ pub(super) fn plan<'a>(
 ) -> Result<RollbackPlan, Impasse> {
     let Loss { lost, failed, prospect, cause, token } = loss;
     if prospect == Prospect::NoTaker {
-        return Err(Impasse::NoTaker(cause));
+        return Err(Impasse::AllFailed(cause));
     }
     let rollback = job.rollback();
     let spent = rollback.filter(|_| prospect == Prospect::Spent).map(|rollback| rollback.snapshot);

@@ -17,7 +17,7 @@ use crate::world::Context;
 const CLAIM_PERIOD: Duration = Duration::from_millis(500);
 
 /// For each of a console's steps.
-const FAILURE_CHANCE: f64 = 0.01;
+const FAILURE_CHANCE: f64 = 0.03;
 
 pub struct Command {
     id: HostId,
@@ -118,7 +118,7 @@ impl Command {
 /// Now and then a console refuses a rollback, or has lost a stream or a rank's write when a mark is due.
 fn with_failures(request: Request, context: &mut Context) -> Request {
     let Request::Protect(job, step) = &request else { return request };
-    if context.is_calm || !context.agenda.chance(FAILURE_CHANCE) {
+    if context.is_calm || !context.scenario.has_mishaps || !context.agenda.chance(FAILURE_CHANCE) {
         return request;
     }
     let failure = match *step {

@@ -76,7 +76,9 @@ fn fails(context: &mut Context) -> bool {
 }
 
 fn lacks_room(context: &mut Context) -> bool {
-    !context.is_calm && context.agenda.chance(FULL_DISK_CHANCE / context.scenario.jobs[0].0 as f64)
+    context.scenario.has_mishaps
+        && !context.is_calm
+        && context.agenda.chance(FULL_DISK_CHANCE / context.scenario.jobs[0].0 as f64)
 }
 
 impl Node {
