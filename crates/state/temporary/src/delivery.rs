@@ -15,6 +15,8 @@ mod description;
 mod leftovers;
 mod receiving;
 mod sending;
+#[cfg(test)]
+mod tests;
 
 use std::ffi::OsString;
 use std::fmt;

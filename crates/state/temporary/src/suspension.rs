@@ -16,11 +16,20 @@ const SUSPENSION: &str = "suspension";
 const RESUMED: &str = "resumed";
 
 impl Journal {
+    /// Whether the job has been kept since a file last changed.
+    pub(crate) fn is_as_when_kept(&self, path: &Path, status: &fs::Metadata) -> bool {
+        Some((status.ctime(), status.ctime_nsec())) <= self.kept_at(path)
+    }
+
+    fn kept_at(&self, path: &Path) -> Option<(i64, i64)> {
+        modified(&self.store_of(path)?.join(SUSPENSION))
+    }
+
     /// Whether a file has changed since the job that recorded it was kept.
     pub(crate) fn was_changed_while_kept(&self, path: &Path) -> bool {
         let changed =
             |path: PathBuf| path.symlink_metadata().ok().map(|it| (it.ctime(), it.ctime_nsec()));
-        let kept = self.store_of(path).and_then(|store| modified(&store.join(SUSPENSION)));
+        let kept = self.kept_at(path);
         kept.is_some()
             && self.place(path).and_then(changed) <= kept
             && kept < changed(self.reach(path))

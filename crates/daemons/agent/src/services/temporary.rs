@@ -107,17 +107,14 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
         Question::Deliver(ticket, console, sender, pieces) => {
             let (mesh, node) = (&agent.node.mesh, NodeId(peer));
             let journal = match redeem(ticket) {
-                Some(it) => {
-                    is_vouched_for(mesh, console, it.store_name(), node).await?.then_some(it)
+                Some(it) if is_vouched_for(mesh, console, it.store_name(), node).await? => Ok(it),
+                Some(_) => {
+                    Err(Refusal::Failed("the job's console does not know the sender".into()))
                 }
-                None => None,
+                // Another node has had this number, as in an earlier allocation.
+                None => Err(Refusal::Homeless),
             };
-            let receive = move || match journal {
-                Some(journal) => journal.receive(&sender, pieces),
-                None => Err(Refusal::Failed(
-                    "that node cannot tell that the files are the job's".into(),
-                )),
-            };
+            let receive = move || journal?.receive(&sender, pieces);
             codec::encode(&spawn_blocking(receive).await?)
         }
         Question::Lives(member) => {

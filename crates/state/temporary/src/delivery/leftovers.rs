@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, Metadata};
 use std::io;
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 
 use causeway_access::{ClaimMode, Claims};
@@ -47,6 +48,7 @@ impl Journal {
                 };
                 unopened.extend(status.is_dir().then(|| path.clone()));
                 let is_left = match self.author(&path, &status) {
+                    _ if status.file_type().is_socket() => false,
                     Some(record) => record.deed != Deed::Placed && !are_elsewhere(record.member),
                     None => !self.instances.leads_to_mount(&self.directories, &path),
                 };

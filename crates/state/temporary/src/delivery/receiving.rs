@@ -184,7 +184,9 @@ impl Receiver<'_> {
         if name.is_like(offered) && (has_group || !may_replace) {
             let is_equal = match (&offered.kind, theirs) {
                 (Kind::File { .. }, None) => return Ok(Receipt::Alike),
-                (Kind::File { .. }, Some(theirs)) if may_replace => digest(&name.place)? == theirs,
+                (Kind::File { .. }, Some(theirs)) if may_replace => {
+                    digest(&name.place).is_ok_and(|it| it == theirs)
+                }
                 (Kind::File { .. }, Some(theirs)) => holds(&name.place, theirs),
                 _ => true,
             };
@@ -222,8 +224,11 @@ impl Receiver<'_> {
     /// For a file that may be replaced. If its rank was restored elsewhere, no departure says who has written it last.
     fn give_up(&self, name: &Name) -> Result<(), Refusal> {
         let (journal, path) = (self.journal, &name.path);
-        let is_in_doubt =
-            |it| journal.author(path, it).is_some() && !journal.is_overwritten(path, it);
+        let is_known = |it| {
+            journal.is_overwritten(path, it)
+                || self.is_delivered(name) && journal.is_as_when_kept(path, it)
+        };
+        let is_in_doubt = |it| journal.author(path, it).is_some() && !is_known(it);
         if name.status().is_some_and(is_in_doubt) && self.departure(name)?.is_none() {
             self.displaced.borrow_mut().extend(journal.set_aside(path)?);
         }

@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::File;
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
+use causeway_checkpoint::temporary::Unsealed;
 use causeway_wire::codec;
 use rustix::fs::{SeekFrom, seek};
 
@@ -71,6 +73,13 @@ impl Journal {
     }
 }
 
+/// Reads a file of the user's, whatever its mode.
+fn as_owner<T>(path: &Path, read: impl Fn(&Path) -> io::Result<T>) -> io::Result<T> {
+    read(path).or_else(|error| {
+        Unsealed::new(path.as_os_str().as_bytes()).map_or(Err(error), |_open| read(path))
+    })
+}
+
 struct Courier<'a, E> {
     journal: &'a Journal,
     exchange: E,
@@ -89,7 +98,7 @@ impl<E: FnMut(Vec<Piece>) -> Result<Receipts, Refusal>> Courier<'_, E> {
         self.flush();
         for (&path, (description, _)) in present {
             if self.has(path, Receipt::Alike) {
-                match digest(&self.journal.reach(path)) {
+                match as_owner(&self.journal.reach(path), digest) {
                     Ok(digest) => self.add(path, Step::Offer(description.clone(), Some(digest))),
                     Err(error) => self.fail(path, error),
                 }
@@ -145,7 +154,7 @@ impl<E: FnMut(Vec<Piece>) -> Result<Receipts, Refusal>> Courier<'_, E> {
 
     /// Leaves holes out. Gives the length of the draft.
     fn send_bytes(&mut self, path: &Path, size: u64) -> io::Result<u64> {
-        let (file, mut sent) = (File::open(self.journal.reach(path))?, 0);
+        let (file, mut sent) = (as_owner(&self.journal.reach(path), |it| File::open(it))?, 0);
         self.add(path, Step::Bytes { after: None, offset: 0, bytes: Vec::new() });
         while sent < size && !matches!(self.receipts.get(path), Some(Receipt::Refused(_))) {
             let offset = match seek(&file, SeekFrom::Data(sent)) {

@@ -106,13 +106,16 @@ impl Temporary {
     async fn settle(self: &Rc<Self>, job: &Job, host: Host, instances: &Instances) -> bool {
         let node = self.scope.node.follower.node();
         let [here, first] = [node, host.node].map(|node| job.node_name(node));
+        let has_ended_here = seats(job).any(|seat| (seat.host, seat.node) == (host, node));
+        // Only on their first node have ranks run unwatched, so from any other they have taken all their files along.
+        if !has_ended_here && (host.node != node || instances.is_empty()) {
+            return false;
+        }
         let sent = async {
             let setting = self.patiently(host.node, self.setup.setting()).await?;
             let setting = setting.map_err(|error| Refusal::Failed(format!("{error:#}")))?;
             if instances.is_empty() {
-                if seats(job).any(|seat| (seat.host, seat.node) == (host, node)) {
-                    self.tell_of_stand_ins(setting, here).await?;
-                }
+                self.tell_of_stand_ins(setting, here).await?;
                 return Ok(Vec::new());
             }
             self.send_files(job, setting, (host, instances)).await
