@@ -49,6 +49,11 @@ impl<B: Buffer> Endpoint<B> {
         self.member
     }
 
+    /// Call this before a frame changes memory that the program may be looking at. It may speak of files.
+    pub fn share_news(&self) {
+        self.paths.fenced.iter().for_each(|fenced| fenced.share());
+    }
+
     /// Starts a send. A completion that is not returned here comes from `next_completion`.
     #[inline]
     pub fn send(

@@ -127,6 +127,11 @@ impl Fenced {
         self.fence.acquire(self.member, &mut self.acquired);
     }
 
+    /// The same, for a program that may learn of them with no call, as may its neighbours.
+    pub fn share(&self) {
+        self.fence.share(self.fence.horizon(None));
+    }
+
     /// What a frame that is made now must wait for, if anything.
     #[inline]
     pub fn obstacle(&self) -> Option<Mark> {

@@ -118,6 +118,7 @@ impl Service {
 
     /// Carries out all of one origin's requests that can be.
     fn serve(&mut self, io: &mut Io, from: MemberId) -> Result<()> {
+        io.endpoint.share_news();
         let origin = self.origins.entry(from).or_default();
         let mut reply = |bytes| {
             io.send(
