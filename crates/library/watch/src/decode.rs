@@ -214,8 +214,8 @@ impl Decoder {
                 let directory = open_file().ok().filter(|it| it.kind() == FileType::Directory);
                 Ok(Vec::from_iter(directory.map(Call::List)))
             }
-            // One that asks for no size is shown only for the sake of the rank's mounts.
-            libc::SYS_lseek => Ok(Vec::new()),
+            // These are shown only for the sake of the rank's mounts, if they ask for no size.
+            libc::SYS_lseek | libc::SYS_sync | libc::SYS_syncfs => Ok(Vec::new()),
             // The other lookups all take a directory and a path.
             _ => Ok(vec![Call::Look(thread.path(first, second)?)]),
         }

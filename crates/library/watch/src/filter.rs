@@ -135,7 +135,9 @@ pub fn may_change_files(call: c_long) -> bool {
 }
 
 /// What a rank with [mounts](crate::mounted) shows besides.
-const ON_MOUNTS: [c_long; 9] = [
+const ON_MOUNTS: [c_long; 11] = [
+    libc::SYS_sync,
+    libc::SYS_syncfs,
     libc::SYS_getcwd,
     libc::SYS_fstat,
     libc::SYS_fchown,

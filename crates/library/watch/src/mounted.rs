@@ -13,6 +13,7 @@
 //! | Access lists | `EOPNOTSUPP`, in a user namespace | Asks under another name |
 //! | `stat`, `chown` | Knows only the rank's own user and group | Reads home's, and sets the group |
 //! | `flock` on a directory | Locks it on this node alone | Has home lock it |
+//! | `sync`, `syncfs` | Asks no mount | Has home sync |
 //! | `getcwd` | Gives the path that it last saw | Has the mount look first |
 //!
 //! The watcher speaks to the mount by the extended attributes and the requests of `ioctl` that are named here.
@@ -66,6 +67,8 @@ pub const PATH: &str = "system.causeway.path";
 /// With an offset after it. Reading it says that a mapping of the file is about to reach that far. The
 /// error is `ENODEV` if the kernel shares no mapping of the mount's files.
 pub const MAPPED_TO: &str = "system.causeway.mapped-to.";
+/// Reading it puts all of the node's changes on home's disks.
+pub const SYNC: &str = "system.causeway.sync";
 /// Before the name of an access list's attribute.
 pub const ALIAS_PREFIX: &str = "system.causeway.alias.";
 /// `_IOWR('C', 3, uint64_t)`. It turns the position of a descriptor into the true one, and forgets the last append.
@@ -150,6 +153,8 @@ impl Mounts {
         let [first, second, third, fourth, fifth, sixth] = data.args;
         match data.nr.into() {
             _ if self.is_empty() || data.arch != ARCHITECTURE => Ok(()),
+            libc::SYS_syncfs if !self.hold(&thread.descriptor(first)) => Ok(()),
+            libc::SYS_sync | libc::SYS_syncfs => self.sync(),
             libc::SYS_sendfile => self.renew_source(thread, second),
             libc::SYS_splice | libc::SYS_copy_file_range => self.renew_source(thread, first),
             libc::SYS_lseek => self.before_seek(thread, first, third as i32),
@@ -163,6 +168,13 @@ impl Mounts {
             }
             _ => Ok(()),
         }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        if let Some(served) = self.points.iter().find(|point| point.parent().is_some()) {
+            rustix::fs::getxattr(served, SYNC, &mut [0; 0][..])?;
+        }
+        Ok(())
     }
 
     /// Says whether the mapping could be a shared one.

@@ -232,6 +232,8 @@ pub enum Request {
     Close(Handle),
     /// Makes all earlier writes visible.
     FlushAll,
+    /// Also puts them on home's disks, as `sync` does.
+    SyncAll,
     MakeDirectory {
         path: OsString,
         mode: NewMode,

@@ -31,6 +31,8 @@ pub enum Query {
     /// A rank wants a [`Sight::Withheld`] file. These parts of the node's copy, if it has one, must be
     /// [`Finding::Equal`].
     Want { path: OsString, own: Vec<(u64, Fingerprint)> },
+    /// The same, where the node has a link with this text. It fails with `EINVAL` if home has no link.
+    WantLink { path: OsString, own: OsString },
     /// A rank has found nothing at a path where only the node has something.
     Miss(OsString),
     /// A rank has followed a link to this path in a scratch directory, which only home has. It always fails.

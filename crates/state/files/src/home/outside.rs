@@ -86,6 +86,9 @@ impl Home {
             Query::FindStart => self.find_start(),
             Query::List { path, own, position } => self.names(path.as_ref(), &own, position)?,
             Query::Want { path, own } => self.compare(path.as_ref(), &own)?,
+            Query::WantLink { path, own } => {
+                return self.compare_link(path.as_ref(), &own).map(|()| Answer::Done);
+            }
             Query::Miss(path) => {
                 self.tell_of_miss(path.as_ref());
                 return Ok(Answer::Done);

@@ -188,6 +188,10 @@ impl Session {
                 flushed?;
             }
             Request::FlushAll => files.open.values_mut().try_for_each(|file| file.flush(home))?,
+            Request::SyncAll => {
+                files.open.values_mut().try_for_each(|file| file.flush(home))?;
+                home.tree.sync()?
+            }
             Request::Access { target, mask } => {
                 let found = files.find(home, &target)?;
                 rustix::fs::access(path_of(&*found), Access::from_bits_truncate(mask))?;

@@ -1,12 +1,13 @@
 //! Turns a mount's paths into descriptors, without ever leaving the served directories.
 
 use std::ffi::OsStr;
-use std::fs::Metadata;
+use std::fs::{File, Metadata};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
+use causeway_watch::Found;
 use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
 use rustix::io::Errno;
 
@@ -123,6 +124,27 @@ impl Tree {
                 .is_ok_and(|root| (root.st_dev, root.st_ino) == (directory.dev(), directory.ino()))
         };
         self.roots.iter().find(|(_, root)| is_same(root)).map(|(path, _)| path)
+    }
+
+    /// Syncs the file systems of all roots. One that may not be read gives no descriptor for that.
+    pub fn sync(&self) -> io::Result<()> {
+        for (_, root) in &self.roots {
+            match File::open(path_of(root)) {
+                Ok(root) => rustix::fs::syncfs(root)?,
+                Err(_) => rustix::fs::sync(),
+            }
+        }
+        Ok(())
+    }
+
+    /// The root above this path, if its own path now leads to another directory.
+    pub fn replaced_root(&self, path: &Path) -> Option<&PathBuf> {
+        let (root, served) = self.roots.iter().find(|(root, _)| path.starts_with(root))?;
+        // An NFS client believes a name until it sees its directory change.
+        let _ = root.parent().map(|parent| Found::named(parent.into()));
+        let (now, then) = (Found::at(root.clone()).ok()?, Found::at(path_of(served)).ok()?);
+        let identity = |it: &Found| (it.device(), it.stat.stx_ino);
+        (identity(&now) != identity(&then)).then_some(root)
     }
 
     /// Whether it is the cluster file or a credential.

@@ -4,7 +4,7 @@ use std::ffi::OsStr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use causeway_watch::mounted::{GROUP, HAS_RENAMED, MAPPED_TO, MAY_GIVE, PATH};
+use causeway_watch::mounted::{GROUP, HAS_RENAMED, MAPPED_TO, MAY_GIVE, PATH, SYNC};
 use fuser::{INodeNo, SetAttr, TimeOrNow};
 
 use super::filesystem::kernel_shares_mappings;
@@ -90,6 +90,10 @@ impl Volume {
         }
         if let Some(Ok(group)) = text.strip_prefix(MAY_GIVE).map(str::parse) {
             return self.session.call(Request::Outside(Query::MayGive(group)), then);
+        }
+        if text == SYNC {
+            let then = |synced: Outcome| then(synced.map(|_| Answer::Bytes(Bytes::new())));
+            return self.after_stores(move |volume| volume.session.call(Request::SyncAll, then));
         }
         if text == WAITS_ATTRIBUTE {
             let waits = self.describe_waits(thread).ok_or(libc::ENODATA);

@@ -1,6 +1,7 @@
 //! Compares a node's copy of a file that is not served with home's.
 
 use std::collections::HashMap;
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -10,7 +11,7 @@ use rustix::fs::{Access, OFlags};
 use rustix::io::Errno;
 
 use super::{Refusal, is_cache, is_exhaustion, open_outside};
-use crate::descriptors::{path_of, reopen};
+use crate::descriptors::{link_contents, path_of, reopen};
 use crate::home::Home;
 use crate::home::keys::is_key;
 use crate::protocol::Stat;
@@ -37,17 +38,30 @@ impl Fingerprints {
 }
 
 impl Home {
+    fn refuse_copy(&self, path: &Path, error: &io::Error) -> io::Error {
+        self.refuse(
+            path,
+            if is_exhaustion(error) { Refusal::Exhausted } else { Refusal::Different },
+        )
+    }
+
+    /// As [`Self::compare`], for a link's text.
+    pub(super) fn compare_link(&self, path: &Path, own: &OsStr) -> io::Result<()> {
+        let refuse = |error| self.refuse_copy(path, &error);
+        let found = open_outside(path).map_err(refuse)?;
+        if !found.metadata()?.is_symlink() {
+            return Err(Errno::INVAL.into());
+        }
+        let is_equal = link_contents(&found).map_err(refuse)? == own;
+        if is_equal { Ok(()) } else { Err(self.refuse(path, Refusal::Different)) }
+    }
+
     /// A wrong guess at a file's content fails the job, so this tells a node nothing that goes unnoticed.
     pub(super) fn compare(&self, path: &Path, own: &[(u64, Fingerprint)]) -> io::Result<Finding> {
         if is_cache(path) {
             return Err(Errno::NOENT.into());
         }
-        let refuse = |error: io::Error| {
-            self.refuse(
-                path,
-                if is_exhaustion(&error) { Refusal::Exhausted } else { Refusal::Different },
-            )
-        };
+        let refuse = |error| self.refuse_copy(path, &error);
         let found = match open_outside(path) {
             // It has been removed since the node asked, and no rank has read it.
             Err(error) if own.is_empty() && !is_exhaustion(&error) => return Err(error),

@@ -32,6 +32,8 @@ pub enum Refusal {
     Linked,
     /// A directory that moves cannot be searched for links.
     Closed,
+    /// Another directory has taken the path of this one of the job's.
+    Replaced,
     /// The console had no descriptor or no memory left.
     Exhausted,
 }
@@ -103,6 +105,10 @@ impl Home {
             Refusal::Closed => {
                 "tried to move a directory that you may not list; `chmod u+rx` it".into()
             }
+            Refusal::Replaced => format!(
+                "used it after it was replaced, and may mean the old directory or the new; run with --files {}",
+                path.parent().unwrap_or(path).display()
+            ),
             Refusal::Unserved => format!("tried to use a path that is not served; {remedy}"),
             Refusal::Different => format!("has a different file at this path; {remedy}"),
             Refusal::Unlisted => format!("tried to list a directory that is not served; {remedy}"),

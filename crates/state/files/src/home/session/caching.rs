@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use rustix::io::Errno;
 
 use super::Session;
+use crate::home::outside::Refusal;
 use crate::home::tree::name_of;
 use crate::home::undoing::Admission;
 use crate::home::{Home, calls, nfs};
@@ -26,7 +27,8 @@ impl Session {
     ) -> io::Result<Answer> {
         let (anchors, mut request) = without_anchors(request);
         let (is_deferred, sent_to) = (request.is_deferred(), looked_in(&request));
-        let anchored = self.files.anchor(home, &anchors, &mut request);
+        let anchored = check_roots(home, &mut request)
+            .and_then(|()| self.files.anchor(home, &anchors, &mut request));
         let moved_to = looked_in(&request).filter(|now| Some(now) != sent_to.as_ref());
         let request = match request {
             Request::Deferred(request) => *request,
@@ -171,6 +173,13 @@ impl Session {
         };
         targets.into_iter().filter_map(inode_of).map(Touch).collect()
     }
+}
+
+/// A mount has one top for a root's path and for a working directory there, and so cannot follow both.
+fn check_roots(home: &Home, request: &mut Request) -> io::Result<()> {
+    let mut paths = request.paths_mut().into_iter().flatten();
+    let replaced = paths.find_map(|path| home.tree.replaced_root(Path::new(path)));
+    replaced.map_or(Ok(()), |root| Err(home.refuse(root, Refusal::Replaced)))
 }
 
 fn without_anchors(request: Request) -> (Vec<Anchor>, Request) {

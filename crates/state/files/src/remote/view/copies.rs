@@ -64,8 +64,15 @@ impl View {
         Some((copy, homes))
     }
 
-    /// Fails the job unless the node has a copy of home's size and beginning.
+    /// Fails the job unless the node has a copy of home's size and beginning, or the same link.
     pub(super) async fn find_copy(&self, path: &Path, horizon: Horizon) -> Result<Node, i32> {
+        if let Ok(Node::Link(own)) = self.own.find(path) {
+            match self.ask(Query::WantLink { path: path.into(), own: own.clone() }).await {
+                // Home has a file there, which the link's target may equal.
+                Err(libc::EINVAL) => {}
+                compared => return compared.map(|_| Node::Link(own)),
+            }
+        }
         let is_regular = |file: &File| file.metadata().is_ok_and(|file| file.is_file());
         let Some(file) = self.own.open(path).ok().filter(is_regular) else {
             let refused = self.ask(Query::Want { path: path.into(), own: Vec::new() }).await;
