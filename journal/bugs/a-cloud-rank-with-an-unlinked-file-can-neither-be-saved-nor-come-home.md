@@ -1,6 +1,6 @@
 # On NFS, a cloud rank's unlinked scratch file refuses every snapshot and `shrink`
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/nfs/a-cloud-rank-with-an-unlinked-file-can-neither-be-saved-nor-come-home`
 - Rank: 2 (model-labelled)
 - Group: nfs
@@ -12,3 +12,5 @@
 - The tester's cause: the console has it open, so NFS renames it to `.nfs...` and it keeps one link. The mount shows the old name as deleted, so crates/library/checkpoint/src/descriptors/mod.rs:243 (`has_name`) counts that link.
 - The tester's remedy: home leaves NFS's hidden name out of link counts and listings, as it does the journal's.
 - Repeats at 953f10fe: 2 of 2; control right 1 of 1
+- Cause: as the tester said
+- Fix: the console leaves NFS's hidden name out of a file's link count

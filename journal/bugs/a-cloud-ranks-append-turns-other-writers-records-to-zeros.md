@@ -1,6 +1,6 @@
 # On NFS, a cloud rank's append turns other writers' synced records into zero bytes
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/nfs/a-cloud-ranks-append-turns-other-writers-records-to-zeros`
 - Rank: 1 (model-labelled)
 - Group: nfs
@@ -12,3 +12,5 @@
 - The tester's cause: crates/state/files/src/home/open_file.rs:203 appends through the console's NFS cache; only writes at an offset get `NfsCache`. Its forced `stat` learns the new size and keeps the old page, and Linux widens the append to that page (read).
 - The tester's remedy: send every write that shares a page with others' bytes round the cache, appends too, at a size just fetched.
 - Repeats at 953f10fe: 2 of 2; control right 1 of 1
+- Cause: as the tester said
+- Fix: the console appends with `O_DIRECT`, at the size that the server has just given

@@ -1,6 +1,6 @@
 # On NFS, a home rank's own unlinked scratch file rules out the rollback
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/nfs/a-home-ranks-unlinked-file-rules-out-the-rollback`
 - Rank: 2 (model-labelled)
 - Group: nfs
@@ -12,3 +12,5 @@
 - The tester's cause: crates/state/undo/src/inputs/walk.rs (`of_descriptor`) notes the `fstat` as an input under NFS's hidden name, which goes when the rollback kills the rank. Only listings leave such names out (looks.rs:115).
 - The tester's remedy: treat a `.nfs` name as no name, in the one place where the journal resolves descriptors.
 - Repeats at 953f10fe: 2 of 2; control right 1 of 1
+- Cause: as the tester said
+- Fix: NFS's hidden names are not noted as inputs

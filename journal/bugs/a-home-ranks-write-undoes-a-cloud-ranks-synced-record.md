@@ -1,6 +1,6 @@
 # On NFS, a home rank reads a cloud rank's old record, and its own write puts that back
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/nfs/a-home-ranks-write-undoes-a-cloud-ranks-synced-record`
 - Rank: 1 (model-labelled)
 - Group: nfs
@@ -12,3 +12,5 @@
 - The tester's cause: the home node keeps its stale page, and Linux widens the write to it. crates/state/files/src/home/nfs.rs guards only the console against this, and crates/library/mpi/src/file/descriptor.rs:162 only MPI-IO.
 - The tester's remedy: the keeper drops the pages of a file that a mount has changed, before a home rank's next call on it.
 - Repeats at 953f10fe: 2 of 2; control right 1 of 1
+- Cause: a home rank used its NFS client's cache as if no other kernel had the job's files
+- Fix: [while the job is spread, keepers go round the cache](../ranks-on-nfs.md)

@@ -1,6 +1,6 @@
 # On NFS, a moved rank reads a file without what it has stored there through a mapping
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/nfs/a-move-leaves-mapped-stores-in-the-old-nodes-cache`
 - Rank: 1 (model-labelled)
 - Group: nfs
@@ -12,3 +12,5 @@
 - The tester's cause: `munmap` sends nothing, so the pages stay dirty on the old node for 30 s. crates/library/checkpoint/src/descriptors/saved.rs (`flush_and_check_names`) flushes only open descriptors.
 - The tester's remedy: `syncfs` each network file system that the job uses on the source, before a move or snapshot counts.
 - Repeats at 953f10fe: 2 of 2, on a mount that has written before; control right 1 of 1
+- Cause: as the tester said
+- Fix: the agent calls `syncfs` on the job's network file systems before a rank's image counts

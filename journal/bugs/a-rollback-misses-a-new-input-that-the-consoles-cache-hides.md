@@ -1,6 +1,6 @@
 # On NFS, a rollback misses a new input that the console's cache hides, and spoils the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/nfs/a-rollback-misses-a-new-input-that-the-consoles-cache-hides`
 - Rank: 2 (model-labelled)
 - Group: nfs
@@ -12,3 +12,5 @@
 - The tester's cause: crates/state/undo/src/inputs.rs (`Restored::survey`) forces a `stat` of each name, but not first of its directory, so the client's cached absence answers. `forget_names` (caches.rs:30) covers only changed names.
 - The tester's remedy: pass noted inputs' directories through `ask_server` too.
 - Repeats at 953f10fe: 2 of 2; control right 1 of 1
+- Cause: as the tester said
+- Fix: the console first asks the server about each directory above a noted name, and each that was listed

@@ -1,6 +1,6 @@
 # On NFS, a lost home node silently takes along mapped stores from before a safe snapshot
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/nfs/a-safe-snapshot-loses-earlier-mapped-stores-with-their-node`
 - Rank: 1 (model-labelled)
 - Group: nfs
@@ -12,3 +12,5 @@
 - The tester's cause: `munmap` sends nothing, and crates/library/checkpoint/src/descriptors/saved.rs (`flush_and_check_names`) flushes only open descriptors. The replay begins after the stores.
 - The tester's remedy: each node calls `syncfs` on the job's network file systems before a snapshot counts as safe.
 - Repeats at 953f10fe: 3 of 3, on a mount that has written before; control right 1 of 1
+- Cause: as the tester said
+- Fix: the agent calls `syncfs` on the job's network file systems before a rank's image counts

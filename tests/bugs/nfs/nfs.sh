@@ -84,12 +84,12 @@ at() {
   return "$(<"$file.status")"
 }
 
-# start HOST OPTIONS... runs `acts` as the job $NAME, from that machine. Its streams go to $OUT and $ERR.
+# start HOST OPTIONS... runs `acts`, or else $PROGRAM, as the job $NAME, from that machine. Its streams go to $OUT and $ERR.
 start() {
   CONSOLE=$1 STEP=0
   rm -f "$SPOOL"/{status,orders} && : >"$OUT" && : >"$ERR" && : >"$SPOOL/orders"
   at "$1" "(exec 8<>/run/never; while :; do if IFS= read -r part; then [[ \$line\$part != end ]] || break; echo \"\$line\$part\"; line=; else line+=\$part; read -rt 0.05 -u 8; fi; done) <$SPOOL/orders |
-    { $CAUSEWAY run --name $NAME --cpu-baseline x86-64-v2,intel,amd ${*:2} $OUTSIDE/acts >$OUT 2>$ERR; echo \$? >$SPOOL/status; } &"
+    { $CAUSEWAY run --name $NAME --cpu-baseline x86-64-v2,intel,amd ${*:2} ${PROGRAM:-$OUTSIDE/acts} >$OUT 2>$ERR; echo \$? >$SPOOL/status; } &"
 }
 
 # act 'RANK ORDER; ORDER...'... has ranks do these orders of acts.c, with a barrier after each argument, and waits for them.

@@ -79,7 +79,13 @@ static int has_contents(int descriptor, struct file *file) {
     return pread(descriptor, found, sizeof found, 0) == file->size && !memcmp(found, file->bytes, file->size);
 }
 
-static int describes(struct stat *status, struct file *file) { return status->st_size == file->size && status->st_nlink == file->links; }
+/* NFS keeps a removed name of an open file as a hidden one, even for processes of one machine. */
+static int may_hide_names(void) { return getenv("ON_NFS") != NULL; }
+
+static int describes(struct stat *status, struct file *file) {
+    int hidden_max = may_hide_names() ? file->names_lost : 0;
+    return status->st_size == file->size && status->st_nlink >= file->links && status->st_nlink <= file->links + hidden_max;
+}
 
 static void drop_name(int name) {
     if (named[name]) named[name]->links--, named[name]->names_lost++;
@@ -185,7 +191,7 @@ static void add_link(struct use *use, int name, int other) {
 static int count_files(int folder) {
     DIR *listing = opendir(folder == 0 ? "." : folder == 1 ? "d1" : "d2");
     int count = 0;
-    for (struct dirent *entry; listing && (entry = readdir(listing));) count += entry->d_type == DT_REG;
+    for (struct dirent *entry; listing && (entry = readdir(listing));) count += entry->d_type == DT_REG && !(may_hide_names() && !strncmp(entry->d_name, ".nfs", 4));
     return listing && closedir(listing) == 0 ? count : -1;
 }
 
@@ -205,7 +211,7 @@ static void swap_folders(struct use *use, int name, int other) {
 
 static void remake_folder(struct use *use, int name, int other) {
     for (name = FOLDER_NAMES; name < 2 * FOLDER_NAMES; name++) remove_name(use, name, other);
-    CHECK(rmdir("d1") == 0 && mkdir("d1", 0755) == 0);
+    CHECK(rmdir("d1") == 0 ? mkdir("d1", 0755) == 0 : may_hide_names() && errno == ENOTEMPTY);
 }
 
 #define ACTION(name) {#name, name}

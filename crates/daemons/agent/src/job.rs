@@ -12,11 +12,13 @@
 //! | `keepers`, `ranks` | The conversations with keepers and with ranks |
 //! | `leases` | The list of leased files |
 //! | `setup` | The environment, view and programs that ranks find here |
+//! | `caches` | Whether the node's NFS client can be believed |
 //! | `temporary` | Temporary files |
 //! | `launch` | How a process starts |
 //! | `copying` | A rank as the source of an image, and a copy made from one |
 //! | `moving`, `recovery` | Moves; snapshots and rollbacks |
 
+mod caches;
 mod copying;
 mod keepers;
 mod launch;
@@ -179,6 +181,7 @@ impl LocalJob {
         self.terminal.close();
         self.mount.remove_view();
         self.leases.forget();
+        self.launcher.caches.forget();
         self.temporary.discard_journal();
         self.scope.close();
     }
@@ -212,6 +215,7 @@ impl LocalJob {
     /// Does what the log asks for and reports. Says whether to come back even if nothing changes.
     fn reconcile(self: &Rc<Self>, job: &Arc<Job>) -> bool {
         self.scope.node.switch.route(job);
+        self.launcher.caches.follow(job);
         self.mount.doubt_files(self.moves.step().is_some());
         let delivers = self.temporary.deliver(job);
         let mut processes = self.processes.table_mut();

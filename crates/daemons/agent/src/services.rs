@@ -50,6 +50,7 @@ pub async fn mount(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> {
     | MountRequest::Block(id, _)
     | MountRequest::Code(id, _)
     | MountRequest::Recall(id, _)
+    | MountRequest::AppendTurn(id, _)
     | MountRequest::Ready(id)) = request;
     if let Some(job) = agent.find(id) {
         job.scope.clone().spawn(async move { job.mount.serve(request, stream, &early).await });

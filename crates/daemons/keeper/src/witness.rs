@@ -8,10 +8,11 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 
 use causeway_checkpoint::temporary::RELEASED;
-use causeway_files::{GuardPlan, LeaseGuard, UNCOVERED};
+use causeway_files::{GuardPlan, LeaseGuard, TrustMark, UNCOVERED};
 use causeway_temporary::{AgentPlan, Covered, Guard, Objection, OpenCopies};
 use causeway_undo::{Caller, Claims, Places, Recorder, Refusal, Snag};
 use causeway_watch::mounted::Mounts;
+use causeway_watch::nfs::Trust;
 use causeway_watch::{Call, Intent, Naming, Peer, Receiver, Signal, SignalCall, Watched, Watcher};
 use causeway_wire::Timeline;
 use rustix::event::EventfdFlags;
@@ -39,6 +40,9 @@ pub struct WatchPlan {
     pub mounts: Vec<OsString>,
     /// Present if the rank reaches files on which another node may have a lease.
     pub leases: Option<GuardPlan>,
+    /// The job's directories that the rank has from NFS, and where its [`TrustMark`] is.
+    pub nfs_roots: Vec<OsString>,
+    pub trust_mark: PathBuf,
     pub temporary: causeway_temporary::Plan,
     pub timeline: Timeline,
     /// Whether to watch from the first instruction.
@@ -103,6 +107,8 @@ impl Witness {
         let mounts = Mounts::new(&plan.mounts);
         let (watcher, watched) =
             (Watcher::bind(plan.name)?.correcting(mounts.clone()).hiding(hidden), plan.watched);
+        let watcher = watcher.bypassing(plan.nfs_roots.iter().map(PathBuf::from).collect());
+        let trust = TrustMark::new(plan.trust_mark.clone(), plan.temporary.is_restored);
         let guard = plan.leases.clone().map(LeaseGuard::new);
         let temporary = Guard::new(plan.temporary.clone())
             .above(covered)
@@ -112,7 +118,8 @@ impl Witness {
             let (shared, agent) = (self.shared.clone(), plan.temporary.agent.clone());
             std::thread::Builder::new().spawn(move || shared.check_open_copies(&agent))?;
         }
-        let observer = Observer { shared: self.shared.clone(), plan, guard, temporary, mounts };
+        let observer =
+            Observer { shared: self.shared.clone(), plan, guard, trust, temporary, mounts };
         let serve = move || watcher.serve(watched, observer);
         std::thread::Builder::new().spawn(serve).map(drop)
     }
@@ -246,6 +253,7 @@ struct Observer {
     shared: Arc<Shared>,
     plan: WatchPlan,
     guard: Option<LeaseGuard>,
+    trust: TrustMark,
     temporary: Guard,
     mounts: Mounts,
 }
@@ -270,6 +278,22 @@ impl causeway_watch::Observer for Observer {
                 "a rank is stopped: it mapped {} with MAP_SHARED, which its node's kernel cannot do for a served \
                  file; use Linux 6.6 or later there, or keep the rank at home",
                 file.display()
+            ))
+        }
+    }
+
+    fn trust_in_nfs(&mut self) -> Trust {
+        self.trust.read()
+    }
+
+    fn turn_to_append(&mut self, inode: u64) -> Option<OwnedFd> {
+        Some(self.guard.as_ref()?.turn_to_append(inode).into())
+    }
+
+    fn cannot_refresh(&mut self, cause: &io::Error) {
+        if self.shared.pid.load(Ordering::Relaxed) != 0 {
+            self.stop(&format!(
+                "a rank is stopped: it could read stale bytes from NFS, since its keeper cannot ask the server: {cause}"
             ))
         }
     }

@@ -4,6 +4,7 @@ pub mod fenced;
 
 use causeway_delivery::{Loan, Network, Route};
 use causeway_shared_memory::{Address, Bell, HEADER_BYTES, Hop, Parcel, Port, Sleeper};
+use causeway_watch::nfs;
 use causeway_wire::{DomainId, Lane, MemberId, codec};
 use rustc_hash::FxHashMap;
 
@@ -107,6 +108,9 @@ impl Paths {
         if let Some(fenced) = self.fenced.as_ref().filter(|_| came_from_afar) {
             fenced.hear();
         }
+        if parcels > 0 {
+            nfs::refresh_mappings();
+        }
         if !self.direct.handshakes.is_empty() {
             self.send_handshakes();
         }
@@ -203,6 +207,7 @@ impl Network for Paths {
             }
             return start < LOOPBACK_BYTES_MAX;
         }
+        nfs::refresh_mappings();
         let hop = match self.neighbours.get(&to) {
             Some(&slot) => Hop::Neighbour(slot),
             None if let Some(fenced) = &mut self.fenced

@@ -35,6 +35,7 @@ pub unsafe fn look(
     seen: impl Fn() -> Seen,
 ) -> c_long {
     let may_try = |permit: &Permit| match subject {
+        _ if permit.doubts_caches() => false,
         Subject::Path(_, flags) => permit.covers_paths() && flags & libc::AT_EMPTY_PATH == 0,
         // A keeper that wants every path may know of a group for any of the node's own files.
         Subject::Descriptor(_) => permit.covers_paths() || !permit.shows_groups(),

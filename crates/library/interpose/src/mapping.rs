@@ -58,6 +58,9 @@ unsafe extern "C" fn mmap(
     let start = unsafe {
         libc::syscall(libc::SYS_mmap, address, length, words[0], words[1], words[2], offset)
     };
+    if flags & libc::MAP_ANONYMOUS == 0 {
+        causeway_watch::nfs::expect_mappings();
+    }
     std::ptr::with_exposed_provenance_mut(start as usize)
 }
 

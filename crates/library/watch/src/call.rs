@@ -167,7 +167,7 @@ impl Found {
         Self::with(path, AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_FORCE_SYNC)
     }
 
-    fn with(path: PathBuf, flags: AtFlags) -> io::Result<Self> {
+    pub(crate) fn with(path: PathBuf, flags: AtFlags) -> io::Result<Self> {
         let wanted = StatxFlags::BASIC_STATS | StatxFlags::BTIME;
         Ok(Self { stat: rustix::fs::statx(CWD, &path, flags, wanted)?, path })
     }

@@ -21,7 +21,7 @@ use crate::thread::{HERE, Thread, Unread, name, name_to_create};
 use crate::turns::Turns;
 
 /// Linux moves no more in one call.
-const TRANSFER_BYTES_MAX: u64 = 0x7fff_f000;
+pub const TRANSFER_BYTES_MAX: u64 = 0x7fff_f000;
 
 /// Enough of a command line for its user to recognise it.
 const ARGUMENTS_SHOWN_MAX: u64 = 8;

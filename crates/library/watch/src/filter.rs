@@ -149,7 +149,17 @@ const ON_MOUNTS: [c_long; 11] = [
     libc::SYS_pwritev2,
 ];
 
-fn program(watched: Watched, has_mounts: bool) -> Vec<sock_filter> {
+/// A mapping with either flag holds no file's data. The loader gives the second to a library's segments.
+pub const NO_DATA: i32 = libc::MAP_ANONYMOUS | libc::MAP_DENYWRITE;
+
+/// The file systems for whose sake a rank shows more calls.
+#[derive(Clone, Copy)]
+pub struct Disks {
+    pub has_mounts: bool,
+    pub has_nfs: bool,
+}
+
+fn program(watched: Watched, Disks { has_mounts, has_nfs }: Disks) -> Vec<sock_filter> {
     let step = |code: u32, k, jt, jf| sock_filter { code: code as u16, jt, jf, k };
     let load = |offset| step(BPF_LD | BPF_W | BPF_ABS, offset, 0, 0);
     let answer = |action| step(BPF_RET, action, 0, 0);
@@ -196,10 +206,13 @@ fn program(watched: Watched, has_mounts: bool) -> Vec<sock_filter> {
             program.extend([unless(BPF_JEQ, call as u32, 4), load(ARGUMENTS_AT + 8 * 2)]);
             program.extend([unless(BPF_JGE, PIECES_SAFE + 1, 1), show, load(NUMBER_AT)]);
         }
-        // The loader gives the second flag to a library's segments.
-        let is_no_data = libc::MAP_ANONYMOUS | libc::MAP_DENYWRITE;
+    }
+    if has_nfs {
+        program.extend(each(&crate::nfs::READS, show));
+    }
+    if has_mounts || has_nfs {
         program.extend([unless(BPF_JEQ, libc::SYS_mmap as u32, 4), load(ARGUMENTS_AT + 8 * 3)]);
-        program.extend([step(BPF_JMP | BPF_JSET, is_no_data as u32, 1, 0), show, load(NUMBER_AT)]);
+        program.extend([step(BPF_JMP | BPF_JSET, NO_DATA as u32, 1, 0), show, load(NUMBER_AT)]);
     }
     let on_descriptor = if watched == Watched::Lookups || has_mounts { show } else { allow };
     for (call, place) in BY_EITHER {
@@ -238,11 +251,11 @@ pub fn kernel_holds_callers() -> bool {
 }
 
 /// The filter as the kernel reads it.
-pub fn encode(watched: Watched, has_mounts: bool) -> Vec<u8> {
+pub fn encode(watched: Watched, disks: Disks) -> Vec<u8> {
     let bytes = |sock_filter { code, jt, jf, k }| {
         [&code.to_ne_bytes()[..], &[jt, jf], &k.to_ne_bytes()].concat()
     };
-    program(watched, has_mounts).into_iter().flat_map(bytes).collect()
+    program(watched, disks).into_iter().flat_map(bytes).collect()
 }
 
 /// Puts the filter on every thread of this process, for good, and returns its listener. This needs no heap.

@@ -8,6 +8,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use rustix::net::{
@@ -16,14 +17,17 @@ use rustix::net::{
 };
 
 use crate::decode::Decoder;
-use crate::filter::{self, Watched};
+use crate::filter::{self, Disks, Watched};
 use crate::kept::Stores;
 use crate::listener::{self, Observer};
 use crate::mounted::Mounts;
+use crate::nfs::Bypass;
 use crate::process::ProcessStatus;
 
 /// Added to the byte, by a watcher whose rank has mounts of home's files.
 const HAS_MOUNTS: u8 = 0x80;
+/// And by one whose rank has a directory of the job on NFS.
+const HAS_NFS: u8 = 0x40;
 
 fn address(name: u64) -> io::Result<SocketAddr> {
     SocketAddr::from_abstract_name(format!("causeway-watcher-{name:016x}"))
@@ -61,9 +65,10 @@ impl Watcher {
         watcher.read_exact(&mut wish)?;
         let levels = [Watched::Names, Watched::Lookups];
         if let Some(watched) =
-            levels.into_iter().find(|&level| wish[0] & !HAS_MOUNTS == level as u8)
+            levels.into_iter().find(|&level| wish[0] & !(HAS_MOUNTS | HAS_NFS) == level as u8)
         {
-            let listener = install(&filter::encode(watched, wish[0] & HAS_MOUNTS != 0))?;
+            let [has_mounts, has_nfs] = [HAS_MOUNTS, HAS_NFS].map(|bit| wish[0] & bit != 0);
+            let listener = install(&filter::encode(watched, Disks { has_mounts, has_nfs }))?;
             let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
             let (mut ancillary, descriptors) =
                 (SendAncillaryBuffer::new(&mut space), [listener.as_fd()]);
@@ -87,6 +92,7 @@ pub struct Watcher {
     socket: UnixListener,
     hidden: Stores,
     mounts: Mounts,
+    nfs_roots: Vec<PathBuf>,
 }
 
 impl Watcher {
@@ -95,6 +101,7 @@ impl Watcher {
             socket: UnixListener::bind_addr(&address(name)?)?,
             hidden: Stores::default(),
             mounts: Mounts::default(),
+            nfs_roots: Vec::new(),
         })
     }
 
@@ -108,11 +115,18 @@ impl Watcher {
         Self { mounts, ..self }
     }
 
+    /// Goes round the cache of NFS when the observer does not trust it, if any of the job's directories is there.
+    pub fn bypassing(self, nfs_roots: Vec<PathBuf>) -> Self {
+        Self { nfs_roots, ..self }
+    }
+
     /// Never returns. Each filter gets a thread, and their calls wait for `observer` one at a time.
     pub fn serve(self, watched: Watched, observer: impl Observer) {
         let (observer, mut is_first) =
             (Arc::new(Mutex::new((Decoder::new(watched), observer))), true);
-        let wish = watched as u8 | if self.mounts.is_empty() { 0 } else { HAS_MOUNTS };
+        let wish = watched as u8
+            | if self.mounts.is_empty() { 0 } else { HAS_MOUNTS }
+            | if self.nfs_roots.is_empty() { 0 } else { HAS_NFS };
         for mut caller in self.socket.incoming().flatten() {
             let mut answer = || {
                 let credentials = rustix::net::sockopt::socket_peercred(&caller)?;
@@ -137,9 +151,10 @@ impl Watcher {
                     let (listener, observer) = (receive(&caller)?, observer.clone());
                     is_first = false;
                     let (hidden, mounts) = (self.hidden.clone(), self.mounts.clone());
+                    let bypass = Bypass::new(self.nfs_roots.clone());
                     // If this fails, the listener closes and the calls fail, so none goes unseen.
                     std::thread::Builder::new().spawn(move || {
-                        listener::listen(listener, watched, &hidden, &mounts, &observer)
+                        listener::listen(listener, watched, &hidden, &mounts, bypass, &observer)
                     })?;
                 }
                 unwatched().map_or(Ok(()), |name| write!(caller, "`{name}` began before the watch"))

@@ -19,6 +19,7 @@ mod listener;
 mod lock_waiter;
 pub mod mounted;
 mod naming;
+pub mod nfs;
 mod permit;
 mod process;
 mod shield;

@@ -15,13 +15,14 @@ use crate::call::signalling::{Receiver, SignalCall};
 use crate::caller::{Caller, Callers, Notice};
 use crate::conceal::{self, Answer};
 use crate::decode::Decoder;
-use crate::filter::Watched;
+use crate::filter::{ARCHITECTURE, Watched};
 use crate::groups::Groups;
 use crate::kept::Stores;
 use crate::lock_waiter::LockWaiter;
 use crate::mounted::link_text::UnmarkedTexts;
 use crate::mounted::{DirectoryLock, Mounts};
-use crate::permit::{self, COVERS_PATHS, HIDES_LINKS, QUESTION, SHOWS_GROUPS};
+use crate::nfs::{Bypass, READS, Trust};
+use crate::permit::{self, COVERS_PATHS, DOUBTS_CACHES, HIDES_LINKS, QUESTION, SHOWS_GROUPS};
 use crate::thread::Thread;
 
 /// `SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP`, of Linux 6.6: the watcher runs on the core that the caller leaves.
@@ -51,6 +52,18 @@ pub trait Observer: Send + 'static {
     /// The kernel is about to refuse a shared mapping of this served file, which home's would allow.
     fn cannot_share(&mut self, _file: &Path) {}
 
+    fn trust_in_nfs(&mut self) -> Trust {
+        Trust::Always
+    }
+
+    /// Waits until no other process of the job appends to this file. None does until the descriptor is closed.
+    fn turn_to_append(&mut self, _inode: u64) -> Option<OwnedFd> {
+        None
+    }
+
+    /// The NFS client may answer the call from a stale cache when this returns.
+    fn cannot_refresh(&mut self, _cause: &io::Error) {}
+
     /// Whether the caller means a process outside its pid namespace by this pid, which the kernel takes for `receiver`.
     fn forwards_to(&mut self, _pid: u32, _receiver: Receiver) -> bool {
         false
@@ -79,16 +92,18 @@ fn grant_permit(
     observer: &mut impl Observer,
     watched: Watched,
     mounts: &Mounts,
+    trust: Trust,
     address: u64,
 ) -> Answer {
     let wanted = observer.looks_wanted();
     let covers = if wanted.is_some() { COVERS_PATHS } else { 0 };
     let hides = if watched == Watched::Lookups { HIDES_LINKS } else { 0 };
     let shows = if mounts.is_empty() { 0 } else { SHOWS_GROUPS };
+    let doubts = if trust == Trust::Always { 0 } else { DOUBTS_CACHES };
     Answer {
         bytes: permit::encode(&wanted.unwrap_or_default()),
         address,
-        result: covers | hides | shows,
+        result: covers | hides | shows | doubts,
     }
 }
 
@@ -99,6 +114,7 @@ pub fn listen(
     watched: Watched,
     stores: &Stores,
     mounts: &Mounts,
+    mut bypass: Bypass,
     shared: &Mutex<(Decoder, impl Observer)>,
 ) -> io::Result<()> {
     let number = listener.as_raw_fd();
@@ -125,6 +141,16 @@ pub fn listen(
         }
         let (decoder, observer) = &mut *shared.lock().unwrap();
         observer.enter(notice.pid);
+        let (thread, data) = (Thread(notice.pid), &notice.data);
+        let trust = if bypass.is_needed() { observer.trust_in_nfs() } else { Trust::Always };
+        let answer = bypass.prepare(trust, thread, data).unwrap_or_else(|cause| {
+            observer.cannot_refresh(&cause);
+            None
+        });
+        if data.arch == ARCHITECTURE && READS.contains(&data.nr.into()) {
+            Caller::new(Notice::new(&callers, &notice)).release(answer);
+            continue;
+        }
         let [directory, _, address, ..] = notice.data.args;
         let is_question =
             i64::from(notice.data.nr) == libc::SYS_newfstatat && directory as i32 == QUESTION;
@@ -136,7 +162,6 @@ pub fn listen(
                 break;
             }
         }
-        let (thread, data) = (Thread(notice.pid), &notice.data);
         let notice = Notice::new(&callers, &notice);
         if let Some(lock) = mounts.directory_lock(thread, data) {
             LockWaiter::start(notice, (lock, data.args[1]), DirectoryLock::take);
@@ -147,7 +172,7 @@ pub fn listen(
         let caller = Caller::new(notice);
         // A permit's table is used for nothing else, so it may be filled for a caller that has left.
         if is_question {
-            caller.release(Some(grant_permit(observer, watched, mounts, address)));
+            caller.release(Some(grant_permit(observer, watched, mounts, trust, address)));
             continue;
         }
         let conceal = || {
@@ -156,6 +181,7 @@ pub fn listen(
                 .or_else(|| link_texts.answer(mounts, &caller, data))
         };
         let own = may_differ.then(conceal).flatten();
+        let own = own.or_else(|| bypass.write(observer, &caller, &calls, data));
         let own = own.or_else(|| forward_signal(observer, &caller, &calls, data));
         let own =
             own.or(decoder.result.take().map(|it| Answer::of(it.map(|()| 0).map_err(Into::into))));

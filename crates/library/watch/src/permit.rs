@@ -22,7 +22,8 @@ const WORDS: usize = 512;
 pub const COVERS_PATHS: i64 = 1;
 pub const HIDES_LINKS: i64 = 2;
 pub const SHOWS_GROUPS: i64 = 4;
-const ANSWER_BITS: u32 = 3;
+pub const DOUBTS_CACHES: i64 = 8;
+const ANSWER_BITS: u32 = 4;
 
 /// The watcher fills this.
 static LEASED: [AtomicU64; WORDS] = [const { AtomicU64::new(0) }; WORDS];
@@ -51,7 +52,7 @@ pub fn encode(leased: &[u64]) -> Vec<u8> {
 }
 
 #[allow(unsafe_code)]
-fn now() -> u64 {
+pub fn now() -> u64 {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: `time` is valid for the call.
     unsafe { libc::clock_gettime(libc::CLOCK_MONOTONIC, &mut time) };
@@ -88,6 +89,12 @@ impl Permit {
     pub fn revoke() {
         PAUSES.fetch_add(1, SeqCst);
         STATE.store(0, SeqCst);
+        crate::nfs::expect_mappings();
+    }
+
+    /// Whether the watcher needs every call, to have an [NFS client](crate::nfs) ask its server first.
+    pub fn doubts_caches(self) -> bool {
+        self.0 & DOUBTS_CACHES as u64 != 0
     }
 
     /// Whether a call with a path may be tried without the watcher.

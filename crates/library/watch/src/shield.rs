@@ -12,6 +12,7 @@ pub fn is_shielded() -> bool {
 #[allow(unsafe_code)]
 pub fn shield_from_signals() {
     IS_SHIELDED.store(true, Ordering::Relaxed);
+    crate::nfs::expect_mappings();
     for signal in 1..=libc::SIGRTMAX() {
         // SAFETY: an action is plain data, and this sets only what was set before.
         unsafe {

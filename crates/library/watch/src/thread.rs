@@ -22,7 +22,7 @@ const PAGE_BYTES: u64 = 4096;
 const TEXT_BYTES_AT_ONCE: u64 = 512;
 
 /// Linux follows no more links in one path.
-const LINKS_MAX: usize = 40;
+pub const LINKS_MAX: usize = 40;
 
 /// Names whose meaning depends on who asks, and what they mean in a process's directory in `/proc`.
 const OWN_NAMES: [(&str, &str); 5] = [

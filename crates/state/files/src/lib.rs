@@ -15,6 +15,7 @@ mod programs;
 mod protocol;
 mod remote;
 mod sight;
+mod trust;
 mod watchlist;
 
 pub use blocks::{Fetcher, serve_domain, write_block};
@@ -25,4 +26,5 @@ pub use lock_waits::LockWaiter;
 pub use programs::{Cargo, Landed, Warehouse};
 pub use protocol::{BlockKey, MountRequest, SESSION_SERVICE};
 pub use remote::{MountPlan, UNCOVERED, VIEW_SOCKET, id_maps, lies_in_view, mount, renew_local};
+pub use trust::TrustMark;
 pub use watchlist::{GuardPlan, Inquiry, LEASE_SERVICE, LeaseGuard, Survey, Touch, Watchlist};

@@ -44,6 +44,8 @@ pub enum MountRequest {
     Ready(JobId),
     /// From a keeper. Answer with one byte, once no lease is in the way.
     Recall(JobId, Touch),
+    /// From a keeper. Answer with one byte, once it alone may append. Its turn ends with the connection.
+    AppendTurn(JobId, Touch),
 }
 
 /// Contents that never change: a program, or one version of a file. Knowing the id is the right to read it.

@@ -36,6 +36,8 @@ pub enum Inquiry {
     Unmounted,
     /// Home then asks with a `Duration`, and the agent answers with that and its [`LockWaiter`](crate::LockWaiter)s.
     LockWaits,
+    /// Home answers `()` once nobody else appends to this file on NFS. The agent says `()` when its rank has.
+    AppendTurn(Touch),
 }
 
 /// A use of the file that has this inode number.
@@ -143,17 +145,28 @@ impl LeaseGuard {
         }
     }
 
-    fn recall(&self, touch: Touch) {
-        // The agent may be restarting.
-        while self.try_recall(touch).is_err() {
-            std::thread::sleep(RETRY_DELAY);
-        }
+    /// The turn lasts until the connection is closed.
+    pub fn turn_to_append(&self, inode: u64) -> UnixStream {
+        self.await_answer(&MountRequest::AppendTurn(self.plan.job, Touch(inode)))
     }
 
-    fn try_recall(&self, touch: Touch) -> io::Result<()> {
-        let mut agent = UnixStream::connect(&self.plan.agent_socket)?;
-        agent.write_all(&codec::frame(&MountRequest::Recall(self.plan.job, touch)))?;
-        agent.read_exact(&mut [0])
+    fn recall(&self, touch: Touch) {
+        self.await_answer(&MountRequest::Recall(self.plan.job, touch));
+    }
+
+    fn await_answer(&self, request: &MountRequest) -> UnixStream {
+        let ask = || {
+            let mut agent = UnixStream::connect(&self.plan.agent_socket)?;
+            agent.write_all(&codec::frame(request))?;
+            agent.read_exact(&mut [0]).map(|()| agent)
+        };
+        loop {
+            match ask() {
+                Ok(agent) => return agent,
+                // The agent may be restarting.
+                Err(_) => std::thread::sleep(RETRY_DELAY),
+            }
+        }
     }
 }
 

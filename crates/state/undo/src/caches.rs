@@ -26,9 +26,11 @@ use crate::store::Store;
 /// may have no rank for several timelines.
 pub const LIST_PREFIX: &str = "changed-";
 
-/// For the console, before it looks at what the ranks' hosts have made of the recorded names.
+/// For the console, before it looks at what other hosts have made of the names that the job has changed or asked about.
 pub fn forget_names(past: &Past) -> io::Result<()> {
-    ask_server(past.names.keys().map(|name| disk::parent(name))).map(drop)
+    let names = past.names.keys().chain(past.reads.answers.keys().map(|(name, _)| name));
+    let listed = past.reads.listings.keys().map(PathBuf::as_path);
+    ask_server(names.flat_map(|name| name.ancestors().skip(1)).chain(listed)).map(drop)
 }
 
 /// Lists what a rollback is about to change. For a name that it frees, the directory is enough.

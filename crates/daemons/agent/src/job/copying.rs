@@ -115,6 +115,7 @@ impl Source for Original<'_> {
             companions.extend(moves.iter().filter(|it| it.1 == target).map(|it| it.0));
             // What it makes after the census is then known too. A move does not depend on that.
             let _ = self.copier.processes.watch_ranks(&[self.copy]).await;
+            self.copier.launcher.caches.watch_all_ranks().await.map_err(io::Error::other)?;
             let parted = self.copier.temporary.part(self.copy, &companions).await;
             parted.map_err(|error| io::Error::other(format!("{error:#}")))?;
         }
@@ -184,6 +185,7 @@ impl Source for Original<'_> {
             let setting = self.copier.setup.known_setting().ok_or("its node is not ready")?;
             let (flushed, tag) = stopped.ok_or("it has ended")?;
             self.copier.mount.sync_files().await?;
+            setting.network_roots.sync().await?;
             let footprint = self.copier.temporary.footprint(setting, self.copy).await;
             Ok::<_, String>(Note {
                 footprint: footprint

@@ -17,6 +17,7 @@ use causeway_wire::local::{TICKET_VARIABLE, Ticket};
 use causeway_wire::{DomainId, MemberId, Seat};
 
 use self::pids::TakenPids;
+use crate::job::caches::Caches;
 use crate::job::keepers::Keepers;
 use crate::job::leases::Leases;
 use crate::job::mount::Mount;
@@ -44,6 +45,7 @@ pub struct Launcher {
     leases: Rc<Leases>,
     setup: Rc<Setup>,
     temporary: Rc<Temporary>,
+    pub caches: Rc<Caches>,
     taken_pids: TakenPids,
 }
 
@@ -65,6 +67,7 @@ impl Launcher {
             leases: leases.clone(),
             setup: setup.clone(),
             temporary: temporary.clone(),
+            caches: Caches::new(scope, processes, setup),
             taken_pids: Default::default(),
         })
     }

@@ -23,6 +23,7 @@ pub use self::surroundings::Surroundings;
 use self::surroundings::scratch_under_view;
 use self::view::View;
 use crate::console::{CONTEXT_SERVICE, Context, ProgramContext, REPLACED_SERVICE, TARGETS_SERVICE};
+use crate::job::caches::NetworkRoots;
 use crate::job::leases::Leases;
 use crate::job::mount::Mount;
 use crate::job::scope::Scope;
@@ -35,6 +36,7 @@ pub struct Setting {
     pub library: Installed,
     /// The job's directories that this node does not see, and so takes from home.
     pub served: Vec<PathBuf>,
+    pub network_roots: NetworkRoots,
     /// The process in whose namespaces they are mounted.
     pub mounted_by: Option<u32>,
     /// Present if ranks here see the rest of home's paths through that process too.
@@ -209,10 +211,12 @@ impl Setup {
         if in_home_domain || !shared.is_empty() {
             self.leases.await_watchlist().await;
         }
+        let network_roots = NetworkRoots::among(shared.iter().map(|share| share.path()))?;
         Ok(Setting {
             context,
             library,
             served,
+            network_roots,
             mounted_by,
             scratch,
             has_stand_ins: !stand_ins.is_empty(),

@@ -10,6 +10,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::time::SystemTime;
 
 use bytes::Bytes;
+use causeway_watch::nfs;
 use nix::sched::CloneFlags;
 use rustix::fs::{
     AtFlags, CWD, Dir, FileType, Gid, Mode, OFlags, StatxFlags, Timespec, Timestamps, XattrFlags,
@@ -17,6 +18,7 @@ use rustix::fs::{
 use rustix::io::Errno;
 
 use super::links;
+use super::tree::name_of;
 use crate::descriptors::{path_of, reopen};
 use crate::protocol::{Answer, Entry, Group, NewMode, Stat, Time, inode_number};
 
@@ -36,6 +38,10 @@ pub fn stat(file: &File) -> io::Result<Stat> {
     rustix::fs::statx(file, "", flags, StatxFlags::BASIC_STATS).ok();
     let mut stat = Stat::from(&file.metadata()?);
     stat.links = super::undoing::own_links(file).unwrap_or(stat.links);
+    // NFS gives a removed file another name while the console has it open.
+    if nfs::is_hidden_name(name_of(file).as_os_str().as_bytes()) && nfs::holds(file) {
+        stat.links = stat.links.saturating_sub(1);
+    }
     stat.generation = generation(file);
     if stat.mode & libc::S_IFMT == libc::S_IFLNK {
         links::hide_marks(file, &mut stat)?;

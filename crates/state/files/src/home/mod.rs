@@ -1,5 +1,6 @@
 //! The home side: the `run` command serves the job's directories, as the user who ran it.
 
+mod appends;
 mod blobs;
 mod budget;
 mod calls;
@@ -41,6 +42,7 @@ use crate::blocks::{BLOCK_SERVICE, Counter};
 use crate::descriptors::{open_plain, reopen};
 use crate::programs::Cargo;
 use crate::protocol::{Call, Delivery, now_since_1970};
+use appends::AppendTurns;
 use blobs::Blobs;
 use budget::Budget;
 use censuses::Censuses;
@@ -95,6 +97,7 @@ struct Home {
     budget: Budget,
     censuses: Censuses,
     leases: Leases,
+    appends: AppendTurns,
     lock_waiters: Waiters,
     undo: Undo,
     directories: Directories,
@@ -128,6 +131,7 @@ impl Server {
             budget: Budget::new(),
             censuses: Censuses::default(),
             leases: Leases::default(),
+            appends: AppendTurns::default(),
             lock_waiters: Waiters::default(),
             undo: Undo::default(),
             directories: Directories::default(),

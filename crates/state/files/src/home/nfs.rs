@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+pub use causeway_watch::nfs::{holds, size_on_server, uncached};
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, fcntl_getfl, fcntl_setfl};
 
 use super::tree::Tree;
@@ -50,10 +51,6 @@ impl NfsCache {
     }
 }
 
-pub fn holds(file: &File) -> bool {
-    rustix::fs::fstatfs(file).is_ok_and(|system| system.f_type == rustix::fs::NFS_SUPER_MAGIC)
-}
-
 /// Opens a file for reading what its server has now. While anybody on this host has a file open for writing,
 /// the client takes each change for its own, and keeps its stale pages through every `stat` and `open`.
 pub fn reopen_afresh(found: &File) -> io::Result<File> {
@@ -76,15 +73,6 @@ pub fn set_uncached(file: &File, is_uncached: bool) -> io::Result<()> {
     let mut flags = fcntl_getfl(file)?;
     flags.set(OFlags::DIRECT, is_uncached);
     Ok(fcntl_setfl(file, flags)?)
-}
-
-/// NFS takes direct access at any alignment.
-pub fn uncached<T>(file: &File, access: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-    let flags = fcntl_getfl(file)?;
-    fcntl_setfl(file, flags | OFlags::DIRECT)?;
-    let result = access();
-    fcntl_setfl(file, flags)?;
-    result
 }
 
 #[cfg(test)]

@@ -148,11 +148,11 @@ impl OpenFile {
         let mut written = 0;
         if deferred {
             self.owes = true;
-            let result = self.put(place, bytes, &mut written);
+            let result = self.put(home, place, bytes, &mut written);
             self.require(home, result)?;
         } else {
             self.flush(home)?;
-            let result = self.put(place, bytes, &mut written);
+            let result = self.put(home, place, bytes, &mut written);
             self.close_duplicate()?;
             result.or_else(|error| if written > 0 { Ok(()) } else { Err(error) })?;
         }
@@ -167,7 +167,7 @@ impl OpenFile {
         }
     }
 
-    fn merge(&mut self, offset: u64, stores: &Stores, pages: &[u8]) -> io::Result<()> {
+    fn merge(&mut self, home: &Home, offset: u64, stores: &Stores, pages: &[u8]) -> io::Result<()> {
         let tally = self.tally.clone();
         let _turn = tally.lock().unwrap();
         let mut present = self.contents(offset, pages.len() as u32)?;
@@ -180,14 +180,20 @@ impl OpenFile {
         }
         for run in &stores.runs {
             let part = pages.get(run.start as usize..run.end as usize).ok_or(Errno::INVAL)?;
-            self.put(&Place::At(offset.saturating_add(run.start.into())), part, &mut 0)?;
+            self.put(home, &Place::At(offset.saturating_add(run.start.into())), part, &mut 0)?;
         }
         Ok(())
     }
 
-    fn put(&mut self, place: &Place, bytes: &[u8], written: &mut usize) -> io::Result<()> {
+    fn put(
+        &mut self,
+        home: &Home,
+        place: &Place,
+        bytes: &[u8],
+        written: &mut usize,
+    ) -> io::Result<()> {
         if let Place::Runs(offset, stores) = place {
-            self.merge(*offset, stores, bytes)?;
+            self.merge(home, *offset, stores, bytes)?;
             *written = bytes.len();
         }
         while *written < bytes.len() {
@@ -197,7 +203,15 @@ impl OpenFile {
                 (Place::At(offset), Some(nfs)) => {
                     nfs.write(file, rest, offset + *written as u64)?
                 }
-                _ => {
+                (_, Some(cache)) => {
+                    cache.end_streak();
+                    let _turn = home.appends.take(self.inode);
+                    let end = nfs::size_on_server(file)?;
+                    let step = nfs::uncached(file, || file.write_at(rest, end))?;
+                    self.appended_to = end + step as u64;
+                    step
+                }
+                (_, None) => {
                     // With this offset, the call moves the descriptor's position.
                     let rest = &[IoSlice::new(rest)];
                     let step = rustix::io::pwritev2(file, rest, u64::MAX, ReadWriteFlags::APPEND)?;

@@ -75,6 +75,9 @@ impl Server {
                 self.recall(&[touch], None).await;
                 return writer.cast().send(&()).await;
             }
+            Inquiry::AppendTurn(Touch(inode)) => {
+                return self.home.appends.lend((node, inode), reader.cast(), writer.cast()).await;
+            }
             Inquiry::LockWaits => {
                 return self.home.lock_waiters.question(reader.cast(), writer.cast()).await;
             }

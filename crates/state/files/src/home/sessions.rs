@@ -34,6 +34,7 @@ impl Server {
     /// one are not made again, and so no message may go ahead of them.
     pub fn follow_hosts(&self, hosts: &BTreeSet<NodeId>, outlives_nodes: bool) {
         self.home.leases.set_hosts(hosts, outlives_nodes);
+        self.home.appends.end_turns(|node| !hosts.contains(&node));
         self.end_sessions(|(node, _)| !hosts.contains(&node));
     }
 

@@ -113,6 +113,8 @@ impl Server {
 
     /// Closes the files of the present timeline. None of its calls runs after this returns.
     pub fn fence(&self) {
+        // A call may be waiting for the turn of a node that was lost.
+        self.home.appends.end_turns(|_| true);
         *self.home.undo.recorders.write().unwrap() =
             Recorders { timeline: None, ..Recorders::default() };
         self.end_sessions(|_| true);

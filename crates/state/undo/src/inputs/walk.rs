@@ -3,7 +3,7 @@
 use std::path::{Component, Path, PathBuf};
 
 use causeway_access::Question;
-use causeway_watch::{AccessMode, CallKind, Found, Intent, Naming};
+use causeway_watch::{AccessMode, CallKind, Found, Intent, Naming, nfs};
 use rustix::fs::{AtFlags, CWD, FileType, StatxFlags};
 use rustix::io::Errno;
 
@@ -43,6 +43,8 @@ pub fn walk(naming: &Naming) -> Vec<Step> {
         }
         _ => {}
     }
+    // Such a name goes with the last process that has its file open.
+    steps.retain(|step| !nfs::is_hidden_name(step.name.as_os_str().as_encoded_bytes()));
     steps
 }
 

@@ -19,6 +19,7 @@ const NODES_PRIVATE: [&str; 2] = ["/dev", "/run"];
 impl Launcher {
     pub fn watch_plan(&self, setting: &Setting, copy: CopyId, tag: &Tag) -> Option<WatchPlan> {
         let job = self.scope.known_replica()?;
+        self.caches.follow(&job);
         let mut places = setting.direct_places();
         let own = [self.scope.node.state.directory(), &self.scope.node.library_directory]
             .map(OsString::from);
@@ -42,6 +43,8 @@ impl Launcher {
             state_directory: self.scope.node.state.directory().into(),
             mounts: setting.served.iter().map(OsString::from).chain(view).collect(),
             leases: writes_directly.then(|| self.leases.guard_plan()),
+            nfs_roots: setting.network_roots.on_nfs.clone(),
+            trust_mark: self.caches.mark(),
             temporary: causeway_temporary::Plan {
                 directories: self.temporary.directories(setting),
                 instances: tag.instances.clone(),
@@ -62,6 +65,7 @@ impl Launcher {
                 || self.temporary.is_parted(&tag.instances)
                 || setting.mounted_by.is_some()
                 || writes_directly && self.leases.are_in_use()
+                || !setting.network_roots.on_nfs.is_empty() && !self.caches.mark().exists()
                 || job.takes_snapshots()
                 || !job.snapshots().is_empty(),
         })

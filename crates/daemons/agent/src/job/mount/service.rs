@@ -1,11 +1,12 @@
 //! The mount's way to home.
 
 use super::{Mount, SyncRequest};
-use causeway_files::{Inquiry, LEASE_SERVICE, MountRequest, SESSION_SERVICE, Touch, write_block};
-use causeway_wire::{HostId, Lane};
+use causeway_files::{Inquiry, LEASE_SERVICE, MountRequest, SESSION_SERVICE, write_block};
+use causeway_mesh::{MessageReader, MessageWriter};
+use causeway_wire::Lane;
 use std::collections::VecDeque;
 use std::io;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::UnixStream;
 use tokio::sync::mpsc;
 
@@ -38,13 +39,19 @@ impl Mount {
             MountRequest::Code(_, cargo) => {
                 let landed =
                     self.scope.node.warehouse.land(&self.scope.node.fetcher, console, &cargo).await;
-                causeway_mesh::MessageWriter::new(stream).send(&landed.ok()).await?;
+                MessageWriter::new(stream).send(&landed.ok()).await?;
             }
             MountRequest::Recall(_, touch) => {
-                self.scope
-                    .with_console(async |console| self.recall_lease(console, touch).await)
-                    .await?;
+                self.inquire(Inquiry::Recall(touch)).await?;
                 stream.write_all(&[0]).await?;
+            }
+            MountRequest::AppendTurn(_, touch) => {
+                let (mut reader, mut writer) = self.inquire(Inquiry::AppendTurn(touch)).await?;
+                if stream.write_all(&[0]).await.is_ok() {
+                    let _closed = stream.read_u8().await;
+                }
+                writer.send(&()).await?;
+                reader.receive().await?;
             }
             MountRequest::Ready(_) => {
                 let (syncs, mut requests) = mpsc::unbounded_channel::<SyncRequest>();
@@ -72,10 +79,17 @@ impl Mount {
         Ok(())
     }
 
-    async fn recall_lease(&self, console: HostId, touch: Touch) -> io::Result<()> {
-        let stream = self.scope.node.mesh.connect(console, LEASE_SERVICE, Lane::Small);
-        let (mut reader, mut writer) = stream.messages();
-        writer.send(&Inquiry::Recall(touch)).await?;
-        reader.expect().await
+    /// Waits for the console's answer, and gives the connection.
+    async fn inquire(
+        &self,
+        inquiry: Inquiry,
+    ) -> io::Result<(MessageReader<(), impl AsyncRead>, MessageWriter<(), impl AsyncWrite>)> {
+        let ask = async |console| {
+            let stream = self.scope.node.mesh.connect(console, LEASE_SERVICE, Lane::Small);
+            let (mut reader, mut writer) = stream.messages();
+            writer.send(&inquiry).await?;
+            reader.expect().await.map(|()| (reader, writer.cast()))
+        };
+        self.scope.with_console(ask).await
     }
 }
