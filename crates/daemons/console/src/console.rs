@@ -205,10 +205,14 @@ impl Console {
         let (mut reader, mut writer) = stream.messages();
         let OpenFiles { timeline, snapshot, files } = reader.expect().await?;
         let journal = Journal::new(&self.context.places);
-        let noted = spawn_blocking(move || {
-            journal.note_open(timeline, snapshot, files.named, files.readable)
-        })
-        .await?;
+        let noter = journal.clone();
+        let note = move || noter.note_open(timeline, snapshot, files.named, files.readable);
+        let noted = spawn_blocking(note).await?;
+        // The first node's turn does all the work, for which the others must not each hold a thread.
+        static SYNCING: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+        let turn = SYNCING.lock().await;
+        let noted = noted.and(spawn_blocking(move || journal.sync(timeline, snapshot)).await?);
+        drop(turn);
         writer.send(&noted.map_err(|error| error.to_string())).await?;
         while reader.receive().await?.is_some() {}
         Ok(())

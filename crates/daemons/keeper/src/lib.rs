@@ -20,7 +20,7 @@ mod system_v;
 mod witness;
 
 pub use address::running_keepers;
-pub use causeway_undo::{OpenFile, Places, forget_undone, note_open_on_own_disk};
+pub use causeway_undo::{OpenFile, Places, Replaced, forget_undone, note_open_on_own_disk};
 pub use causeway_watch::{PERMIT_LIFETIME, Watched};
 pub use handle::{Keeper, Report, living_tag};
 pub use pids::PidRule;

@@ -8,6 +8,7 @@ use std::ffi::{OsStr, OsString};
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 
+use causeway_watch::OpenFor;
 use serde::{Deserialize, Serialize};
 
 use crate::list::List;
@@ -27,7 +28,7 @@ pub struct Files {
     pub locked: Vec<OsString>,
     /// For a snapshot, the open files that a rollback must find under their names. Each has its inode's
     /// lasting number, unless another file would do.
-    pub named: Vec<(OsString, Option<u64>)>,
+    pub named: Vec<(OsString, Option<u64>, OpenFor)>,
     /// For a snapshot, the open files that it can read.
     pub readable: Vec<OsString>,
 }
@@ -69,6 +70,8 @@ const READABLE: u8 = 6;
 const MAPPED: u8 = 8;
 const CODE: u8 = 1;
 const SHARED: u8 = 2;
+const NAMED_APPENDED: u8 = 16;
+const NAMED_WRITTEN: u8 = 17;
 
 /// [`Files`] without a heap. Each record is a kind, an inode's number, and a path with a zero after it.
 pub(crate) struct Inventory(List<u8>);
@@ -117,8 +120,18 @@ impl Inventory {
         if is_exclusive { self.add(LOCKED, 0, path) } else { Ok(()) }
     }
 
-    pub fn add_named(&mut self, path: &[u8], inode: Option<u64>) -> Result<(), Failure> {
-        self.add(NAMED, inode.unwrap_or(0), path)
+    pub fn add_named(
+        &mut self,
+        path: &[u8],
+        inode: Option<u64>,
+        usage: OpenFor,
+    ) -> Result<(), Failure> {
+        let kind = match usage {
+            OpenFor::Reading => NAMED,
+            OpenFor::Appending => NAMED_APPENDED,
+            OpenFor::WritingAtOffset => NAMED_WRITTEN,
+        };
+        self.add(kind, inode.unwrap_or(0), path)
     }
 
     pub fn add_readable(&mut self, path: &[u8]) -> Result<(), Failure> {
@@ -145,10 +158,13 @@ impl Files {
             let (name, rest) = rest.split_at(rest.iter().position(|&byte| byte == 0)?);
             let (path, inode) = (OsStr::from_bytes(name).to_owned(), u64::from_le_bytes(*inode));
             records = &rest[1..];
+            let number = Some(inode).filter(|&inode| inode != 0);
             match kind {
                 DIRECTORY => files.directory = path,
                 LOCKED => files.locked.push(path),
-                NAMED => files.named.push((path, Some(inode).filter(|&inode| inode != 0))),
+                NAMED => files.named.push((path, number, OpenFor::Reading)),
+                NAMED_APPENDED => files.named.push((path, number, OpenFor::Appending)),
+                NAMED_WRITTEN => files.named.push((path, number, OpenFor::WritingAtOffset)),
                 READABLE => files.readable.push(path),
                 MAPPED.. => {
                     let file = mapped.entry((name, inode)).or_insert_with(|| MappedFile {

@@ -17,10 +17,13 @@ const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// its type is a local one. Only containers that have boot ids of their own, as the lab's hosts do, have such disks.
 pub const SHARED_DISKS: &str = "/dev/causeway/shared-disks";
 
+/// In hexadecimal digits.
+pub type BootId = [u8; 32];
+
 /// A file system that only one machine has, for as long as it is mounted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Disk {
-    pub boot: [u8; 32],
+    pub boot: BootId,
     pub device: u64,
 }
 

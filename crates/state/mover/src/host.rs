@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use causeway_program_store::Shown;
+use causeway_watch::BootId;
 use causeway_wire::{AttemptId, JobId, MemberId};
 use serde::{Deserialize, Serialize};
 
@@ -81,9 +82,10 @@ pub trait Target {
         true
     }
 
-    /// The inode numbers of the files whose names rollbacks have given to copies.
-    async fn replaced_files(&self) -> io::Result<Vec<u64>> {
-        Ok(Vec::new())
+    /// The inode numbers of the files whose names rollbacks have given to copies, and the boots that are
+    /// known to be one machine's.
+    async fn replaced(&self) -> io::Result<(Vec<u64>, Vec<BootId>)> {
+        Ok(Default::default())
     }
 
     /// Takes the source's [`Source::note`], after the image. The new copy is finished only if this passes.

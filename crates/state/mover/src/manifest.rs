@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use causeway_checkpoint::carrier::{SHIPPED_DIRECTORY, is_on_overlay};
 use causeway_checkpoint::{Needs, Survey, Usage};
 use causeway_program_store::{Content, Shown, Store};
-use causeway_watch::Disk;
+use causeway_watch::{BootId, Disk};
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
 use serde::{Deserialize, Serialize};
 
@@ -174,6 +174,22 @@ impl Manifest {
         let replaced = HashSet::<_>::from_iter(replaced);
         for entry in self.open.iter_mut().chain(&mut self.mapped) {
             entry.is_replaced = replaced.contains(&entry.identity.inode);
+        }
+    }
+
+    /// These are the boots of one machine. If it is this one, its disks are the same as in the others.
+    pub fn accept_reboots(&mut self, boots: &[BootId]) {
+        let is_known = |disk: &Disk| boots.contains(&disk.boot);
+        for entry in self.directory.iter_mut().chain(&mut self.open).chain(&mut self.mapped) {
+            let Some(then) = entry.identity.local.filter(is_known) else { continue };
+            let now = Identity::of(entry.path.as_ref()).ok().and_then(|(here, _)| here.local);
+            if now.is_some_and(|now| is_known(&now) && now.boot != then.boot) {
+                entry
+                    .ancestors
+                    .iter_mut()
+                    .chain([&mut entry.identity])
+                    .for_each(|it| it.local = now);
+            }
         }
     }
 

@@ -213,7 +213,9 @@ impl Mover {
         report_wait: impl Fn(String),
     ) -> Result<Option<Baggage>, Refusal> {
         let (Label { mut manifest, note, taken, .. }, file) = self.0.archive.open(image)?;
-        manifest.accept_copies(&target.replaced_files().await?);
+        let (files, boots) = target.replaced().await?;
+        manifest.accept_copies(&files);
+        manifest.accept_reboots(&boots);
         let (is_move, locked) = (target.is_move(), manifest.locked.clone());
         let checked = self.check(target, image, manifest).await?;
         checked.reserve(image.member, self.blocking(|_| memory::available_bytes()).await)?;

@@ -28,6 +28,11 @@ pub struct Clash {
 }
 
 impl Clash {
+    pub fn of_lost_file(name: &Path) -> Self {
+        let evidence = "has been moved, removed or replaced";
+        Self { name: name.into(), evidence, is_certain: true, state: [0; 3] }
+    }
+
     fn about(self, file: &Found) -> Self {
         Self { state: [file.stat.stx_ino, file.stat.stx_size, stamp_of(file)], ..self }
     }
@@ -206,11 +211,7 @@ fn in_file(
     let found = match (whereabouts.path(), retrievals.source(id)) {
         (Some(path), _) => Found::named(path.into())?,
         (None, Some(source)) => Found::at(source)?.afresh()?,
-        (None, None) => {
-            let clash =
-                clash(past, &old.name, "has been moved, removed or replaced", Trust::Partial);
-            return Ok(clash.filter(|_| whereabouts.is_gone()));
-        }
+        (None, None) => return Ok(whereabouts.is_gone().then(|| Clash::of_lost_file(&old.name))),
     };
     let (size, old_size) = (found.stat.stx_size, old.shape.size);
     let mut lost = size / BLOCK_BYTES..old_size.div_ceil(BLOCK_BYTES);

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use causeway_process::own::OwnDirectory;
 use causeway_process::thread;
-use causeway_watch::Found;
+use causeway_watch::{Found, is_dead_end};
 use rustix::fs::{CWD, Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
@@ -79,6 +79,21 @@ pub fn open_afresh(path: &Path) -> io::Result<File> {
         rustix::fs::fcntl_setfl(&file, OFlags::DIRECT)?;
     }
     Ok(file)
+}
+
+/// Syncs a file or directory. One that has gone needs none, and one that the user may not open can have none.
+pub fn sync(path: &Path) -> io::Result<()> {
+    let sync = || match path.symlink_metadata()? {
+        found if found.is_file() || found.is_dir() => File::open(path)?.sync_all(),
+        _ => Ok(()),
+    };
+    let is_unsupported = |error: &io::Error| Errno::from_io_error(error) == Some(Errno::INVAL);
+    match sync() {
+        Err(error) if is_dead_end(&error) || is_unsupported(&error) => Ok(()),
+        synced => {
+            tolerate(io::ErrorKind::StaleNetworkFileHandle, synced).map_err(explain("sync", path))
+        }
+    }
 }
 
 /// A copy that has no name yet, so that nobody can find a part of it.

@@ -5,7 +5,7 @@ use std::io::{
     self,
     ErrorKind::{NotADirectory, NotFound},
 };
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
@@ -15,6 +15,8 @@ use rustix::fs::{AtFlags, StatxFlags};
 use serde::{Deserialize, Serialize};
 
 use crate::disk;
+
+const CACHED: AtFlags = AtFlags::EMPTY_PATH.union(AtFlags::STATX_DONT_SYNC);
 
 /// Tells apart the files that have had one name, even if they have had one inode number too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -31,7 +33,39 @@ pub enum HandleKind {
     Nfs,
 }
 
+impl HandleKind {
+    fn of(file: &OwnedFd) -> Option<Self> {
+        let is_nfs = rustix::fs::fstatfs(file).ok()?.f_type == rustix::fs::NFS_SUPER_MAGIC;
+        is_nfs.then_some(Self::Nfs).or_else(|| is_local(disk::path_of(file)).then_some(Self::Local))
+    }
+}
+
 impl Birth {
+    fn with_handle(file: &OwnedFd, inode: u64, kind: Option<HandleKind>) -> Self {
+        let handle =
+            kind.and_then(|kind| Some((kind, hash(&handle_of(file.as_fd()).ok()?) as u64)));
+        Self { inode, handle }
+    }
+
+    /// Of a regular file or a directory.
+    pub fn of(found: &Found) -> io::Result<Self> {
+        let file = disk::pin_target(&found.path)?;
+        let is_it =
+            rustix::fs::statx(&file, c"", CACHED, StatxFlags::INO)?.stx_ino == found.stat.stx_ino;
+        Ok(Self::with_handle(&file, found.stat.stx_ino, HandleKind::of(&file).filter(|_| is_it)))
+    }
+
+    /// Handles tell two apart only if they are of one kind.
+    pub fn may_be(&self, other: &Self) -> bool {
+        self.inode == other.inode && (self.kind() != other.kind() || self.handle == other.handle)
+    }
+
+    /// Whether this may be the file, as far as its disk can tell.
+    pub fn is_of(&self, found: &Found) -> bool {
+        self.inode == found.stat.stx_ino
+            && (self.handle.is_none() || Self::of(found).is_ok_and(|it| self.may_be(&it)))
+    }
+
     pub fn kind(&self) -> Option<HandleKind> {
         self.handle.map(|(kind, _)| kind)
     }
@@ -76,17 +110,10 @@ impl Volumes {
             Err(error) if matches!(error.kind(), NotFound | NotADirectory) => return Ok(None),
             opened => opened?,
         };
-        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        let stat = rustix::fs::statx(&file, c"", flags, StatxFlags::INO)?;
-        let kind =
-            *self.kinds.entry((stat.stx_dev_major, stat.stx_dev_minor)).or_insert_with(|| {
-                let is_nfs = rustix::fs::fstatfs(&file).ok()?.f_type == rustix::fs::NFS_SUPER_MAGIC;
-                let is_local = || is_local(disk::path_of(&file)).then_some(HandleKind::Local);
-                is_nfs.then_some(HandleKind::Nfs).or_else(is_local)
-            });
-        let handle =
-            kind.and_then(|kind| Some((kind, hash(&handle_of(file.as_fd()).ok()?) as u64)));
-        Ok(Some(Birth { inode: stat.stx_ino, handle }))
+        let stat = rustix::fs::statx(&file, c"", CACHED, StatxFlags::INO)?;
+        let kind = self.kinds.entry((stat.stx_dev_major, stat.stx_dev_minor));
+        let kind = *kind.or_insert_with(|| HandleKind::of(&file));
+        Ok(Some(Birth::with_handle(&file, stat.stx_ino, kind)))
     }
 }
 

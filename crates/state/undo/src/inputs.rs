@@ -127,7 +127,7 @@ fn restored_answer(
         Some(Was::Directory { .. }) => {
             return Ok(Answer::Directory(saved(Key::DirectoryAttributes(NameId::of(name)))));
         }
-        Some(Was::File(id)) => &past.kept[id],
+        Some(Was::File { id, .. }) => &past.kept[id],
         // This follows no link, since one that the job has put in a directory's place will be gone.
         None => match Entry::at(name) {
             Ok(Some(found)) => {
@@ -140,7 +140,7 @@ fn restored_answer(
     };
     let Some(found) = looks::look(path)? else { return Ok(Answer::Absent) };
     let file = match past.names.get(name) {
-        Some(&Was::File(id)) => id,
+        Some(&Was::File { id, .. }) => id,
         _ => volumes.identify(&found, name),
     };
     let then = match past.reads.answers.get(&(name.into(), question)) {

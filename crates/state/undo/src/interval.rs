@@ -79,6 +79,14 @@ impl Interval {
         Ok(disk::look(&self.path(key))?.is_some())
     }
 
+    /// A host may remember that a name was absent, until it sees that the directory has changed.
+    pub fn has_afresh(&self, key: Key, is_local: bool) -> io::Result<bool> {
+        if !is_local {
+            Found::named(self.directory.clone())?;
+        }
+        self.has(key)
+    }
+
     /// A snapshot that is given up may open the next interval while ranks run, and what writers save
     /// there they then change. So a state is sure to be the old one only if this holds after it was read.
     pub fn confirm_open(&self) -> io::Result<()> {

@@ -9,14 +9,17 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use causeway_access::Question;
-use causeway_watch::{Found, is_local};
+use causeway_watch::{BootId, Found, OpenFor, is_local};
 use causeway_wire::{SnapshotId, Timeline};
 use rustix::fs::FileType;
+use serde::{Deserialize, Serialize};
 
 use crate::aside::{Aside, PIECE_INFIX, Pending};
+use crate::boots;
 use crate::clash;
 use crate::deferred;
-use crate::disk::{explain, path_of, tolerate};
+use crate::disk::{self, explain, path_of, tolerate};
+use crate::durability;
 use crate::inputs::replay::{self, Course, Legacy};
 use crate::inputs::{self, Noter};
 use crate::interval::Interval;
@@ -51,6 +54,15 @@ pub struct Undone {
     pub doubts: Vec<PathBuf>,
     /// What the replay may repeat, in words.
     pub warnings: Vec<String>,
+}
+
+/// What the ranks' images know by an identity that it no longer has.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Replaced {
+    /// The inode numbers of the files whose names rollbacks have given to copies.
+    pub files: Vec<u64>,
+    /// All boots of the machine that has the journal on its own disk.
+    pub boots: Vec<BootId>,
 }
 
 /// Inside the error of a rollback that `--feed` would let run.
@@ -117,6 +129,17 @@ impl Journal {
         })
     }
 
+    /// Puts on the disk what the job had written by a snapshot, which is not safe before that. The ranks may run.
+    pub fn sync(&self, timeline: Timeline, snapshot: SnapshotId) -> io::Result<()> {
+        let mut roots = Vec::from_iter(self.places.roots.iter().map(PathBuf::from));
+        self.stores.iter().try_for_each(|store| {
+            durability::sync_before(
+                &store.interval(timeline, snapshot),
+                &std::mem::take(&mut roots),
+            )
+        })
+    }
+
     /// Comes after the snapshot's mark, so that [`Self::obstacles`] can watch over the `named` files.
     /// The ranks may take data from the `readable` at any time, with no call that is seen.
     pub fn note_open(
@@ -127,7 +150,13 @@ impl Journal {
         readable: BTreeSet<OsString>,
     ) -> io::Result<()> {
         let Some(first) = self.stores.first() else { return Ok(()) };
-        named.iter().for_each(|(name, _)| self.pins.add(name.as_ref(), snapshot));
+        named.iter().for_each(|(name, ..)| self.pins.add(name.as_ref(), snapshot));
+        // Nothing else may know of one that was written before the first snapshot.
+        for (name, ..) in named.iter().filter(|it| it.2 != OpenFor::Reading) {
+            if !self.places.is_in_root(name.as_ref()) && is_local(name) {
+                disk::sync(name.as_ref())?;
+            }
+        }
         open_files::note(&first.interval(timeline, snapshot), &self.places, named)
             .map_err(explain("write in", &first.directory))?;
         let devices = self.stores.iter().map(|store| Ok(Found::at(store.root().into())?.device()));
@@ -160,7 +189,10 @@ impl Journal {
 
     /// Stops the recording, until the next mark.
     pub fn rest(&self, timeline: Timeline) -> io::Result<()> {
-        self.existing().try_for_each(|store| store.post(Notice { timeline, snapshot: None }))?;
+        for store in self.existing() {
+            store.intervals()?.0.last().map_or(Ok(()), durability::note_lapse)?;
+            store.post(Notice { timeline, snapshot: None })?;
+        }
         // The job's own changes can no longer be told from others'.
         self.end_replay(timeline)
     }
@@ -340,17 +372,39 @@ impl Journal {
                     let is_certain = rotation.is_certain;
                     found.insert(Obstacle { is_certain, ..lasting(rotation.to_string()) });
                 }
-                for name in open_files::missing(rollback.first_interval(), &pasts)? {
-                    let cause = format!(
-                        "{}, which a rank had open then, has been moved, removed or replaced",
-                        name.display()
-                    );
-                    found.insert(Obstacle { is_certain: !name.exists(), ..lasting(cause) });
+                for file in open_files::missing(rollback.first_interval(), &pasts)? {
+                    found.insert(Obstacle {
+                        is_certain: file.is_certain,
+                        ..lasting(file.to_string())
+                    });
                 }
             }
             io::Result::Ok(found)
         };
         find().unwrap_or_else(|error| [lasting(error.to_string())].into())
+    }
+
+    /// Why a job that has been kept at this snapshot cannot go on, in words.
+    pub fn obstacles_to_resuming(&self, snapshot: SnapshotId) -> io::Result<BTreeSet<String>> {
+        let certain = self.obstacles(snapshot).into_iter().filter(|it| it.is_certain);
+        let mut causes = BTreeSet::from_iter(certain.map(|it| it.cause));
+        if !causes.is_empty() {
+            return Ok(causes);
+        }
+        let surveys = self.stores.iter().map(|store| Rollback::survey(store, snapshot));
+        let rollbacks = surveys.collect::<io::Result<Vec<_>>>()?;
+        let pasts = Vec::from_iter(rollbacks.iter().map(|rollback| &rollback.past));
+        for rollback in &rollbacks {
+            let names = open_files::rewritten(rollback.first_interval(), &pasts)?;
+            causes.extend(names.iter().filter(|name| !self.is_fed(name)).map(|name| {
+                format!(
+                    "another process has changed {}, in which a rank would write on at its old offset; \
+                     put it back as it was, or give it to --feed to let the rank write there",
+                    name.display()
+                )
+            }));
+        }
+        Ok(causes)
     }
 
     /// Frees what rollbacks have set aside, as far as the job has written the same bytes again, and returns
@@ -362,9 +416,12 @@ impl Journal {
         })
     }
 
-    /// The inode numbers of the files whose names a rollback has given to copies.
-    pub fn replaced(&self) -> io::Result<Vec<u64>> {
-        Ok(self.existing().map(Store::replaced).collect::<io::Result<Vec<_>>>()?.concat())
+    pub fn replaced(&self) -> io::Result<Replaced> {
+        self.existing().try_fold(Replaced::default(), |mut all, store| {
+            all.files.extend(store.replaced()?);
+            all.boots.extend(boots::all(store)?);
+            Ok(all)
+        })
     }
 
     /// Removes the journal of a job that has ended, and returns the directories of set-aside files

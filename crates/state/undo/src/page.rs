@@ -13,7 +13,7 @@ use crate::attributes::Attributes;
 use crate::checksums::Trail;
 use crate::directory_times;
 use crate::disk::{self, Entry};
-use crate::identity::{Birth, Volumes};
+use crate::identity::{Birth, FileId, Volumes};
 use crate::inputs::Notes;
 use crate::interval::Interval;
 use crate::keeping;
@@ -30,6 +30,7 @@ const TICKS_MAX: u32 = (STAMP_DELAY_MAX.as_millis() / TICK.as_millis()) as u32;
 
 pub struct Page {
     interval: Interval,
+    stores: Stores,
     writer: WriterId,
     is_local: bool,
     ledger: Ledger,
@@ -83,6 +84,7 @@ struct Arrival {
 impl Page {
     pub fn open(
         interval: Interval,
+        stores: Stores,
         writer: WriterId,
         device: u64,
         is_local: bool,
@@ -92,6 +94,7 @@ impl Page {
             trail: Trail::create(&interval, writer, is_local)?,
             notes: Notes::new(interval.clone()),
             interval,
+            stores,
             writer,
             is_local,
             volumes: Volumes::new(device),
@@ -168,10 +171,12 @@ impl Page {
             {
                 return Err(error);
             }
+            let birth = self.volumes.birth(&entry.path)?.filter(|it| it.inode == id.inode);
             return self
-                .save_name(name, Was::Directory { mode: Shape::of(found).mode, id })
+                .save_name(name, Was::Directory { mode: Shape::of(found).mode, id, birth })
                 .map(drop);
         }
+        let links = is_first.then(|| self.stores.own_links(found).unwrap_or(found.stat.stx_nlink));
         // What has come since the first record is the job's own, or was kept as it left another name. But
         // another user's file may have done that with no link.
         if is_first || !found.is_own() {
@@ -184,7 +189,7 @@ impl Page {
                 Err(error) => return Err(error),
             }
         }
-        self.save_name(name, Was::File(id)).map(drop)
+        self.save_name(name, Was::File { id, links }).map(drop)
     }
 
     pub fn before_removal(
@@ -279,33 +284,49 @@ impl Page {
         self.ledger.add(&Line::File(id, tally)).map(drop)
     }
 
-    pub fn touch(
-        &mut self,
-        file: &Found,
-        name: &Path,
-        has_exempt_name: bool,
-        stores: &Stores,
-    ) -> io::Result<()> {
+    pub fn touch(&mut self, file: &Found, name: &Path, has_exempt_name: bool) -> io::Result<()> {
         let id = self.volumes.identify(file, name);
         let is_new = file.stat.stx_nlink == 1 && self.made.get(name) == Some(&id.inode);
-        let old_size = if is_new {
-            None
-        } else {
-            let now = file.afresh()?;
-            let links = stores.own_links(&now).unwrap_or(now.stat.stx_nlink);
-            let shape = Shape { has_exempt_name, links, ..Shape::of(&now) };
-            self.interval.confirm_open()?;
-            let size = self.interval.offer(Key::Shape(id), shape, name)?.size;
-            self.ledger.add(&Line::Saved(Key::Shape(id)))?;
-            // If this host is lost, a rollback must know which files its late writes could reach.
-            if !self.is_local {
-                self.ledger.sync()?;
-            }
-            Some(size)
-        };
+        let old_size =
+            if is_new { None } else { self.save_shape(id, file, name, has_exempt_name)? };
         let touched = Touched::new(id, name, old_size, self.writer, self.ledger.reserve());
         self.files.insert(FileKey::of(file), touched);
         Ok(())
+    }
+
+    /// Returns the file's size when the interval began, unless it is newer. A new one must leave no record, which
+    /// would outlive it and be taken for that of the next file with its number.
+    fn save_shape(
+        &mut self,
+        id: FileId,
+        file: &Found,
+        name: &Path,
+        has_exempt_name: bool,
+    ) -> io::Result<Option<u64>> {
+        // An older file is kept before any name of its is recorded, unless it is another user's.
+        let is_recorded = self.interval.has_afresh(Key::Name(NameId::of(name)), self.is_local)?;
+        let now = file.afresh()?;
+        let own_links = self.stores.own_links(&now);
+        let goes_with_name = is_recorded && own_links.is_none();
+        if !(goes_with_name && now.stat.stx_nlink <= 1 && now.is_own()) {
+            let (links, birth) = (own_links.unwrap_or(now.stat.stx_nlink), Birth::of(&now).ok());
+            let shape = Shape { has_exempt_name, links, birth, ..Shape::of(&now) };
+            self.interval.confirm_open()?;
+            let first = self.interval.offer(Key::Shape(id), shape, name)?;
+            if !first.is_of_other_file(&shape) {
+                self.ledger.add(&Line::Saved(Key::Shape(id)))?;
+                // If this host is lost, a rollback must know which files its late writes could reach.
+                if !self.is_local {
+                    self.ledger.sync()?;
+                }
+                return Ok(Some(first.size));
+            } else if !goes_with_name {
+                return Err(io::Error::other(
+                    "it has the inode number of a removed file that the job had changed",
+                ));
+            }
+        }
+        self.note(name, Traffic::Changed).map(|_| None)
     }
 
     /// An error comes with the file's name.

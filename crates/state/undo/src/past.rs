@@ -5,9 +5,11 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use causeway_access::{ReadSet, Records};
+use causeway_watch::Found;
 
 use crate::account::Account;
 use crate::attributes::Attributes;
+use crate::clash::Clash;
 use crate::directory_times::DirectoryTime;
 use crate::disk::{self, Entry, in_parallel, tolerate};
 use crate::identity::{FileId, own_kernel};
@@ -56,10 +58,15 @@ impl OldFile {
         self.whole.is_some() || !self.blocks.is_empty()
     }
 
-    /// Whether it was written after its removal, for which NFS and Linux make up names.
-    fn was_removed(&self) -> bool {
+    /// Whether it was changed through a temporary name, or after its removal, for which NFS and Linux make up names.
+    fn is_nameless(&self) -> bool {
         let last = self.name.file_name().unwrap_or_default().as_encoded_bytes();
-        last.starts_with(b".nfs") || last.ends_with(b" (deleted)")
+        self.shape.has_exempt_name || last.starts_with(b".nfs") || last.ends_with(b" (deleted)")
+    }
+
+    /// Whether this is the file, and not a later one with its number.
+    pub fn is(&self, id: FileId, found: &Found) -> bool {
+        found.stat.stx_ino == id.inode && self.shape.birth.is_none_or(|birth| birth.is_of(found))
     }
 }
 
@@ -104,15 +111,14 @@ impl Past {
         };
         names.retain(|name, _| is_changed(name));
         let keeping = names.values().filter_map(|&(was, interval)| match was {
-            Was::File(id) => Some((id, interval)),
+            Was::File { id, .. } => Some((id, interval)),
             _ => None,
         });
         let find = |&(id, interval): &_| Ok(annexes.find(interval, id)?.map(|kept| (id, kept)));
         past.kept.extend(in_parallel(&Vec::from_iter(keeping), find)?.into_iter().flatten());
         past.names.extend(names.into_iter().map(|(name, (was, _))| (name, was)));
         // A file that has no name of its own any more may come back in a rollback to an earlier snapshot.
-        let is_nameless = |old: &OldFile| old.was_removed() || old.shape.has_exempt_name;
-        for (&id, _) in past.files.iter().filter(|(_, old)| is_nameless(old)) {
+        for (&id, _) in past.files.iter().filter(|(_, old)| old.is_nameless()) {
             for interval in earlier {
                 if let Some(kept) = annexes.find(interval, id)? {
                     past.kept.entry(id).or_insert(kept);
@@ -129,15 +135,26 @@ impl Past {
             return Err(io::Error::other("another process has deleted some of its records"));
         }
         self.is_disturbed |= interval.is_disturbed();
-        let shaped = keys.iter().filter_map(|key| match key {
-            Key::Shape(id) if !self.files.contains_key(id) => Some(*id),
-            _ => None,
-        });
-        let old_file = |&id: &FileId| {
-            let (shape, name) = interval.read(Key::Shape(id))?;
-            Ok((id, OldFile { name, shape, whole: None, blocks: BTreeMap::new() }))
-        };
-        let files = in_parallel(&Vec::from_iter(shaped), old_file)?;
+        let (named, mut files) = (read_names(interval, &keys)?, read_files(interval, &keys)?);
+        let names: HashSet<_> = named.iter().map(|(_, name)| name).collect();
+        for (id, later) in &files {
+            let Some(dead) =
+                self.files.get(id).filter(|it| it.shape.is_of_other_file(&later.shape))
+            else {
+                continue;
+            };
+            let name = &dead.name;
+            if !(dead.is_nameless()
+                || names.contains(name)
+                || self.reads.originals.contains_key(name))
+            {
+                return Err(io::Error::other(Clash::of_lost_file(name).to_string()));
+            }
+            self.files.remove(id);
+            self.attributes.remove(&Key::Attributes(*id));
+            self.reads.edited.remove(id);
+        }
+        files.retain(|(id, _)| !self.files.contains_key(id));
         let mut reads = inputs::read(interval, &keys)?;
         reads
             .edited
@@ -173,7 +190,6 @@ impl Past {
                 _ => {}
             }
         }
-        let named = read_names(interval, &keys)?;
         reads.originals.extend(named.iter().map(|(was, name)| (name.clone(), (*was).into())));
         self.reads.append(&reads);
         Ok(named)
@@ -194,7 +210,7 @@ impl Past {
     ) -> io::Result<()> {
         let names = present.names();
         for (name, was) in &self.names {
-            let (Was::File(id), false) = (*was, self.is_kept(*was)) else { continue };
+            let (Was::File { id, .. }, false) = (*was, self.is_kept(*was)) else { continue };
             let found = names.get(&id).map(|names| names[0].into()).or_else(|| in_transit(id));
             let cause =
                 || format!("another process has taken the file that was {}", name.display());
@@ -205,7 +221,7 @@ impl Past {
     }
 
     fn is_kept(&self, was: Was) -> bool {
-        matches!(was, Was::File(id) if self.kept.contains_key(&id))
+        matches!(was, Was::File { id, .. } if self.kept.contains_key(&id))
     }
 
     /// Gives `file` the attributes that were saved under a key, if any were.
@@ -245,8 +261,8 @@ impl Past {
             return Ok(Whereabouts::New);
         }
         Ok(match Entry::taken(&old.name)? {
-            Some((entry, found)) if found.stat.stx_ino == id.inode => Whereabouts::InPlace(entry),
-            _ if old.shape.has_exempt_name || old.was_removed() => Whereabouts::New,
+            Some((entry, found)) if old.is(id, &found) => Whereabouts::InPlace(entry),
+            _ if old.is_nameless() => Whereabouts::New,
             _ => Whereabouts::Gone,
         })
     }
@@ -257,9 +273,50 @@ fn read_names(interval: &Interval, keys: &[Key]) -> io::Result<Vec<(Was, PathBuf
     in_parallel(&named, |&&key| interval.read(key))
 }
 
+fn read_file(interval: &Interval, id: FileId) -> io::Result<OldFile> {
+    let (shape, name) = interval.read(Key::Shape(id))?;
+    Ok(OldFile { name, shape, whole: None, blocks: BTreeMap::new() })
+}
+
+/// Without their bytes.
+fn read_files(interval: &Interval, keys: &[Key]) -> io::Result<Vec<(FileId, OldFile)>> {
+    let shaped = keys.iter().filter(|key| matches!(key, Key::Shape(_))).filter_map(Key::file);
+    in_parallel(&Vec::from_iter(shaped), |&id| Ok((id, read_file(interval, id)?)))
+}
+
+/// Drops an interval's records of the files whose numbers other files have in the next.
+fn forget_dead_files(earlier: &Interval, later: &Interval) -> io::Result<()> {
+    let (ours, mut shared, mut dead) = (earlier.keys()?, later.keys()?, HashSet::new());
+    shared.retain(|key| ours.binary_search(key).is_ok());
+    for (id, new) in read_files(later, &shared)? {
+        let old = read_file(earlier, id)?;
+        if old.shape.is_of_other_file(&new.shape) {
+            let name = Key::Name(NameId::of(&old.name));
+            // No rollback to here could bring it back.
+            if !(old.is_nameless() || earlier.has(name)? || later.has(name)?) {
+                return earlier.mark_damaged();
+            }
+            dead.insert(id);
+        }
+    }
+    let mut account = Account::default();
+    if dead.is_empty() || !account.read(earlier, &ours)? {
+        return Ok(());
+    }
+    let (gone, staying): (Vec<_>, Vec<_>) =
+        ours.iter().partition(|key| key.file().is_some_and(|id| dead.contains(&id)));
+    account.save(earlier, &staying)?;
+    let ledgers = staying.iter().filter(|key| matches!(key, Key::Ledger(_)));
+    // A shape goes last, so that a merge which stops here finds the rest again.
+    let (shapes, others): (Vec<_>, Vec<_>) =
+        gone.iter().partition(|key| matches!(key, Key::Shape(_)));
+    ledgers.chain(others).chain(shapes).try_for_each(|&key| std::fs::remove_file(earlier.path(key)))
+}
+
 /// Moves into an interval what only the next one knows. Until that is discarded, both together still
 /// say the same at every step.
 pub fn merge(earlier: &Interval, later: &Interval, annexes: &Annexes) -> io::Result<()> {
+    forget_dead_files(earlier, later)?;
     let (ours, theirs) = (earlier.keys()?, later.keys()?);
     let knows = |key: &Key| ours.binary_search(key).is_ok();
     let ledgers = Vec::from_iter(ours.iter().filter(|key| matches!(key, Key::Ledger(_))));
@@ -277,7 +334,7 @@ pub fn merge(earlier: &Interval, later: &Interval, annexes: &Annexes) -> io::Res
             Key::Ledger(_) => return Ok(()),
             Key::Block(id, _) if knows(&Key::Whole(id)) => return Ok(()),
             Key::Name(_) => {
-                if let (Was::File(id), _) = later.read(key)? {
+                if let (Was::File { id, .. }, _) = later.read(key)? {
                     annexes.hand_over(later, earlier, id)?;
                 }
             }

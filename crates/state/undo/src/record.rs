@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use causeway_access::{Edited, Original, Question};
 use causeway_watch::Found;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::identity::{FileId, hash};
+use crate::identity::{Birth, FileId, hash};
 
 /// Overwritten bytes are saved in these units. A smaller one would cost a network's file system more
 /// in names than it saves in bytes, and a larger one would make each rewritten header dear.
@@ -66,6 +66,16 @@ impl Key {
         matches!(self, Self::Block(..) | Self::Whole(_) | Self::Trail(_))
     }
 
+    /// The one whose old state this holds a part of.
+    pub fn file(&self) -> Option<FileId> {
+        match *self {
+            Self::Block(id, _) | Self::Whole(id) | Self::Shape(id) | Self::Attributes(id) => {
+                Some(id)
+            }
+            _ => None,
+        }
+    }
+
     pub fn is_note(&self) -> bool {
         matches!(self, Self::Answer(..) | Self::Unsteady(_) | Self::Listing(_) | Self::FirstName(_))
     }
@@ -119,15 +129,29 @@ impl fmt::Display for Key {
     }
 }
 
+/// For the last field of a record, which release 0.5 did not write.
+fn or_unknown<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
+    from: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
+}
+
 /// What a name stood for when its interval began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Was {
     Absent,
     /// Anything but a directory. The interval has kept it, or it has only gone to another recorded name.
-    File(FileId),
+    File {
+        id: FileId,
+        /// Its names then, but for the journal's.
+        #[serde(deserialize_with = "or_unknown")]
+        links: Option<u32>,
+    },
     Directory {
         mode: u32,
         id: FileId,
+        #[serde(deserialize_with = "or_unknown")]
+        birth: Option<Birth>,
     },
 }
 
@@ -135,7 +159,7 @@ impl Was {
     pub fn inode(self) -> Option<u64> {
         match self {
             Self::Absent => None,
-            Self::File(id) | Self::Directory { id, .. } => Some(id.inode),
+            Self::File { id, .. } | Self::Directory { id, .. } => Some(id.inode),
         }
     }
 }
@@ -144,7 +168,7 @@ impl From<Was> for Original {
     fn from(was: Was) -> Self {
         match was {
             Was::Absent => Self::Absent,
-            Was::File(id) => Self::File(id),
+            Was::File { id, .. } => Self::File(id),
             Was::Directory { .. } => Self::Directory,
         }
     }
@@ -161,9 +185,16 @@ pub struct Shape {
     pub links: u32,
     /// It was changed through a name whose own changes are not recorded, and which may therefore go.
     pub has_exempt_name: bool,
+    #[serde(deserialize_with = "or_unknown")]
+    pub birth: Option<Birth>,
 }
 
 impl Shape {
+    /// Whether the two are of different files, which have had one number in turn.
+    pub fn is_of_other_file(&self, other: &Self) -> bool {
+        self.birth.zip(other.birth).is_some_and(|(one, other)| !one.may_be(&other))
+    }
+
     /// `name` is the one by which the job first changed the file.
     pub fn edited(&self, name: PathBuf) -> Edited {
         Edited { name, has_other_names: self.links > 1 }
@@ -173,6 +204,32 @@ impl Shape {
         let (stat, time) = (&file.stat, file.stat.stx_mtime);
         let modified = Duration::new(time.tv_sec.max(0) as u64, time.tv_nsec);
         let mode = u32::from(stat.stx_mode) & 0o7777;
-        Self { size: stat.stx_size, mode, modified, links: stat.stx_nlink, has_exempt_name: false }
+        Self {
+            size: stat.stx_size,
+            mode,
+            modified,
+            links: stat.stx_nlink,
+            has_exempt_name: false,
+            birth: None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use causeway_wire::codec;
+
+    use super::*;
+
+    #[test]
+    fn the_records_of_the_last_release_are_read() {
+        let id = FileId { volume: 0, inode: 7 };
+        assert_eq!(codec::decode::<Was>(&[1, 0, 7]).unwrap(), Was::File { id, links: None });
+        assert_eq!(
+            codec::decode::<Was>(&[2, 5, 0, 7]).unwrap(),
+            Was::Directory { mode: 5, id, birth: None }
+        );
+        let shape: Shape = codec::decode(&[9, 5, 3, 0, 1, 1]).unwrap();
+        assert_eq!((shape.size, shape.has_exempt_name, shape.birth), (9, true, None));
     }
 }

@@ -102,8 +102,8 @@ pub fn prepare(
         let kept = Annexes::of(&last.store())?.find(last, id)?;
         let denied = || explain("keep", name)(io::ErrorKind::PermissionDenied.into());
         past.kept.insert(id, kept.ok_or_else(denied)?);
-        last.offer(Key::Name(NameId::of(name)), Was::File(id), name)?;
-        past.names.insert(name.clone(), Was::File(id));
+        last.offer(Key::Name(NameId::of(name)), Was::File { id, links: None }, name)?;
+        past.names.insert(name.clone(), Was::File { id, links: None });
     }
     if !renewals.is_empty() {
         let names = renewals.iter().flat_map(|it| &it.names);

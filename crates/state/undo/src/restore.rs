@@ -198,7 +198,7 @@ impl Restorer<'_> {
         };
         match (found.kind(), was) {
             (FileType::Directory, _) => return Ok(!matches!(was, Was::Directory { .. })),
-            (_, Was::File(id)) if is_it(self.source(id)) => return Ok(false),
+            (_, Was::File { id, .. }) if is_it(self.source(id)) => return Ok(false),
             _ => (self.confirm)()?,
         }
         if let Some(id) = id.filter(|id| past.strays.contains(id)) {
@@ -257,13 +257,13 @@ impl Restorer<'_> {
         }
         match was {
             Was::Absent => Ok(()),
-            Was::File(id) if self.past.strays.contains(&id) => {
+            Was::File { id, .. } if self.past.strays.contains(&id) => {
                 let waiting = in_transit(&self.aside.directory, id);
                 let source =
                     if disk::look(&waiting)?.is_some() { &waiting } else { self.source(id) };
                 self.passage.rename(source, &entry.path, &transit_name(id))
             }
-            Was::File(id) => self.passage.link(self.source(id), &entry.path),
+            Was::File { id, .. } => self.passage.link(self.source(id), &entry.path),
             // A directory that was only renamed comes back as itself, with its group, lists and striping.
             Was::Directory { id, .. } => std::fs::rename(self.parked(id.inode), &entry.path)
                 .or_else(|_| std::fs::create_dir(&entry.path)),

@@ -8,6 +8,7 @@ use causeway_watch::{Found, Stores, is_local};
 use causeway_wire::{SnapshotId, Timeline};
 
 use crate::aside::Aside;
+use crate::boots;
 use crate::caches;
 use crate::checksums::{self, Trail};
 use crate::clash::{self, Clash, Rotation};
@@ -45,6 +46,10 @@ impl<'a> Rollback<'a> {
             return Err(io::Error::other(cause));
         }
         let mut past = Past::read(&earlier, &undone, &Annexes::of(store)?)?;
+        if boots::has_rebooted(store)? {
+            past.account.trust = Trust::Partial;
+            past.account.unflushed.extend(past.files.keys());
+        }
         caches::forget_names(&past)?;
         let mut present = Present::of(past.names.keys(), store.root())?;
         let flags = present.0.extract_if(|name, holder| clash::is_others_flag(&past, name, holder));

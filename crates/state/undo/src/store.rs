@@ -11,6 +11,7 @@ use causeway_process::own::OwnDirectory;
 use causeway_watch::{ANNEX_PREFIX, STORE_PREFIX};
 use causeway_wire::{SnapshotId, Timeline};
 
+use crate::boots::{self, BOOT_PREFIX};
 use crate::caches::LIST_PREFIX;
 use crate::disk::{make_private_directory, tolerate};
 use crate::interval::Interval;
@@ -94,6 +95,7 @@ impl Store {
     /// Opens an interval. For a rollback this is the commit: it ends those that were undone.
     pub fn begin(&self, timeline: Timeline, snapshot: SnapshotId) -> io::Result<()> {
         self.interval(timeline, snapshot).make()?;
+        boots::note(self)?;
         self.post(Notice { timeline, snapshot: Some(snapshot) })
     }
 
@@ -146,7 +148,8 @@ impl Store {
             tolerate(io::ErrorKind::NotFound, std::fs::remove_dir_all(annex))?;
         }
         let is_note = |name: &&OsString| {
-            let prefixes = [ANNEX_PREFIX, REPLACED_PREFIX, LIST_PREFIX, NOTICE].map(str::as_bytes);
+            let prefixes = [ANNEX_PREFIX, BOOT_PREFIX, REPLACED_PREFIX, LIST_PREFIX, NOTICE]
+                .map(str::as_bytes);
             prefixes.iter().any(|prefix| name.as_encoded_bytes().starts_with(prefix))
         };
         let names = self.names()?;

@@ -29,6 +29,9 @@ const BYTES_A_SECOND_MIN: u64 = 1 << 20;
 /// until the writer has left the file alone for a second.
 const RESTING_TICKS: u32 = (1000 / TICK.as_millis()) as u32;
 
+/// Blocks whose copies go to the disk together. Each holds a descriptor.
+const BLOCKS_AT_ONCE: usize = 16;
+
 /// A file's device, inode and time of birth. The last tells it from a deleted file that had its number.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct FileKey(u64, u64, i64, u32);
@@ -211,35 +214,41 @@ impl Touched {
         is_local: bool,
     ) -> io::Result<()> {
         let (id, old_size) = (self.id, self.old_size);
-        // A node that dies may take its copy with it, although its write has reached the server.
         let copy = |bytes| {
             let draft = Draft::of(file, bytes, &interval.directory)?;
-            if !is_local {
-                draft.file().sync_data()?;
-            }
+            draft.start_writing();
             interval.confirm_open().map(|()| draft)
+        };
+        // A host that dies may take its copy with it, although the job's write has reached the disk.
+        let publish = |draft: Draft, key| {
+            draft.file().sync_data()?;
+            draft.publish(&interval.path(key))
         };
         if lost == (0..old_size) && self.saved_blocks.is_empty() {
             if !interval.has(Key::Whole(id))? {
-                copy(lost)?.publish(&interval.path(Key::Whole(id)))?;
+                publish(copy(lost)?, Key::Whole(id))?;
             }
             return self.rely_on_whole(ledger);
         }
-        for index in lost.start / BLOCK_BYTES..lost.end.div_ceil(BLOCK_BYTES) {
-            let key = Key::Block(id, index);
-            if self.saved_blocks.contains(&index) {
-                continue;
-            }
-            if !interval.has(key)? {
-                let draft = copy(index * BLOCK_BYTES..old_size.min((index + 1) * BLOCK_BYTES))?;
-                // Whoever saved the whole file may have changed it before that copy was made.
-                if is_wholly_saved(interval, id, is_local)? {
-                    return self.rely_on_whole(ledger);
+        let blocks = lost.start / BLOCK_BYTES..lost.end.div_ceil(BLOCK_BYTES);
+        let blocks = Vec::from_iter(blocks.filter(|index| !self.saved_blocks.contains(index)));
+        for blocks in blocks.chunks(BLOCKS_AT_ONCE) {
+            let mut drafts = Vec::new();
+            for &index in blocks {
+                if !interval.has(Key::Block(id, index))? {
+                    let bytes = index * BLOCK_BYTES..old_size.min((index + 1) * BLOCK_BYTES);
+                    drafts.push((copy(bytes)?, Key::Block(id, index)));
                 }
-                draft.publish(&interval.path(key))?;
             }
-            ledger.add(&Line::Saved(key))?;
-            self.saved_blocks.insert(index);
+            // Whoever saved the whole file may have changed it before those copies were made.
+            if !drafts.is_empty() && interval.has_afresh(Key::Whole(id), is_local)? {
+                return self.rely_on_whole(ledger);
+            }
+            drafts.into_iter().try_for_each(|(draft, key)| publish(draft, key))?;
+            for &index in blocks {
+                ledger.add(&Line::Saved(Key::Block(id, index)))?;
+                self.saved_blocks.insert(index);
+            }
         }
         Ok(())
     }
@@ -249,12 +258,4 @@ impl Touched {
         self.old_size = 0;
         Ok(())
     }
-}
-
-/// A host may remember that a name was absent, until it sees that the directory has changed.
-fn is_wholly_saved(interval: &Interval, id: FileId, is_local: bool) -> io::Result<bool> {
-    if !is_local {
-        Found::named(interval.directory.clone())?;
-    }
-    interval.has(Key::Whole(id))
 }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use causeway_access::Question;
-use causeway_watch::{Call, Edit, Found, Naming, is_dead_end, is_local, is_unwritable};
+use causeway_watch::{Call, Edit, Found, Naming, Stores, is_dead_end, is_local, is_unwritable};
 use causeway_wire::Timeline;
 use rustix::fs::FileType;
 
@@ -35,6 +35,8 @@ pub struct Writer {
 /// One store, and what this writer has done in its open interval.
 struct Shelf {
     store: Store,
+    /// All of the job's.
+    stores: Stores,
     device: u64,
     is_local: bool,
     notice_file: Option<File>,
@@ -92,6 +94,7 @@ impl Writer {
             device: Found::at(disk::parent(&directory).into()).map_or(0, |root| root.device()),
             is_local: is_local(disk::parent(&directory)),
             store: Store { directory },
+            stores: places.stores(),
             notice_file: None,
             // A rollback has begun this timeline, and has left a notice.
             notice: (timeline.0 > 0).then_some(Notice { timeline, snapshot: None }),
@@ -424,8 +427,8 @@ impl Writer {
             None => {
                 let name = name()?;
                 let Some(at) = self.shelf(&name, file.stat.stx_nlink > 1)? else { return Ok(()) };
-                let (is_exempt, stores) = (self.places.exempts(&name), self.places.stores());
-                let touch = |page: &mut Page| page.touch(file, &name, is_exempt, &stores);
+                let is_exempt = self.places.exempts(&name);
+                let touch = |page: &mut Page| page.touch(file, &name, is_exempt);
                 let page = self.shelves[at].page(self.id);
                 page.and_then(|page| page.map_or(Ok(()), touch)).map_err(irreversible(&name))?;
                 at
@@ -511,7 +514,13 @@ impl Shelf {
         if self.page.is_none()
             && let Some(interval) = self.interval()
         {
-            self.page = Some(Page::open(interval, writer, self.device, self.is_local)?);
+            self.page = Some(Page::open(
+                interval,
+                self.stores.clone(),
+                writer,
+                self.device,
+                self.is_local,
+            )?);
         }
         Ok(self.page.as_mut())
     }

@@ -272,7 +272,7 @@ impl Copier {
         let instances = self.temporary.instances_of(setting, &job, host);
         let is_rollback = taken_in < copy.made_by;
         let rollback = if is_rollback {
-            Some(rollback_value(self.setup.replaced_files().await?))
+            Some(rollback_value(&self.setup.replaced().await?.files))
         } else {
             None
         };

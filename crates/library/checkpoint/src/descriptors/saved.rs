@@ -160,7 +160,8 @@ impl Descriptors {
                     if purpose != Purpose::Move && (spare.is_none() || descriptor.writes()) {
                         let needs_itself = descriptor.file_type == FileType::RegularFile
                             && (spare.is_none() || descriptor.flags.contains(OFlags::APPEND));
-                        inventory.add_named(path.bytes(), needs_itself.then_some(lasting_inode))?;
+                        let inode = needs_itself.then_some(lasting_inode);
+                        inventory.add_named(path.bytes(), inode, descriptor.flags.into())?;
                     }
                 }
             }

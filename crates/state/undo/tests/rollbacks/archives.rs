@@ -1,6 +1,7 @@
 //! Archiving finished output stops no rollback, and loses nothing.
 
 use causeway_undo::Journal;
+use causeway_watch::OpenFor;
 use causeway_wire::SnapshotId;
 
 use crate::job::Job;
@@ -38,7 +39,8 @@ fn an_archived_file_that_spans_the_snapshot_comes_back_as_a_copy() {
 #[test]
 fn a_file_that_was_open_in_the_snapshot_can_be_compressed_before_any_audit() {
     let mut job = Job::new("echo 1 > out");
-    let (before, open) = (job.tree()[&job.at("out")], [(job.at("out").into(), None)].into());
+    let (before, open) =
+        (job.tree()[&job.at("out")], [(job.at("out").into(), None, OpenFor::Appending)].into());
     Journal::new(&job.places).note_open(job.timeline, SnapshotId(1), open, [].into()).unwrap();
     job.run("echo 2 >> out");
     job.outside("gzip out");

@@ -106,7 +106,7 @@ fn an_archived_file_stays_whole_through_two_rollbacks() {
             assert_eq!(["draft", "archived"].map(read), [text, "1\n2\n3\n"]);
             job.run("echo replayed >> draft");
         }
-        assert_eq!(job.journal.replaced().unwrap(), [inode]);
+        assert_eq!(job.journal.replaced().unwrap().files, [inode]);
     }
 }
 

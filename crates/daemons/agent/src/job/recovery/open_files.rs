@@ -13,14 +13,12 @@ use crate::console::{InUse, OPEN_FILES_SERVICE, OpenFiles};
 
 impl Recovery {
     /// It waits until the ranks run again, since the console keeps the list with the snapshot's mark.
+    /// The console answers once the job's files are on the disk.
     pub async fn report_open_files(
         &self,
         snapshot: SnapshotId,
         files: InUse,
     ) -> Result<(), String> {
-        if files.named.is_empty() && files.readable.is_empty() {
-            return Ok(());
-        }
         let job =
             self.scope.replica_when(|job| !job.snapshot(snapshot).is_some_and(Snapshot::is_frozen));
         let list = OpenFiles { timeline: job.await.timeline(), snapshot, files };
