@@ -23,12 +23,14 @@ pub mod nfs;
 mod open_for;
 mod permit;
 mod process;
+mod returning;
 mod shield;
 mod status;
 mod thread;
 mod trace;
 mod turns;
 mod unwatched;
+mod users;
 
 pub use call::contact::Peer;
 pub use call::payload::Payload;
@@ -50,3 +52,4 @@ pub use unwatched::{
     OWN_SEND, PASS, bind_unwatched, fstat_unwatched, lstat_unwatched, protect_watched,
     read_link_unwatched, stat_unwatched, unwatched,
 };
+pub use users::Users;

@@ -23,6 +23,7 @@ use crate::mounted::link_text::UnmarkedTexts;
 use crate::mounted::{DirectoryLock, Mounts};
 use crate::nfs::{Bypass, READS, Trust};
 use crate::permit::{self, COVERS_PATHS, DOUBTS_CACHES, HIDES_LINKS, QUESTION, SHOWS_GROUPS};
+use crate::returning;
 use crate::thread::Thread;
 
 /// `SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP`, of Linux 6.6: the watcher runs on the core that the caller leaves.
@@ -63,6 +64,11 @@ pub trait Observer: Send + 'static {
 
     /// The NFS client may answer the call from a stale cache when this returns.
     fn cannot_refresh(&mut self, _cause: &io::Error) {}
+
+    /// Comes before a `mkdir`, which `make` does at any path. Says whether it has put a directory there instead.
+    fn return_directory(&mut self, _name: &Path, _make: &dyn Fn(&Path) -> io::Result<()>) -> bool {
+        false
+    }
 
     /// Whether the caller means a process outside its pid namespace by this pid, which the kernel takes for `receiver`.
     fn forwards_to(&mut self, _pid: u32, _receiver: Receiver) -> bool {
@@ -182,6 +188,7 @@ pub fn listen(
         };
         let own = may_differ.then(conceal).flatten();
         let own = own.or_else(|| bypass.write(observer, &caller, &calls, data));
+        let own = own.or_else(|| returning::answer(observer, &caller, &calls, data));
         let own = own.or_else(|| forward_signal(observer, &caller, &calls, data));
         let own =
             own.or(decoder.result.take().map(|it| Answer::of(it.map(|()| 0).map_err(Into::into))));

@@ -138,7 +138,7 @@ impl Account {
             let first = (!passed.is_empty()).then(|| interval.read::<Was>(Key::Name(name)));
             let Some(Ok((was, _))) = first else { continue };
             // The name's first holder left before it arrived.
-            for file in passed.iter().filter(|file| was.inode() != Some(file.inode)) {
+            for file in passed.iter().filter(|file| !was.may_be(file)) {
                 history.arrived.remove(file);
                 history.left.remove(file);
                 history.passed += 1;
@@ -218,8 +218,8 @@ impl History {
     pub fn explains(&self, was: Was, holder: Option<Birth>) -> bool {
         let (seen, comparable) = (self.left.keys().chain(&holder), self.comparable(holder));
         let arrived: HashSet<_> = self.arrived.keys().map(comparable).collect();
-        let is_strange = |file: &Birth| was.inode() != Some(file.inode) && !arrived.contains(file);
-        let strangers: HashSet<_> = seen.map(comparable).filter(is_strange).collect();
+        let later = seen.filter(|file| !was.may_be(file)).map(comparable);
+        let strangers: HashSet<_> = later.filter(|file| !arrived.contains(file)).collect();
         // A writer that saw another's file there, and not its own, has named one file twice.
         let hidden = self.arrived.values().map(|&times| u64::from(times) - 1).sum::<u64>();
         strangers.len() as u64 <= self.unseen + hidden

@@ -13,6 +13,7 @@ use crate::disk::{Entry, explain, in_parallel};
 use crate::identity::FileId;
 use crate::ledger::{Authors, Trust, stamp_of};
 use crate::past::{OldFile, Past, Whereabouts};
+use crate::plan::Stage;
 use crate::present::{Holder, Present};
 use crate::record::{BLOCK_BYTES, NameId, Shape, Was};
 use crate::retrieval::Retrievals;
@@ -33,6 +34,20 @@ impl Clash {
         Self { name: name.into(), evidence, is_certain: true, state: [0; 3] }
     }
 
+    pub fn of_stranger(name: &Path) -> Self {
+        Self {
+            evidence: "has been put into a directory that the job made or renamed",
+            ..Self::of_lost_file(name)
+        }
+    }
+
+    pub fn of_successor(name: &Path) -> Self {
+        Self {
+            evidence: "has been changed since the rollback put it back",
+            ..Self::of_lost_file(name)
+        }
+    }
+
     fn about(self, file: &Found) -> Self {
         Self { state: [file.stat.stx_ino, file.stat.stx_size, stamp_of(file)], ..self }
     }
@@ -41,6 +56,12 @@ impl Clash {
 impl fmt::Display for Clash {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} {}, so another process writes there too", self.name.display(), self.evidence)
+    }
+}
+
+impl From<Clash> for io::Error {
+    fn from(clash: Clash) -> Self {
+        Self::other(clash.to_string())
     }
 }
 
@@ -69,7 +90,7 @@ pub fn find(past: &Past, present: &Present, retrievals: &Retrievals) -> io::Resu
         in_file(past, retrievals, id, old)
     })?;
     let at_names = in_parallel(&Vec::from_iter(&past.names), |&(name, &was)| {
-        at_name(past, name, was, present.0.get(name))
+        Ok(at_name(past, name, was, present.0.get(name)))
     })?;
     Ok(in_files.into_iter().chain(at_names).flatten().collect())
 }
@@ -211,6 +232,7 @@ fn in_file(
     let found = match (whereabouts.path(), retrievals.source(id)) {
         (Some(path), _) => Found::named(path.into())?,
         (None, Some(source)) => Found::at(source)?.afresh()?,
+        (None, None) if past.successor(id).is_some() => return Ok(None),
         (None, None) => return Ok(whereabouts.is_gone().then(|| Clash::of_lost_file(&old.name))),
     };
     let (size, old_size) = (found.stat.stx_size, old.shape.size);
@@ -224,49 +246,29 @@ fn in_file(
     Ok(in_bytes(past, &old.name, id, &found))
 }
 
-fn at_name(
-    past: &Past,
-    name: &Path,
-    was: Was,
-    holder: Option<&Holder>,
-) -> io::Result<Option<Clash>> {
-    let is_directory = holder.is_some_and(|it| it.found.kind() == FileType::Directory);
-    let was_directory = matches!(was, Was::Directory { .. });
-    if is_directory
-        && !was_directory
-        && let Some(entry) = Entry::at(name)?
-    {
-        for inner in entry.path.read_dir()? {
-            let inner = name.join(inner?.file_name());
-            // What the job has not asked about can wait in the store, if that is on its disk.
-            let can_wait = || {
-                holder.is_some_and(|it| it.id.volume == 0)
-                    && !past.reads.listings.contains_key(name)
-                    && !past.reads.answers.keys().any(|(asked, _)| asked.starts_with(&inner))
-            };
-            if !past.names.contains_key(&inner) && !can_wait() {
-                let evidence = "has been put into a directory that the job made";
-                return Ok(clash(past, &inner, evidence, Trust::Partial));
-            }
-        }
-    }
+fn at_name(past: &Past, name: &Path, was: Was, holder: Option<&Holder>) -> Option<Clash> {
     // An empty file holds nobody's bytes, and the tally under its number may be a removed file's.
     let has_new_bytes =
         |it: &&Holder| !past.kept.contains_key(&it.id) && it.found.stat.stx_size > 0;
     if let Some(clash) =
         holder.filter(has_new_bytes).and_then(|it| in_bytes(past, name, it.id, &it.found))
     {
-        return Ok(Some(clash));
+        return Some(clash);
     }
-    // A directory that stays takes no harm, whoever has made it.
-    let birth = holder.filter(|_| !(is_directory && was_directory)).map(|it| it.birth);
+    // A rollback makes a removed directory anew.
+    let may_be_remade = |it: &Holder| {
+        let are_moved =
+            past.plan.as_ref().map_or(past.is_half_undone, |plan| plan.stage == Stage::Moved);
+        are_moved && it.found.kind().is_dir() && matches!(was, Was::Directory { .. })
+    };
+    let birth = holder.filter(|it| !may_be_remade(it)).map(|it| it.birth);
     let is_explained = match past.account.names.get(&NameId::of(name)) {
         Some(history) => history.explains(was, birth),
-        None => birth.is_none_or(|birth| was.inode() == Some(birth.inode)),
+        None => birth.is_none_or(|birth| was.may_be(&birth)),
     };
     let evidence = "has stood for a file that the job did not put there";
     let clash = clash(past, name, evidence, Trust::Sealed).filter(|_| !is_explained);
-    Ok(clash.map(|clash| holder.iter().fold(clash, |clash, holder| clash.about(&holder.found))))
+    clash.map(|clash| holder.iter().fold(clash, |clash, holder| clash.about(&holder.found)))
 }
 
 fn in_bytes(past: &Past, name: &Path, id: FileId, found: &Found) -> Option<Clash> {

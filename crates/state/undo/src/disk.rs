@@ -1,7 +1,7 @@
 //! File operations that are atomic, durable, or careful of links.
 
 use std::fs::{DirBuilder, File, OpenOptions, Permissions};
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, Read};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use causeway_process::own::OwnDirectory;
 use causeway_process::thread;
 use causeway_watch::{Found, is_dead_end};
-use rustix::fs::{CWD, Mode, OFlags, ResolveFlags};
+use rustix::fs::{CWD, FlockOperation, Mode, OFlags, RenameFlags, ResolveFlags, SeekFrom, seek};
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
@@ -21,6 +21,9 @@ pub fn in_parallel<T: Sync, R: Send>(
     items: &[T],
     work: impl Fn(&T) -> io::Result<R> + Sync,
 ) -> io::Result<Vec<R>> {
+    if let [item] = items {
+        return Ok(vec![work(item)?]);
+    }
     let shares = items.chunks(items.len().div_ceil(THREADS).max(1));
     let done = thread::map(shares, |share| share.iter().map(&work).collect::<io::Result<Vec<_>>>());
     Ok(done.into_iter().collect::<io::Result<Vec<_>>>()?.into_iter().flatten().collect())
@@ -101,10 +104,23 @@ pub struct Draft(NamedTempFile);
 
 impl Draft {
     pub fn of(source: &Path, bytes: Range<u64>, directory: &Path) -> io::Result<Self> {
-        let (mut source, mut copy) = (open_afresh(source)?, NamedTempFile::new_in(directory)?);
-        source.seek(SeekFrom::Start(bytes.start))?;
-        // This shares blocks, or copies on the server, where the file system can.
-        io::copy(&mut source.take(bytes.end.saturating_sub(bytes.start)), copy.as_file_mut())?;
+        let (source, copy) = (open_afresh(source)?, NamedTempFile::new_in(directory)?);
+        let (mut at, end) = (bytes.start, bytes.end.min(seek(&source, SeekFrom::End(0))?));
+        // Holes stay holes.
+        while at < end {
+            let start = match seek(&source, SeekFrom::Data(at)) {
+                Err(Errno::NXIO) => break,
+                start => start?,
+            };
+            at = seek(&source, SeekFrom::Hole(start)).unwrap_or(end).max(start + 1).min(end);
+            seek(&source, SeekFrom::Start(start))?;
+            seek(&copy, SeekFrom::Start(start - bytes.start))?;
+            // This shares blocks, or copies on the server, where the file system can.
+            io::copy(&mut (&source).take(at.saturating_sub(start)), &mut copy.as_file())?;
+        }
+        if copy.as_file().metadata()?.len() < end.saturating_sub(bytes.start) {
+            copy.as_file().set_len(end - bytes.start)?;
+        }
         Ok(Self(copy))
     }
 
@@ -122,6 +138,20 @@ impl Draft {
         let named = self.0.persist_noclobber(name).map(drop).map_err(|lost| lost.error);
         tolerate(io::ErrorKind::AlreadyExists, named)
     }
+}
+
+pub fn move_to_free_name(from: &Path, to: &Path) -> io::Result<()> {
+    match rustix::fs::renameat_with(CWD, from, CWD, to, RenameFlags::NOREPLACE) {
+        // NFS and Lustre take no flags.
+        Err(Errno::INVAL) if look(to)?.is_none() => std::fs::rename(from, to),
+        moved => Ok(moved?),
+    }
+}
+
+/// Takes both kinds of lock on a file that is open for writing, until it is closed. Says whether it got both.
+pub fn try_lock(file: &File) -> bool {
+    file.try_lock().is_ok()
+        & rustix::fs::fcntl_lock(file, FlockOperation::NonBlockingLockExclusive).is_ok()
 }
 
 pub fn parent(path: &Path) -> &Path {
@@ -153,6 +183,11 @@ impl Entry {
             Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => Ok(None),
             Err(error) => Err(explain("reach", name)(error.into())),
         }
+    }
+
+    /// For a name whose directory has to be there.
+    pub fn reach(name: &Path) -> io::Result<Self> {
+        Self::at(name)?.ok_or_else(|| explain("find", parent(name))(io::ErrorKind::NotFound.into()))
     }
 
     /// The entry and what it holds, if anything has that name.

@@ -16,7 +16,7 @@ use crate::link_record;
 use crate::record::Key;
 use crate::store::{Notice, Store};
 
-/// Says that a rollback has begun to change the files, which therefore no longer match the ledgers.
+/// Release 0.5 stored no plan, and made this as a rollback began to change the files.
 const DISTURBED: &str = "disturbed";
 
 /// A file and a broken link that are as old as the interval. A purge or a tidy user that takes its records,
@@ -31,6 +31,39 @@ pub struct Interval {
     pub directory: PathBuf,
 }
 
+/// Comes between the name that an interval will have and a random number.
+pub const DRAFT_INFIX: &str = ".draft-";
+
+/// An interval that counts only once it is whole. It is removed unless it is published.
+pub struct DraftInterval {
+    pub interval: Interval,
+    place: PathBuf,
+}
+
+impl DraftInterval {
+    pub fn of(interval: Interval) -> io::Result<Self> {
+        let mut draft = Self { place: interval.directory.clone(), interval };
+        let directory = &mut draft.interval.directory;
+        directory.as_mut_os_string().push(format!("{DRAFT_INFIX}{:x}", rand::random::<u32>()));
+        disk::make_private_directory(directory)?;
+        std::fs::write(directory.join(CANARY_FILE), "A rollback needs all that is here.\n")?;
+        std::os::unix::fs::symlink("nothing", directory.join(CANARY_LINK))?;
+        Ok(draft)
+    }
+
+    /// For a rollback this is the commit: it ends the intervals that were undone.
+    pub fn publish(self) -> io::Result<()> {
+        std::fs::rename(&self.interval.directory, &self.place)
+    }
+}
+
+impl Drop for DraftInterval {
+    fn drop(&mut self) {
+        // One that stays goes at the next rollback, or with the store.
+        let _ = std::fs::remove_dir_all(&self.interval.directory);
+    }
+}
+
 impl Interval {
     pub fn new(store: &Path, timeline: Timeline, snapshot: SnapshotId) -> Self {
         Self { snapshot, timeline, directory: store.join(format!("{}-{}", timeline.0, snapshot.0)) }
@@ -39,13 +72,6 @@ impl Interval {
     pub fn parse(store: &Path, name: &OsStr) -> Option<Self> {
         let (timeline, snapshot) = name.to_str()?.split_once('-')?;
         Some(Self::new(store, Timeline(timeline.parse().ok()?), SnapshotId(snapshot.parse().ok()?)))
-    }
-
-    pub fn make(&self) -> io::Result<()> {
-        tolerate(io::ErrorKind::AlreadyExists, std::fs::create_dir(&self.directory))?;
-        std::fs::write(self.directory.join(CANARY_FILE), "A rollback needs all that is here.\n")?;
-        let linked = std::os::unix::fs::symlink("nothing", self.directory.join(CANARY_LINK));
-        tolerate(io::ErrorKind::AlreadyExists, linked)
     }
 
     pub fn has_canaries(&self) -> io::Result<bool> {
@@ -130,10 +156,6 @@ impl Interval {
     /// A record, and the path that it is about.
     pub fn read<T: DeserializeOwned>(&self, key: Key) -> io::Result<(T, PathBuf)> {
         link_record::read(&self.path(key))
-    }
-
-    pub fn mark_disturbed(&self) -> io::Result<()> {
-        tolerate(io::ErrorKind::AlreadyExists, std::fs::create_dir(self.directory.join(DISTURBED)))
     }
 
     pub fn is_disturbed(&self) -> bool {

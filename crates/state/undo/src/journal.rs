@@ -1,14 +1,14 @@
 //! The console's side: opening and merging intervals, and rolling back.
 
+mod rolling_back;
+
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
 
-use causeway_access::Question;
 use causeway_watch::{BootId, Found, OpenFor, is_local};
 use causeway_wire::{SnapshotId, Timeline};
 use rustix::fs::FileType;
@@ -17,23 +17,21 @@ use serde::{Deserialize, Serialize};
 use crate::aside::{Aside, PIECE_INFIX, Pending};
 use crate::boots;
 use crate::clash;
-use crate::deferred;
 use crate::disk::{self, explain, path_of, tolerate};
 use crate::durability;
-use crate::inputs::replay::{self, Course, Legacy};
+use crate::inputs::replay::{self, Course};
 use crate::inputs::{self, Noter};
 use crate::interval::Interval;
 use crate::keeping::Annexes;
-use crate::ledger::Trust;
 use crate::locks;
 use crate::open_files::{self, OpenFile};
-use crate::passage::Passage;
+use crate::parking::Parking;
 use crate::past;
 use crate::places::Places;
 use crate::retrieval::Pins;
 use crate::rollback::Rollback;
 use crate::room;
-use crate::store::{NOTICE_AGE_MAX, Notice, Store};
+use crate::store::{Notice, Store};
 
 /// Of a large tree that has changed, this many names are enough to find one of them twice.
 const INPUTS_NAMED_MAX: usize = 16;
@@ -159,16 +157,29 @@ impl Journal {
         }
         open_files::note(&first.interval(timeline, snapshot), &self.places, named)
             .map_err(explain("write in", &first.directory))?;
-        let devices = self.stores.iter().map(|store| Ok(Found::at(store.root().into())?.device()));
+        self.note_readable(
+            &Vec::from_iter(self.stores.iter().map(|it| it.interval(timeline, snapshot))),
+            readable,
+        )
+    }
+
+    /// Each goes to the interval on its disk, or else to the first.
+    fn note_readable(
+        &self,
+        intervals: &[Interval],
+        readable: BTreeSet<OsString>,
+    ) -> io::Result<()> {
+        let devices = intervals.iter().map(|it| Ok(Found::at(it.store().root().into())?.device()));
         let devices = devices.collect::<io::Result<Vec<_>>>()?;
         let names =
             readable.into_iter().map(PathBuf::from).filter(|name| self.places.may_be_input(name));
         let files = names.flat_map(Found::named).filter(|it| it.kind() == FileType::RegularFile);
         for file in files {
             let beside = devices.iter().position(|&device| device == file.device());
-            let (store, device) = (&self.stores[beside.unwrap_or(0)], devices[beside.unwrap_or(0)]);
-            let mut noter =
-                Noter::new(store.interval(timeline, snapshot), device, is_local(&store.directory));
+            let (interval, device) =
+                (&intervals[beside.unwrap_or(0)], devices[beside.unwrap_or(0)]);
+            let store = interval.store();
+            let mut noter = Noter::new(interval.clone(), device, is_local(&store.directory));
             let mut note = || {
                 if beside.is_none() && inputs::is_on_a_hosts_disk(&self.places, &file.path, &file) {
                     noter.note_own_disk(&file.path)?;
@@ -216,70 +227,6 @@ impl Journal {
             }
         }
         Ok(())
-    }
-
-    /// Stops the writers of older timelines, and puts the files back as they were at a snapshot. It
-    /// changes nothing if it finds a clash, or if this rollback is done already.
-    pub fn roll_back(&self, timeline: Timeline, snapshot: SnapshotId) -> io::Result<Undone> {
-        let is_due = |store: &&Store| !store.interval(timeline, snapshot).directory.exists();
-        let due: Vec<_> = self.stores.iter().filter(is_due).collect();
-        for store in &due {
-            store
-                .post(Notice { timeline, snapshot: None })
-                .map_err(explain("write in", &store.directory))?;
-        }
-        let (fenced_at, mut doubts, mut rollbacks) = (Instant::now(), BTreeSet::new(), Vec::new());
-        let roots = Vec::from_iter(self.places.roots.iter().map(PathBuf::from));
-        let mut passages = Vec::new();
-        for store in due {
-            let passage =
-                Passage::open(store, timeline).map_err(explain("write in", &store.directory))?;
-            let wait = || std::thread::sleep(NOTICE_AGE_MAX.saturating_sub(fenced_at.elapsed()));
-            if !is_local(&store.directory) {
-                wait();
-            }
-            let mut rollback = Rollback::survey(store, snapshot)?;
-            // This host is the file server of some writer.
-            if is_local(&store.directory) && rollback.past.account.trust < Trust::Local {
-                wait();
-                rollback = Rollback::survey(store, snapshot)?;
-            }
-            doubts.extend(
-                rollback
-                    .check(&self.places.stores(), &self.pins, &roots, |name| self.is_fed(name))?,
-            );
-            rollbacks.push(rollback);
-            passages.push(passage);
-        }
-        let legacies = rollbacks.iter().map(|rollback| Ok((rollback.store, Legacy::of(rollback)?)));
-        let legacies = legacies.collect::<io::Result<Vec<_>>>()?;
-        let warnings = Vec::from_iter(rollbacks.iter().flat_map(Rollback::warnings));
-        let stays_changed = |name: &PathBuf| !rollbacks.iter().any(|it| it.retrieves(name));
-        // Once a rollback has begun to change the files, the job's own changes can no longer be told.
-        if rollbacks.len() == self.stores.len()
-            && !rollbacks.iter().any(|rollback| rollback.past.is_disturbed)
-            // The snapshot itself may hold what a replay has seen too soon.
-            && let Some(name) = self.departure()?.or(inputs::changed(&rollbacks, &self.feeds)?.into_iter().find(stays_changed))
-        {
-            return Err(io::Error::other(ChangedInput(name)));
-        }
-        let asked = rollbacks.iter().flat_map(|rollback| rollback.past.reads.answers.keys());
-        let open = asked.filter(|(_, question)| *question == Question::Open);
-        let open = open.map(|(name, _)| name.into()).collect();
-        for (rollback, passage) in rollbacks.into_iter().zip(passages) {
-            locks::follow_names(&self.stores[0], timeline, &rollback.past)?;
-            rollback.run(timeline, &passage)?;
-        }
-        self.mark(timeline, snapshot)?;
-        // The restored ranks have the same files open, and may roll back to here again.
-        self.note_open(timeline, snapshot, BTreeSet::new(), open)?;
-        for (store, legacy) in legacies {
-            make_room(store, timeline)?;
-            legacy
-                .leave_in(&store.interval(timeline, snapshot), &self.feeds)
-                .map_err(explain("write in", &store.directory))?;
-        }
-        Ok(Undone { doubts: doubts.into_iter().collect(), warnings })
     }
 
     /// Whether the inputs of a lost course are watched.
@@ -352,6 +299,10 @@ impl Journal {
     pub fn obstacles(&self, snapshot: SnapshotId) -> BTreeSet<Obstacle> {
         let lasting = |cause| Obstacle { cause, is_certain: true, is_input: false, state: [0; 3] };
         let find = || {
+            // Only the rollback that finishes it can judge the names.
+            if self.unfinished()?.is_some() {
+                return Ok(BTreeSet::new());
+            }
             let surveys = self.stores.iter().map(|store| Rollback::survey(store, snapshot));
             let (rollbacks, mut found) =
                 (surveys.collect::<io::Result<Vec<_>>>()?, BTreeSet::new());
@@ -364,6 +315,9 @@ impl Journal {
                 let certain = rollback.clashes()?.into_iter().filter(|clash| clash.is_certain);
                 found.extend(
                     certain.map(|it| Obstacle { state: it.state, ..lasting(it.to_string()) }),
+                );
+                found.extend(
+                    rollback.foresee(&self.places.stores()).err().map(|it| lasting(it.to_string())),
                 );
                 for name in rollback.mapped()?.iter().filter(|name| !self.is_fed(name)) {
                     found.insert(lasting(clash::explain_unproved(name)));
@@ -388,7 +342,7 @@ impl Journal {
     pub fn obstacles_to_resuming(&self, snapshot: SnapshotId) -> io::Result<BTreeSet<String>> {
         let certain = self.obstacles(snapshot).into_iter().filter(|it| it.is_certain);
         let mut causes = BTreeSet::from_iter(certain.map(|it| it.cause));
-        if !causes.is_empty() {
+        if !causes.is_empty() || self.unfinished()?.is_some() {
             return Ok(causes);
         }
         let surveys = self.stores.iter().map(|store| Rollback::survey(store, snapshot));
@@ -407,11 +361,12 @@ impl Journal {
         Ok(causes)
     }
 
-    /// Frees what rollbacks have set aside, as far as the job has written the same bytes again, and returns
-    /// other processes' files to the directories that it has made again.
+    /// Frees what rollbacks have set aside, as far as the job has written the same bytes again.
     pub fn drop_replayed(&self) -> io::Result<()> {
         self.existing().try_for_each(|store| {
-            deferred::return_due(store)?;
+            if !self.is_replaying() {
+                Parking::of(store).tidy()?;
+            }
             store.asides()?.iter().try_for_each(|aside| room::drop_replayed(aside, store.root()))
         })
     }
@@ -433,7 +388,7 @@ impl Journal {
             store.post(Notice { timeline: Timeline(u32::MAX), snapshot: None })?;
             let (intervals, undone) = store.intervals()?;
             // A rollback that stopped half-way may have left files with no name but the journal's.
-            if intervals.iter().any(Interval::is_disturbed) {
+            if store.plan()?.is_some() || intervals.iter().any(Interval::is_disturbed) {
                 staying.push(store.directory.clone());
                 continue;
             }
@@ -443,26 +398,10 @@ impl Journal {
                     room::drop_replayed(&aside, store.root()).is_ok() && room::is_empty(&aside);
                 if is_replayed { room::remove(&aside)? } else { staying.push(aside) }
             }
-            staying.extend(deferred::return_all(store)?);
+            staying.extend(Parking::of(store).return_all()?.into_iter().chain(store.deferred()?));
             store.clear()?;
             tolerate(io::ErrorKind::DirectoryNotEmpty, std::fs::remove_dir(&store.directory))?;
         }
         Ok(staying)
     }
-}
-
-/// A replay that found the disk full might not even notice.
-fn make_room(store: &Store, timeline: Timeline) -> io::Result<()> {
-    let aside = store.aside(timeline);
-    if room::shortage(&aside)?.is_some() {
-        store.intervals()?.1.iter().try_for_each(|undone| store.discard(undone))?;
-    }
-    let Some(bytes) = room::shortage(&aside)? else { return Ok(()) };
-    room::move_away(&aside, bytes).map_err(|error| {
-        let (root, size) = (store.root().display(), bytes.div_ceil(1 << 20));
-        io::Error::other(format!(
-            "the disk of {root} cannot hold both the {size} MiB that were undone and their replay, \
-             and {error}; free some room, and start the job again"
-        ))
-    })
 }

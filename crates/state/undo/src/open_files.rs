@@ -99,8 +99,11 @@ fn read(interval: &Interval, pasts: &[&Past]) -> io::Result<(Vec<Noted>, Vec<Not
     };
     let changed: HashSet<_> =
         pasts.iter().flat_map(|past| past.files.keys()).map(|id| short(id.inode)).collect();
+    let names: HashSet<_> =
+        pasts.iter().flat_map(|past| past.files.values()).map(|old| &*old.name).collect();
     let is_untouched = |it: &Noted| {
-        !pasts.iter().any(|past| past.names.contains_key(it.name()))
+        !names.contains(it.name())
+            && !pasts.iter().any(|past| past.names.contains_key(it.name()))
             && it.file.1.is_none_or(|inode| !changed.contains(&short(inode)))
     };
     // The last list may still be on its way.

@@ -18,6 +18,7 @@ use crate::inputs::Notes;
 use crate::interval::Interval;
 use crate::keeping;
 use crate::ledger::{Ledger, Line, Slot, Tally, Traffic, WriterId};
+use crate::parking::Parking;
 use crate::record::{Key, NameId, Shape, Was};
 use crate::recorder::{Caller, Ending, TICK};
 use crate::touched::{FileKey, STAMP_DELAY_MAX, Touched};
@@ -117,6 +118,11 @@ impl Page {
 
     pub fn knows(&self, file: &Found) -> bool {
         self.files.contains_key(&FileKey::of(file))
+    }
+
+    /// There is none before the first rollback.
+    pub fn parking(&self) -> Option<Parking> {
+        (self.interval.timeline.0 > 0).then(|| Parking::of(&self.interval.store()))
     }
 
     fn expect(&mut self, caller: Caller, effect: Effect) {
@@ -402,7 +408,13 @@ impl Page {
 
     fn settle_arrival(&mut self, arrival: Arrival, has_returned: bool) -> io::Result<()> {
         let Arrival { name, holder, slot, is_failure_plain, is_new } = arrival;
-        let now = self.volumes.birth(&name)?;
+        let mut now = self.volumes.birth(&name)?;
+        if let Some(parking) = self.parking().filter(|_| now != holder)
+            && name.symlink_metadata().is_ok_and(|it| it.is_dir())
+        {
+            parking.settle(&name)?;
+            now = self.volumes.birth(&name)?;
+        }
         let has_failed = now == holder && is_failure_plain;
         let traffic = match now.filter(|_| now != holder) {
             Some(file) => Traffic::Arrived(file),

@@ -4,7 +4,8 @@
 //! or gives one, passes through a directory of that console's, which its successor removes first. The file
 //! system itself then fails a late call.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -12,7 +13,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use causeway_wire::Timeline;
 
 use crate::disk::{self, tolerate};
-use crate::store::Store;
+use crate::identity::FileId;
+use crate::store::{Store, TRANSIT_PREFIX};
 
 const PASSAGE_PREFIX: &str = "passage-";
 
@@ -20,6 +22,7 @@ const PASSAGE_PREFIX: &str = "passage-";
 const SPARE_PREFIX: &str = "spare-";
 
 pub struct Passage {
+    store: Store,
     directory: PathBuf,
     /// Where the files go that a console has left in its passage.
     aside: PathBuf,
@@ -35,10 +38,31 @@ impl Passage {
                 close(&store.directory.join(name), &aside)?;
             }
         }
+        store.remove_drafts()?;
         let name = format!("{PASSAGE_PREFIX}{:016x}", rand::random::<u64>());
         let directory = store.directory.join(name);
         std::fs::create_dir(&directory)?;
-        Ok(Self { directory, aside, count: AtomicU64::new(0) })
+        Ok(Self { store: store.clone(), directory, aside, count: AtomicU64::new(0) })
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    /// Comes before a change that cannot pass through. It fails once another console has begun a rollback.
+    pub fn confirm(&self) -> io::Result<()> {
+        disk::look(&self.directory)?
+            .map(drop)
+            .ok_or_else(|| io::Error::other("the job has gone on meanwhile"))
+    }
+
+    /// Replaces one of the store's files.
+    pub fn write(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        let inside = self.unused(SPARE_PREFIX);
+        let mut file = File::create_new(&inside)?;
+        file.write_all(bytes)?;
+        file.sync_data()?;
+        std::fs::rename(inside, path)
     }
 
     fn unused(&self, prefix: &str) -> PathBuf {
@@ -47,26 +71,46 @@ impl Passage {
 
     /// Takes a file from its name, and returns the path at which to go on with it.
     pub fn take(&self, path: &Path) -> io::Result<PathBuf> {
-        enter(path, self.unused("taken-"), |from, to| std::fs::rename(from, to))
+        self.enter(path, self.unused("taken-"), |from, to| std::fs::rename(from, to))
     }
 
-    /// For a file that has no other name. If this stops half-way, it is set aside as `label`.
-    pub fn rename(&self, from: &Path, to: &Path, label: &str) -> io::Result<()> {
-        let inside = enter(from, self.directory.join(label), |from, to| std::fs::rename(from, to))?;
-        std::fs::rename(inside, to)
+    /// For a file that has no other name. If this stops half-way, it ends up [in transit](Store::transit).
+    pub fn rename(&self, from: &Path, to: &Path, id: FileId) -> io::Result<()> {
+        let inside = self.directory.join(self.store.transit(id).file_name().unwrap_or_default());
+        disk::move_to_free_name(
+            &self.enter(from, inside, |from, to| std::fs::rename(from, to))?,
+            to,
+        )
     }
 
     /// For a file that has another name.
     pub fn unlink(&self, path: &Path) -> io::Result<()> {
-        let inside = enter(path, self.unused(SPARE_PREFIX), |from, to| std::fs::rename(from, to))?;
+        let inside =
+            self.enter(path, self.unused(SPARE_PREFIX), |from, to| std::fs::rename(from, to))?;
         std::fs::remove_file(inside)
     }
 
     pub fn link(&self, file: &Path, name: &Path) -> io::Result<()> {
         let inside =
-            enter(file, self.unused(SPARE_PREFIX), |from, to| std::fs::hard_link(from, to))?;
+            self.enter(file, self.unused(SPARE_PREFIX), |from, to| std::fs::hard_link(from, to))?;
         std::fs::hard_link(&inside, name)?;
         if inside == file { Ok(()) } else { std::fs::remove_file(inside) }
+    }
+
+    /// Returns where the file now is. One on another disk, or another user's directory, cannot come in.
+    fn enter(
+        &self,
+        path: &Path,
+        inside: PathBuf,
+        call: impl Fn(&Path, &Path) -> io::Result<()>,
+    ) -> io::Result<PathBuf> {
+        use io::ErrorKind::{CrossesDevices, PermissionDenied};
+        match call(path, &inside) {
+            Err(error) if matches!(error.kind(), CrossesDevices | PermissionDenied) => {
+                self.confirm().map(|()| path.into())
+            }
+            entered => entered.map(|()| inside),
+        }
     }
 }
 
@@ -74,19 +118,6 @@ impl Drop for Passage {
     fn drop(&mut self) {
         // One that stays is closed by the next rollback.
         let _ = close(&self.directory, &self.aside);
-    }
-}
-
-/// Returns where the file now is. One on another disk, or another user's directory, cannot come in.
-fn enter(
-    path: &Path,
-    inside: PathBuf,
-    call: impl Fn(&Path, &Path) -> io::Result<()>,
-) -> io::Result<PathBuf> {
-    use io::ErrorKind::{CrossesDevices, PermissionDenied};
-    match call(path, &inside) {
-        Err(error) if matches!(error.kind(), CrossesDevices | PermissionDenied) => Ok(path.into()),
-        entered => entered.map(|()| inside),
     }
 }
 
@@ -101,6 +132,8 @@ fn close(directory: &Path, aside: &Path) -> io::Result<()> {
             let (path, name) = entry.map(|entry| (entry.path(), entry.file_name()))?;
             let cleared = if name.as_bytes().starts_with(SPARE_PREFIX.as_bytes()) {
                 std::fs::remove_file(path)
+            } else if name.as_bytes().starts_with(TRANSIT_PREFIX.as_bytes()) {
+                std::fs::rename(path, directory.with_file_name(name))
             } else {
                 std::fs::create_dir_all(aside)?;
                 let mut place = aside.join(name);
@@ -135,7 +168,9 @@ mod tests {
             std::fs::remove_file(taken),
             paused.take(&at("second")).map(drop),
             paused.unlink(&at("second")),
-            paused.rename(&at("second"), &at("third"), "label"),
+            paused.rename(&at("second"), &at("third"), FileId { volume: 0, inode: 1 }),
+            paused.write(&at("third"), b"plan"),
+            paused.confirm(),
             paused.link(&at("second"), &at("third")),
         ];
         assert!(late_calls.iter().all(Result::is_err), "{late_calls:?}");

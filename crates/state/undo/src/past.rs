@@ -18,6 +18,7 @@ use crate::interval::Interval;
 use crate::keeping::Annexes;
 use crate::ledger::Trust;
 use crate::link_record;
+use crate::plan::{Plan, Successor};
 use crate::present::Present;
 use crate::record::{Key, NameId, Shape, Was};
 
@@ -41,7 +42,10 @@ pub struct Past {
     pub on_other_disks: HashMap<NameId, u64>,
     pub on_own_disk: HashSet<NameId>,
     pub account: Account,
-    pub is_disturbed: bool,
+    /// That of a rollback which has not been committed.
+    pub plan: Option<Plan>,
+    /// Whether a rollback may have changed some of the files already.
+    pub is_half_undone: bool,
 }
 
 pub struct OldFile {
@@ -56,6 +60,10 @@ pub struct OldFile {
 impl OldFile {
     pub fn has_bytes(&self) -> bool {
         self.whole.is_some() || !self.blocks.is_empty()
+    }
+
+    pub fn differs_from(&self, now: &Found) -> bool {
+        self.has_bytes() || now.stat.stx_size != self.shape.size
     }
 
     /// Whether it was changed through a temporary name, or after its removal, for which NFS and Linux make up names.
@@ -87,6 +95,12 @@ impl Whereabouts<'_> {
             Self::InPlace(entry) => Some(&entry.path),
             Self::New | Self::Gone => None,
         }
+    }
+
+    /// The file, if it is a regular one.
+    pub fn regular(&self) -> io::Result<Option<Found>> {
+        let found = self.path().map(|path| Found::named(path.into())).transpose()?;
+        Ok(found.filter(|found| found.kind().is_file()))
     }
 
     pub fn is_gone(&self) -> bool {
@@ -134,7 +148,8 @@ impl Past {
         if !self.account.read(interval, &keys)? {
             return Err(io::Error::other("another process has deleted some of its records"));
         }
-        self.is_disturbed |= interval.is_disturbed();
+        self.plan = self.plan.take().or(Plan::load(interval)?);
+        self.is_half_undone |= self.plan.is_some() || interval.is_disturbed();
         let (named, mut files) = (read_names(interval, &keys)?, read_files(interval, &keys)?);
         let names: HashSet<_> = named.iter().map(|(_, name)| name).collect();
         for (id, later) in &files {
@@ -148,7 +163,7 @@ impl Past {
                 || names.contains(name)
                 || self.reads.originals.contains_key(name))
             {
-                return Err(io::Error::other(Clash::of_lost_file(name).to_string()));
+                return Err(Clash::of_lost_file(name).into());
             }
             self.files.remove(id);
             self.attributes.remove(&Key::Attributes(*id));
@@ -206,18 +221,31 @@ impl Past {
     pub fn find_strays(
         &mut self,
         present: &Present,
-        in_transit: impl Fn(FileId) -> Option<PathBuf>,
+        in_transit: impl Fn(FileId, &Path, &Self) -> Option<PathBuf>,
     ) -> io::Result<()> {
         let names = present.names();
         for (name, was) in &self.names {
             let (Was::File { id, .. }, false) = (*was, self.is_kept(*was)) else { continue };
-            let found = names.get(&id).map(|names| names[0].into()).or_else(|| in_transit(id));
+            let found =
+                names.get(&id).map(|names| names[0].into()).or_else(|| in_transit(id, name, self));
             let cause =
                 || format!("another process has taken the file that was {}", name.display());
             self.kept.insert(id, found.ok_or_else(|| io::Error::other(cause()))?);
             self.strays.insert(id);
         }
         Ok(())
+    }
+
+    pub fn successor(&self, id: FileId) -> Option<&Successor> {
+        self.plan.as_ref()?.successors.get(&id)
+    }
+
+    /// The nearest name above this one that stood for no directory at the snapshot.
+    pub fn new_directory_above<'a>(&self, name: &'a Path) -> Option<&'a Path> {
+        let is_new = |it: &&Path| {
+            self.names.get(*it).is_some_and(|was| !matches!(was, Was::Directory { .. }))
+        };
+        name.ancestors().skip(1).find(is_new)
     }
 
     fn is_kept(&self, was: Was) -> bool {

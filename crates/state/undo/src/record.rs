@@ -156,6 +156,14 @@ pub enum Was {
 }
 
 impl Was {
+    /// A file is kept, so its number is its own.
+    pub fn may_be(&self, file: &Birth) -> bool {
+        match self {
+            Self::Directory { birth: Some(birth), .. } => birth.may_be(file),
+            _ => self.inode() == Some(file.inode),
+        }
+    }
+
     pub fn inode(self) -> Option<u64> {
         match self {
             Self::Absent => None,

@@ -1,5 +1,6 @@
 //! A writer's side: saving the old state before each change, and noting afterwards what came of it.
 
+use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -111,6 +112,12 @@ impl Recorder {
     /// Notes what a mount has told a rank about a name.
     pub fn note_seen(&self, name: &Path, question: Question, seen: Seen) -> Result<(), Refusal> {
         self.writer().note_seen(name, question, seen)
+    }
+
+    /// Takes the place of a `mkdir` that has been shown to [`Self::before`], if a rollback has parked a directory
+    /// of that name. `make` does that call at any path.
+    pub fn return_directory(&self, name: &Path, make: &dyn Fn(&Path) -> io::Result<()>) -> bool {
+        self.writer().parking(name).is_some_and(|parking| parking.return_whole(name, make))
     }
 
     /// The caller's last call has returned.

@@ -1,77 +1,278 @@
 //! Files that a rollback must not change in place, and whose names therefore go to a copy.
 //!
-//! One is a file that another process has given a name of its own, as by moving it to an archive. Another is
-//! a file that a paused node has mapped or has unsent writes for, or that a paused console is undoing: no check
-//! can stop either of them, so what they write must lead nowhere.
+//! Another process may be reading such a file, or may have given it a name of its own, as in an archive. Or a paused
+//! node or console may yet write to it: no check can stop either of those, so what they write must lead nowhere.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use causeway_watch::{Found, Stores};
-use rustix::fs::FileType;
+use causeway_watch::{Found, Stores, Users};
 
 use crate::attributes::Attributes;
-use crate::disk::{self, Draft, Entry, explain, in_parallel};
+use crate::disk::{self, Draft, Entry, explain, in_parallel, path_of};
 use crate::identity::FileId;
 use crate::interval::Interval;
 use crate::keeping::{self, Annexes, kept_name};
-use crate::ledger::{Ledger, Line, Traffic};
-use crate::past::{OldFile, Past};
+use crate::ledger::{Ledger, Line, Traffic, Trust};
+use crate::old_bytes::put_back;
+use crate::past::Past;
+use crate::plan::Successor;
 use crate::present::Present;
 use crate::record::{Key, NameId, Was};
-use crate::store::is_store;
+use crate::retrieval::Retrievals;
+use crate::store::{Store, is_store};
 
 pub struct Renewal {
-    id: FileId,
+    pub id: FileId,
+    /// For the user.
+    name: PathBuf,
     /// The names that it had at the snapshot, and that the job has not changed.
     pub names: Vec<PathBuf>,
+    /// If not, and it cannot be copied, it is changed in place.
+    is_required: bool,
+}
+
+/// A regular file that is older than the snapshot, and whose bytes or names the job has changed.
+struct Candidate<'a> {
+    id: FileId,
+    name: &'a Path,
+    found: Found,
+    has_new_bytes: bool,
+    /// It has got a name that the job did not give it.
+    is_archived: bool,
+    /// How many of its older names the job has not changed.
+    untouched: usize,
+}
+
+fn candidates<'a>(
+    past: &'a Past,
+    present: &Present,
+    stores: &Stores,
+) -> io::Result<Vec<Candidate<'a>>> {
+    let (recorded, mut lost) = (present.names(), HashMap::<_, Vec<_>>::new());
+    for (name, was) in &past.names {
+        if let Was::File { id, links } = *was {
+            lost.entry(id).or_default().push((name, links));
+        }
+    }
+    let look = |&&id: &&FileId| {
+        let (old, lost) = (past.files.get(&id), lost.get(&id).map_or(&[][..], Vec::as_slice));
+        let is_plain =
+            !old.is_some_and(|old| old.shape.has_exempt_name) && !past.strays.contains(&id);
+        let whereabouts = past.locate(id)?;
+        let Some(path) = whereabouts.path().filter(|_| is_plain && past.successor(id).is_none())
+        else {
+            return Ok(None);
+        };
+        let found = Found::named(path.into())?;
+        let links = stores.own_links(&found).unwrap_or(match past.kept.contains_key(&id) {
+            true => 0,
+            false => found.stat.stx_nlink,
+        });
+        let unrecorded = (links as usize).saturating_sub(recorded.get(&id).map_or(0, Vec::len));
+        // Each record has counted its own name, and all that the job never changes.
+        let counts = lost.iter().filter_map(|&(_, links)| Some(links? as usize));
+        let by_all = counts.clone().max().map(|most| most.saturating_sub(lost.len()));
+        let by_shape = old.map(|old| {
+            (old.shape.links as usize).saturating_sub(past.names.contains_key(&old.name).into())
+        });
+        let bounds = counts.map(|links| links.saturating_sub(1)).chain(by_all).chain(by_shape);
+        let untouched = bounds.fold(unrecorded, usize::min);
+        Ok(found.kind().is_file().then(|| Candidate {
+            id,
+            name: old.map_or_else(|| lost[0].0, |old| &old.name),
+            has_new_bytes: old.is_some_and(|old| old.differs_from(&found)),
+            found,
+            is_archived: unrecorded > untouched,
+            untouched,
+        }))
+    };
+    let ids = BTreeSet::from_iter(past.files.keys().chain(lost.keys()));
+    Ok(in_parallel(&Vec::from_iter(ids), look)?.into_iter().flatten().collect())
+}
+
+/// The owner of the files that the console makes. A file server may give them to another user.
+fn maker(store: &Store) -> io::Result<u32> {
+    Ok(store.directory.metadata()?.uid())
+}
+
+impl Candidate<'_> {
+    fn can_be_owned(&self, maker: u32) -> bool {
+        maker == 0 || maker == self.found.stat.stx_uid
+    }
+
+    /// Nothing, if some of its untouched names cannot be found.
+    fn find_names(&self, past: &Past, roots: &[PathBuf]) -> io::Result<Option<Vec<PathBuf>>> {
+        let is_it = |(_, it): (_, Found)| it.stat.stx_ino == self.id.inode;
+        let is_in_place =
+            !past.names.contains_key(self.name) && Entry::taken(self.name)?.is_some_and(is_it);
+        let mut names = Vec::from_iter(is_in_place.then(|| self.name.into()));
+        if names.len() < self.untouched && !self.is_archived {
+            names = names_of(|inode| inode == self.id.inode, roots);
+            let is_beside = |name: &Path| {
+                name.symlink_metadata().is_ok_and(|it| it.dev() == self.found.device())
+            };
+            names.retain(|name| is_beside(name) && !past.names.contains_key(name));
+        }
+        Ok((names.len() >= self.untouched).then_some(names))
+    }
+
+    /// A process that has it open for writing would lose all its later writes to a copy.
+    fn may_be_read(&self, past: &Past) -> io::Result<bool> {
+        Ok(match past.locate(self.id)?.path().map_or(Users::Unknown, Users::of) {
+            Users::Nobody => false,
+            Users::Readers | Users::Unknown => true,
+            // Unless it is the console that began this rollback, or this host's file server.
+            Users::Writers => past.is_half_undone || past.account.trust < Trust::Local,
+        })
+    }
+}
+
+fn refusal(name: &Path, why: &str) -> io::Error {
+    io::Error::other(format!("{} must be replaced by a copy, and {why}", name.display()))
+}
+
+const OTHER_OWNER: &str = "the copy would have another owner or group";
+
+/// What would stop a rollback whichever node were lost.
+pub fn foresee(
+    past: &Past,
+    present: &Present,
+    (store, stores): (&Store, &Stores),
+) -> io::Result<()> {
+    let maker = maker(store)?;
+    let is_stuck = |it: &Candidate| it.is_archived && it.has_new_bytes && !it.can_be_owned(maker);
+    candidates(past, present, stores)?
+        .into_iter()
+        .find(is_stuck)
+        .map_or(Ok(()), |it| Err(refusal(it.name, OTHER_OWNER)))
 }
 
 /// Changes nothing. `roots` are the job's directories.
-pub fn plan(
+pub fn choose(
     past: &Past,
     present: &Present,
-    stores: &Stores,
+    (store, stores): (&Store, &Stores),
     roots: &[PathBuf],
+    retrievals: &Retrievals,
 ) -> io::Result<Vec<Renewal>> {
-    let (mapped, recorded) = (past.account.still_mapped(), present.names());
-    let plan = |&(&id, old): &(&FileId, &OldFile)| {
-        let whereabouts = past.locate(id)?;
-        let is_plain = !old.shape.has_exempt_name && !past.strays.contains(&id);
-        let Some(path) = whereabouts.path().filter(|_| is_plain) else { return Ok(None) };
-        let found = Found::named(path.into())?;
-        let is_changed = old.has_bytes() || found.stat.stx_size != old.shape.size;
-        let links = stores.count(&found).unwrap_or(found.stat.stx_nlink) as usize;
-        let unrecorded = links.saturating_sub(recorded.get(&id).map_or(0, Vec::len));
-        let has_lost_name = past.names.contains_key(&old.name);
-        let untouched_max = (old.shape.links as usize).saturating_sub(has_lost_name.into());
-        let is_archived = unrecorded > untouched_max;
-        let may_change_late = mapped.contains(&id) || past.account.unflushed.contains(&id);
-        let is_due = may_change_late || is_changed && (is_archived || past.is_disturbed);
-        if !is_due || found.kind() != FileType::RegularFile {
+    let (mapped, maker) = (past.account.still_mapped(), maker(store)?);
+    let choose = |file: &Candidate| {
+        let (id, name) = (file.id, file.name.into());
+        let may_change_late = past.files.contains_key(&id)
+            && (mapped.contains(&id) || past.account.unflushed.contains(&id));
+        let is_required = may_change_late || file.has_new_bytes && file.is_archived;
+        if !(is_required
+            || file.can_be_owned(maker)
+                && (file.is_archived || file.has_new_bytes && file.may_be_read(past)?))
+        {
             return Ok(None);
         }
-        let is_it = |(_, it): (_, Found)| it.stat.stx_ino == id.inode;
-        let is_in_place = !has_lost_name && Entry::taken(&old.name)?.is_some_and(is_it);
-        let mut names = Vec::from_iter(is_in_place.then(|| old.name.clone()));
-        let wanted = unrecorded.min(untouched_max);
-        if names.len() < wanted && !is_archived {
-            names = names_of(|inode| inode == id.inode, roots);
-            let is_beside =
-                |name: &Path| name.symlink_metadata().is_ok_and(|it| it.dev() == found.device());
-            names.retain(|name| is_beside(name) && !past.names.contains_key(name));
-        }
-        let name = old.name.display();
-        match names.len() < wanted {
-            true => Err(io::Error::other(format!(
-                "{name} must be replaced by a copy, and has other names that cannot be found"
-            ))),
-            false => Ok(Some(Renewal { id, names })),
+        let is_fixed = |name: &PathBuf| file.found.is_fixed_in(disk::parent(name));
+        match file.find_names(past, roots)? {
+            None if is_required => Err(refusal(file.name, "has other names that cannot be found")),
+            Some(names) if is_required || !names.iter().any(is_fixed) => {
+                Ok(Some(Renewal { id, name, names, is_required }))
+            }
+            _ => Ok(None),
         }
     };
-    Ok(in_parallel(&Vec::from_iter(&past.files), plan)?.into_iter().flatten().collect())
+    let retrieved = retrievals.files().map(|id| Renewal {
+        id,
+        name: past.files[&id].name.clone(),
+        names: Vec::new(),
+        is_required: true,
+    });
+    Ok(in_parallel(&candidates(past, present, stores)?, choose)?
+        .into_iter()
+        .flatten()
+        .chain(retrieved)
+        .collect())
+}
+
+impl Renewal {
+    /// Makes the copy, beside the link by which the `last` interval keeps the file. No name of the job's changes.
+    pub fn prepare(
+        &self,
+        past: &Past,
+        last: &Interval,
+        retrievals: &Retrievals,
+    ) -> io::Result<Option<Successor>> {
+        let (source, directory) = match retrievals.source(self.id) {
+            Some(source) => {
+                let mount = |path: &Path| Found::at(path.into()).map(|it| it.stat.stx_mnt_id);
+                let beside = disk::parent(&self.name);
+                let is_near = self.id.volume == 0 && mount(beside)? == mount(&last.directory)?;
+                (source, if is_near { last.directory.clone() } else { beside.into() })
+            }
+            None => {
+                let kept = self.keep(past, last).map_err(explain("keep", &self.name))?;
+                (kept.clone(), disk::parent(&kept).into())
+            }
+        };
+        match self.copy(past, &source, &directory).map_err(explain("copy", &self.name))? {
+            None if self.is_required => Err(refusal(&self.name, OTHER_OWNER)),
+            None => Ok(None),
+            Some(copy) => {
+                let inode = copy.file().metadata()?.ino();
+                // A kept file's name is left out of its link count.
+                let path = match directory.iter().any(is_store) {
+                    true => directory.join(kept_name(inode)),
+                    false => directory.join(last.store().hidden_name(inode)),
+                };
+                copy.publish(&path)?;
+                Successor::at(&path).map(Some)
+            }
+        }
+    }
+
+    fn keep(&self, past: &Past, last: &Interval) -> io::Result<PathBuf> {
+        let Some(name) = self.names.first() else { return Ok(past.kept[&self.id].clone()) };
+        keeping::keep(last, &Entry::reach(name)?.path, name, self.id)?;
+        Annexes::of(&last.store())?
+            .find(last, self.id)?
+            .ok_or(io::ErrorKind::PermissionDenied.into())
+    }
+
+    /// Nothing, if it cannot have the file's owner and group.
+    fn copy(&self, past: &Past, source: &Path, directory: &Path) -> io::Result<Option<Draft>> {
+        let old = past.files.get(&self.id);
+        let length =
+            old.map_or(u64::MAX, |old| if old.whole.is_some() { 0 } else { old.shape.size });
+        let (copy, file) = (Draft::of(source, 0..length, directory)?, source.metadata()?);
+        let path = path_of(copy.file());
+        Attributes::of(source)?.restore(&path)?;
+        if copy.file().metadata().map(|it| (it.uid(), it.gid()))? != (file.uid(), file.gid()) {
+            return Ok(None);
+        }
+        match old {
+            Some(_) => put_back(past, self.id, &path, || Ok(()))?,
+            None => copy.file().set_modified(file.modified()?)?,
+        }
+        copy.file().sync_all().map(|()| Some(copy))
+    }
+}
+
+/// Records in the `last` interval that these files lose their names, as if the job had replaced them.
+pub fn record(renewals: &[Renewal], past: &mut Past, last: &Interval) -> io::Result<()> {
+    let mut lines = Vec::new();
+    for renewal in renewals.iter().filter(|it| !it.names.is_empty()) {
+        let kept = renewal.keep(past, last)?;
+        past.kept.insert(renewal.id, kept);
+        for name in &renewal.names {
+            let was = Was::File { id: renewal.id, links: None };
+            last.offer(Key::Name(NameId::of(name)), was, name)?;
+            past.names.insert(name.clone(), was);
+            lines.push(Line::Name(NameId::of(name), Traffic::Changed));
+        }
+    }
+    if lines.is_empty() {
+        Ok(())
+    } else {
+        Ledger::save(last, past.account.trust, lines.into_iter())
+    }
 }
 
 /// Goes through whole trees, and so is only for files that are known to have other names.
@@ -87,51 +288,4 @@ pub fn names_of(is_sought: impl Fn(u64) -> bool, roots: &[PathBuf]) -> Vec<PathB
         }
     }
     names.into_iter().collect()
-}
-
-/// Records in the last interval that these files lose their names, as if the job had replaced them, and
-/// makes the copies. Returns the store's name for each of those.
-pub fn prepare(
-    renewals: &[Renewal],
-    past: &mut Past,
-    last: &Interval,
-) -> io::Result<HashMap<FileId, PathBuf>> {
-    for (id, name) in renewals.iter().flat_map(|it| it.names.iter().map(|name| (it.id, name))) {
-        let entry = Entry::at(name)?.ok_or(io::ErrorKind::NotFound)?;
-        keeping::keep(last, &entry.path, name, id).map_err(explain("keep", name))?;
-        let kept = Annexes::of(&last.store())?.find(last, id)?;
-        let denied = || explain("keep", name)(io::ErrorKind::PermissionDenied.into());
-        past.kept.insert(id, kept.ok_or_else(denied)?);
-        last.offer(Key::Name(NameId::of(name)), Was::File { id, links: None }, name)?;
-        past.names.insert(name.clone(), Was::File { id, links: None });
-    }
-    if !renewals.is_empty() {
-        let names = renewals.iter().flat_map(|it| &it.names);
-        let lines = names.map(|name| Line::Name(NameId::of(name), Traffic::Changed));
-        Ledger::save(last, past.account.trust, lines)?;
-    }
-    let copy = |&Renewal { id, .. }: &Renewal| {
-        let copy = copy_beside(&past.kept[&id]).map_err(explain("copy", &past.files[&id].name))?;
-        last.store().note_replaced(id.inode).map(|()| (id, copy))
-    };
-    Ok(in_parallel(renewals, copy)?.into_iter().collect())
-}
-
-/// With its owner and attributes.
-pub fn copy_into(file: &Path, directory: &Path) -> io::Result<Draft> {
-    let copy = Draft::of(file, 0..u64::MAX, directory)?;
-    Attributes::of(file)?.restore(&disk::path_of(copy.file()))?;
-    let (old, new) = (file.metadata()?, copy.file().metadata()?);
-    if (old.uid(), old.gid()) != (new.uid(), new.gid()) {
-        return Err(io::Error::other("the copy would have another owner or group"));
-    }
-    Ok(copy)
-}
-
-/// The copy is named as a kept file is, so that this name is left out of its link count.
-fn copy_beside(kept: &Path) -> io::Result<PathBuf> {
-    let copy = copy_into(kept, disk::parent(kept))?;
-    copy.file().sync_all()?;
-    let name = kept.with_file_name(kept_name(copy.file().metadata()?.ino()));
-    copy.publish(&name).map(|()| name)
 }

@@ -16,12 +16,11 @@ use rustix::fs::{Mode, OFlags};
 use rustix::process::{Resource, getrlimit};
 
 use crate::checksums::Story;
-use crate::disk::{self, Entry, explain, path_of};
+use crate::disk::{self, Entry, path_of};
 use crate::identity::{FileId, Volumes};
 use crate::past::{Past, Whereabouts};
 use crate::places::Places;
-use crate::renewal::{copy_into, names_of};
-use crate::restore::put_back;
+use crate::renewal::names_of;
 use crate::store::Store;
 
 /// Lustre and GPFS keep an open file that any host removes. NFS does not, and like FUSE would leave a hidden name
@@ -109,7 +108,7 @@ impl Retrievals {
     ) -> io::Result<Self> {
         let (mut sources, mut sought) = (HashMap::new(), HashMap::new());
         for (&id, old) in &past.files {
-            if !past.locate(id)?.is_gone() || !is_free(&old.name)? {
+            if past.successor(id).is_some() || !past.locate(id)?.is_gone() || !is_free(&old.name)? {
                 continue;
             }
             let is_it =
@@ -129,13 +128,7 @@ impl Retrievals {
                 sources.insert(id, file.into());
             }
         }
-        // No clash is looked for then, and the console that began the rollback may have had the only descriptor.
-        match sought.values().find(|id| past.is_disturbed && !sources.contains_key(id)) {
-            Some(id) => {
-                Err(explain("retrieve", &past.files[id].name)(io::ErrorKind::NotFound.into()))
-            }
-            None => Ok(Self(sources)),
-        }
+        Ok(Self(sources))
     }
 
     pub fn files(&self) -> impl Iterator<Item = FileId> {
@@ -148,7 +141,9 @@ impl Retrievals {
 
     /// Whether a copy gets this name, and answers all that the job has asked about it as the file did.
     pub fn answer_for(&self, past: &Past, name: &Path) -> bool {
-        let Some(file) = self.files().find(|id| past.files[id].name == name) else { return false };
+        let copied = past.plan.iter().flat_map(|plan| plan.successors.keys().copied());
+        let mut files = self.files().chain(copied.filter(|id| !past.kept.contains_key(id)));
+        let Some(file) = files.find(|id| past.files[id].name == name) else { return false };
         let shape = past.files[&file].shape;
         let (size, modified) = (shape.size, shape.modified.as_nanos() as i128);
         let mut answers = past.reads.answers.iter().filter(|((asked, _), _)| asked == name);
@@ -158,28 +153,6 @@ impl Retrievals {
                 let copy = Version { file, size, modified, changed: None, hash: None, ..version };
                 question.is_same(then, &Answer::File(copy))
             })
-    }
-
-    /// Gives each name a copy of its file as that was at the snapshot.
-    pub fn run(
-        &self,
-        past: &Past,
-        store: &Store,
-        confirm: impl Fn() -> io::Result<()> + Sync,
-    ) -> io::Result<()> {
-        let retrieve = |id: FileId, source: &OwnedFd| {
-            let entry = Entry::at(&past.files[&id].name)?.ok_or(io::ErrorKind::NotFound)?;
-            let copy = copy_into(&path_of(source), disk::parent(&entry.path))?;
-            put_back(past, id, &path_of(copy.file()))?;
-            copy.file().sync_all()?;
-            store.note_replaced(id.inode)?;
-            confirm()?;
-            copy.publish(&entry.path)
-        };
-        let retrieve = |&(&id, source): &(_, &Arc<_>)| {
-            retrieve(id, source).map_err(explain("retrieve", &past.files[&id].name))
-        };
-        disk::in_parallel(&Vec::from_iter(&self.0), retrieve).map(drop)
     }
 }
 

@@ -1,30 +1,35 @@
 //! One store's part in a rollback: first what it would do, and then doing it.
 
-use std::collections::{BTreeSet, HashMap};
+mod preparing;
+
+use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use causeway_watch::{Found, Stores, is_local};
+use causeway_watch::{Found, Stores, is_local, is_unwritable};
 use causeway_wire::{SnapshotId, Timeline};
 
 use crate::aside::Aside;
-use crate::boots;
-use crate::caches;
 use crate::checksums::{self, Trail};
 use crate::clash::{self, Clash, Rotation};
-use crate::disk::{explain, in_parallel};
+use crate::disk::in_parallel;
 use crate::identity::FileId;
 use crate::interval::Interval;
 use crate::keeping::Annexes;
+use crate::layout::{self, Layout};
 use crate::ledger::{Ledger, Line, Tally, Traffic, Trust, WriterId};
+use crate::parking::Parking;
 use crate::passage::Passage;
 use crate::past::{self, Past};
+use crate::places::Places;
+use crate::plan::{Plan, Successor};
 use crate::present::Present;
 use crate::record::{NameId, Was};
 use crate::renewal::{self, Renewal};
-use crate::restore::{Restorer, in_transit};
+use crate::restore::Restorer;
 use crate::retrieval::{Pins, Retrievals};
-use crate::store::{Notice, Store};
+use crate::store::Store;
+use crate::{boots, caches, other_writers};
 
 pub struct Rollback<'a> {
     pub store: &'a Store,
@@ -56,13 +61,17 @@ impl<'a> Rollback<'a> {
         for (name, _) in Vec::from_iter(flags) {
             past.names.remove(&name);
         }
-        let asides = store.asides()?;
-        past.find_strays(&present, |id| {
-            asides
-                .iter()
-                .map(|aside| in_transit(aside, id))
-                .find(|path| path.symlink_metadata().is_ok())
+        past.find_strays(&present, |id, name, past| {
+            let is_it = |path: &PathBuf| {
+                Found::named(path.clone()).is_ok_and(|it| it.stat.stx_ino == id.inode)
+            };
+            [store.transit(id), Parking::of(store).resting_place(past, name)]
+                .into_iter()
+                .find(is_it)
         })?;
+        if past.is_half_undone {
+            allow_for_undoing(&mut past, &mut present);
+        }
         Ok(Self {
             store,
             earlier,
@@ -90,14 +99,14 @@ impl<'a> Rollback<'a> {
 
     /// None show after a rollback that stopped half-way, which has taken files away itself.
     pub fn rotations(&self) -> Vec<Rotation> {
-        match self.past.is_disturbed {
+        match self.past.is_half_undone {
             true => Vec::new(),
             false => clash::find_rotations(&self.past, &self.present),
         }
     }
 
     /// What the replay may repeat, in words.
-    pub fn warnings(&self) -> impl Iterator<Item = String> {
+    fn warnings(&self) -> impl Iterator<Item = String> {
         let retrieved = self.retrievals.files().map(|id| {
             let name = self.past.files[&id].name.display();
             format!("another process has moved or removed {name}, so the replay goes on with a copy under that name")
@@ -110,28 +119,46 @@ impl<'a> Rollback<'a> {
         self.retrievals.answer_for(&self.past, name)
     }
 
+    /// Fails if the user could not finish it, as far as that shows while the job runs.
+    pub fn foresee(&self, stores: &Stores) -> io::Result<()> {
+        let past = &self.past;
+        Layout::of(self.store, past, &self.present)?;
+        in_parallel(&Vec::from_iter(&past.files), |&(&id, old)| {
+            let is_barred =
+                |it: &Found| old.differs_from(it) && !it.is_own() && is_unwritable(&it.path);
+            let whereabouts = past.locate(id)?;
+            whereabouts
+                .regular()?
+                .filter(is_barred)
+                .map_or(Ok(()), |_| Err(layout::denial(&old.name)))
+        })?;
+        renewal::foresee(past, &self.present, (self.store, stores))
+    }
+
     /// Changes nothing. Returns the files that may have held another writer's bytes too.
     pub fn check(
         &mut self,
-        stores: &Stores,
+        places: &Places,
         pins: &Pins,
-        roots: &[PathBuf],
-        is_fed: impl Fn(&Path) -> bool,
+        is_fed: impl Fn(&Path) -> bool + Sync,
     ) -> io::Result<Vec<PathBuf>> {
-        let stories = checksums::stories(&self.undone)?;
-        self.retrievals = Retrievals::find(&self.past, self.store, pins, roots, &stories)?;
-        let (mut clashes, mut unproved) = (Vec::new(), BTreeSet::new());
-        // After a rollback that stopped half-way, the files no longer match the ledgers.
-        if !self.past.is_disturbed {
-            clashes = self.clashes()?;
-            let is_local = is_local(&self.store.directory);
-            for (name, clash) in
-                clash::find_by_checksums(&self.past, &self.present, &stories, is_local)?
-            {
-                clashes.extend(clash);
-                unproved.insert(name);
-            }
+        let (stores, roots) =
+            (places.stores(), Vec::from_iter(places.roots.iter().map(PathBuf::from)));
+        let mut stories = checksums::stories(&self.undone)?;
+        if self.past.is_half_undone {
+            let older = stories.iter_mut().filter(|(id, _)| self.past.files.contains_key(id));
+            older.for_each(|(_, story)| story.allow_for_undoing());
         }
+        self.retrievals = Retrievals::find(&self.past, self.store, pins, &roots, &stories)?;
+        let (mut clashes, mut unproved) = (self.clashes()?, BTreeSet::new());
+        let is_local = is_local(&self.store.directory);
+        for (name, clash) in
+            clash::find_by_checksums(&self.past, &self.present, &stories, is_local)?
+        {
+            clashes.extend(clash);
+            unproved.insert(name);
+        }
+        clashes.extend(self.changed_successor());
         if let Some(clash) = clashes.iter().find(|clash| clash.is_certain) {
             return Err(io::Error::other(clash.to_string()));
         }
@@ -141,92 +168,116 @@ impl<'a> Rollback<'a> {
         if let Some(name) = unproved.iter().find(|name| !is_fed(name)) {
             return Err(io::Error::other(clash::explain_unproved(name)));
         }
-        self.renewals = renewal::plan(&self.past, &self.present, stores, roots)?;
-        Ok(clashes.into_iter().map(|clash| clash.name).collect())
+        self.foresee(&stores)?;
+        other_writers::check(self.store, &self.past, &self.present, is_fed)?;
+        self.renewals = renewal::choose(
+            &self.past,
+            &self.present,
+            (self.store, &stores),
+            &roots,
+            &self.retrievals,
+        )?;
+        Ok(BTreeSet::from_iter(clashes.into_iter().map(|clash| clash.name)).into_iter().collect())
     }
 
-    pub fn run(mut self, timeline: Timeline, passage: &Passage) -> io::Result<()> {
-        let last = self.undone.last().expect("the snapshot has an interval");
-        let confirm = || self.store.confirm(Notice { timeline, snapshot: None });
-        confirm()?;
-        last.mark_disturbed()?;
-        let successors = &renewal::prepare(&self.renewals, &mut self.past, last)?;
-        caches::list_changes(&self.past, last)
-            .map_err(explain("write in", &self.store.directory))?;
-        self.present.0.extend(
-            Present::of(self.renewals.iter().flat_map(|it| &it.names), self.store.root())?.0,
-        );
-        let aside = &Aside { directory: self.store.aside(timeline), root: self.store.root() };
-        let (past, parking) = (&self.past, &self.first_interval().directory);
+    /// No console writes to a copy once its plan is stored.
+    fn changed_successor(&self) -> Option<Clash> {
+        let is_changed =
+            |copy: &Successor| Successor::at(copy.path()).is_ok_and(|now| now != *copy);
+        let (&id, copy) = self.past.plan.as_ref()?.successors.iter().find(|it| is_changed(it.1))?;
+        let recorded = self.past.names.iter().find(|(_, was)| was.inode() == Some(id.inode));
+        let name = recorded.map(|it| it.0).or(self.past.files.get(&id).map(|old| &old.name));
+        Some(Clash::of_successor(name.map_or(copy.path(), |name| name)))
+    }
+
+    fn last_interval(&self) -> &Interval {
+        self.undone.last().expect("the snapshot has an interval")
+    }
+
+    fn aside(&self, timeline: Timeline) -> Aside<'a> {
+        Aside { directory: self.store.aside(timeline), root: self.store.root() }
+    }
+
+    /// Returns what the user should know, in words.
+    pub fn run(&self, layout: &Layout, passage: &Passage) -> io::Result<Vec<String>> {
+        let (past, present, interval) = (&self.past, &self.present, self.first_interval());
+        let plan = past.plan.as_ref().expect("it has been prepared");
         Restorer {
-            store: self.store,
             past,
-            present: &self.present,
-            successors,
-            aside,
-            parking,
+            present,
+            layout,
+            plan,
+            interval,
+            aside: &self.aside(plan.timeline),
             passage,
-            confirm: &confirm,
         }
         .run()?;
-        self.retrievals.run(past, self.store, confirm)?;
-        self.earlier.last().map_or(Ok(()), |earlier| self.account_to(earlier, successors))
+        passage.confirm()?;
+        self.earlier.last().map_or(Ok(()), |earlier| self.account_to(earlier, plan))?;
+        Ok(plan.warnings.clone())
+    }
+
+    /// Comes after its commit. `gzip` would refuse a copy that still had the journal's name too.
+    pub fn release_successors(&self) {
+        for copy in self.past.plan.iter().flat_map(|plan| plan.successors.values()) {
+            // Otherwise that goes with its interval.
+            let _ = std::fs::remove_file(copy.path());
+        }
     }
 
     /// To a rollback that goes further back, what this one has done is the job's doing.
-    fn account_to(
-        &self,
-        earlier: &Interval,
-        successors: &HashMap<FileId, PathBuf>,
-    ) -> io::Result<()> {
-        let (mut amendments, is_local) = (Vec::new(), is_local(&self.store.directory));
-        let mut trail = Trail::create(earlier, WriterId(rand::random()), is_local)?;
-        // A file that was renewed is as the ranks left it, and the earlier records are about that one.
-        if !successors.is_empty() {
+    fn account_to(&self, earlier: &Interval, plan: &Plan) -> io::Result<()> {
+        let (past, is_local) = (&self.past, is_local(&self.store.directory));
+        let (mut lines, mut trail) =
+            (Vec::new(), Trail::create(earlier, WriterId(rand::random()), is_local)?);
+        let filled = past.names.iter().filter(|(_, was)| **was != Was::Absent);
+        let now = Present::of(filled.map(|(name, _)| name), self.store.root())?;
+        let is_retrieved =
+            |was: &Was| matches!(was, Was::File { id, .. } if !past.kept.contains_key(id));
+        let mut is_any_replaced = false;
+        for (name, holder) in &now.0 {
+            let (was, name) = (&past.names[name], NameId::of(name));
+            lines.push(Line::Name(name, Traffic::Arrived(holder.birth)));
+            lines.extend(
+                is_retrieved(was).then_some(Line::Name(name, Traffic::Leaving(holder.birth))),
+            );
+            is_any_replaced |= !is_retrieved(was) && !was.may_be(&holder.birth);
+        }
+        // The earlier records are about the file or directory that has been replaced, as the ranks left it.
+        if is_any_replaced {
             let annexes = Annexes::of(self.store)?;
             self.undone.iter().try_for_each(|later| past::merge(earlier, later, &annexes))?;
-            amendments.extend(self.present.0.iter().map(|(name, holder)| {
+            let left = self.present.0.iter();
+            lines.extend(left.map(|(name, holder)| {
                 Line::Name(NameId::of(name), Traffic::Leaving(holder.birth))
             }));
             // The merge has brought the trails of undone calls.
-            self.past.account.files.keys().try_for_each(|&id| trail.note_undone(id))?;
-            for (&id, copy) in successors {
-                let copy = Found::named(copy.clone())?;
-                trail.adopt(FileId { inode: copy.stat.stx_ino, ..id }, &copy)?;
-            }
+            past.account.files.keys().try_for_each(|&id| trail.note_undone(id))?;
         }
-        for id in self.retrievals.files() {
-            let name = &self.past.files[&id].name;
-            for copy in Present::of([name].into_iter(), self.store.root())?.0.values() {
-                let history = [Traffic::Leaving(copy.birth), Traffic::Arrived(copy.birth)];
-                amendments.extend(history.map(|traffic| Line::Name(NameId::of(name), traffic)));
-                amendments.push(Line::File(copy.id, Tally::as_found(&copy.found)));
-                trail.adopt(copy.id, &Found::named(name.clone())?)?;
-            }
+        for (&id, copy) in &plan.successors {
+            let (id, copy) =
+                (FileId { inode: copy.inode, ..id }, Found::named(copy.path().into())?);
+            trail.adopt(id, &copy)?;
+            lines.push(Line::File(id, Tally::as_found(&copy)));
         }
-        let filled = self.past.names.iter().filter(|(_, was)| **was != Was::Absent);
-        let present = Present::of(filled.map(|(name, _)| name), self.store.root())?;
-        let arrivals = present
-            .0
-            .iter()
-            .map(|(name, holder)| Line::Name(NameId::of(name), Traffic::Arrived(holder.birth)));
         let tally = |&&id: &&FileId| {
-            let whereabouts = self.past.locate(id)?;
-            let path = successors.get(&id).map(PathBuf::as_path).or(whereabouts.path());
-            let Some(found) = path.and_then(|path| Found::named(path.into()).ok()) else {
-                return Ok(None);
-            };
-            Ok(Some(Line::File(
-                FileId { inode: found.stat.stx_ino, ..id },
-                Tally::as_found(&found),
-            )))
+            let found = past.locate(id)?.path().and_then(|path| Found::named(path.into()).ok());
+            Ok(found.map(|found| Line::File(id, Tally::as_found(&found))))
         };
-        let tallies = in_parallel(&Vec::from_iter(self.past.files.keys()), tally)?;
-        let trust = Trust::of_complete(is_local);
-        Ledger::save(
-            earlier,
-            trust,
-            arrivals.chain(amendments).chain(tallies.into_iter().flatten()),
-        )
+        let in_place = past.files.keys().filter(|id| !plan.successors.contains_key(id));
+        lines.extend(in_parallel(&Vec::from_iter(in_place), tally)?.into_iter().flatten());
+        Ledger::save(earlier, Trust::of_complete(is_local), lines.into_iter())
     }
+}
+
+/// An earlier try may have given files their old sizes, stamped them, and put its copies in place.
+fn allow_for_undoing(past: &mut Past, present: &mut Present) {
+    for (id, old) in &past.files {
+        if let Some(tally) = past.account.files.get_mut(id) {
+            (tally.size_max, tally.stamp_max) = (tally.size_max.max(old.shape.size), u64::MAX);
+        }
+    }
+    let copies = past.plan.iter().flat_map(|plan| &plan.successors);
+    let copies: HashSet<_> = copies.map(|(&id, copy)| FileId { inode: copy.inode, ..id }).collect();
+    present.0.retain(|_, holder| !copies.contains(&holder.id));
 }

@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use causeway_watch::{Edit, Found, Stores};
+use rustix::fs::FallocateFlags;
+use rustix::io::Errno;
 
 use crate::aside::{PIECE_INFIX, copy_across};
 use crate::disk::{self, Entry, tolerate};
@@ -21,6 +23,10 @@ const SPARE_DIRECTORY: &str = "/var/tmp";
 
 /// Room for the writes that others make between two of one writer's looks. A small disk has a sixteenth.
 const RESERVE_BYTES_MAX: u64 = 256 << 20;
+
+/// A record takes one block of a usual disk, and an interval has a few of its own.
+const RECORD_BYTES: u64 = 4096;
+const RECORDS_OF_AN_INTERVAL: u64 = 16;
 
 /// A writer looks at a disk again after this time, or when it has used this part of the room that it saw.
 const LOOK_PERIOD: Duration = Duration::from_secs(1);
@@ -119,6 +125,28 @@ fn disk_bytes(path: &Path) -> io::Result<(u64, u64)> {
     // Some file systems in user space say nothing.
     let free = if disk.f_blocks == 0 { u64::MAX } else { disk.f_bavail };
     Ok((disk.f_blocks.saturating_mul(disk.f_frsize), free.saturating_mul(disk.f_frsize.max(1))))
+}
+
+/// Fails unless the user can write so many bytes on a directory's disk, and so many of the journal's records.
+pub fn require(directory: &Path, bytes: u64, records: u64) -> io::Result<()> {
+    let records = records + RECORDS_OF_AN_INTERVAL;
+    let (bytes, disk) =
+        (bytes.saturating_add(records * RECORD_BYTES), rustix::fs::statvfs(directory)?);
+    // Only a try shows a quota.
+    let is_over_quota = || {
+        let allocate = |file| rustix::fs::fallocate(file, FallocateFlags::KEEP_SIZE, 0, bytes);
+        tempfile::tempfile_in(directory).is_ok_and(|file| allocate(file) == Err(Errno::DQUOT))
+    };
+    if disk_bytes(directory)?.1 < bytes
+        || disk.f_files > 0 && disk.f_favail < records
+        || is_over_quota()
+    {
+        let (name, size) = (directory.display(), bytes.div_ceil(1 << 10));
+        return Err(io::Error::other(format!(
+            "the disk of {name} has no space left for {size} KiB in {records} files; free some room"
+        )));
+    }
+    Ok(())
 }
 
 /// The replay will write as much as is in `aside`. Says how much that is, if its disk has less room.

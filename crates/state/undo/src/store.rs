@@ -14,9 +14,11 @@ use causeway_wire::{SnapshotId, Timeline};
 use crate::boots::{self, BOOT_PREFIX};
 use crate::caches::LIST_PREFIX;
 use crate::disk::{make_private_directory, tolerate};
-use crate::interval::Interval;
+use crate::identity::FileId;
+use crate::interval::{DRAFT_INFIX, DraftInterval, Interval};
 use crate::keeping::Annexes;
 use crate::locks::LOCKS_PREFIX;
+use crate::plan::Plan;
 
 pub fn is_store(name: &OsStr) -> bool {
     name.as_encoded_bytes().starts_with(STORE_PREFIX.as_bytes())
@@ -28,6 +30,7 @@ pub const NOTICE_AGE_MAX: Duration = Duration::from_millis(100);
 
 const NOTICE: &str = "notice";
 const ASIDE_PREFIX: &str = "undone-";
+pub const TRANSIT_PREFIX: &str = "in-transit-";
 const REPLACED_PREFIX: &str = "replaced-";
 
 /// What the console tells writers.
@@ -92,11 +95,46 @@ impl Store {
         Interval::new(&self.directory, timeline, snapshot)
     }
 
-    /// Opens an interval. For a rollback this is the commit: it ends those that were undone.
+    pub fn draft(&self, timeline: Timeline, snapshot: SnapshotId) -> io::Result<DraftInterval> {
+        DraftInterval::of(self.interval(timeline, snapshot))
+    }
+
+    /// Removes those that consoles have left unfinished. Each loses its name first, so that none can publish a part.
+    pub fn remove_drafts(&self) -> io::Result<()> {
+        for name in self.names()?.iter().filter(|name| name.to_string_lossy().contains(DRAFT_INFIX))
+        {
+            tolerate(io::ErrorKind::NotFound, self.remove(&self.directory.join(name)))?;
+        }
+        Ok(())
+    }
+
+    /// Opens an interval, which a rollback or another console may have made.
     pub fn begin(&self, timeline: Timeline, snapshot: SnapshotId) -> io::Result<()> {
-        self.interval(timeline, snapshot).make()?;
+        if self.intervals()?.0.iter().any(|interval| interval.timeline > timeline) {
+            return Err(io::Error::other("the job has gone on meanwhile"));
+        } else if !self.interval(timeline, snapshot).directory.exists() {
+            self.draft(timeline, snapshot)?.publish()?;
+        }
         boots::note(self)?;
         self.post(Notice { timeline, snapshot: Some(snapshot) })
+    }
+
+    /// That of a rollback which has not been committed, and the interval that has it.
+    pub fn plan(&self) -> io::Result<Option<(Interval, Plan)>> {
+        let load = |interval| Some(Plan::load(&interval).transpose()?.map(|plan| (interval, plan)));
+        self.intervals()?.0.into_iter().find_map(load).transpose()
+    }
+
+    /// Where a directory, or a file that has no link, waits to get its old name back.
+    pub fn transit(&self, id: FileId) -> PathBuf {
+        self.directory.join(format!("{TRANSIT_PREFIX}{id}"))
+    }
+
+    /// For something of the journal's that must be in one of the user's directories for a moment.
+    pub fn hidden_name(&self, number: u64) -> OsString {
+        let mut name = self.directory.file_name().unwrap_or_default().to_owned();
+        name.push(format!("-{number:x}"));
+        name
     }
 
     /// The intervals that count, oldest first, and those that were undone.
@@ -114,9 +152,13 @@ impl Store {
     /// Removes an interval that no rollback needs. Its records go at once, as far as any reader can tell.
     pub fn discard(&self, interval: &Interval) -> io::Result<()> {
         Annexes::of(self)?.release(interval)?;
+        self.remove(&interval.directory)
+    }
+
+    fn remove(&self, directory: &Path) -> io::Result<()> {
         let trash = self.directory.join("trash");
         tolerate(io::ErrorKind::NotFound, std::fs::remove_dir_all(&trash))?;
-        std::fs::rename(&interval.directory, &trash)?;
+        std::fs::rename(directory, &trash)?;
         std::fs::remove_dir_all(trash)
     }
 
@@ -126,8 +168,17 @@ impl Store {
     }
 
     pub fn asides(&self) -> io::Result<Vec<PathBuf>> {
+        self.paths(ASIDE_PREFIX)
+    }
+
+    /// The directories in which release 0.5 had other processes' files wait.
+    pub fn deferred(&self) -> io::Result<Vec<PathBuf>> {
+        self.paths("deferred-")
+    }
+
+    fn paths(&self, prefix: &str) -> io::Result<Vec<PathBuf>> {
         let mut names = self.names()?;
-        names.retain(|name| name.as_encoded_bytes().starts_with(ASIDE_PREFIX.as_bytes()));
+        names.retain(|name| name.as_encoded_bytes().starts_with(prefix.as_bytes()));
         names.sort();
         Ok(names.iter().map(|name| self.directory.join(name)).collect())
     }
@@ -144,6 +195,7 @@ impl Store {
 
     /// Removes its annexes, and the notes and links that are left once it has no intervals.
     pub fn clear(&self) -> io::Result<()> {
+        self.remove_drafts()?;
         for annex in Annexes::of(self)?.all() {
             tolerate(io::ErrorKind::NotFound, std::fs::remove_dir_all(annex))?;
         }

@@ -18,6 +18,7 @@ use crate::inputs::{self, Noter, Seen};
 use crate::interval::Interval;
 use crate::ledger::WriterId;
 use crate::page::{Page, Source};
+use crate::parking::Parking;
 use crate::places::{Places, is_software};
 use crate::recorder::{Caller, Refusal};
 use crate::room::{self, Gauge};
@@ -245,6 +246,11 @@ impl Writer {
         self.shelves[at].page(self.id).map_err(irreversible(name))
     }
 
+    /// Where a directory of this name may wait.
+    pub fn parking(&mut self, name: &Path) -> Option<Parking> {
+        self.page(name, false).ok()??.parking()
+    }
+
     fn with_page(
         &mut self,
         name: &Path,
@@ -396,6 +402,10 @@ impl Writer {
             for inner in from.read_dir().map_err(irreversible(from))? {
                 let last = inner.map_err(irreversible(from))?.file_name();
                 self.before_move(caller, &from.join(&last), &to.join(&last))?;
+            }
+            // Other ranks may look into it before this call is settled, which makes up for a failure here.
+            if let Some(parking) = self.parking(to).filter(|_| to.symlink_metadata().is_err()) {
+                let _ = parking.return_into(to, from);
             }
         }
         Ok(true)

@@ -139,6 +139,15 @@ impl Drop for Trail {
 pub struct Story(pub(super) Vec<Entry>);
 
 impl Story {
+    /// From now on any of the file's old bytes may be back.
+    pub fn allow_for_undoing(&mut self) {
+        let undone = self
+            .0
+            .last()
+            .map(|last| Entry { call: CallId { handle: None, ..last.call }, event: Event::Undone });
+        self.0.extend(undone);
+    }
+
     /// Whether this is the file, and the job has changed no other with its number.
     pub fn is_all_of(&self, file: &Path, is_local: bool) -> bool {
         let handles = self.0.iter().filter_map(|entry| entry.call.handle);

@@ -17,15 +17,17 @@ use crate::identity::own_kernel;
 use crate::interval::Interval;
 use crate::link_record;
 use crate::places::is_software;
-use crate::record::{Key, NameId};
+use crate::record::{Key, NameId, Was};
 use crate::rollback::Rollback;
 use crate::store::Store;
+
+pub type StoredGoals = Vec<(OsString, Progress)>;
 
 /// Its record lies in the interval that a rollback began, which is not merged away while it does.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Course {
     /// What it did, and what it had left to do if it was a replay itself.
-    goals: Vec<(OsString, Progress)>,
+    goals: StoredGoals,
     /// Those that it asked about, and the directories that it listed.
     names: HashSet<NameId>,
     listed: HashSet<NameId>,
@@ -70,11 +72,16 @@ pub struct Legacy {
     /// Which hosts have which names on their own disks.
     disks: Vec<Key>,
     restored: BTreeSet<PathBuf>,
+    /// Those of them that are [parked](crate::parking) until the replay has made their directory.
+    away: BTreeSet<PathBuf>,
 }
 
 impl Legacy {
     pub fn of(rollback: &Rollback) -> io::Result<Self> {
-        let goals = progress::goals(rollback, &Course::left(rollback.store)?)?;
+        let goals = match &rollback.past.plan {
+            Some(plan) => plan.goals.iter().map(|(name, goal)| (name.into(), *goal)).collect(),
+            None => progress::goals(rollback, &Course::left(rollback.store)?)?,
+        };
         let (past, mut reads) = (&rollback.past, rollback.past.reads.clone());
         let counts = |name: &Path| !(is_software(name) && past.is_out_of_reach(name));
         reads.answers.retain(|(name, _), _| counts(name));
@@ -83,13 +90,21 @@ impl Legacy {
         let here = own_kernel();
         let disks = past.on_own_disk.iter().map(|name| (name, &here)).chain(&past.on_other_disks);
         let disks = disks.map(|(&name, &kernel)| Key::OnDisk(name, kernel)).collect();
-        Ok(Self { goals, reads, restored, disks })
+        let taken = past.names.iter().filter(|(_, was)| **was != Was::Absent).map(|(name, _)| name);
+        let away = taken.filter(|name| past.new_directory_above(name).is_some()).cloned().collect();
+        Ok(Self { goals, reads, restored, away, disks })
+    }
+
+    pub fn goals(&self) -> StoredGoals {
+        self.goals.iter().map(|(name, goal)| (name.into(), *goal)).collect()
     }
 
     /// Comes after the rollback.
     pub fn leave_in(self, interval: &Interval, feeds: &[PathBuf]) -> io::Result<()> {
         let feeds = Vec::from_iter(feeds.iter().flat_map(|feed| super::names_of(feed)));
-        let counts = |name: &Path| !feeds.iter().any(|feed| name.starts_with(feed));
+        let counts = |name: &Path| {
+            !self.away.contains(name) && !feeds.iter().any(|feed| name.starts_with(feed))
+        };
         let here = own_kernel();
         in_parallel(&self.disks, |&key| interval.offer(key, (), Path::new("/")))?;
         let answers = self.reads.answers.iter().filter(|((name, _), _)| counts(name));
@@ -128,8 +143,7 @@ impl Legacy {
             Ok(NameId::of(directory))
         })?;
         let (names, listed) = (HashSet::from_iter(names), HashSet::from_iter(listed));
-        let goals = self.goals.into_iter().map(|(name, goal)| (name.into(), goal)).collect();
-        let course = Course { goals, names, listed };
+        let course = Course { goals: self.goals(), names, listed };
         link_record::write(&place(interval), &course, Path::new("/"))
     }
 }

@@ -64,7 +64,7 @@ fn others_files_in_a_new_directory_wait_until_the_replay_has_made_it() {
     let cases = [
         ("mkdir year year/month", true, 0),
         ("true", false, 0),
-        ("mkdir year year/month; echo new > year/month/out.gz", true, 1),
+        ("mkdir year new; echo new > new/out.gz; mv new year/month", true, 1),
     ];
     for (replay, has_snapshot, staying) in cases {
         let mut job = Job::new("true");

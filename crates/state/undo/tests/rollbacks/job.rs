@@ -30,6 +30,14 @@ impl Observer for Writer {
             .extend(recorder.iter().flat_map(|it| it.before(Caller::Thread(thread), call).err()));
     }
 
+    fn return_directory(
+        &mut self,
+        name: &Path,
+        make: &dyn Fn(&Path) -> std::io::Result<()>,
+    ) -> bool {
+        self.0.lock().unwrap().0.iter().any(|it| it.return_directory(name, make))
+    }
+
     fn enter(&mut self, thread: u32) {
         self.0.lock().unwrap().0.iter().for_each(|it| it.after(Caller::Thread(thread)));
     }
@@ -46,7 +54,15 @@ pub type Tree = BTreeMap<PathBuf, (u32, blake3::Hash)>;
 
 impl Job {
     pub fn new(setup: &str) -> Self {
-        let directory = tempfile::tempdir().unwrap();
+        Self::in_directory(tempfile::tempdir().unwrap(), setup)
+    }
+
+    /// For a test that would spend most of its time in syncs.
+    pub fn in_memory(setup: &str) -> Self {
+        Self::in_directory(tempfile::tempdir_in("/dev/shm").unwrap(), setup)
+    }
+
+    fn in_directory(directory: tempfile::TempDir, setup: &str) -> Self {
         let mut places = Places::new(format!("{STORE_PREFIX}test"), vec![directory.path().into()]);
         places.exempt = vec!["/tmp".into(), "/dev".into()];
         let job = Self { journal: Journal::new(&places), directory, places, timeline: Timeline(0) };

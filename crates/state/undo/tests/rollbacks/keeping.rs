@@ -116,7 +116,7 @@ fn a_file_that_a_writer_may_still_have_mapped_gives_all_its_names_to_a_copy() {
         "python3 -c \"import mmap; f = open('a', 'r+b'); mmap.mmap(f.fileno(), 0)[:3] = b'new'\"";
     for has_ended in [true, false] {
         let mut job = Job::new(SETUP);
-        let (before, old) = (job.tree(), fs::File::open(job.at("a")).unwrap());
+        let (before, old) = (job.tree(), job.at("a").metadata().unwrap().ino());
         job.journal = job.journal.with_feeds([job.at("a")]);
         let writer = job.run_unended(script);
         if has_ended {
@@ -124,7 +124,7 @@ fn a_file_that_a_writer_may_still_have_mapped_gives_all_its_names_to_a_copy() {
         }
         assert_eq!((job.roll_back(1), job.tree()), (Ok(()), before));
         let [first, second] = ["a", "c"].map(|name| job.at(name).metadata().unwrap().ino());
-        assert_eq!((first, first == old.metadata().unwrap().ino()), (second, has_ended));
+        assert_eq!((first, first == old), (second, has_ended));
     }
 }
 

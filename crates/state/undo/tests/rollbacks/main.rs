@@ -3,7 +3,11 @@
 mod archives;
 mod changes;
 mod clashes;
+mod commits;
+mod faults;
+mod identities;
 mod inputs;
 mod job;
 mod keeping;
 mod locks;
+mod outsiders;
