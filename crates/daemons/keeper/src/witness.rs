@@ -306,6 +306,10 @@ impl causeway_watch::Observer for Observer {
         self.temporary.forward(call)
     }
 
+    fn return_directory(&mut self, name: &Path, make: &dyn Fn(&Path) -> io::Result<()>) -> bool {
+        self.with_recorder(|it| it.return_directory(name, make))
+    }
+
     fn enter(&mut self, thread: u32) {
         self.shared.recorder.lock().unwrap().iter().for_each(|it| it.after(Caller::Thread(thread)));
         self.shared.claims.lock().unwrap().iter().for_each(|it| it.after(Caller::Thread(thread)));

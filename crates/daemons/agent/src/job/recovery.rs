@@ -17,6 +17,7 @@ use causeway_membership::{
 };
 use causeway_mover::{Arrivals, Buffer, Passage, Pause, Restorer, Survey, Target};
 use causeway_program_store::Shown;
+use causeway_watch::BootId;
 use causeway_wire::{Epoch, JobId, MemberId, SnapshotId};
 
 use self::transit::Party;
@@ -337,8 +338,8 @@ impl Target for Restoring {
         self.recovery.copier.start_restorer(self.copy, image.attempt, restorer).await
     }
 
-    async fn replaced_files(&self) -> io::Result<Vec<u64>> {
-        self.recovery.setup.replaced_files().await.map(Vec::from)
+    async fn replaced(&self) -> io::Result<(Vec<u64>, Vec<BootId>)> {
+        self.recovery.setup.replaced().await.map(|it| (it.files.clone(), it.boots.clone()))
     }
 
     async fn take_note(&self, _: Passage, note: Vec<u8>) -> Result<(), String> {

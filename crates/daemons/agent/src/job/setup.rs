@@ -13,7 +13,7 @@ use std::rc::Rc;
 use anyhow::Context as _;
 use causeway_embedded_library::Installed;
 use causeway_files::{Cargo, Landed, MountTable, Share};
-use causeway_keeper::{Places, forget_undone};
+use causeway_keeper::{Places, Replaced, forget_undone};
 use causeway_temporary::Scratch;
 use causeway_wire::{DomainId, HostId, Lane};
 use tokio::sync::OnceCell;
@@ -47,7 +47,7 @@ pub struct Setting {
     pub has_stand_ins: bool,
     /// Where each program's files are on this node, by their position in the context.
     landed: tokio::sync::Mutex<BTreeMap<usize, Shipment>>,
-    replaced: OnceCell<Vec<u64>>,
+    replaced: OnceCell<Replaced>,
     forgotten: OnceCell<()>,
 }
 
@@ -227,16 +227,15 @@ impl Setup {
         })
     }
 
-    /// The inode numbers of the files whose names rollbacks have given to copies. Ask only once this
-    /// timeline's files are in place.
-    pub async fn replaced_files(self: &Rc<Self>) -> io::Result<&[u64]> {
+    /// Ask only once this timeline's files are in place.
+    pub async fn replaced(self: &Rc<Self>) -> io::Result<&Replaced> {
         let setting = self.setting().await.map_err(io::Error::other)?;
         let ask = || {
             self.scope.with_console(async |console| {
                 self.scope.ask_console(console, REPLACED_SERVICE).await
             })
         };
-        setting.replaced.get_or_try_init(ask).await.map(Vec::as_slice)
+        setting.replaced.get_or_try_init(ask).await
     }
 
     /// Clears this node's caches of the files that rollbacks have changed. No rank may start before.
