@@ -182,9 +182,8 @@ impl KeptJob {
     /// Refuses it if the job's files cannot go back to its snapshot. That changes nothing.
     pub(crate) fn origin(&self, journal: &Journal) -> anyhow::Result<Arc<Origin>> {
         let check = || {
-            let obstacles = journal.with_feeds(&self.allowances.feeds).obstacles(self.snapshot());
-            let causes =
-                Vec::from_iter(obstacles.into_iter().filter(|it| it.is_certain).map(|it| it.cause));
+            let journal = journal.with_feeds(&self.allowances.feeds);
+            let causes = Vec::from_iter(journal.obstacles_to_resuming(self.snapshot())?);
             ensure!(causes.is_empty(), "{}", causes.join("\n  and "));
             Ok(Origin {
                 job: self.job.clone(),
