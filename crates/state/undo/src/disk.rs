@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use causeway_process::own::OwnDirectory;
 use causeway_process::thread;
 use causeway_watch::{Found, is_dead_end};
-use rustix::fs::{CWD, FlockOperation, Mode, OFlags, RenameFlags, ResolveFlags, SeekFrom, seek};
+use rustix::fs::{CWD, Mode, OFlags, RenameFlags, ResolveFlags, SeekFrom, seek};
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
@@ -146,12 +146,6 @@ pub fn move_to_free_name(from: &Path, to: &Path) -> io::Result<()> {
         Err(Errno::INVAL) if look(to)?.is_none() => std::fs::rename(from, to),
         moved => Ok(moved?),
     }
-}
-
-/// Takes both kinds of lock on a file that is open for writing, until it is closed. Says whether it got both.
-pub fn try_lock(file: &File) -> bool {
-    file.try_lock().is_ok()
-        & rustix::fs::fcntl_lock(file, FlockOperation::NonBlockingLockExclusive).is_ok()
 }
 
 pub fn parent(path: &Path) -> &Path {

@@ -9,6 +9,7 @@ use std::sync::Mutex;
 use std::time::SystemTime;
 
 use causeway_watch::{Found, is_local};
+use rustix::fs::{FlockOperation, fcntl_lock};
 
 use crate::aside::{Aside, PIECE_INFIX, Pending};
 use crate::disk::{self, explain, in_parallel, open_as_owner};
@@ -93,7 +94,7 @@ pub fn put_back(
     if let Some(file) = file {
         // A reader that comes meanwhile, and asks for a lock, waits.
         if found.is_own() && is_local(path) {
-            disk::try_lock(&file);
+            let _ = (file.try_lock(), fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive));
         }
         // The old mode may let fewer users read the old bytes.
         past.restore_attributes(Key::Attributes(id), path)?;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use causeway_watch::Users;
 
-use crate::disk::{self, in_parallel};
+use crate::disk::in_parallel;
 use crate::ledger::Trust;
 use crate::past::{OldFile, Past};
 use crate::present::Present;
@@ -17,7 +17,7 @@ use crate::store::Store;
 const CLOSING_TIME_MAX: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(20);
 
-/// Fails if a rollback would take a new file from such a process, or change an older one under its lock.
+/// Fails if a rollback would take a new file from such a process, or change an older one under its `flock`.
 pub fn check(
     store: &Store,
     past: &Past,
@@ -53,8 +53,8 @@ pub fn check(
         let Some(file) = whereabouts.regular()?.filter(|it| old.differs_from(it)) else {
             return Ok(());
         };
-        let is_locked =
-            || File::options().write(true).open(&file.path).is_ok_and(|it| !disk::try_lock(&it));
+        // A record lock may be on bytes that the job never touches.
+        let is_locked = || File::open(&file.path).is_ok_and(|it| it.try_lock().is_err());
         outwait(&old.name, &|| Users::of(&file.path) == Users::Writers && is_locked())
     };
     in_parallel(&Vec::from_iter(&past.files), in_older).map(drop)
