@@ -111,7 +111,7 @@ fn a_process_that_has_a_new_file_open_for_writing_stops_the_rollback_until_it_cl
 #[test]
 fn a_file_in_one_of_several_directories_of_one_name_stops_the_rollback() {
     let mut job = Job::new("true");
-    job.run("mkdir work; rm -r work; mkdir work");
-    job.outside("echo mine > work/notes");
-    assert!(job.roll_back(1).unwrap_err().contains("/work/notes has been put"));
+    job.run("mkdir day; rm -r day; mkdir day");
+    job.outside("echo mine > day/notes");
+    assert!(job.roll_back(1).unwrap_err().contains("/day/notes has been put"));
 }
