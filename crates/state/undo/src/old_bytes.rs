@@ -34,7 +34,7 @@ pub fn set_aside(past: &Past, aside: &Aside, made: &Mutex<Vec<PathBuf>>) -> io::
         |Pending { draft, place }| draft.publish(&place).map(|()| made.lock().unwrap().push(place));
     let begin = |id: &FileId, old: &OldFile| {
         let suffix =
-            (first[&old.name] != id).then(|| format!(".inode-{}", id.inode)).unwrap_or_default();
+            if first[&old.name] == id { String::new() } else { format!(".inode-{}", id.inode) };
         let whereabouts = past.locate(*id)?;
         let Some(file) = whereabouts.regular()?.filter(|it| old.differs_from(it)) else {
             return Ok(None);
