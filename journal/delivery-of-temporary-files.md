@@ -37,8 +37,7 @@ An entry in that store records the choice, so an agent with no state, or one tha
 
 ## Read from the code, and not closed
 
-- First nodes may resolve a scratch directory otherwise than the console's machine. Deliveries translate that. Images do not, so a rank with files there may be refused its move, and a file that was staged there is not looked for.
-- After a failed rename onto a name that stayed behind, the first node keeps its file, but the rank finds the name free.
+- First nodes may resolve a scratch directory otherwise than the console's machine. Deliveries translate that. Images do not, so a rank with files there may be refused its move, and one that wants a staged file is stopped.
 - A ticket that its node cannot verify, after both its state and its credentials have changed, is answered as by a node that is off.
 - The log does not hold a failed delivery, so only `run`'s own status shows it.
 - A new file does not inherit the default access list of a staged directory.

@@ -13,5 +13,5 @@
 - The tester's remedy: deliver a removal only if a removal of that very file is recorded
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
 - Cause: a claimed name that was free passed for a removal
-- Fix: the keeper marks a name that a call is about to take over, and only a real removal clears that. A marked, free name is not delivered, and its claim does not travel
+- Fix: the keeper marks a name that a call is about to take over, and only a real removal clears that. A marked, free name is not delivered, its claim does not travel, and a look at it stops the job
 - See also: [the design](../delivery-of-temporary-files.md), and `tests/moves/trees.rs`, which compares whole trees

@@ -120,3 +120,27 @@ fn trees_come_home_from_scratch_directories_that_the_cloud_lacks() {
 fn trees_come_home_from_scratch_directories_behind_links() {
     compare(&[(LINKED_AT_HOME, 4), (LINKED_IN_CLOUD, 6)]);
 }
+
+#[test]
+fn a_file_on_the_first_node_never_looks_absent_behind_its_own_link_or_after_a_failed_rename() {
+    let lab = Lab::up(
+        "--domain home:1 --domain east:1 --relays 1 --registrars 1 --rtt-ms 2 --private-files .",
+    );
+    fs::copy(repository().join("tests/bugs/programs/statements.py"), lab.path("statements.py"))
+        .unwrap();
+    lab.write("stage", "cd /tmp; mkdir disk; ln -s disk link; touch disk/input restart");
+    lab.exec("home-0", "sh -e stage").succeeded();
+    for (before, name) in [
+        ("open('/tmp/link/new', 'x').close()", "/tmp/link/input"),
+        ("try: os.rename('stage', '/tmp/restart')\\Nexcept OSError: pass", "/tmp/restart"),
+    ] {
+        let job = lab.run("--name j --scratch /tmp/link -n 1 /usr/bin/python3 statements.py");
+        job.write_input("print('ready', file=sys.stderr)\n");
+        job.wait_for("ready");
+        lab.resize("move j 0:east-0").done();
+        job.write_input(&format!("{before}\nos.path.exists('{name}')\n"));
+        job.close_input();
+        job.wait().failed().said(&format!("{name}\", which stayed"));
+    }
+    lab.exec("home-0", "ls /tmp/restart /tmp/disk/input /tmp/disk/new").succeeded();
+}

@@ -12,6 +12,7 @@
 
 mod claiming;
 mod manifest;
+mod namesakes;
 mod pids;
 mod recording;
 mod seals;
@@ -19,10 +20,9 @@ mod staged;
 mod uses;
 
 use std::collections::HashSet;
-use std::fs::{self, DirBuilder, File, Permissions};
-use std::io;
+use std::fs::{self, DirBuilder, Permissions};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -50,7 +50,7 @@ use crate::origin::site_of;
 use crate::originals::Provenance;
 use crate::report::digest;
 use crate::resolver::Resolver;
-use crate::{AgentPlan, Covered, Directories, Instances, OpenCopies, Origin, Report, Topic};
+use crate::{AgentPlan, Covered, Directories, Instances, OpenCopies, Origin, Topic};
 
 /// The names of the library's own thread, which looks at a rank's files for its image.
 const LIBRARY_THREAD: [&[u8]; 2] = [b"causeway\n", b"causeway-frozen\n"];
@@ -346,6 +346,9 @@ impl Guard {
         let first_site = origin.site(&root);
         let is_away = self.has_left(origin, &root);
         let has_left = is_away && !is_own;
+        if is_away {
+            self.check_namesake(origin, (&root, name), need)?;
+        }
         if is_away && is_own && !name.is_dir() && !call.is_for_directory {
             // What it overwrites does not matter. A name in steady use costs no round trip for that.
             if need == Need::Way && self.seals.has(name) && !self.open_copies.has(name) {
@@ -425,29 +428,6 @@ impl Guard {
             self.staged.settle(name);
         }
         Ok(())
-    }
-
-    /// For a call that replaces a file which has stayed on the first node. Overwriting would keep its permissions.
-    fn take_over(&mut self, call: &Naming, name: &Path, report: &Report) -> io::Result<()> {
-        if name.symlink_metadata().is_ok() {
-            return Ok(());
-        }
-        self.writer.journal.note_untaken(name)?;
-        let kept = report.permissions.as_ref().filter(|_| call.intent == Intent::Overwrite);
-        let Some(kept) = kept.filter(|it| it.mode & 0o200 != 0) else {
-            return Ok(());
-        };
-        let file = File::options().write(true).create_new(true).mode(0o600).open(name)?;
-        self.writer.note_placed(name);
-        for (list, value) in &kept.attributes {
-            let message = [name.as_os_str().as_bytes(), list, value].join(&0);
-            let request = Request::AccessList(message, self.plan.instances.clone());
-            if let [error @ (1..), ..] = self.plan.agent.ask::<Vec<u8>>(&request)[..] {
-                fs::remove_file(name)?;
-                return Err(io::Error::from_raw_os_error(error.into()));
-            }
-        }
-        file.set_permissions(Permissions::from_mode(kept.mode))
     }
 
     /// Gives this node the directories that the host's ranks have made elsewhere.

@@ -93,7 +93,9 @@ impl LeftBehind {
         let mut is_uncounted = false;
         for &step in way.iter().rev() {
             let (hash, is_last) = (PathHash::of(step), step == path);
-            let Some(counted) = self.names.get(&hash) else {
+            // The first node may have a link in the root's place.
+            let counted = self.names.get(&hash).filter(|it| step != root || it.kind.is_directory());
+            let Some(counted) = counted else {
                 let is_unknown = is_uncounted && !self.settled.contains(&hash);
                 let needs_it = !is_last || !matches!(need, Need::Way | Need::Vacancy);
                 if is_unknown && needs_it && step.symlink_metadata().is_err() {

@@ -88,6 +88,16 @@ impl Origin {
         directories.lasting.iter().map(Path::new).any(|it| it.starts_with(path) || is_inside(it))
     }
 
+    /// What a root may be called on the first node, whose links may lead elsewhere than those `here`.
+    pub(crate) fn other_spellings(&self, root: &Path, here: &Directories) -> Vec<&Path> {
+        let there = &self.ticket.directories;
+        let is_unknown = |it: &&Path| here.roots().all(|known| known != *it);
+        match there.roots().any(|it| it == root) {
+            true => Vec::new(),
+            false => there.roots().filter(is_unknown).collect(),
+        }
+    }
+
     pub(crate) fn has_site(&self, site: Site) -> bool {
         self.sites.iter().any(|it| it.1 == site)
     }

@@ -237,10 +237,10 @@ impl JournalWriter {
     pub fn before_removal(&mut self, thread: u32, name: &Path) {
         let is_input = self.inputs.as_ref().is_some_and(|it| it.contains(&PathHash::of(name)));
         self.before_change(name);
+        if self.journal.directories.contain(name) && name.symlink_metadata().is_ok() {
+            self.journal.note_taken(name);
+        }
         if let Some(status) = self.status(name) {
-            if self.has_instances {
-                self.journal.note_taken(name);
-            }
             // The original of an input goes too, if the rank comes back to it.
             if is_input {
                 self.note(name, Deed::Changed, identity(&status));

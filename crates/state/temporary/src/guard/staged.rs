@@ -195,7 +195,7 @@ impl StagedFiles {
     }
 }
 
-fn stayed(name: &Path, need: Need) -> Objection {
+pub fn stayed(name: &Path, need: Need) -> Objection {
     let (verb, subject) = match need {
         Need::Listing => ("listed", "part of which"),
         _ => ("used", "which"),
