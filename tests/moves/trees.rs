@@ -22,7 +22,7 @@ const LINKED_IN_CLOUD: Layout =
 
 /// After each round of calls the rank moves to a node, or that node's agent loses its state.
 const ROUTES: [&[&str]; 3] = [
-    &["east-0", "east-1"],
+    &["east-0", "east-1", "wipe east-1"],
     &["east-1", "home-0", "east-0", "wipe east-0"],
     &["home-1", "east-0", "home-1"],
 ];
@@ -113,7 +113,7 @@ fn compare(cases: &[(Layout, usize)]) {
 
 #[test]
 fn trees_come_home_from_scratch_directories_that_the_cloud_lacks() {
-    compare(&[(MISSING, 1), (NESTED, 2), (BELOW_TMP, 3)]);
+    compare(&[(MISSING, 13), (NESTED, 2), (BELOW_TMP, 3)]);
 }
 
 #[test]

@@ -129,6 +129,8 @@ impl JournalWriter {
         self.answers = (!self.has_instances).then(HashSet::new);
         if std::mem::take(&mut self.is_arriving) {
             self.take_over(manifest);
+            let former = manifest.paths(Entry::Version).filter(|name| self.is_free(name));
+            former.for_each(|name| self.mark_removal(name));
         }
         self.outputs = manifest.hashes(Entry::HeldOutput);
         let mut inputs = manifest.hashes(Entry::HeldInput);
@@ -160,6 +162,14 @@ impl JournalWriter {
                 let deed = if is_output && !status.is_dir() { Deed::Made } else { Deed::Placed };
                 self.note(name, deed, identity(&status));
             }
+        }
+    }
+
+    /// For a file that an image has held, and that the first node may have. Its claim says the same, unless the agent
+    /// loses that.
+    fn mark_removal(&self, name: &Path) {
+        if self.has_instances {
+            let _ = self.journal.mark_used(name);
         }
     }
 
@@ -239,6 +249,9 @@ impl JournalWriter {
         self.before_change(name);
         if self.journal.directories.contain(name) && name.symlink_metadata().is_ok() {
             self.journal.note_taken(name);
+            if self.outputs.contains(&PathHash::of(name)) {
+                self.mark_removal(name);
+            }
         }
         if let Some(status) = self.status(name) {
             // The original of an input goes too, if the rank comes back to it.
