@@ -113,7 +113,7 @@ fn compare(cases: &[(Layout, usize)]) {
 
 #[test]
 fn trees_come_home_from_scratch_directories_that_the_cloud_lacks() {
-    compare(&[(MISSING, 13), (NESTED, 2), (BELOW_TMP, 3)]);
+    compare(&[(MISSING, 13), (NESTED, 2), (BELOW_TMP, 54)]);
 }
 
 #[test]

@@ -52,6 +52,8 @@ def churn(top, seed):
                 calls += [lambda: os.rename(folder, folder + "x")]
         elif stat.S_ISDIR(modes[name]):
             calls += [lambda: shutil.rmtree(name), lambda: (shutil.rmtree(name), write(name, text))]
+            if not os.path.lexists(name + "x"):
+                calls += [lambda: (os.rename(name, name + "x"), os.symlink(name[-1] + "x", name))]
         else:
             calls += [lambda: os.unlink(name), lambda: (os.unlink(name), os.mkdir(name))] * 2
         if file:

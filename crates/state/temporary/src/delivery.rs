@@ -20,13 +20,25 @@ mod tests;
 
 use std::ffi::OsString;
 use std::fmt;
+use std::path::Path;
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::description::Description;
 pub use self::leftovers::Leftovers;
-use crate::{Scratch, SetAside};
+use crate::report::way;
+use crate::{Journal, Scratch, SetAside};
+
+impl Journal {
+    /// Whether only directories lead to a name from its root. If not, it is free, whatever a link may show under it.
+    fn has_way(&self, path: &Path) -> bool {
+        let is_directory = |step| self.reach(step).symlink_metadata().is_ok_and(|it| it.is_dir());
+        self.root_of(path).is_some_and(|root| {
+            way(root, path).into_iter().filter(|it| *it != path).all(is_directory)
+        })
+    }
+}
 
 /// Whose files they are.
 #[derive(Clone, Debug, Serialize, Deserialize)]

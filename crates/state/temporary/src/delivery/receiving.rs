@@ -17,7 +17,7 @@ use super::description::{Kind, SET_GROUP};
 use super::{Description, Piece, Receipt, Receipts, Refusal, Sender, Step};
 use crate::aside::Undone;
 use crate::journal::{identity, is_users, link_name};
-use crate::report::{digest, holds, way};
+use crate::report::{digest, holds};
 use crate::{Journal, real_path};
 
 /// Follows the name of a file whose successor could not come.
@@ -103,9 +103,7 @@ impl Receiver<'_> {
         if !journal.reach(root).is_dir() {
             return Err(Refusal::Homeless);
         }
-        let is_directory =
-            |step| journal.reach(step).symlink_metadata().is_ok_and(|it| it.is_dir());
-        let has_way = way(root, &path).into_iter().filter(|step| *step != path).all(is_directory);
+        let has_way = journal.has_way(&path);
         let place = journal.reach(&path);
         let found = if has_way { Description::at(&place)? } else { None };
         Ok(Name { path, place, has_way, found })

@@ -45,6 +45,7 @@ impl Journal {
         // What is in a directory goes before it.
         for (path, &is_changed) in leftovers.iter().rev() {
             match Description::at(&self.reach(path)) {
+                _ if !self.has_way(path) => courier.add(path, Step::Remove),
                 Ok(Some((description, status))) => {
                     let description = Description { is_changed, ..description };
                     present.insert(path.as_path(), (description, (status.dev(), status.ino())));

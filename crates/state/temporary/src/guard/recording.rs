@@ -129,7 +129,8 @@ impl JournalWriter {
         self.answers = (!self.has_instances).then(HashSet::new);
         if std::mem::take(&mut self.is_arriving) {
             self.take_over(manifest);
-            let former = manifest.paths(Entry::Version).filter(|name| self.is_free(name));
+            let former =
+                manifest.paths(Entry::Version).filter(|name| name.symlink_metadata().is_err());
             former.for_each(|name| self.mark_removal(name));
         }
         self.outputs = manifest.hashes(Entry::HeldOutput);
