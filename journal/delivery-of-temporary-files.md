@@ -27,7 +27,8 @@ An instance goes only if every name was confirmed, or a second walk finds nothin
 | Fail whenever a file stays | Small hosts that each leave one name, and a first node that is off, are ordinary. Those are only reported |
 | Keep the ticket's key in `/var/tmp` | Cleaners remove it. It is derived from the agent's name and private key, and the state remembers it through a change of credentials |
 
-A wrong guess: that the rollback's marks already covered removals. Seed 13 of that test left a removed file at home after the agent had lost its claims, so keepers now mark those too.
+A wrong guess: that the rollback's marks could stand in for lost claims. More seeds of that test left removed files and old modes at home, so keepers mark removals too, and the instance holds the claims that a rank came with.
+They also showed that an image listed the old names below a directory that had become a link, which refused the move.
 
 **The price:** a job ends only when its files are home, at 1 MiB a round trip, which is 17 MB/s for each host at 60 ms (computed, not measured). That includes spill, and `suspend` waits for it too.
 An unchanged file is read once on each side. A cut is waited for.

@@ -77,7 +77,7 @@ fn play(lab: &Lab, folder: &str, layout: &Layout, seed: usize, moves: bool) -> S
     step("end(top)");
     job.close_input();
     let finished = job.wait().succeeded();
-    assert!(!finished.stderr.contains("kept"), "seed {seed}: {finished}");
+    assert!(!finished.stderr.contains("temporary file"), "seed {seed}: {finished}");
     shell("home-0", &format!("/usr/bin/python3 trees.py {tops}"))
 }
 
@@ -113,7 +113,7 @@ fn compare(cases: &[(Layout, usize)]) {
 
 #[test]
 fn trees_come_home_from_scratch_directories_that_the_cloud_lacks() {
-    compare(&[(MISSING, 13), (NESTED, 2), (BELOW_TMP, 54)]);
+    compare(&[(MISSING, 84), (NESTED, 2), (BELOW_TMP, 54)]);
 }
 
 #[test]

@@ -36,11 +36,12 @@ impl Footprint {
     }
 
     /// For when the rank, and all that came with it, have been restored into the journal's directories.
-    pub fn relocate(mut self, journal: &Journal) -> Claims {
+    pub fn relocate(mut self, member: u32, journal: &Journal) -> Claims {
         let has_arrived = |name: &TemporaryName, _: &Claim| {
             self.found.get(name).is_some_and(|found| *found == journal.found(name.path()))
         };
         self.claims.relocate(|name| journal.directory_of(name.path()), has_arrived);
+        journal.note_brought(member, &self.claims);
         self.claims
     }
 }

@@ -11,11 +11,14 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
+use causeway_access::Claims;
 use causeway_watch::is_unwritable;
+use causeway_wire::codec;
 use rustix::fs::{Mode, OFlags};
 use rustix::mount::mount_bind_recursive;
 use serde::{Deserialize, Serialize};
 
+use crate::claim_log::replace;
 use crate::{Directories, Journal, Origin, store};
 
 /// In a store, the timeline and the host follow this in the name of an instance.
@@ -23,6 +26,9 @@ const PREFIX: &str = "instance-";
 
 /// In the store in an instance, the [`Origin`] of its host.
 const VISITOR: &str = "visitor";
+
+/// In the same, the member's number follows this in the name of the claims with which it has come.
+const BROUGHT_PREFIX: &str = "brought-";
 
 /// The directories of which a host has an instance. By default it has the node's own.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -170,6 +176,21 @@ impl Journal {
             origin.store(&store::make(&self.reach(root), self.store_name())?.join(VISITOR))
         };
         self.instances.roots().map(note).reduce(Result::or).unwrap_or(Ok(()))
+    }
+
+    /// For an agent that loses its log of claims. A store that is full does without.
+    pub fn note_brought(&self, member: u32, claims: &Claims) {
+        let note = |store: PathBuf| {
+            replace(&store.join(format!("{BROUGHT_PREFIX}{member}")), &codec::encode(claims))
+        };
+        if !self.instances.is_empty() {
+            self.stores().map(note).find(Result::is_ok);
+        }
+    }
+
+    pub fn brought(&self, member: u32) -> Claims {
+        let read = |store: PathBuf| fs::read(store.join(format!("{BROUGHT_PREFIX}{member}")));
+        self.stores().find_map(|store| codec::decode(&read(store).ok()?).ok()).unwrap_or_default()
     }
 
     pub fn visitor(&self) -> Option<Origin> {

@@ -69,6 +69,16 @@ pub fn own_from(path: &[u8]) -> usize {
     own.last().unwrap_or(usize::MAX)
 }
 
+/// Whether a link has taken the place of a directory on the way. What it shows has another name.
+pub fn lies_behind_link(path: &[u8]) -> bool {
+    let mut way =
+        steps(path).rev().skip(1).take_while(|&end| roots::contain(split(&path[..end]).0));
+    way.any(|end| {
+        let status = causeway_watch::lstat_unwatched(PathText::from_bytes(&path[..end]).as_c_str());
+        status.is_ok_and(|status| kind(&status).is_symlink())
+    })
+}
+
 /// Removes a file that the process left here, and has deleted since. A directory stays if others have files in it.
 pub fn remove(path: &[u8]) -> Result<(), Errno> {
     use rustix::io::Errno;

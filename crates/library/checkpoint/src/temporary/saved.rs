@@ -197,7 +197,7 @@ impl TemporaryFiles {
     }
 
     fn add(&mut self, entry: Entry, path: &[u8]) -> Result<(), Failure> {
-        if !roots::contain(path) {
+        if !roots::contain(path) || placing::lies_behind_link(path) {
             return Ok(());
         }
         let Ok(status) = causeway_watch::lstat_unwatched(PathText::from_bytes(path).as_c_str())

@@ -129,9 +129,6 @@ impl JournalWriter {
         self.answers = (!self.has_instances).then(HashSet::new);
         if std::mem::take(&mut self.is_arriving) {
             self.take_over(manifest);
-            let former =
-                manifest.paths(Entry::Version).filter(|name| name.symlink_metadata().is_err());
-            former.for_each(|name| self.mark_removal(name));
         }
         self.outputs = manifest.hashes(Entry::HeldOutput);
         let mut inputs = manifest.hashes(Entry::HeldInput);
@@ -163,14 +160,6 @@ impl JournalWriter {
                 let deed = if is_output && !status.is_dir() { Deed::Made } else { Deed::Placed };
                 self.note(name, deed, identity(&status));
             }
-        }
-    }
-
-    /// For a file that an image has held, and that the first node may have. Its claim says the same, unless the agent
-    /// loses that.
-    fn mark_removal(&self, name: &Path) {
-        if self.has_instances {
-            let _ = self.journal.mark_used(name);
         }
     }
 
@@ -250,8 +239,9 @@ impl JournalWriter {
         self.before_change(name);
         if self.journal.directories.contain(name) && name.symlink_metadata().is_ok() {
             self.journal.note_taken(name);
-            if self.outputs.contains(&PathHash::of(name)) {
-                self.mark_removal(name);
+            // The first node may have it, and the agent may lose the claim that tells of its removal.
+            if self.has_instances && self.outputs.contains(&PathHash::of(name)) {
+                let _ = self.journal.mark_used(name);
             }
         }
         if let Some(status) = self.status(name) {

@@ -154,7 +154,10 @@ impl Temporary {
             let copy = CopyId { member: MemberId(claimant.member), made_by: AttemptId(attempt) };
             let journal = self.journal(setting, &self.processes.instances(copy));
             let footprint = log.footprint(claimant)?;
-            all.push((claimant, spawn_blocking(move || footprint.relocate(&journal)).await?));
+            all.push((
+                claimant,
+                spawn_blocking(move || footprint.relocate(claimant.member, &journal)).await?,
+            ));
         }
         all.retain(|(_, claims)| is_rollback || !claims.is_empty());
         self.restate(all).await?;

@@ -239,6 +239,7 @@ impl Temporary {
             if !ended.is_empty() {
                 let (claimants, mut claims) = (log.claimants(), Claims::default());
                 for &member in &ended {
+                    claims.extend(walker.brought(member));
                     if let Some(&latest) = claimants.iter().filter(|it| it.member == member).max() {
                         claims.extend(log.read(latest)?);
                     }

@@ -65,14 +65,14 @@ impl Claims<'_> {
             head.split(|&it| it == b' ').next().and_then(|it| number(it, 10)) == Some(seal)
         };
         let seals = || Site::around(path).into_iter().flat_map(|site| self.seals(site, path));
-        let is_unsealed = seals().next().is_some() && !seals().any(is_kept);
         let is_leftover = image.and_then(|name| self.trace(name)).is_some_and(|it| !it.has_run);
         let stamp = Stamp::of(&found);
         let passes_for_images =
             image.is_some_and(|it| Stamp::of(&it.status).bytes() == stamp.bytes());
         let mut cleared = self.cleared.borrow_mut();
         let is_intact = is_leftover
-            || !is_unsealed && !passes_for_images
+            || seals().any(is_kept)
+            || seals().next().is_none() && !passes_for_images
             || cleared.contains(&(found.st_dev, found.st_ino));
         if !(self.has_had(&stamp, path) && is_intact) {
             return keeper::set_aside(path);
