@@ -19,7 +19,7 @@
 #include <unistd.h>
 
 enum { FOLDERS = 3, FOLDER_NAMES = 4, NAMES = FOLDERS * FOLDER_NAMES, RANKS = 8, FILES = NAMES + RANKS + 2 };
-enum { BYTES_MAX = 20000, PHASE_STEPS = 60, VISIT_STEPS = 30, HISTORY = 40 };
+enum { BYTES_MAX = 20000, PHASE_STEPS = 60, HABIT_LOOKS = 20, HISTORY = 40 };
 
 /* The first is no file. */
 static struct file { char bytes[BYTES_MAX]; long size; int links, opens, names_lost; } files[FILES];
@@ -263,7 +263,7 @@ static void act(const struct action *action, int name, int other) {
     action->run(&uses[actor], name, other);
 }
 
-/* The last actor reads its file, the outsider changes that, and the actor reads it again. */
+/* The last actor reads its file between messages until that is a habit. The outsider changes it, and the actor reads it again. */
 static void visit_outsider(int name, int other) {
     static const struct action changes[] = {ACTION(write_whole), ACTION(write_whole), ACTION(remove_name), ACTION(move)};
     static long visit;
@@ -273,7 +273,12 @@ static void visit_outsider(int name, int other) {
     for (int at = 0; at < NAMES; at++) name = named[at] && named[at] == uses[reader].file ? at : name;
     /* An outsider is owed only what was synced or closed. */
     for (int next = 0; next < size; next++) pass_turn(next), CHECK(!uses[next].file || fsync(uses[next].descriptor) == 0);
-    pass_turn(reader), read_open(&uses[reader], name, other), read_whole(NULL, name, other);
+    pass_turn(reader);
+    if (!named[name]) write_whole(NULL, name, other);
+    for (int look = 0; look < HABIT_LOOKS; look++) {
+        pass_turn(0), pass_turn(reader), read_open(&uses[reader], name, other), read_whole(NULL, name, other);
+        if (is_actor) usleep(25000);
+    }
     pass_turn(learner);
     CHECK(mkdir(sign("go", visit), 0755) == 0);
 
@@ -302,7 +307,7 @@ static void phase(void) {
         const struct action *action = &actions[is_odd ? pick(ACTIONS) : habits[pick(4)]];
         int name = is_odd ? pick(NAMES) : names[pick(4)], other = names[pick(4)];
         act(action, name, other);
-        if (getenv("OUTSIDER") && turn % VISIT_STEPS == VISIT_STEPS - 1) visit_outsider(name, other);
+        if (getenv("OUTSIDER") && turn == PHASE_STEPS - 1) visit_outsider(name, other);
         if (is_actor) usleep(pause);
     }
 }
