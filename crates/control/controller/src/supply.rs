@@ -12,6 +12,9 @@ const SURPLUS_TIME_MAX: Duration = Duration::from_secs(60);
 /// An agent that restarts is back within this time, and its machine is not stopped for that.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
 
+/// A `shrink` stops what it releases by itself, and begins within this time.
+const RELEASE_GRACE: Duration = Duration::from_secs(2);
+
 /// After a machine has failed to come or go, the pause doubles from the first to the longest.
 const RETRY_FIRST: Duration = Duration::from_secs(5);
 const RETRY_MAX: Duration = Duration::from_secs(300);
@@ -24,6 +27,8 @@ pub struct Machine {
     pub is_live: bool,
     /// By any job, and not just as this one's spare.
     pub is_held: bool,
+    /// It has images of a shelved job.
+    pub is_keeper: bool,
     pub is_drained: bool,
     /// An operator has drained it, and so decides when it stops.
     pub is_set_aside: bool,
@@ -46,6 +51,7 @@ impl Machine {
             order: 0,
             is_live: is_among(&domain.nodes),
             is_held: is_working || !is_idle && uses().any(|used| !used.held_by.is_empty()),
+            is_keeper: uses().any(|used| !used.keeps.is_empty()),
             is_drained: uses().any(|used| used.drain.is_some()),
             is_set_aside: uses().any(|used| used.drain == Some(Drain::ByOperator)),
             is_on_offer: terms.is_some_and(|terms| names.iter().any(|&id| terms.covers(id)))
@@ -80,6 +86,8 @@ pub struct Supply {
     rentals: BTreeMap<NodeId, Rental>,
     /// When each machine last failed to come. Others are tried first.
     failures: BTreeMap<NodeId, Duration>,
+    /// When a job last held each rental.
+    last_held: BTreeMap<NodeId, Duration>,
     surplus_since: Option<Duration>,
     /// No machine is started until then, and the pause that led there.
     retry: (Duration, Duration),
@@ -87,8 +95,8 @@ pub struct Supply {
 
 impl Supply {
     pub fn new(domain: DomainId, boot_time_max: Duration) -> Self {
-        let (rentals, failures, surplus_since, retry) = Default::default();
-        Self { domain, boot_time_max, rentals, failures, surplus_since, retry }
+        let (rentals, failures, last_held, surplus_since, retry) = Default::default();
+        Self { domain, boot_time_max, rentals, failures, last_held, surplus_since, retry }
     }
 
     /// Call this only while the domain's relays list all its nodes, and with the last starts in `view`.
@@ -104,7 +112,11 @@ impl Supply {
         if terms.is_some() && stock.is_none() {
             return orders;
         }
-        for (&id, &rental) in self.rentals.iter().filter(|(id, _)| !machines[id].is_held) {
+        let may_stop = |id: &NodeId| {
+            let was_held = self.last_held.get(id).is_some_and(|&at| now < at + RELEASE_GRACE);
+            !was_held && !machines[id].is_keeper && !view.switching.contains(id)
+        };
+        for (&id, &rental) in self.rentals.iter().filter(|(id, _)| may_stop(id)) {
             let machine = machines[&id];
             let is_useless = match rental {
                 Rental::Booting(_) | Rental::Up(_) if machine.is_live => {
@@ -146,6 +158,7 @@ impl Supply {
                 let is_extra = |(id, rental): &(&NodeId, &Rental)| {
                     matches!(rental, Rental::Up(_))
                         && machines[id].is_idle
+                        && !machines[id].is_keeper
                         && !view.offer.spares.contains(id)
                 };
                 let extra = self.rentals.iter().filter(is_extra).take(surplus);
@@ -162,8 +175,10 @@ impl Supply {
         for (&id, machine) in machines.iter().filter(|(id, _)| view.offer.rented.contains(id)) {
             let rental =
                 self.rentals.entry(id).or_insert(Rental::Booting(now + self.boot_time_max));
+            self.last_held.extend(machine.is_held.then_some((id, now)));
+            let is_set_aside = machine.is_live && machine.is_set_aside;
             match rental {
-                Rental::Booting(_) if machine.is_idle || machine.is_held => {
+                Rental::Booting(_) if machine.is_idle || machine.is_held || is_set_aside => {
                     (*rental, self.retry.1) = (Rental::Up(now), Duration::ZERO);
                 }
                 Rental::Up(heard) if machine.is_live => *heard = now,
@@ -197,6 +212,10 @@ impl Supply {
     /// A stop has ended. Those of its machines that the log still has as rented get another later.
     pub fn stop_ended(&mut self, nodes: impl IntoIterator<Item = NodeId>, now: Duration) {
         let again = Rental::Stuck(now + self.boot_time_max.min(RETRY_MAX));
-        nodes.into_iter().for_each(|id| _ = self.rentals.entry(id).and_modify(|at| *at = again));
+        for id in nodes {
+            if let Some(rental @ Rental::Stopping) = self.rentals.get_mut(&id) {
+                *rental = again;
+            }
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{anyhow, bail};
 use causeway_membership::DomainView;
 use causeway_placement::{Node, PlacementError, Pool};
-use causeway_wire::NodeId;
+use causeway_wire::{JobId, NodeId};
 
 use super::{Fleet, Fleets};
 use crate::{NodeList, pool_of_names};
@@ -88,6 +88,8 @@ pub struct Machine {
     pub names: NodeList,
     pub is_live: bool,
     pub is_held: bool,
+    /// The shelved jobs whose images it has.
+    pub keeps: BTreeSet<JobId>,
     pub is_drained: bool,
 }
 
@@ -107,6 +109,7 @@ impl Fleet {
                     machine.names.append(NodeList::new([(id, name.clone())]));
                     machine.is_live |= !domain.silent.contains_key(&id);
                     machine.is_held |= used.is_some_and(|used| !used.held_by.is_empty());
+                    machine.keeps.extend(used.iter().flat_map(|used| &used.keeps));
                     machine.is_drained |= used.is_some_and(|used| used.drain.is_some());
                 }
             }
@@ -127,6 +130,21 @@ impl Fleet {
     pub fn select(&self, domains: &[DomainView], is_wanted: impl Fn(&Machine) -> bool) -> NodeList {
         let machines = self.machines(domains).into_iter().filter(|(_, at)| is_wanted(at));
         NodeList::new(machines.map(|(id, _)| (id, self.names[&id].clone())))
+    }
+}
+
+impl Fleets {
+    /// The ids that the cluster file, and so each rental, has for these nodes' machines.
+    pub fn listed_ids(&self, nodes: &NodeList) -> BTreeSet<NodeId> {
+        let mut ids = BTreeSet::new();
+        for fleet in self.iter() {
+            let listed = pool_of_names(&[], &fleet.names);
+            for (id, name) in fleet.among(nodes).to_vec() {
+                let like = listed.nodes_like(&name).map(|like| like.id);
+                ids.extend(like.filter(|&like| like == id || !fleet.names.contains_key(&id)));
+            }
+        }
+        ids
     }
 }
 

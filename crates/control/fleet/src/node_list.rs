@@ -82,13 +82,13 @@ impl NodeList {
     /// Keeps the nodes that will be free once `job` has left them. Another job's allocation never is.
     pub fn keep_free_after(&mut self, domains: &[DomainView], job: JobId) {
         self.keep(domains, |node| {
-            node.held_by.iter().chain(&node.allocated_to).all(|&at| at == job)
+            node.held_by.iter().chain(&node.keeps).chain(&node.allocated_to).all(|&at| at == job)
         });
     }
 
     /// Keeps the nodes that no job holds.
     pub fn keep_free(&mut self, domains: &[DomainView]) {
-        self.keep(domains, |node| node.held_by.is_empty());
+        self.keep(domains, NodeUse::is_free);
     }
 
     fn keep(&mut self, domains: &[DomainView], is_free: impl Fn(&NodeUse) -> bool) {

@@ -1,5 +1,6 @@
 //! Runs the operator's commands that start and stop nodes, and sees what comes of them.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::process::{ExitStatus, Stdio};
 use std::sync::Mutex;
@@ -200,10 +201,16 @@ async fn stop_free(
     let mut switched = Switched { untouched: granted.ids().collect(), ..Switched::default() };
     let stopping = async {
         let before = client.domains(&[]).await?;
-        let (machines, starting): (Vec<_>, Vec<_>) = (free(&before).into_iter())
+        let (machines, withheld): (Vec<_>, Vec<_>) = (free(&before).into_iter())
             .partition(|machine| machine.names.ids().all(|node| granted.contains(node)));
-        let (names, mut unstopped) = (names_of(&machines), names_of(&starting));
-        if !unstopped.is_empty() {
+        let (names, mut unstopped) = (names_of(&machines), names_of(&withheld));
+        let kept = BTreeSet::from_iter(withheld.iter().flat_map(|machine| &machine.keeps));
+        for job in &kept {
+            eprintln!(
+                "causeway: job {job} is kept on nodes that were to stop; `resume` or `cancel` it first"
+            );
+        }
+        if !unstopped.is_empty() && kept.is_empty() {
             eprintln!("causeway: another command is starting {}", unstopped.describe());
         }
         switched.untouched.retain(|&node| !names.contains(node));

@@ -19,6 +19,11 @@ const POLL_PERIOD: Duration = Duration::from_secs(1);
 /// With no registrar for this long, the cluster is taken to be gone.
 const LEADERLESS_TIME_MAX: Duration = Duration::from_secs(3600);
 
+/// A short cut, or the gathering of a small job, passes in this time.
+const STUCK_TIME_USUAL: Duration = Duration::from_secs(10);
+
+const NOT_STOPPED: &str = "NOT STOPPED, AND MAY STILL COST MONEY";
+
 /// A start or stop that has ended. Of a start, only the machines that did not come are given.
 enum Ended {
     Start(DomainId, NodeList),
@@ -47,6 +52,7 @@ impl<'a> Supplier<'a> {
         let supplies = self.fleets.iter().map(|at| (at.domain, Supply::new(at.domain, at.wait)));
         let (mut supplies, clock) = (BTreeMap::from_iter(supplies), Instant::now());
         let (mut switchings, mut answered) = (FuturesUnordered::new(), clock);
+        let mut stuck = None;
         loop {
             let look = async {
                 sleep(POLL_PERIOD).await;
@@ -78,6 +84,15 @@ impl<'a> Supplier<'a> {
                 while switchings.next().await.is_some() {}
                 return Ok(());
             }
+            match self.unstoppable(&domains, &view) {
+                Some(text) if stuck.get_or_insert(answered).elapsed() >= STUCK_TIME_USUAL => {
+                    if view.offer.notes.iter().all(|(_, told)| !text.starts_with(told)) {
+                        self.note(text).await;
+                    }
+                }
+                Some(_) => {}
+                None => stuck = None,
+            }
             for domain in domains.iter().filter(|domain| domain.lists_all_nodes) {
                 let Some((fleet, supply)) =
                     self.fleets.get(domain.id).zip(supplies.get_mut(&domain.id))
@@ -107,6 +122,23 @@ impl<'a> Supplier<'a> {
 
     async fn note(&self, text: String) {
         self.log(Some(OfferEvent::Note(text))).await.ok();
+    }
+
+    /// The warning about machines whose offer has ended, and which must run on all the same.
+    fn unstoppable(&self, domains: &[DomainView], view: &OfferView) -> Option<String> {
+        let mut ended = domains.iter().filter(|domain| !view.offer.terms.contains_key(&domain.id));
+        ended.find_map(|domain| {
+            let cause = match domain.lists_all_nodes {
+                true => "a job is kept on them; `resume` or `cancel` it",
+                false => "their domain is cut off; they are stopped when it is back",
+            };
+            let is_stuck =
+                |at: &crate::names::Machine| !domain.lists_all_nodes || !at.keeps.is_empty();
+            let nodes = self.fleets.get(domain.id)?.select(domains, is_stuck);
+            let nodes = nodes.only(|node| view.offer.rented.contains(&node));
+            (!nodes.is_empty())
+                .then(|| format!("{NOT_STOPPED}: {}, since {cause}", nodes.describe()))
+        })
     }
 
     fn machines(
@@ -170,7 +202,7 @@ impl<'a> Supplier<'a> {
         }
         if !stopped.unstopped_nodes.is_empty() {
             let names = stopped.unstopped_nodes.describe();
-            self.note(format!("NOT STOPPED, AND MAY STILL COST MONEY: {names}")).await;
+            self.note(format!("{NOT_STOPPED}: {names}")).await;
         }
         let returned = if fleet.stop.is_some() { &stopped.stopped_nodes } else { &nodes };
         self.log(Some(OfferEvent::Return(returned.ids().collect()))).await.ok();

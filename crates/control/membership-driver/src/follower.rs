@@ -37,10 +37,16 @@ pub struct Follower {
     node: NodeId,
     incarnation: Incarnation,
     jobs: watch::Receiver<Option<Jobs>>,
-    bookmark: watch::Receiver<Bookmark>,
+    trail: watch::Receiver<Trail>,
     reports: mpsc::UnboundedSender<(JobId, Report)>,
     mark: DrainMark,
     drain: watch::Sender<DrainState>,
+}
+
+/// How the node has come by its jobs. It is published before them.
+struct Trail {
+    bookmark: Bookmark,
+    released_by: Vec<JobId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -100,7 +106,7 @@ impl Follower {
         let (publisher, jobs) = watch::channel(None);
         let (reports, queue) = mpsc::unbounded_channel();
         let core = membership::Follower::new(info, bookmark.clone());
-        let (marker, bookmark) = watch::channel(bookmark);
+        let (marker, trail) = watch::channel(Trail { bookmark, released_by: Vec::new() });
         tokio::spawn(follow(
             mesh.clone(),
             (core, last_jobs),
@@ -109,7 +115,7 @@ impl Follower {
             queue,
             drain.clone(),
         ));
-        Ok(Self { node: id, incarnation, jobs, bookmark, reports, mark, drain })
+        Ok(Self { node: id, incarnation, jobs, trail, reports, mark, drain })
     }
 
     pub fn node(&self) -> NodeId {
@@ -130,7 +136,12 @@ impl Follower {
 
     /// Marks how far [`Self::jobs`] has come.
     pub fn bookmark(&self) -> Bookmark {
-        self.bookmark.borrow().clone()
+        self.trail.borrow().bookmark.clone()
+    }
+
+    /// Whether a job that has gone let this node go in good order. If not, it may yet want the node's images.
+    pub fn was_released_by(&self, job: JobId) -> bool {
+        self.trail.borrow().released_by.contains(&job)
     }
 
     /// Says how a job stands here. Call it after every review: repeats go no further.
@@ -164,7 +175,7 @@ async fn follow(
     mesh: Mesh,
     (mut core, mut last_jobs): (membership::Follower, Jobs),
     (file, incarnation): (File, Incarnation),
-    (publisher, marker): (watch::Sender<Option<Jobs>>, watch::Sender<Bookmark>),
+    (publisher, marker): (watch::Sender<Option<Jobs>>, watch::Sender<Trail>),
     mut reports: mpsc::UnboundedReceiver<(JobId, Report)>,
     drain: watch::Sender<DrainState>,
 ) {
@@ -211,7 +222,10 @@ async fn follow(
             if let Err(error) = store(&file, incarnation, &core.bookmark()) {
                 tracing::warn!("{} cannot write its {BOOKMARK_FILE}: {error}", mesh.name());
             }
-            marker.send_replace(core.bookmark());
+            marker.send_replace(Trail {
+                bookmark: core.bookmark(),
+                released_by: core.released_by().into(),
+            });
             publisher.send_replace(core.jobs().cloned());
         }
     }

@@ -370,7 +370,7 @@ impl Aggregator {
         if let Some(job) = &job {
             self.feed(new, position, &Item::Whole(job.clone()));
         }
-        self.feed(dropped, position, &Item::Drop(item.job()));
+        self.feed(dropped, position, &item.farewell());
         match job {
             Some(job) => self.refold(&job, now),
             None => drop(self.folds.remove(&item.job())),

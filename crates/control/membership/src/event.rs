@@ -85,6 +85,18 @@ pub enum Event {
     Redirect(Vec<(NodeId, NodeEntry)>),
 }
 
+impl Event {
+    pub(crate) fn may_give_nodes_up(&self) -> bool {
+        matches!(
+            self,
+            Self::Lost(_)
+                | Self::LostFinished(_)
+                | Self::Abandon(..)
+                | Self::Protect(Protect::RollBack(_))
+        )
+    }
+}
+
 /// Why an event cannot follow a job's log.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Misfit {
@@ -359,7 +371,7 @@ impl Job {
     fn settle(&mut self, epoch: Epoch, stall: Option<Duration>) {
         // No snapshot follows a spawn, so the last one's holders are all still needed.
         if self.attempt.as_ref().is_some_and(|attempt| attempt.spawn.is_none()) {
-            self.strike_holders(&self.departing_holders());
+            self.strike_holders(&self.dispensable(&self.departing_holders()));
         }
         self.conclude(Verdict::Done { epoch, stall });
         self.forget_leavers(epoch);

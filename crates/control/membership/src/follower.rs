@@ -78,6 +78,12 @@ impl Follower {
         self.replica.jobs()
     }
 
+    /// The jobs that have lately let this node go in good order. Any other that has gone may have been
+    /// shelved since, so the node must shelve its images.
+    pub fn released_by(&self) -> &[JobId] {
+        self.replica.released_by()
+    }
+
     /// With no relay to ask, it goes on as its last life would have. Jobs that the bookmark does not mark are passed over.
     pub fn recall(&mut self, jobs: Jobs) {
         self.output.is_changed |= self.replica.recall(jobs);

@@ -29,6 +29,8 @@ pub enum Amendment {
     /// The operator has chosen the placement in these domains. The offer there ends if no rank is left,
     /// and otherwise only replaces nodes.
     Fix(BTreeSet<DomainId>),
+    /// As `Fix`, and the operator takes over these rentals, which are to be left running.
+    FixAndReturn(BTreeSet<DomainId>, BTreeSet<NodeId>),
 }
 
 /// What is on offer in one domain.
@@ -98,6 +100,8 @@ pub enum OfferEvent {
     Rent(HostId, BTreeSet<NodeId>),
     /// Comes after a stop.
     Return(BTreeSet<NodeId>),
+    /// Comes before the starts of a `grow`, whose offer does not stand yet.
+    RentAhead(BTreeSet<NodeId>),
 }
 
 /// An offer, and its nodes as the leader sees them.
@@ -110,6 +114,8 @@ pub struct OfferView {
     pub is_calm: bool,
     pub is_supplier_connected: bool,
     pub rented_by_others: BTreeSet<NodeId>,
+    /// The rentals that a command is starting or stopping.
+    pub switching: BTreeSet<NodeId>,
     /// For each domain on offer that is in touch.
     pub stocks: BTreeMap<DomainId, Stock>,
 }
@@ -147,8 +153,11 @@ fn in_use(job: &Job, domain: DomainId) -> u32 {
 
 impl Offer {
     /// Takes in the event that has made `job`.
-    pub(crate) fn follow(&mut self, event: &Event, job: &Job, now: WallTime) {
+    pub(crate) fn follow(&mut self, event: &Event, has_committed: bool, job: &Job, now: WallTime) {
         self.advance(now);
+        if let Some(attempt) = job.attempt().filter(|_| has_committed) {
+            self.commit(&attempt.resize, job);
+        }
         match event {
             _ if job.is_closed() => self.terms.clear(),
             Event::Abandon(_, nodes) => self.abandon(nodes),
@@ -163,7 +172,6 @@ impl Offer {
                     self.apply(&OfferEvent::Note(text), job, now);
                 }
             }
-            Event::Commit => job.attempt().into_iter().for_each(|at| self.commit(&at.resize, job)),
             _ => {}
         }
         self.prune(job);
@@ -190,7 +198,7 @@ impl Offer {
                 self.rented.extend(started);
                 self.barred.retain(|node| !terms.contains_key(&node.domain()));
             }
-            Some(Amendment::Fix(domains)) => {
+            Some(amendment @ (Amendment::Fix(domains) | Amendment::FixAndReturn(domains, _))) => {
                 for (&domain, terms) in self.terms.iter_mut().filter(|at| domains.contains(at.0)) {
                     let kept = in_use(job, domain);
                     let given_up = terms.wanted.saturating_sub(kept);
@@ -198,8 +206,11 @@ impl Offer {
                     (terms.aim, terms.wanted) = (Aim::Replace, kept);
                 }
                 self.terms.retain(|domain, terms| terms.wanted > 0 || !domains.contains(domain));
-                // The command stops these itself, or was told not to.
-                resize.release.iter().for_each(|node| _ = self.rented.remove(node));
+                if let Amendment::FixAndReturn(_, returned) = amendment {
+                    self.rented.retain(|node| !returned.contains(node));
+                } else if job.began_before_format_8() {
+                    resize.release.iter().for_each(|node| _ = self.rented.remove(node));
+                }
             }
         }
         for (&domain, terms) in &mut self.terms {
@@ -256,6 +267,7 @@ impl Offer {
                     }
                 }
             }
+            OfferEvent::RentAhead(nodes) => self.rented.extend(nodes),
             OfferEvent::Return(nodes) => self.rented.retain(|node| !nodes.contains(node)),
         }
     }
@@ -282,7 +294,7 @@ impl Job {
     pub(crate) fn proposed_terms(&self) -> Option<&BTreeMap<DomainId, Terms>> {
         match self.attempt()?.resize.amendment.as_ref()? {
             Amendment::Stand { terms, .. } => Some(terms),
-            Amendment::Fix(_) => None,
+            Amendment::Fix(_) | Amendment::FixAndReturn(..) => None,
         }
     }
 }

@@ -5,17 +5,27 @@ use std::collections::{BTreeMap, BTreeSet};
 use causeway_wire::{DomainId, JobId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::Job;
+use crate::planted::{Bug, planted};
+use crate::{Job, Snapshot};
 
 /// What the jobs and commands have on one node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeUse {
     pub held_by: Vec<JobId>,
+    /// The shelved jobs whose images it keeps. Others may use it, but it must not be switched off.
+    pub keeps: Vec<JobId>,
     /// The jobs that were started on it by name.
     pub allocated_to: Vec<JobId>,
     /// The jobs that have released it, at home, and have not been offered it since.
     pub released_by: Vec<JobId>,
     pub drain: Option<Drain>,
+}
+
+impl NodeUse {
+    /// Whether nothing is lost if it is switched off.
+    pub fn is_free(&self) -> bool {
+        self.held_by.is_empty() && self.keeps.is_empty()
+    }
 }
 
 /// Who has said that a node is to take no ranks.
@@ -34,9 +44,33 @@ impl Job {
         let consoles = self.console_node().into_iter().chain(self.standbys().iter().copied());
         self.hosts().iter().copied().chain(consoles.filter(|_| !self.is_closed())).collect()
     }
-}
 
-impl Job {
+    /// The nodes that have the images of a shelved job.
+    pub(crate) fn keepers(&self) -> BTreeSet<NodeId> {
+        let shelved = self
+            .shelved()
+            .iter()
+            .filter(|_| !self.began_before_format_8() && !planted(Bug::StopKeepers));
+        shelved.flat_map(Snapshot::holders).collect()
+    }
+
+    /// Those of `nodes` without which the safe snapshot is still whole, and home's copy still whole at home.
+    /// The job holds the others until a newer snapshot or copy has taken the place of theirs.
+    pub(crate) fn dispensable(&self, nodes: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        let anywhere = self.safe_snapshot().map(|it| it.last_holders(nodes, |_| true));
+        let is_home = |node: NodeId| node.domain() == DomainId::HOME;
+        let at_home = self.home_copy().map(|it| it.last_holders(nodes, is_home));
+        let needed = anywhere.into_iter().chain(at_home).flatten();
+        nodes - &needed.filter(|_| !self.began_before_format_8()).collect()
+    }
+
+    /// Whether it has no rank on these hosts, and yet can release none until a newer snapshot or copy is safe.
+    pub fn needs_images_of(&self, nodes: &BTreeSet<NodeId>) -> bool {
+        !nodes.is_empty()
+            && nodes.is_disjoint(&self.occupied_hosts())
+            && self.dispensable(nodes).is_empty()
+    }
+
     /// The hosts that have ranks. A node that was lost after it had finished keeps its seats, but is no host.
     pub(crate) fn occupied_hosts(&self) -> BTreeSet<NodeId> {
         let seated = self.map().seats().iter().map(|seat| seat.node);
@@ -64,7 +98,7 @@ pub fn usable_nodes(
         let is_released = job.is_some_and(|job| used.released_by.contains(&job.id()));
         if used.drain.is_some() {
             continue;
-        } else if seated.contains(&node) || !is_foreign && (is_host || is_in_scope && !is_released)
+        } else if seated.contains(&node) || !is_foreign && !is_released && (is_host || is_in_scope)
         {
             usable.insert(node);
         } else if is_host || is_in_scope && (!is_foreign || job.is_none()) {

@@ -50,6 +50,8 @@ pub enum Bug {
     BlameSnapshotForNode,
     /// An ending drops the job's snapshots, unless it is one of a few that shelve them.
     DropByDefault,
+    /// A node that keeps a shelved job's images may be switched off.
+    StopKeepers,
 }
 
 #[cfg(any(test, feature = "planted-bugs"))]

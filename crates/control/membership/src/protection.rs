@@ -8,7 +8,7 @@
 //! `Marked` and `Undone` are the console's word. Every other step is the nodes' vote.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use causeway_wire::{
@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::planted::{Bug, planted};
 use crate::snapshot::{HomeCopy, ImageSet, Snapshot, SnapshotStep};
-use crate::{Ending, Job, Keeping, Life, Misfit, NodeEntry, Pace, Token, Verdict};
+use crate::{Ending, Incarnation, Job, Keeping, Life, Misfit, NodeEntry, Pace, Token, Verdict};
 
 /// A job remembers this many of its rollbacks.
 const RECOVERIES_MAX: usize = 256;
@@ -88,6 +88,9 @@ pub struct Rollback {
     /// The job's snapshots as it began. A holder that is given up since may turn out to have the last copy.
     #[serde(deserialize_with = "stored::since_8")]
     pub(crate) snapshots_before: Vec<Snapshot>,
+    /// The plan's targets. See [`Job::restorer`].
+    #[serde(deserialize_with = "stored::since_8")]
+    pub(crate) agents: Arc<BTreeMap<NodeId, Incarnation>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -120,6 +123,7 @@ pub struct RollbackPlan {
     /// The node that could not do its part in the rollback before.
     pub failed: Option<NodeId>,
     pub moves: Vec<(MemberId, NodeId)>,
+    /// The nodes of `moves`, and any other with ranks whose agent is not the one that the snapshot names.
     pub targets: Vec<NodeEntry>,
     pub cause: String,
     pub token: Option<Token>,
@@ -488,12 +492,14 @@ impl Job {
             displaced: Arc::default(),
             failed: Vec::new(),
             tokens: Vec::new(),
+            agents: Arc::default(),
             snapshots_before: protection.snapshots.clone(),
         });
         let tries = rollback.tries + u32::from(plan.failed.is_some());
         rollback.tries = if rollback.snapshot == plan.snapshot { tries } else { 0 };
         (rollback.snapshot, rollback.step) = (plan.snapshot, RollbackStep::Stopping);
         Arc::make_mut(&mut rollback.displaced).extend(plan.moves.iter().map(|&(member, _)| member));
+        rollback.agents = Arc::new(plan.targets.iter().map(|it| (it.id, it.incarnation)).collect());
         rollback.failed.extend(plan.failed);
         rollback.tokens.extend(plan.token);
         let recoveries = Arc::make_mut(&mut protection.recoveries);

@@ -160,6 +160,9 @@ impl Registry {
             }
             Record::Offer(id, event, time) => {
                 let job = self.job(*id)?.clone();
+                if matches!(event, OfferEvent::RentAhead(_)) {
+                    self.offers.entry(*id).or_default();
+                }
                 self.offers.get_mut(id)?.apply(event, &job, *time);
                 return None;
             }
@@ -185,11 +188,18 @@ impl Registry {
                 if job.epoch() > before.epoch() {
                     self.limit_accounts();
                 }
-                if **event == Event::Commit {
+                // A rollback commits a long move.
+                let is_decided =
+                    before.undecided().and(job.attempt()).is_some_and(|it| it.is_decided());
+                let has_committed =
+                    **event == Event::Commit || is_decided && !job.began_before_format_8();
+                if has_committed {
                     self.note_releases(&job);
                     job.proposed_terms().inspect(|_| _ = self.offers.entry(job.id()).or_default());
                 }
-                self.offers.entry(job.id()).and_modify(|offer| offer.follow(event, &job, *time));
+                self.offers
+                    .entry(job.id())
+                    .and_modify(|offer| offer.follow(event, has_committed, &job, *time));
                 job
             }
         };
@@ -293,7 +303,8 @@ impl Registry {
     }
 
     pub(crate) fn held_nodes(&self) -> BTreeSet<NodeId> {
-        self.live.values().flat_map(|job| job.held_nodes()).collect()
+        let keepers = self.all().flat_map(|job| job.keepers());
+        self.live.values().flat_map(|job| job.held_nodes()).chain(keepers).collect()
     }
 
     /// What the jobs have on each node. It leaves the drains to the leader, which knows more of them.
@@ -309,6 +320,11 @@ impl Registry {
             for &node in self.released.get(&id).into_iter().flatten() {
                 uses.entry(node).or_default().released_by.push(id);
             }
+        }
+        for job in self.all() {
+            job.keepers()
+                .into_iter()
+                .for_each(|node| uses.entry(node).or_default().keeps.push(job.id()));
         }
         uses
     }

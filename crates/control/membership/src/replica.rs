@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Event, Job, Mark, Position};
 
+/// An agent acts on each release at once.
+const RELEASES_MAX: usize = 256;
+
 pub type Jobs = BTreeMap<JobId, Arc<Job>>;
 
 /// A feed opens with `All`, and then has a `Next` for every record that concerns its reader. So a
@@ -32,15 +35,17 @@ pub enum Item {
         version: u64,
         event: Arc<Event>,
     },
-    /// The job concerns the reader no longer.
+    /// The job concerns the reader no longer, and may have given it up for lost.
     Drop(JobId),
+    /// As `Drop`, but the job has let the reader go in good order, and will never want its images.
+    Release(JobId),
 }
 
 impl Item {
     pub fn job(&self) -> JobId {
         match self {
             Self::Whole(job) => job.id(),
-            Self::Event { job, .. } | Self::Drop(job) => *job,
+            Self::Event { job, .. } | Self::Drop(job) | Self::Release(job) => *job,
         }
     }
 
@@ -49,8 +54,17 @@ impl Item {
         match (was_concerned, after) {
             (true, Some(_)) => Some(self.clone()),
             (false, Some(job)) => Some(Self::Whole(job.clone())),
-            (true, None) => Some(Self::Drop(self.job())),
+            (true, None) => Some(self.farewell()),
             (false, None) => None,
+        }
+    }
+
+    /// What this means for a reader whom it takes out of the job.
+    pub(crate) fn farewell(&self) -> Self {
+        match self {
+            Self::Event { job, event, .. } if !event.may_give_nodes_up() => Self::Release(*job),
+            Self::Release(_) => self.clone(),
+            _ => Self::Drop(self.job()),
         }
     }
 
@@ -67,7 +81,7 @@ impl Item {
                 let applied = job.and_then(|job| Arc::make_mut(job).apply(event).ok());
                 applied.ok_or(Rejection::Forked(*id))?;
             }
-            Self::Drop(id) => drop(jobs.remove(id)),
+            Self::Drop(id) | Self::Release(id) => drop(jobs.remove(id)),
         }
         Ok(())
     }
@@ -109,6 +123,8 @@ pub(crate) struct Replica {
     position: Option<Position>,
     /// From the life before. It stands in for `jobs` until they come.
     inherited: Vec<(JobId, Mark)>,
+    /// The latest jobs to have released it, oldest first.
+    released_by: Vec<JobId>,
 }
 
 fn marks_of(jobs: &Jobs) -> Vec<(JobId, Mark)> {
@@ -117,7 +133,7 @@ fn marks_of(jobs: &Jobs) -> Vec<(JobId, Mark)> {
 
 impl Replica {
     pub fn resume(bookmark: Bookmark) -> Self {
-        Self { jobs: None, position: bookmark.position, inherited: bookmark.marks }
+        Self { position: bookmark.position, inherited: bookmark.marks, ..Self::default() }
     }
 
     /// Goes on with the jobs of the life before, if no feed has opened and they are just those that it last held.
@@ -145,6 +161,10 @@ impl Replica {
 
     pub fn job(&self, id: JobId) -> Option<&Arc<Job>> {
         self.jobs()?.get(&id)
+    }
+
+    pub fn released_by(&self) -> &[JobId] {
+        &self.released_by
     }
 
     pub fn position(&self) -> Option<Position> {
@@ -181,7 +201,8 @@ impl Replica {
         if let Some((id, _)) = marks.into_iter().find(forked) {
             return Err(Rejection::Forked(id));
         }
-        *self = Self { jobs: Some(jobs), position: Some(position), inherited: Vec::new() };
+        self.released_by.retain(|id| !jobs.contains_key(id));
+        (self.jobs, self.position, self.inherited) = (Some(jobs), Some(position), Vec::new());
         Ok(())
     }
 
@@ -198,6 +219,11 @@ impl Replica {
         }
         item.map_or(Ok(()), |item| item.apply(jobs))?;
         *own = position;
+        self.released_by.retain(|id| !jobs.contains_key(id));
+        if let Some(&Item::Release(id)) = item {
+            self.released_by.push(id);
+            self.released_by.drain(..self.released_by.len().saturating_sub(RELEASES_MAX));
+        }
         Ok(true)
     }
 }

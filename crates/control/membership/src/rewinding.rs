@@ -9,13 +9,21 @@ use std::sync::Arc;
 use causeway_wire::{Change, Epoch, MemberId, NodeId, Seat, Timeline, codec};
 
 use crate::planted::{Bug, planted};
-use crate::{Job, Snapshot};
+use crate::{Incarnation, Job, Snapshot};
 
 impl Job {
     /// Whether a node may deliver a frame. Those of an abandoned timeline have valid sequence numbers, and a
     /// node that the job has given up may run on.
     pub fn hears(&self, timeline: Timeline, source: NodeId) -> bool {
         (timeline == self.timeline() && self.hosts.contains(&source)) || planted(Bug::HearOldFrames)
+    }
+
+    /// The one life of a node's agent that may restore ranks in the rollback. A later life may be reading a
+    /// relay that lags, while those ranks have long run, and would start them a second time on one timeline.
+    pub(crate) fn restorer(&self, node: NodeId) -> Option<Incarnation> {
+        let rollback = self.rollback()?;
+        let own = || self.snapshot(rollback.snapshot)?.sets.iter().find(|set| set.owner == node);
+        rollback.agents.get(&node).copied().or_else(|| Some(own()?.incarnation))
     }
 
     /// The members of a snapshot, each on the node that it has now. One that has finished since is on the

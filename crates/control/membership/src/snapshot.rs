@@ -1,5 +1,6 @@
 //! One snapshot of a whole job: how far it has come, and which nodes hold its images.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use causeway_wire::{DomainId, Epoch, MemberId, NodeId, Shard, SnapshotId, stored};
@@ -154,6 +155,24 @@ impl Snapshot {
         let left = |set| self.confirmed(set).filter(|&node| !gone(node));
         self.is_with_console
             || self.is_safe() && self.sets.iter().all(|set| set.fatal_losses(left(set)) > 0)
+    }
+
+    /// Those of `leaving` that hold images which the other holders that `count` do not have whole.
+    pub(crate) fn last_holders(
+        &self,
+        leaving: &BTreeSet<NodeId>,
+        counts: impl Fn(NodeId) -> bool,
+    ) -> Vec<NodeId> {
+        let mut last = Vec::new();
+        for set in self.sets.iter().filter(|_| !self.is_with_console) {
+            let holders = self.confirmed(set).filter(|&node| counts(node));
+            let (going, staying): (Vec<_>, Vec<_>) =
+                holders.partition(|node| leaving.contains(node));
+            if set.fatal_losses(staying.into_iter()) == 0 {
+                last.extend(going);
+            }
+        }
+        last
     }
 
     /// Whether `node` is to hold a member's image, or a shard of it.

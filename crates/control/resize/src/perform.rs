@@ -8,19 +8,20 @@ use causeway_fleet::Fleets;
 use causeway_history::ResizeOutcome;
 use causeway_membership::{Job, Outcome, Resize};
 use causeway_membership_driver::Client;
-use causeway_wire::WorldId;
+use causeway_wire::{JobId, WorldId};
 
 use crate::plan::Plan;
 use crate::review::Review;
 use crate::{Command, Grow, Report, Scene, progress, recovery, refuse, standing, start, turn};
 
-/// There is no outcome in a dry run.
+/// There is no outcome in a dry run. `leave_supplier` is called before a `grow` starts machines for an offer.
 pub async fn perform(
     command: &Command,
     client: &Client,
     fleets: &Fleets,
     began: Instant,
     report: &mut Report,
+    leave_supplier: impl AsyncFnOnce(JobId),
 ) -> anyhow::Result<Option<Outcome>> {
     let options = command.options();
     let mut first = client.job(&options.job).await?;
@@ -31,7 +32,9 @@ pub async fn perform(
     }
     let (mut command, mut turn_began, grown) = (command, began, std::cell::OnceCell::new());
     if let Command::Grow(grow) = command {
-        let Some(gathered) = start::gather(client, fleets, &first, grow, report).await? else {
+        let Some(gathered) =
+            start::gather(client, fleets, &first, grow, report, leave_supplier).await?
+        else {
             return Ok(None);
         };
         command = grown.get_or_init(|| Command::Grow(Grow { gathered, ..grow.clone() }));
@@ -46,8 +49,9 @@ pub async fn perform(
             return refuse("ranks joined or left meanwhile, so their numbers changed; try again");
         }
         let scene = Scene::look(client, job, options, &command.targets()).await?;
-        let mut attempt =
-            async |scene: &Scene<'_>| carry_out(command, scene, client, began, report).await;
+        let mut attempt = async |scene: &Scene<'_>| {
+            carry_out(command, scene, client, fleets, began, report).await
+        };
         match command {
             Command::Grow(_) | Command::Shrink { .. } => {
                 turn::around_faulty_targets(scene, attempt).await
@@ -62,11 +66,12 @@ async fn carry_out(
     command: &Command,
     scene: &Scene<'_>,
     client: &Client,
+    fleets: &Fleets,
     began: Instant,
     report: &mut Report,
 ) -> anyhow::Result<Option<Outcome>> {
     let mut plan = Plan::make(command, scene).await?;
-    plan.amendment = standing::amendment(command, &plan, scene);
+    plan.amendment = standing::amendment(command, &plan, scene, fleets);
     let may_go_back = matches!(command, Command::Grow(Grow { stay: false, .. }));
     let way_back = if may_go_back { plan.way_back(scene.job.map()) } else { Vec::new() };
     let expectation = plan.expectation;

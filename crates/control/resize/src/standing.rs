@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use causeway_fleet::Fleets;
 use causeway_membership::{Aim, Amendment, OfferEvent, Terms};
 use causeway_membership_driver::Client;
 use causeway_placement::{BURST_USUAL, Place, Standing};
@@ -19,7 +20,12 @@ pub fn nodes_by_domain(map: &RankMap) -> BTreeMap<DomainId, BTreeSet<NodeId>> {
     nodes
 }
 
-pub fn amendment(command: &Command, plan: &Plan, scene: &Scene) -> Option<Amendment> {
+pub fn amendment(
+    command: &Command,
+    plan: &Plan,
+    scene: &Scene,
+    fleets: &Fleets,
+) -> Option<Amendment> {
     Some(match command {
         Command::Grow(_) if !command.makes_standing_offer() => return None,
         Command::Grow(grow) => Amendment::Stand {
@@ -27,9 +33,14 @@ pub fn amendment(command: &Command, plan: &Plan, scene: &Scene) -> Option<Amendm
             burst: grow.burst.unwrap_or(BURST_USUAL),
             started: grow.gathered.started.clone(),
         },
-        Command::Shrink { nodes, .. } => {
+        Command::Shrink { nodes, no_stop, .. } => {
             let named = nodes.iter().filter_map(|share| scene.pool.domain(&share.domain).ok());
-            Amendment::Fix(named.chain(plan.release.iter().map(|node| node.domain())).collect())
+            let domains = named.chain(plan.release.iter().map(|node| node.domain())).collect();
+            if !no_stop {
+                return Some(Amendment::Fix(domains));
+            }
+            let released = scene.named(plan.release.iter().copied());
+            Amendment::FixAndReturn(domains, fleets.listed_ids(&released))
         }
         Command::Move { .. } | Command::Join { .. } | Command::Leave { .. } => fix_all(scene),
     })

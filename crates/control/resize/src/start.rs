@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 
 use causeway_fleet::reach::Reach;
 use causeway_fleet::{Fleet, Fleets, NodeList, pool};
-use causeway_membership::{DomainView, Job};
+use causeway_membership::{DomainView, Job, OfferEvent};
 use causeway_membership_driver::Client;
 use causeway_placement::{Node, Place, Pool, Share, Standing};
-use causeway_wire::{DomainId, NodeId};
+use causeway_wire::{DomainId, JobId, NodeId};
 use futures::future::try_join_all;
 
 use super::plan::Plan;
@@ -40,6 +40,7 @@ pub async fn gather(
     job: &Arc<Job>,
     grow: &Grow,
     report: &mut Report,
+    leave_supplier: impl AsyncFnOnce(JobId),
 ) -> anyhow::Result<Option<Gathered>> {
     // The deadline must leave time for the resize itself.
     let limited =
@@ -84,6 +85,13 @@ pub async fn gather(
     let mut programs = starting.flat_map(|fleet| fleet.start.iter().chain(&fleet.stop));
     programs.try_for_each(|program| reach.admit(program))?;
     report.started_nodes = report.starts.claim(client, &needed).await?;
+    if !grow.once && !report.started_nodes.is_empty() {
+        // Whatever becomes of this command, another will then stop them.
+        client
+            .offer(job.id(), Some(OfferEvent::RentAhead(report.started_nodes.ids().collect())))
+            .await?;
+        leave_supplier(job.id()).await;
+    }
     let starting = fleets.iter().map(|fleet| (fleet, fleet.among(&report.started_nodes)));
     let start = async |(fleet, nodes): (&Fleet, NodeList)| {
         report

@@ -3,9 +3,8 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::sync::Arc;
 
-use causeway_membership::{Job, Jobs};
+use causeway_membership::Jobs;
 use causeway_wire::JobId;
 use causeway_wire::local::ToRank;
 use tokio::sync::Notify;
@@ -58,40 +57,12 @@ impl Agent {
         self.jobs.borrow_mut().entry(id).or_insert_with(add).clone()
     }
 
-    /// A job that has gone while it had ranks here, or while the agent was down, may have been shelved meanwhile.
-    fn shelve(&self, jobs: &Jobs) {
-        let (node, last_seen) = (&self.node, |id| self.find(id)?.scope.known_replica());
-        let was_needed = |job: Arc<Job>| {
-            job.ending().is_none()
-                && job.map().seats().iter().any(|it| it.node == node.follower.node())
-        };
-        let mut known = node.images.jobs();
-        known.extend(self.jobs.borrow().keys());
-        for id in known.into_iter().filter(|id| !jobs.contains_key(id)) {
-            if last_seen(id).is_none_or(was_needed) {
-                node.shelve_images(id);
-            }
-            node.shelf.forget(id);
-        }
-        for (&id, job) in jobs {
-            if last_seen(id).is_none()
-                && let Err(error) = node.shelf.reserve(job)
-            {
-                tracing::warn!("the images of {id} will not outlive it: {error}");
-            }
-            if !job.shelved().is_empty() {
-                node.shelve_images(id);
-            }
-        }
-    }
-
     pub fn follow(&self, jobs: &Jobs) {
-        self.shelve(jobs);
+        self.node.tend_shelf(jobs, self.jobs.borrow().keys().copied());
         self.jobs
             .borrow_mut()
             .extract_if(.., |id, _| !jobs.contains_key(id))
             .for_each(|(_, job)| job.disown());
-        self.node.retain_images(|id| jobs.contains_key(&id));
         for (&id, replica) in jobs {
             let older = self.find(id).filter(|job| job.recovery.is_superseded_by(replica));
             older.iter().for_each(|_| drop(self.jobs.borrow_mut().remove(&id)));

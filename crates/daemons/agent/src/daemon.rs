@@ -56,9 +56,12 @@ async fn serve(agent: &Rc<Agent>) -> anyhow::Result<()> {
     let mut consoles = node.mesh.listen(consoles::SERVICE);
     let (mut jobs, mut reach) = (node.follower.jobs(), node.mesh.reach());
     jobs.mark_changed();
+    let mut shelf_retries = tokio::time::interval(shelf::SWEEP_PERIOD);
+    shelf_retries.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
         tokio::select! {
             Ok(()) = jobs.changed() => jobs.borrow_and_update().iter().for_each(|jobs| agent.follow(jobs)),
+            _ = shelf_retries.tick(), if node.shelf.is_behind() => jobs.mark_changed(),
             Ok(()) = reach.changed() => agent.touch(),
             () = node.images.acquired.notified() => agent.touch(),
             () = node.demand_changed.notified() => agent.deal_cores(),

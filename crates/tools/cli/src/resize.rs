@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use anyhow::anyhow;
 use causeway_fleet::{Fleets, NodeList, Stopped};
-use causeway_membership::Outcome;
+use causeway_membership::{OfferEvent, Outcome};
 use causeway_membership_driver::Client;
 use causeway_resize::{Command, Report, divide, perform, refusal_as_outcome};
 use causeway_wire::JobId;
@@ -20,7 +20,9 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
         let mut interruptions = Interruptions::of(fleets)?;
         let mut resize = async |command: &Command| {
             let request = async |report: &mut Report, began| {
-                perform(command, client, fleets, began, report).await
+                let leave_supplier =
+                    async |job| fleet::supply::leave_running(client, fleets, job).await;
+                perform(command, client, fleets, began, report, leave_supplier).await
             };
             conclude(client, fleets, globals, Some(command), &mut interruptions, request).await
         };
@@ -106,13 +108,15 @@ async fn conclude(
             Stopped::interrupted(client, fleets, &idle).await
         }
     };
-    if let Some(job) = offered_to.filter(|_| is_committed && fleets.can_start())
-        && let Err(error) =
-            fleet::supply::leave_running(client, fleets, job, &report.stopped.stopped_nodes).await
+    if let Some(job) = report.job.filter(|_| !report.stopped.stopped_nodes.is_empty()) {
+        let returned = OfferEvent::Return(fleets.listed_ids(&report.stopped.stopped_nodes));
+        // If the log does not hear of it, `supply` stops them again.
+        client.offer(job, Some(returned)).await.ok();
+    }
+    if let Some(job) =
+        offered_to.filter(|_| is_committed && fleets.can_start() && !has_started_nodes)
     {
-        eprintln!(
-            "causeway: no nodes will be started or stopped for the offer, since `causeway supply` cannot be left running: {error:#}"
-        );
+        fleet::supply::leave_running(client, fleets, job).await;
     }
     Ok((report, status?))
 }

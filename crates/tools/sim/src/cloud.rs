@@ -29,6 +29,10 @@ pub struct Cloud {
 }
 
 impl Cloud {
+    pub fn is_stopped(&self, node: NodeId) -> bool {
+        self.machines.contains(&node) && !self.rented.contains_key(&node)
+    }
+
     pub fn new(scenario: &Scenario) -> Self {
         let Some(limit) = scenario.nodes_on_offer else { return Self::default() };
         let spares = scenario.nodes_and_spares().1.into_iter();
@@ -61,6 +65,9 @@ impl Context {
         if self.checks.jobs().any(|job| job.held_nodes().contains(&node)) {
             self.checks.fail(format!("{node:?} is stopped while a job holds it"));
         }
+        if let Some(loss) = self.lost_image(Some(node)) {
+            self.checks.fail(format!("{node:?} is stopped, and {loss}"));
+        }
     }
 }
 
@@ -80,7 +87,7 @@ impl World {
             } else if !is_up && context.cloud.off.insert(id) {
                 context.checks.see_outage(id, Duration::from_secs(3600));
                 context.network.crash(id.0, &mut context.agenda);
-                context.archives.retain(id, |_, _| false);
+                context.archives.wipe(id);
                 self.nodes.entry(id).and_modify(|node| node.lose_power(context));
             }
         }

@@ -122,6 +122,7 @@ impl World {
             .or((!self.context.archives.is_empty()).then(|| "a node has an image".into()))
             .or(command.map(|id| format!("{id:?} runs")))
             .or(self.cloud_leftover())
+            .or_else(|| self.context.lost_image(None))
     }
 
     fn launch(&mut self, request: impl FnOnce(HostId) -> Request) -> HostId {

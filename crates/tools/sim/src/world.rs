@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use causeway_membership::ImageId;
 use causeway_membership::Job;
 use causeway_membership::messages::Link;
 use causeway_wire::{Epoch, HostId, JobId, MemberId, NodeId, Role, Timeline};
@@ -30,6 +31,8 @@ pub struct Context {
     /// Each member's memory on each timeline. The two copies of a mover share it, since only one of them may run.
     pub ranks: BTreeMap<(JobId, Timeline, MemberId), Rank>,
     pub archives: Archives,
+    /// The jobs whose shelves are needed no more: their user has cancelled them, or they have been gathered.
+    pub given_up: BTreeSet<JobId>,
     pub cloud: Cloud,
     pub spools: BTreeMap<JobId, Spool>,
     /// The chance that a founder spawns, each second.
@@ -51,6 +54,22 @@ impl Context {
     pub fn soon(&mut self, node: NodeId, milliseconds: u64, event: NodeEvent) {
         let milliseconds = if self.scenario.is_measured() { 0 } else { milliseconds };
         self.agenda.within(milliseconds, Event::Node(node, event));
+    }
+
+    /// An image that a job is to go back to or be resumed from, and that no disk has `apart_from` one,
+    /// though no fault has touched it.
+    pub fn lost_image(&self, apart_from: Option<NodeId>) -> Option<String> {
+        self.checks.jobs().filter(|job| !self.given_up.contains(&job.id())).find_map(|job| {
+            let (id, snapshot) = (job.id(), job.safe_snapshot().or(job.shelved().last())?);
+            let mut images =
+                snapshot.members().map(|member| ImageId { snapshot: snapshot.id, member });
+            let is_gone = |&node: &NodeId| Some(node) == apart_from || self.cloud.is_stopped(node);
+            let is_lost = |&image: &ImageId| {
+                self.archives.disks_with(id, image).iter().all(is_gone)
+                    && !self.archives.was_damaged(id, image)
+            };
+            images.find(is_lost).map(|image| format!("no disk has {id}'s {image:?}"))
+        })
     }
 
     pub fn see_logged(&mut self, job: &Arc<Job>) {
@@ -127,6 +146,7 @@ impl World {
                 checks: Checks::default(),
                 ranks: BTreeMap::new(),
                 archives: Archives::default(),
+                given_up: BTreeSet::new(),
                 cloud: Cloud::new(&scenario),
                 spools: BTreeMap::new(),
                 spawn_chance: if agenda.chance(0.4) {

@@ -70,4 +70,5 @@ caught! { protected, causeway_membership::planted:
 caught! { mishaps, causeway_membership::planted:
     blaming_a_snapshot_for_a_full_disk = BlameSnapshotForNode,
     dropping_snapshots_at_an_ending = DropByDefault,
+    stopping_the_machines_of_a_shelved_job = StopKeepers,
 }

@@ -295,6 +295,10 @@ impl Coordinator {
         let step = next_of_attempt(job, ballot, timers.stall())
             .or_else(|| gives_way.then(|| Event::Abort(Attempt::GAVE_WAY.into())))
             .or_else(|| self.give_way(job, &mut timers.notices));
+        // The job goes on holding the nodes whose images it cannot do without.
+        if attempt.is_decided() && self.is_notice_waiting(job, &mut timers.notices) {
+            return step;
+        }
         step.and_then(|step| self.after_snapshot(job, ballot, timers.attempt.as_mut()?, step))
             .or_else(|| {
                 (is_late && !attempt.is_decided()).then(|| {

@@ -108,7 +108,8 @@ impl Coordinator {
 
     /// Whether a node that the job holds has drained itself.
     pub(super) fn is_warned(&self, job: &Job) -> bool {
-        self.domains.self_drained(self.vigil.now()).any(|node| job.hosts().contains(&node))
+        let warned = self.warned_hosts(job);
+        !warned.is_empty() && !job.needs_images_of(&warned)
     }
 
     /// Brings the log up to the listings. When it is full, it forgets the nodes that are silent.

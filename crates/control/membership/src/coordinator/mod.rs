@@ -320,6 +320,7 @@ impl Coordinator {
         self.log_self_drains();
         self.end_orphaned_switchings();
         self.tend_offers();
+        self.expire_shelves();
         self.locate_consoles();
         self.announce_vacated();
         self.ping();

@@ -8,7 +8,7 @@ use causeway_wire::{Change, DomainId, HostId, JobId, NodeId};
 use super::Coordinator;
 use crate::job::span;
 use crate::messages::Reply;
-use crate::{Job, Life, NodeInfo, Offer, OfferEvent, OfferView, Record, Stock, Terms};
+use crate::{Job, Life, NodeInfo, Offer, OfferEvent, OfferView, Record, Stock, Switch, Terms};
 
 /// A reserved node is left to its job for this long, in which the resize begins.
 const RESERVATION_TIME: Duration = Duration::from_secs(2);
@@ -101,7 +101,8 @@ impl Coordinator {
     /// True once the log has it.
     fn log_offer(&mut self, job: &Job, event: OfferEvent) -> bool {
         let offer = self.registry.offers().get(&job.id());
-        offer.is_none_or(|offer| offer.has_taken(&event, job)) || {
+        let makes_offer = matches!(event, OfferEvent::RentAhead(_));
+        offer.map_or(!makes_offer, |offer| offer.has_taken(&event, job)) || {
             let record = Record::Offer(job.id(), event, self.wall_time());
             self.log_drains(false, BTreeSet::new(), record)
         }
@@ -138,9 +139,10 @@ impl Coordinator {
             OfferEvent::Restock { .. } => false,
             OfferEvent::Weighed(..) | OfferEvent::Note(_) | OfferEvent::Withdraw(_) => true,
             // A detached console has no say in what is rented.
-            OfferEvent::Supply(_) | OfferEvent::Rent(..) | OfferEvent::Return(_) => {
-                command.delegation().is_none()
-            }
+            OfferEvent::Supply(_)
+            | OfferEvent::Rent(..)
+            | OfferEvent::RentAhead(_)
+            | OfferEvent::Return(_) => command.delegation().is_none(),
         };
         if !event.is_none_or(is_allowed) {
             return Some(Reply::Error("these credentials do not allow that".into()));
@@ -157,6 +159,9 @@ impl Coordinator {
         let in_touch = offer.terms.keys().filter(|&&domain| self.domains.is_live(domain, now));
         let is_well =
             |node| self.domains.node(node, now).is_some() && self.drain_of(node).is_none();
+        let power = self.registry.power();
+        let is_switched =
+            |node| power.is_under(Switch::Start, node) || power.is_under(Switch::Stop, node);
         Some(OfferView {
             now: self.wall_time(),
             epoch: job.epoch(),
@@ -169,6 +174,7 @@ impl Coordinator {
                 .filter(|(_, other)| !other.terms.is_empty())
                 .flat_map(|(_, other)| other.rented.iter().copied())
                 .collect(),
+            switching: offer.rented.iter().copied().filter(|&node| is_switched(node)).collect(),
             stocks: in_touch.map(|&domain| (domain, self.stock(job, domain))).collect(),
             offer,
         })

@@ -11,8 +11,8 @@ use super::decide::clip;
 use crate::ending::SIGTERM;
 use crate::planted::{Bug, planted};
 use crate::{
-    Blame, Cause, Exit, Finding, Job, NodeEntry, NodeInfo, Protect, Rollback, RollbackPlan,
-    RollbackStep, Snapshot, Token,
+    Attempt, Blame, Cause, Exit, Finding, Job, NodeEntry, NodeInfo, Protect, Rollback,
+    RollbackPlan, RollbackStep, Snapshot, Token,
 };
 
 /// A snapshot is given up once this many of its holders have had a whole image and could not restart its rank.
@@ -260,6 +260,26 @@ pub(super) fn plan<'a>(
     Ok(RollbackPlan { snapshot: snapshot.id, lost, failed, moves, targets, cause, token })
 }
 
+/// Completes the plan's targets with the agents that its snapshot does not know.
+pub(super) fn with_restorers<'a>(
+    job: &Job,
+    mut plan: RollbackPlan,
+    live: impl Fn(NodeId) -> Option<&'a NodeInfo>,
+) -> RollbackPlan {
+    let sets = job.snapshot(plan.snapshot).into_iter().flat_map(|snapshot| snapshot.sets.iter());
+    let owners = sets.map(|set| (set.owner, set.incarnation));
+    let known =
+        BTreeMap::from_iter(owners.chain(plan.targets.iter().map(|it| (it.id, it.incarnation))));
+    let seated = job.map().seats().iter().map(|seat| seat.node);
+    let moves = job.attempt().into_iter().flat_map(Attempt::moves).chain(&plan.moves);
+    let mut nodes = &BTreeSet::from_iter(seated.chain(moves.map(|&(_, node)| node))) & job.hosts();
+    plan.lost.iter().for_each(|node| _ = nodes.remove(node));
+    let unknown =
+        nodes.into_iter().filter_map(live).filter(|it| known.get(&it.id) != Some(&it.incarnation));
+    plan.targets.extend(unknown.map(NodeEntry::from));
+    plan
+}
+
 /// For each member that must be restored with others, the seat of one of those. A move may have parted them since they
 /// stopped sharing. The leader is one that has stayed where the images were made, if any has.
 fn leaders(snapshot: &Snapshot, seats: &[Seat]) -> BTreeMap<MemberId, Seat> {
@@ -346,6 +366,9 @@ impl Coordinator {
             Err(Impasse::NoNode(_)) => plan(job, loss, |domain| self.occupied(job, domain)),
             plan => plan,
         };
+        let plan = plan.map(|plan| {
+            with_restorers(job, plan, |node| self.domains.node(node, self.vigil.now()))
+        });
         Some(plan.map_err(|impasse| impasse.to_string()))
     }
 

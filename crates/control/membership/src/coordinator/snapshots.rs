@@ -271,7 +271,10 @@ impl Coordinator {
             return None;
         } else if let Some(pace) = schedule.new_pace(job) {
             return Some(pace);
-        } else if schedule.is_due(job, now) || is_damaged(job.safe_snapshot()) {
+        } else if schedule.is_due(job, now)
+            || is_damaged(job.safe_snapshot())
+            || self.rests_on_drained_nodes(job)
+        {
             return self.freeze(job, ballot, None).filter(|_| schedule.has_console);
         }
         let newest = job.safe_snapshot().filter(|snapshot| snapshot.home == HomeCopy::Absent)?;
@@ -286,15 +289,25 @@ impl Coordinator {
         self.send_home(job, is_due.then_some(newest)?)
     }
 
+    /// Whether the safe snapshot is all that keeps the job on nodes that are to go.
+    fn rests_on_drained_nodes(&self, job: &Job) -> bool {
+        let mut drained = BTreeSet::from_iter(self.domains.self_drained(self.vigil.now()));
+        drained.extend(self.registry.drained().keys());
+        drained.retain(|node| job.hosts().contains(node));
+        let snapshot =
+            job.safe_snapshot().filter(|_| !drained.is_empty() && job.snapshot_trouble().is_none());
+        snapshot.is_some_and(|it| {
+            !it.last_holders(&(&drained - &job.occupied_hosts()), |_| true).is_empty()
+        })
+    }
+
     /// Whether home has a copy, on as many of its nodes as it can.
     fn is_home_covered(&self, job: &Job) -> bool {
-        let count = |set: &ImageSet| {
-            set.fatal_losses(set.nodes().filter(|node| node.domain() == DomainId::HOME))
-        };
+        let usable = BTreeSet::from_iter(self.usable(job, DomainId::HOME).map(|node| node.id));
+        let count =
+            |set: &ImageSet| set.fatal_losses(set.nodes().filter(|node| usable.contains(node)));
         let fewest = job.home_copy().and_then(|snapshot| snapshot.sets.iter().map(count).min());
-        fewest.is_some_and(|fewest| {
-            fewest >= HOME_HOLDERS || self.usable(job, DomainId::HOME).count() <= fewest
-        })
+        fewest.is_some_and(|fewest| fewest >= HOME_HOLDERS.min(usable.len()))
     }
 
     /// Begins a snapshot, if every rank runs in the current epoch and every node answers.

@@ -1,12 +1,14 @@
 //! A job that has lost too many nodes to roll back waits for them, and is shelved if they stay away.
 //! See `journal/keeping-a-job.md`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_wire::MemberId;
 
 use super::Coordinator;
 use super::rollbacks::Loss;
+use crate::timing::SHELF_LIFE;
 use crate::{Cause, Event, Exit, Job, Protect};
 
 /// When the leader first and last found that a job could not roll back.
@@ -47,6 +49,22 @@ impl Coordinator {
         } else {
             return None;
         }))
+    }
+
+    /// Gives up the jobs whose nodes no longer keep their images.
+    pub(super) fn expire_shelves(&mut self) {
+        let now = self.wall_time();
+        let is_expired = |job: &&Arc<Job>| {
+            !job.shelved().is_empty()
+                && self
+                    .registry
+                    .account(job, now)
+                    .is_some_and(|it| now.since(it.until()) > SHELF_LIFE)
+        };
+        for job in Vec::from_iter(self.registry.ended().filter(is_expired).cloned()) {
+            let reason = format!("it was not resumed within {} hours", SHELF_LIFE.as_secs() / 3600);
+            self.append(&job, Event::Protect(Protect::Forfeit(reason)));
+        }
     }
 
     /// For a job with no loss: ends its wait once all its nodes answer.

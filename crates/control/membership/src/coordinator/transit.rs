@@ -6,7 +6,7 @@ use std::time::Duration;
 use causeway_wire::{DomainId, NodeId};
 
 use super::Coordinator;
-use crate::{Attempt, Event, ImageSet, Job, NodeEntry, NodeInfo, Phase};
+use crate::{Attempt, Event, ImageSet, Job, NodeEntry, NodeInfo};
 
 /// After this many snapshots have failed, a move copies its ranks directly. The cause may be a rank that stays.
 const SNAPSHOTS_MAX: u8 = 2;
@@ -64,8 +64,23 @@ pub(super) fn redirection<'a>(
     Some(Event::Redirect(spares))
 }
 
+/// Names the targets' agents that have restarted, so that they may restore their ranks.
+pub(super) fn renaming<'a>(
+    job: &Job,
+    live: impl Fn(NodeId) -> Option<&'a NodeInfo>,
+) -> Option<Event> {
+    let targets = BTreeSet::from_iter(job.moves_by(job.transit()?).iter().map(|&(_, node)| node));
+    let agents = &job.attempt()?.agents;
+    let restarted = targets
+        .into_iter()
+        .filter_map(live)
+        .filter(|it| agents.get(&it.id) < Some(&it.incarnation));
+    let restarted = Vec::from_iter(restarted.map(|node| (node.id, NodeEntry::from(node))));
+    (!restarted.is_empty()).then_some(Event::Redirect(restarted))
+}
+
 impl Coordinator {
-    fn warned_hosts(&self, job: &Job) -> BTreeSet<NodeId> {
+    pub(super) fn warned_hosts(&self, job: &Job) -> BTreeSet<NodeId> {
         let drained = self.domains.self_drained(self.vigil.now());
         drained.filter(|node| job.hosts().contains(node)).collect()
     }
@@ -81,6 +96,7 @@ impl Coordinator {
             free.retain(|node| takes_free_nodes && !uses.contains_key(&node.id));
             [self.usable_with_spares(job, domain, gone.len()), free].concat()
         })
+        .or_else(|| renaming(job, |node| self.domains.node(node, self.vigil.now())))
     }
 
     /// The hosts whose notice has waited for a move long enough.
@@ -108,14 +124,43 @@ impl Coordinator {
         warned.into_iter().flatten().filter(|node| !lost.contains(node)).collect()
     }
 
-    /// Aborts a move that keeps the job on a node which has had notice since, and is not expendable.
+    /// Whether a node's ranks have waited long enough for their turn to leave.
+    pub(super) fn is_notice_waiting(&self, job: &Job, notices: &mut Notices) -> bool {
+        self.overdue_notices(job, notices).is_some_and(|it| !it.is_disjoint(&job.occupied_hosts()))
+    }
+
+    /// Aborts a resize, in whichever phase, that is in the way of a notice which cannot be spared.
     pub(super) fn give_way(&self, job: &Job, notices: &mut Notices) -> Option<Event> {
-        let is_copying = |at: &&Attempt| at.phase != Phase::Staging && !at.moves().is_empty();
-        let attempt = job.undecided().filter(is_copying)?;
-        let news = &self.overdue_notices(job, notices)? - &notices.heeded;
+        let attempt = job.undecided().filter(|attempt| attempt.spawn.is_none())?;
+        let warned = self.overdue_notices(job, notices)?;
+        let news = Some(&warned - &notices.heeded).filter(|news| !news.is_empty())?;
         let planned = job.map().apply(&attempt.resize.change).ok()?;
-        let name = job.node_name(planned.seats().iter().find(|at| news.contains(&at.node))?.node);
+        let staying = planned.seats().iter().map(|seat| seat.node);
+        let node =
+            staying.chain(self.slow_sources(job, attempt, &warned)).find(|at| news.contains(at))?;
         notices.heeded.extend(news);
-        Some(Event::Abort(format!("{name} asked to be drained{}", Attempt::INTERRUPTED)))
+        Some(Event::Abort(format!(
+            "{} asked to be drained{}",
+            job.node_name(node),
+            Attempt::INTERRUPTED
+        )))
+    }
+
+    /// The nodes whose ranks a move sends across a link, though a drain could leave them in their domain.
+    fn slow_sources(&self, job: &Job, attempt: &Attempt, warned: &BTreeSet<NodeId>) -> Vec<NodeId> {
+        let release = &attempt.resize.release;
+        let is_drain = !release.is_empty() && release.iter().all(|node| warned.contains(node));
+        let mut roomy = job.domains();
+        roomy.retain(|&domain| {
+            let has_open_host =
+                self.open_nodes(domain).iter().any(|it| job.hosts().contains(&it.id));
+            !is_drain && (has_open_host || !self.usable_with_spares(job, domain, 1).is_empty())
+        });
+        let source = |&(member, target): &(_, NodeId)| {
+            let source = job.seat(member)?.node;
+            (source.domain() != target.domain() && roomy.contains(&source.domain()))
+                .then_some(source)
+        };
+        attempt.moves().iter().filter_map(source).collect()
     }
 }

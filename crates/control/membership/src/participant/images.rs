@@ -152,6 +152,9 @@ impl Reviewer<'_> {
                 self.review_restore(seat, image, progress, rollback.step);
             }
         }
+        // They go when the job does, so that the agent has until then to shelve them.
+        let is_shelved = |image: &&ImageId| job.shelved().iter().any(|it| it.id == image.snapshot);
+        wanted.extend(self.facts.images.images.keys().filter(is_shelved));
         // What has crossed for a rank need not cross again in a rollback.
         let is_own = |(image, progress): &(&ImageId, &Progress)| {
             **progress == Progress::Done
@@ -214,8 +217,11 @@ impl Reviewer<'_> {
             }
             (None, ..) if process.is_some() => Blame::Neither.of("its agent restarted"),
             (None, Progress::Done, _) if step == RollbackStep::Restoring => {
-                self.image_actions.push(ImageAction::Restore(copy, image));
-                return self.find(Finding::Unrestored, true);
+                if self.job.restorer(seat.node) == Some(self.facts.incarnation) {
+                    self.image_actions.push(ImageAction::Restore(copy, image));
+                    return self.find(Finding::Unrestored, true);
+                }
+                Blame::Neither.of("its agent restarted")
             }
             (None | Some(Progress::Working), ..) => return self.find(Finding::Unrestored, true),
         };

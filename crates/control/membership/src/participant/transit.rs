@@ -26,6 +26,8 @@ impl Reviewer<'_> {
             let transfer = Transfer { attempt: attempt.id, outgoing: vec![], incoming: vec![] };
             self.actions.push(Action::StageMove(transfer));
         }
+        // As with `Job::restorer`. The leader names each new life, unless the move is over.
+        let is_named = attempt.agents.get(&self.facts.node) == Some(&self.facts.incarnation);
         for member in arriving {
             let (copy, image) =
                 (CopyId { member, made_by: attempt.id }, ImageId { snapshot, member });
@@ -41,7 +43,7 @@ impl Reviewer<'_> {
                     Some(format!("its new copy {}", Cause::Exited(exit)))
                 }
                 (None, ..) if process.is_some() => Some("its agent restarted".into()),
-                (None, Some(Progress::Done), _) => {
+                (None, Some(Progress::Done), _) if is_named => {
                     self.image_actions.push(ImageAction::Restore(copy, image));
                     None
                 }

@@ -2,6 +2,7 @@
 
 mod age;
 mod bench;
+mod endings;
 mod feeds;
 mod fuzz;
 mod life;

@@ -155,25 +155,9 @@ impl Node {
         self.images.changed.notify_waiters();
     }
 
-    /// Comes before a job's images are discarded.
-    pub fn shelve_images(&self, job: JobId) {
-        let mut images = self.images.of(job);
-        images.retain(|_, progress| *progress == Progress::Done);
-        if !images.is_empty()
-            && let Err(error) =
-                self.shelf.put(&self.mover, job, &Vec::from_iter(images.into_keys()))
-        {
-            tracing::warn!("cannot keep the images of {job}: {error}");
-        }
-    }
-
-    /// Discards the images of every job but those that are `wanted`.
-    pub fn retain_images(&self, wanted: impl Fn(JobId) -> bool) {
-        let gone =
-            Vec::from_iter(self.images.held.borrow_mut().extract_if(.., |&job, _| !wanted(job)));
-        for (job, images) in gone {
-            images.into_keys().for_each(|image| self.discard_image(job, image));
-        }
+    pub fn discard_images(&self, job: JobId) {
+        let images = self.images.held.borrow_mut().remove(&job).unwrap_or_default();
+        images.into_keys().for_each(|image| self.discard_image(job, image));
     }
 
     /// Gets what the log has this node hold of an image.

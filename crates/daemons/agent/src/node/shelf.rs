@@ -5,6 +5,8 @@
 //! | A job's id | A link to the name that its images would get, for an agent that returns after the job has gone |
 //! | `job-` and its first console's id | Its images. Emptied registrars give a job's own id to another |
 
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -12,9 +14,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use causeway_membership::timing::SHELF_LIFE;
-use causeway_membership::{ImageId, Job};
+use causeway_membership::{ImageId, Job, Jobs, Progress};
 use causeway_mesh::Stream;
-use causeway_mover::{Mover, read_message, write_message};
+use causeway_mover::{read_message, write_message};
 use causeway_wire::{HostId, JobId};
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +25,7 @@ use super::images::passage;
 
 pub const SERVICE: &str = "shelf";
 
-const SWEEP_PERIOD: Duration = Duration::from_secs(5);
+pub const SWEEP_PERIOD: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 pub struct Order {
@@ -33,7 +35,15 @@ pub struct Order {
     pub image: Option<ImageId>,
 }
 
-pub struct Shelf(PathBuf);
+pub struct Shelf {
+    directory: PathBuf,
+    /// What the links say, or would if the disk had had room for them.
+    names: RefCell<BTreeMap<JobId, PathBuf>>,
+    /// The jobs whose images it could not take. They stay where they are, and are supplied from there.
+    owed: RefCell<BTreeSet<JobId>>,
+    /// Whether a link or an image is still to be put here.
+    is_behind: Cell<bool>,
+}
 
 fn name_of(first_console: HostId) -> PathBuf {
     format!("job-{:016x}", first_console.0).into()
@@ -58,32 +68,102 @@ impl Shelf {
                 }
             }
         });
-        Ok(Self(directory))
+        Ok(Self {
+            directory,
+            names: RefCell::default(),
+            owed: RefCell::default(),
+            is_behind: false.into(),
+        })
     }
 
     fn link(&self, job: JobId) -> PathBuf {
-        self.0.join(job.0.to_string())
+        self.directory.join(job.0.to_string())
     }
 
-    /// For a job that has come to this node, before its first image.
-    pub fn reserve(&self, job: &Job) -> io::Result<()> {
+    pub fn is_behind(&self) -> bool {
+        self.is_behind.get()
+    }
+
+    fn is_owed(&self, job: JobId) -> bool {
+        self.owed.borrow().contains(&job)
+    }
+
+    /// None for a job from before there were shelves.
+    fn name(&self, job: JobId) -> io::Result<Option<PathBuf>> {
+        match self.names.borrow().get(&job).cloned().map_or_else(|| self.link(job).read_link(), Ok)
+        {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            name => name.map(Some),
+        }
+    }
+
+    fn reserve(&self, job: &Job) -> io::Result<()> {
         let (link, name) = (self.link(job.id()), name_of(job.spec().console));
-        if link.read_link().is_ok_and(|known| known == name) {
+        let known = self.names.borrow_mut().insert(job.id(), name.clone());
+        let known = known.filter(|_| !self.is_behind()).or_else(|| link.read_link().ok());
+        if known.as_ref() == Some(&name) {
             return Ok(());
         }
-        self.forget(job.id());
-        fs::create_dir_all(&self.0)?;
+        let _ = fs::remove_file(&link);
+        fs::create_dir_all(&self.directory)?;
         std::os::unix::fs::symlink(name, link)
     }
 
-    pub fn forget(&self, job: JobId) {
+    fn forget(&self, job: JobId) {
+        self.names.borrow_mut().remove(&job);
         let _ = fs::remove_file(self.link(job));
+    }
+}
+
+impl Node {
+    /// Discards the images of the jobs that have gone, once those that may be wanted are on the shelf.
+    pub fn tend_shelf(&self, jobs: &Jobs, earlier_jobs: impl IntoIterator<Item = JobId>) {
+        let mut outcome = Ok(());
+        for (&id, job) in jobs {
+            outcome = outcome.and(self.shelf.reserve(job));
+            if !job.shelved().is_empty() {
+                outcome = outcome.and(self.shelve_images(id));
+            }
+        }
+        let mut known = self.images.jobs();
+        known.extend(earlier_jobs);
+        for id in known.into_iter().filter(|id| !jobs.contains_key(id)) {
+            let is_wanted =
+                !self.follower.was_released_by(id) || self.shelf.owed.borrow().contains(&id);
+            match if is_wanted { self.shelve_images(id) } else { Ok(()) } {
+                Ok(()) => self.forget_images(id),
+                Err(error) => outcome = Err(error),
+            }
+        }
+        if !self.shelf.is_behind.replace(outcome.is_err())
+            && let Err(error) = outcome
+        {
+            tracing::warn!(
+                "cannot write to {}, and will try on: {error}",
+                self.shelf.directory.display()
+            );
+        }
     }
 
     /// The images also stay where they are.
-    pub fn put(&self, mover: &Mover, job: JobId, images: &[ImageId]) -> io::Result<()> {
-        let directory = self.0.join(self.link(job).read_link()?);
-        mover.link_images(images.iter().map(|&image| passage(job, image)), &directory)
+    fn shelve_images(&self, job: JobId) -> io::Result<()> {
+        let mut images = self.images.of(job);
+        images.retain(|_, progress| *progress == Progress::Done);
+        self.shelf.owed.borrow_mut().insert(job);
+        if !images.is_empty()
+            && let Some(name) = self.shelf.name(job)?
+        {
+            let images = images.into_keys().map(|image| passage(job, image));
+            self.mover.link_images(images, &self.shelf.directory.join(name))?;
+        }
+        self.shelf.owed.borrow_mut().remove(&job);
+        Ok(())
+    }
+
+    fn forget_images(&self, job: JobId) {
+        self.shelf.owed.borrow_mut().remove(&job);
+        self.discard_images(job);
+        self.shelf.forget(job);
     }
 }
 
@@ -93,6 +173,7 @@ fn shelved_jobs(shelf: &Path) -> impl Iterator<Item = PathBuf> + use<> {
 }
 
 /// Removes what is too old, and the oldest of the rest until they take no more room than they leave free.
+/// The newest never goes for room: it takes no more than its job did.
 fn sweep(shelf: &Path, free_bytes: u64) -> io::Result<()> {
     let mut jobs = Vec::new();
     for path in shelved_jobs(shelf) {
@@ -102,8 +183,8 @@ fn sweep(shelf: &Path, free_bytes: u64) -> io::Result<()> {
     }
     jobs.sort_unstable();
     let mut room = free_bytes.saturating_add(jobs.iter().map(|job| job.1).sum()) / 2;
-    for (age, bytes, path) in jobs {
-        match room.checked_sub(bytes).filter(|_| age < SHELF_LIFE) {
+    for (at, (age, bytes, path)) in jobs.into_iter().enumerate() {
+        match room.checked_sub(bytes).or((at == 0).then_some(0)).filter(|_| age < SHELF_LIFE) {
             Some(rest) => room = rest,
             None => fs::remove_dir_all(path)?,
         }
@@ -118,12 +199,18 @@ pub async fn serve(node: Rc<Node>, mut stream: Stream) -> anyhow::Result<()> {
         stream.peer().commands_job_of(first_console),
         "a stranger asked for shelved images"
     );
-    let directory = node.shelf.0.join(name_of(first_console));
-    if let Some(image) = image {
+    let directory = node.shelf.directory.join(name_of(first_console));
+    let is_owed = node.shelf.is_owed(job) && node.shelf.name(job)? == Some(name_of(first_console));
+    if let Some(image) = image.filter(|_| is_owed) {
+        node.mover.supply_image(Ok(passage(job, image)), None, &mut stream).await?;
+    } else if let Some(image) = image {
         let found = directory.exists().then(|| passage(job, image));
         let found = found.ok_or_else(|| "it has kept none of the job's images".into());
         node.mover.with_images_in(&directory).supply_image(found, None, &mut stream).await?;
     } else {
+        if is_owed {
+            node.forget_images(job);
+        }
         // A sweep removes what is left.
         let _ = tokio::task::spawn_blocking(|| fs::remove_dir_all(directory)).await;
         write_message(&mut stream, &true).await?;
@@ -149,7 +236,9 @@ mod tests {
             fs::File::open(&job).unwrap().set_modified(SystemTime::now() - age).unwrap();
             job
         });
-        for (free_bytes, left) in [(1000, [true, true, false]), (199, [true, false, false])] {
+        for (free_bytes, left) in
+            [(1000, [true, true, false]), (199, [true, false, false]), (0, [true, false, false])]
+        {
             sweep(shelf.path(), free_bytes).unwrap();
             assert_eq!(jobs.each_ref().map(|job| job.exists()), left);
         }

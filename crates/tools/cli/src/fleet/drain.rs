@@ -10,13 +10,15 @@ use causeway_fleet::{Directory, Fleets, NodeList, Stopped, stop};
 use causeway_membership::{DomainView, Job, Life, Outcome};
 use causeway_membership_driver::Client;
 use causeway_resize::{PENDING, REFUSED, Report, UNSTOPPED};
-use causeway_wire::JobId;
 use causeway_wire::inquiry::NodeQuestion;
+use causeway_wire::{JobId, NodeId};
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
 /// How long a job that is ending may keep a node, which is as long as `cancel` waits.
 const ENDING_WAIT: Duration = Duration::from_secs(20);
+/// A new copy for home may have to cross a link.
+const SUCCESSOR_WAIT: Duration = Duration::from_secs(600);
 const UNDRAIN_WAIT: Duration = Duration::from_secs(10);
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 
@@ -123,6 +125,15 @@ async fn drain_job(
         let held = Vec::from_iter(job.hosts().iter().copied().filter(|&node| nodes.contains(node)));
         if held.is_empty() && job.life() == Life::Running {
             return Ok(await_consoles(client, job, nodes, arguments).await);
+        } else if job.needs_images_of(&held.iter().copied().collect()) && held_before.is_some() {
+            let wait = arguments
+                .deadline
+                .map_or(SUCCESSOR_WAIT, |all| all.saturating_sub(began.elapsed()));
+            if !await_successor(client, job, held.into_iter().collect(), wait).await {
+                return Ok(PENDING);
+            }
+            held_before = None;
+            continue;
         } else if held_before.replace(held.len()).is_some_and(|before| before <= held.len()) {
             return Ok(0);
         } else if job.life() != Life::Running {
@@ -156,6 +167,20 @@ async fn drain_job(
             return Ok(await_consoles(client, client.job_by_id(id).await?, nodes, arguments).await);
         }
     }
+}
+
+/// Says whether the job could do without the images on these nodes in time.
+async fn await_successor(
+    client: &Client,
+    job: Arc<Job>,
+    nodes: BTreeSet<NodeId>,
+    wait: Duration,
+) -> bool {
+    let name = &job.spec().name;
+    eprintln!("causeway: job {name} needs the images on these nodes until a newer copy is safe");
+    let mut watch = client.watch(job);
+    let is_over = |job: &Arc<Job>| !job.needs_images_of(&nodes) || job.snapshot_trouble().is_some();
+    matches!(timeout(wait, watch.wait_for(is_over)).await, Ok(Ok(job)) if !job.needs_images_of(&nodes))
 }
 
 /// A detached job's console and standbys leave drained nodes by themselves, if the job can bear that.

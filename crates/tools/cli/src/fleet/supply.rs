@@ -1,15 +1,23 @@
 //! `supply`, which starts and stops nodes for a standing offer. It is a process of its own, on the operator's
 //! host, so that the clouds' credentials stay out of the job's console.
 
+use std::convert::Infallible;
 use std::io::Read;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitCode, Stdio};
+use std::time::Duration;
 
 use anyhow::Context;
-use causeway_fleet::{Fleets, NodeList, Supplier};
-use causeway_membership::OfferEvent;
+use causeway_console::ResumeOptions;
+use causeway_fleet::{Fleets, Supplier};
 use causeway_membership_driver::Client;
 use causeway_wire::JobId;
+use clap::{Args, FromArgMatches};
+use tokio::time::sleep;
+
+/// The pause before each try at gathering a shelved job doubles from the first to the second.
+const GATHER_PAUSE_MIN: Duration = Duration::from_secs(2);
+const GATHER_PAUSE_MAX: Duration = Duration::from_secs(600);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -36,22 +44,54 @@ pub async fn serve(
         rustix::process::setsid()?;
         println!("begun");
     }
-    supplier.serve().await.map(|()| ExitCode::SUCCESS)
+    tokio::select! {
+        served = supplier.serve() => served.map(|()| ExitCode::SUCCESS),
+        never = gather_once_shelved(client, id) => match never {},
+    }
 }
 
-/// Leaves a `supply` running for the job, if its offer needs one. `grow` has stopped some nodes itself.
-pub async fn leave_running(
-    client: &Client,
-    fleets: &Fleets,
-    job: JobId,
-    stopped: &NodeList,
-) -> anyhow::Result<()> {
-    let returned = OfferEvent::Return(stopped.ids().collect());
-    if !client
-        .offer(job, Some(returned))
-        .await?
-        .is_some_and(|view| fleets.have_work_for(&view.offer))
-    {
+/// No machine is stopped while it keeps a job, and the job's console may have gone.
+async fn gather_once_shelved(client: &Client, id: JobId) -> Infallible {
+    let mut pause = GATHER_PAUSE_MIN;
+    loop {
+        let gather = async {
+            let mut versions = client.watch(client.job_by_id(id).await?);
+            versions.wait_for(|job| job.is_closed()).await?;
+            // A console that is still there goes first.
+            sleep(pause).await;
+            let job = client.job_by_id(id).await?;
+            let Some(program) = job.shelved().first().and(job.spec().programs.first()) else {
+                return Ok(());
+            };
+            std::env::set_current_dir(&program.directory)?;
+            let resume = ResumeOptions::augment_args(clap::Command::new("resume"));
+            let words = resume.try_get_matches_from(["resume", "--", &job.spec().name])?;
+            match ResumeOptions::from_arg_matches(&words)?.find_shelved()? {
+                Some(shelved) => shelved.gather(client).await,
+                None => Ok(()),
+            }
+        };
+        match gather.await {
+            Ok(()) => return std::future::pending().await,
+            // The supplier tells of the machines that this leaves running.
+            Err(error) => tracing::info!("cannot gather the job's images: {error:#}"),
+        }
+        sleep(GATHER_PAUSE_MIN).await;
+        pause = GATHER_PAUSE_MAX.min(2 * pause);
+    }
+}
+
+/// Leaves a `supply` running for the job, if its offer needs one.
+pub async fn leave_running(client: &Client, fleets: &Fleets, job: JobId) {
+    if let Err(error) = start_supply(client, fleets, job).await {
+        eprintln!(
+            "causeway: no nodes will be started or stopped for the offer, since `causeway supply` cannot be left running: {error:#}"
+        );
+    }
+}
+
+async fn start_supply(client: &Client, fleets: &Fleets, job: JobId) -> anyhow::Result<()> {
+    if !client.offer(job, None).await?.is_some_and(|view| fleets.have_work_for(&view.offer)) {
         return Ok(());
     }
     let mut command = Command::new("/proc/self/exe");

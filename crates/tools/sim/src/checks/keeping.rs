@@ -1,6 +1,6 @@
 //! No job with a safe snapshot is lost, unless it is cancelled or its program fails.
 
-use causeway_membership::{Cause, Ending, Exit, Job};
+use causeway_membership::{Cause, Ending, Exit, Job, Snapshot};
 
 use super::Checks;
 
@@ -14,9 +14,13 @@ impl Checks {
             self.summary.revived += 1;
         }
         let Some(newest) = before.safe_snapshot().filter(|_| job.is_doomed()) else { return };
+        let has_all_holders = |shelved: &Snapshot| {
+            shelved.id == newest.id
+                && newest.holders().all(|node| shelved.holders().any(|it| it == node))
+        };
         if job.kept().is_some() {
             self.summary.suspended += 1;
-        } else if job.shelved().last() == Some(newest) {
+        } else if job.shelved().last().is_some_and(has_all_holders) {
             self.summary.shelved += 1;
         } else {
             let has_crashed = job.deaths().any(|it| it.cause == Cause::Exited(Exit::Signal(11)));

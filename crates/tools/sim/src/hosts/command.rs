@@ -146,6 +146,9 @@ impl Host for Command {
     fn start(&mut self, context: &mut Context, now: Duration) -> Vec<HostId> {
         let token = Token(self.id.0);
         context.checks.see_request(token, context.agenda.now);
+        if let Request::Cancel(job) = self.request {
+            context.given_up.insert(job);
+        }
         self.requester = Requester::new(now);
         self.requester.request(token, self.request.clone(), now);
         context.scenario.registrar_ids()

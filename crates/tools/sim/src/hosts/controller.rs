@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_controller::{Machine, Openings, Supply, Widening};
-use causeway_membership::messages::{Link, Reply, Request};
+use causeway_membership::messages::{Link, ProtectionRequest, Reply, Request};
 use causeway_membership::timing::TICK;
 use causeway_membership::{
-    Aim, Amendment, DomainView, Job, OfferEvent, OfferView, Outcome, Requester, Resize, Switch,
-    Switched, Terms, Token,
+    Aim, Amendment, DomainView, Job, Keeping, OfferEvent, OfferView, Outcome, Requester, Resize,
+    Switch, Switched, Terms, Token,
 };
 use causeway_wire::{Change, HostId, JobId, MemberId, NodeId};
 use rand::Rng;
@@ -115,6 +115,7 @@ impl Controller {
         if view.offer.supplier != Some(self.id) {
             return self.log(OfferEvent::Supply(self.id));
         }
+        self.gather(&job, context);
         let domain = self.seen.1.iter().find(|it| it.id == CLOUD).expect("all are listed").clone();
         let machine = |&id: &NodeId| (id, Machine::of(id, &[id], &domain, view));
         let machines = BTreeMap::from_iter(context.cloud.machines.iter().map(machine));
@@ -143,6 +144,19 @@ impl Controller {
         }
         self.openings = Some(openings);
         self.resize(&job, moves, None);
+    }
+
+    /// Frees the machines of a shelved job. If a fault has left it incomplete, its user would cancel it.
+    fn gather(&mut self, job: &Job, context: &mut Context) {
+        let Some(snapshot) = job.shelved().last().filter(|_| job.is_closed()) else { return };
+        if let Some(loss) = context.lost_image(None) {
+            context.checks.fail(loss);
+        }
+        context.given_up.insert(self.job);
+        let (directory, refusal) = ("/kept".into(), job.failure());
+        let keeping =
+            Keeping { timeline: job.timeline(), snapshot: snapshot.id, directory, refusal };
+        self.requests.push_back(Request::Protect(self.job, ProtectionRequest::Keep(keeping)));
     }
 
     /// Puts one rank in the cloud, and leaves the rest to the offer.

@@ -125,7 +125,7 @@ impl Node {
         self.bookmark = Bookmark::default();
         // An image that was not synced is torn, unless the kernel happened to write it out.
         if context.scenario.is_protected() && context.agenda.chance(0.7) {
-            context.archives.retain(self.id, |_, _| false);
+            context.archives.damage(self.id);
         }
         for ((job, copy), local) in std::mem::take(&mut self.processes) {
             context.checks.see_killed(job, copy, local.facts.exit.is_none());
@@ -272,6 +272,10 @@ impl Node {
         let Some(jobs) = jobs.filter(|_| context.network.runs(self.id.0)) else { return };
         self.moves.retain(|job, _| jobs.contains_key(job));
         self.recoveries.retain(|job, _| jobs.contains_key(job));
+        let released_by = self.follower.as_ref().map_or(&[][..], Follower::released_by);
+        context.archives.shelve(self.id, |id| {
+            jobs.get(&id).map_or(!released_by.contains(&id), |job| !job.shelved().is_empty())
+        });
         context.archives.retain(self.id, |job, _| jobs.contains_key(&job));
         self.processes
             .retain(|(job, _), local| jobs.contains_key(job) || local.facts.exit.is_none());

@@ -9,9 +9,9 @@ use causeway_wire::{DomainId, MemberId, NodeId, Seat, SnapshotId};
 use super::State;
 use super::node::{Ghost, Node};
 use crate::coordinator::ballot::Ballot;
-use crate::coordinator::rollbacks::{loss, next_of_rollback, plan};
+use crate::coordinator::rollbacks::{loss, next_of_rollback, plan, with_restorers};
 use crate::coordinator::snapshots::next_of_snapshots;
-use crate::coordinator::transit::redirection;
+use crate::coordinator::transit::{redirection, renaming};
 use crate::{
     CaptureStep, Event, Finding, ImageAction, ImageId, ImageSet, Job, NodeInfo, Progress, Protect,
     RollbackStep, SnapshotStep,
@@ -150,12 +150,16 @@ impl State {
         let live = self.nodes.iter().filter(|node| !self.ghost.lost.contains(&node.id));
         let live: Vec<_> = live.map(describe).collect();
         let usable = |domain: DomainId| live.iter().filter(|at| at.id.domain() == domain).collect();
-        if let Some(redirect) = redirection(self.job(), &lost.iter().copied().collect(), usable) {
+        let find = |node| live.iter().find(|at| at.id == node);
+        let redirect = redirection(self.job(), &lost.iter().copied().collect(), usable);
+        if let Some(redirect) = redirect.or_else(|| renaming(self.job(), find)) {
             return Some(redirect);
         }
         let dead = if let Some(Event::Died(dead)) = deaths { &dead[..] } else { &[] };
         let plan = plan(self.job(), loss(self.job(), ballot, lost, dead)?, usable);
-        let plan = plan.map_err(|impasse| impasse.to_string());
+        let plan = plan
+            .map(|plan| with_restorers(self.job(), plan, find))
+            .map_err(|impasse| impasse.to_string());
         Some(Event::Protect(plan.map_or_else(Protect::Shelve, Protect::RollBack)))
     }
 

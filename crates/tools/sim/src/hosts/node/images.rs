@@ -1,6 +1,6 @@
 //! A node's part in snapshots and rollbacks: capturing ranks, fetching their images, and restoring them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use causeway_membership::{
     Blame, CaptureStep, CopyId, ImageAction, ImageFacts, ImageId, Job, Progress, Snapshot,
@@ -42,6 +42,9 @@ pub struct Recovery {
 #[derive(Default)]
 pub struct Archives {
     holdings: BTreeMap<NodeId, BTreeMap<(JobId, ImageId), Progress>>,
+    shelves: BTreeMap<NodeId, BTreeSet<(JobId, ImageId)>>,
+    /// The images of which a fault has destroyed a copy.
+    damaged: BTreeSet<(JobId, ImageId)>,
     /// All holders of an image have the same bytes.
     contents: BTreeMap<(JobId, ImageId), Rank>,
 }
@@ -49,6 +52,40 @@ pub struct Archives {
 impl Archives {
     pub fn retain(&mut self, node: NodeId, is_kept: impl Fn(JobId, &Progress) -> bool) {
         self.of(node).retain(|&(job, _), progress| is_kept(job, progress));
+    }
+
+    /// The images also stay where they are.
+    pub fn shelve(&mut self, node: NodeId, is_wanted: impl Fn(JobId) -> bool) {
+        let whole =
+            self.holdings.entry(node).or_default().iter().filter(|it| *it.1 == Progress::Done);
+        self.shelves
+            .entry(node)
+            .or_default()
+            .extend(whole.map(|it| *it.0).filter(|key| is_wanted(key.0)));
+    }
+
+    /// Gives the images that the disk had.
+    pub fn wipe(&mut self, node: NodeId) -> BTreeSet<(JobId, ImageId)> {
+        self.shelve(node, |_| true);
+        self.holdings.remove(&node);
+        self.shelves.remove(&node).unwrap_or_default()
+    }
+
+    pub fn damage(&mut self, node: NodeId) {
+        let lost = self.wipe(node);
+        self.damaged.extend(lost);
+    }
+
+    pub fn was_damaged(&self, job: JobId, image: ImageId) -> bool {
+        self.damaged.contains(&(job, image))
+    }
+
+    /// The nodes that truly have an image, whatever the log says.
+    pub fn disks_with(&self, job: JobId, image: ImageId) -> BTreeSet<NodeId> {
+        let held =
+            self.holdings.iter().filter(|(_, all)| all.get(&(job, image)) == Some(&Progress::Done));
+        let shelved = self.shelves.iter().filter(|(_, all)| all.contains(&(job, image)));
+        held.map(|it| *it.0).chain(shelved.map(|it| *it.0)).collect()
     }
 
     /// Only to keep a long run small. A node that lags may still list these images.

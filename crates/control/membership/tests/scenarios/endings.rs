@@ -1,0 +1,110 @@
+//! What becomes of a safe snapshot at each ending, and who may restore a rank from it.
+
+use std::sync::Arc;
+
+use causeway_membership::{
+    Cause, Creation, Ending, Event, Exit, Facts, ImageAction, ImageFacts, ImageId, ImageSet,
+    Incarnation, Job, KEPT_STATUS, NodeEntry, Progress, Protect, Record, Registry, RollbackPlan,
+    Token, WallTime, review,
+};
+use causeway_wire::{MemberId, SnapshotId, stored};
+
+use crate::bench::{node, seats, spec};
+
+/// A job that began in this format of the log. Both its nodes hold both images of its snapshot.
+fn protected_job(format: u32) -> Job {
+    let nodes = Vec::from([0, 1].map(|at| NodeEntry::from(&node(at))));
+    let creation = Creation {
+        token: Token(0),
+        spec: spec(false),
+        seats: seats(),
+        nodes,
+        time: WallTime(1),
+        format,
+    };
+    let job = Registry::default().apply(&Record::Create(creation)).unwrap();
+    let set = |at: u8| ImageSet {
+        members: vec![MemberId(at.into())],
+        owner: node(at).id,
+        incarnation: node(at).incarnation,
+        holders: vec![node(at).id, node(1 - at).id],
+        home_holders: Vec::new(),
+        group: Vec::new(),
+        extra_checks: 0,
+    };
+    let begin =
+        Protect::Begin { token: None, sets: Arc::new(vec![set(0), set(1)]), spares: Vec::new() };
+    let steps = [
+        begin,
+        Protect::Staged,
+        Protect::Frozen,
+        Protect::Marked,
+        Protect::Saved { is_tied: false },
+    ];
+    after(Job::clone(&job), steps.map(Event::Protect))
+}
+
+fn after(mut job: Job, events: impl IntoIterator<Item = Event>) -> Job {
+    events.into_iter().for_each(|event| job.apply(&event).unwrap());
+    job
+}
+
+fn died(exit: Exit) -> Event {
+    Event::Died(vec![(MemberId(1), Cause::Exited(exit))])
+}
+
+#[test]
+fn only_success_cancel_and_the_programs_own_failure_drop_a_snapshot() {
+    let (finished, cancelled) = (Event::End(Ending::Finished), Event::End(Ending::Cancelled));
+    let endings = [
+        (vec![finished.clone()], false, 0),
+        (vec![cancelled.clone()], false, 143),
+        (vec![Event::End(Ending::ConsoleLost), cancelled], false, 143),
+        (vec![died(Exit::Code(3))], false, 3),
+        (vec![died(Exit::Signal(11))], false, 139),
+        (vec![died(Exit::Signal(9))], true, 137),
+        (vec![died(Exit::Stopped)], true, KEPT_STATUS),
+        (vec![finished, died(Exit::KilledLeftovers)], true, KEPT_STATUS),
+        (vec![Event::Fail("a write has failed".into())], true, KEPT_STATUS),
+    ];
+    for (events, is_shelved, status) in endings {
+        let ending = after(protected_job(stored::FORMAT), events.clone());
+        assert_eq!(!ending.shelved().is_empty(), is_shelved, "{events:?}");
+        assert_eq!(after(ending, [Event::Close]).exit_code(), status, "{events:?}");
+    }
+}
+
+#[test]
+fn the_endings_in_an_old_log_keep_their_meaning() {
+    let faulted = after(protected_job(0), [Event::Fail("a write has failed".into())]);
+    assert_eq!(faulted.ending(), None);
+    assert!(after(protected_job(0), [died(Exit::Signal(9))]).shelved().is_empty());
+}
+
+#[test]
+fn an_agent_that_a_rollback_does_not_name_restores_nothing() {
+    let (snapshot, rebooted) = (SnapshotId(1), Incarnation(2));
+    let restores = |incarnation, targets| {
+        let (lost, failed, moves, cause, token) = Default::default();
+        let plan = RollbackPlan { snapshot, lost, failed, moves, targets, cause, token };
+        let steps = [Protect::RollBack(plan), Protect::Stopped, Protect::Undone];
+        let job = after(protected_job(stored::FORMAT), steps.map(Event::Protect));
+        let images = [(ImageId { snapshot, member: MemberId(1) }, Progress::Done)].into();
+        let facts = Facts {
+            inherits_founders: false,
+            node: node(1).id,
+            incarnation,
+            processes: &[],
+            moving: None,
+            unwritten: false,
+            images: &ImageFacts { images, ..ImageFacts::default() },
+        };
+        review(&job, facts).image_actions.iter().any(|it| matches!(it, ImageAction::Restore(..)))
+    };
+    assert!(restores(node(1).incarnation, Vec::new()));
+    assert!(!restores(rebooted, Vec::new()));
+    assert!(restores(
+        rebooted,
+        vec![NodeEntry { incarnation: rebooted, ..NodeEntry::from(&node(1)) }]
+    ));
+}
