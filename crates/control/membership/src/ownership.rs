@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use causeway_wire::{DomainId, JobId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::planted::{Bug, planted};
 use crate::{Job, Snapshot};
 
 /// What the jobs and commands have on one node.
@@ -33,7 +32,7 @@ impl NodeUse {
 pub enum Drain {
     ByOperator,
     ByItself,
-    /// A command is stopping it, or has stopped it and it still runs.
+    /// A command is stopping it, or has tried to and it may still run.
     ByStop,
 }
 
@@ -47,10 +46,7 @@ impl Job {
 
     /// The nodes that have the images of a shelved job.
     pub(crate) fn keepers(&self) -> BTreeSet<NodeId> {
-        let shelved = self
-            .shelved()
-            .iter()
-            .filter(|_| !self.began_before_format_8() && !planted(Bug::StopKeepers));
+        let shelved = self.shelved().iter().filter(|_| !self.began_before_format_8());
         shelved.flat_map(Snapshot::holders).collect()
     }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use causeway_wire::{DomainId, Epoch, JobId, JobSpec, NodeId, Seat, stored};
 use serde::{Deserialize, Serialize};
 
+use crate::planted::{Bug, planted};
 use crate::power::Power;
 use crate::{
     Account, ConsoleSite, Event, History, Job, Jobs, Life, Measure, Misfit, NodeEntry, NodeUse,
@@ -302,8 +303,13 @@ impl Registry {
         &self.self_drained
     }
 
+    fn keepers(&self) -> impl Iterator<Item = (NodeId, JobId)> {
+        let jobs = self.all().filter(|_| !planted(Bug::StopKeepers));
+        jobs.flat_map(|job| job.keepers().into_iter().map(|node| (node, job.id())))
+    }
+
     pub(crate) fn held_nodes(&self) -> BTreeSet<NodeId> {
-        let keepers = self.all().flat_map(|job| job.keepers());
+        let keepers = self.keepers().map(|(node, _)| node);
         self.live.values().flat_map(|job| job.held_nodes()).chain(keepers).collect()
     }
 
@@ -321,11 +327,7 @@ impl Registry {
                 uses.entry(node).or_default().released_by.push(id);
             }
         }
-        for job in self.all() {
-            job.keepers()
-                .into_iter()
-                .for_each(|node| uses.entry(node).or_default().keeps.push(job.id()));
-        }
+        self.keepers().for_each(|(node, job)| uses.entry(node).or_default().keeps.push(job));
         uses
     }
 

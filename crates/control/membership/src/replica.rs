@@ -217,10 +217,13 @@ impl Replica {
         } else if position.index <= own.index {
             return Ok(false);
         }
+        // A slow agent may never look at the version that has shelved the job.
+        let is_shelved =
+            item.and_then(|it| jobs.get(&it.job())).is_some_and(|it| !it.shelved().is_empty());
         item.map_or(Ok(()), |item| item.apply(jobs))?;
         *own = position;
         self.released_by.retain(|id| !jobs.contains_key(id));
-        if let Some(&Item::Release(id)) = item {
+        if let Some(&Item::Release(id)) = item.filter(|_| !is_shelved) {
             self.released_by.push(id);
             self.released_by.drain(..self.released_by.len().saturating_sub(RELEASES_MAX));
         }

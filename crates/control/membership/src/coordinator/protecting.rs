@@ -9,7 +9,7 @@ use super::decide::clip;
 use super::requests::Held;
 use super::rollbacks::{Loss, needs_rollback};
 use super::snapshots::why_not_frozen;
-use crate::messages::{ProtectionRequest, Reply};
+use crate::messages::{ProtectionRequest, Reply, Request};
 use crate::{
     Event, Finding, Job, Keeping, Life, Misfit, Outcome, Protect, RollbackStep, SnapshotStep,
 };
@@ -82,6 +82,13 @@ impl Coordinator {
         let Some(step) = step else { return Some(Reply::Logged) };
         self.append(job, Event::Protect(step));
         None
+    }
+
+    pub(super) fn is_snapshot_requested(&self, job: &Job) -> bool {
+        use ProtectionRequest::{Hold, Snapshot};
+        self.held.iter().any(
+            |held| matches!(held.request, Request::Protect(id, Snapshot | Hold) if id == job.id()),
+        )
     }
 
     /// Serves a request that ends as a resize does. `begin` gives its first event, or nothing yet.

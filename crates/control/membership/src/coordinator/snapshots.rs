@@ -267,7 +267,8 @@ impl Coordinator {
             job.snapshot_trouble().is_none()
                 && snapshot.is_some_and(|at| spoilt(ballot, at).is_some())
         };
-        if job.attempt().is_some() || self.overflow().is_some() {
+        // A request is served after the clock, and would starve if each snapshot outlasted the period.
+        if job.attempt().is_some() || self.overflow().is_some() || self.is_snapshot_requested(job) {
             return None;
         } else if let Some(pace) = schedule.new_pace(job) {
             return Some(pace);

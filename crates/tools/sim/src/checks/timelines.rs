@@ -250,7 +250,7 @@ impl Checks {
         course.old_seats.extend(seats.map(|seat| (seat.member, seat.node)));
         course.rollback_times = (now, None);
         let (is_same, has_failed_restore) =
-            (cut.members == members(job), course.has_failed_restore);
+            (cut.members == members(job), course.has_failed_restore || course.has_failed_fetch);
         self.choose_restored_copies(job);
         self.forget_undone_deaths(job);
 
