@@ -53,7 +53,8 @@ impl Machine {
             is_held: is_working || !is_idle && uses().any(|used| !used.held_by.is_empty()),
             is_keeper: uses().any(|used| !used.keeps.is_empty()),
             is_drained: uses().any(|used| used.drain.is_some()),
-            is_set_aside: uses().any(|used| used.drain == Some(Drain::ByOperator)),
+            is_set_aside: uses()
+                .any(|used| used.drain == Some(Drain::ByOperator) && !used.is_stop_unconfirmed),
             is_on_offer: terms.is_some_and(|terms| names.iter().any(|&id| terms.covers(id)))
                 && !view.rented_by_others.contains(&listed),
             is_idle,

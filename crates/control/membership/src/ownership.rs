@@ -18,6 +18,8 @@ pub struct NodeUse {
     /// The jobs that have released it, at home, and have not been offered it since.
     pub released_by: Vec<JobId>,
     pub drain: Option<Drain>,
+    /// Whether it is drained only because nothing shows that its stop has worked.
+    pub is_stop_unconfirmed: bool,
 }
 
 impl NodeUse {
@@ -32,7 +34,7 @@ impl NodeUse {
 pub enum Drain {
     ByOperator,
     ByItself,
-    /// A command is stopping it, or has tried to and it may still run.
+    /// A command is stopping it, or has stopped it and it still runs.
     ByStop,
 }
 

@@ -1,9 +1,10 @@
 //! A cloud whose machines are started and stopped for standing offers, and what must hold of them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_membership::Life;
+use causeway_membership::{ImageId, Job, Life};
 use causeway_wire::{DomainId, JobId, NodeId, Role};
 use rand::Rng;
 
@@ -65,7 +66,18 @@ impl Context {
         if self.checks.jobs().any(|job| job.held_nodes().contains(&node)) {
             self.checks.fail(format!("{node:?} is stopped while a job holds it"));
         }
-        if let Some(loss) = self.lost_image(Some(node)) {
+        let keeps = |job: &&Arc<Job>| {
+            let Some(snapshot) = job.shelved().last() else { return false };
+            let mut own = snapshot.members().filter(|&member| snapshot.is_held_by(member, node));
+            let disks = |member| {
+                self.archives.disks_with(job.id(), ImageId { snapshot: snapshot.id, member })
+            };
+            job.is_closed()
+                && !self.given_up.contains(&job.id())
+                && own.any(|member| disks(member).contains(&node))
+        };
+        let kept = self.checks.jobs().find(keeps).map(|job| format!("{} is kept on it", job.id()));
+        if let Some(loss) = self.lost_image(Some(node)).or(kept) {
             self.checks.fail(format!("{node:?} is stopped, and {loss}"));
         }
     }

@@ -22,8 +22,7 @@ impl Coordinator {
     pub(super) fn drain_of(&self, node: NodeId) -> Option<Drain> {
         let is_proposed = self.proposed_drains.as_ref().is_some_and(|nodes| nodes.contains(&node));
         if is_proposed || self.registry.drained().contains_key(&node) {
-            let is_unconfirmed = self.registry.power().unconfirmed.contains_key(&node);
-            return Some(if is_unconfirmed { Drain::ByStop } else { Drain::ByOperator });
+            return Some(Drain::ByOperator);
         }
         let (power, listing) = (self.registry.power(), self.domains.node(node, self.vigil.now()));
         let has_outlived_stop =

@@ -45,7 +45,9 @@ impl Coordinator {
         let live = domains.flat_map(|&domain| self.domains.nodes(domain, now)).map(|node| node.id);
         for node in logged.chain(stopping).chain(live).chain(self.domains.self_drained(now)) {
             if let Some(drain) = self.drain_of(node) {
-                uses.entry(node).or_default().drain = Some(drain);
+                let used = uses.entry(node).or_default();
+                (used.drain, used.is_stop_unconfirmed) =
+                    (Some(drain), power.unconfirmed.contains_key(&node));
             }
         }
         self.spares().for_each(|(node, job)| uses.entry(node).or_default().held_by.push(job));

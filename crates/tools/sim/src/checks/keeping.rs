@@ -4,7 +4,23 @@ use causeway_membership::{Cause, Ending, Exit, Job, Snapshot};
 
 use super::Checks;
 
+/// What a simulated node says when its disk is full.
+pub const NO_ROOM: &str = "it has no room";
+
 impl Checks {
+    /// It never costs a snapshot, and ends a job only after other tries.
+    fn judge_full_disk(&mut self, before: &Job, job: &Job) {
+        let safe = |job: &Job| job.safe_snapshot().map(|snapshot| snapshot.id);
+        let retry = job.recoveries().last().filter(|_| job.timeline() > before.timeline());
+        let cause = job.failure().or(retry.map(|it| it.cause.clone()));
+        if safe(job) < safe(before) && cause.is_some_and(|cause| cause.ends_with(NO_ROOM)) {
+            let has_tried_all = job.is_doomed() && job.recoveries().len() >= 3;
+            self.require(has_tried_all, || {
+                format!("{} gives its snapshot up for a full disk", job.id())
+            });
+        }
+    }
+
     pub(super) fn judge_keeping(&mut self, before: &Job, job: &Job) {
         let id = job.id();
         if job.stranded_by().is_some() {
@@ -13,6 +29,7 @@ impl Checks {
         } else if before.stranded_by().is_some() && !job.is_doomed() {
             self.summary.revived += 1;
         }
+        self.judge_full_disk(before, job);
         let Some(newest) = before.safe_snapshot().filter(|_| job.is_doomed()) else { return };
         let has_all_holders = |shelved: &Snapshot| {
             shelved.id == newest.id

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use causeway_membership::Job;
 use causeway_wire::JobId;
 
+pub use self::keeping::NO_ROOM;
 pub use self::messages::{MessageId, Terms};
 use crate::Summary;
 

@@ -20,6 +20,8 @@ use crate::cloud::{BOOT_TIME_MAX, CLOUD};
 use crate::network::Wire;
 use crate::world::Context;
 
+const GATHERING_TIME: Duration = Duration::from_secs(10);
+
 pub struct Controller {
     id: HostId,
     pub job: JobId,
@@ -31,6 +33,7 @@ pub struct Controller {
     seen: (Option<Arc<Job>>, Vec<DomainView>),
     /// What the open resize is for.
     openings: Option<Openings>,
+    gathering_since: Option<Duration>,
     /// When it last found that the job had all that the offer can give.
     pub content_at: Option<Duration>,
     /// The job has ended, and its machines are stopped.
@@ -42,7 +45,19 @@ impl Controller {
         let (widening, requests, seen, openings, content_at, is_done) = Default::default();
         let (requester, supply) =
             (Requester::new(Duration::ZERO), Supply::new(CLOUD, BOOT_TIME_MAX));
-        Self { id, job, requester, widening, supply, requests, seen, openings, content_at, is_done }
+        Self {
+            id,
+            job,
+            requester,
+            widening,
+            supply,
+            requests,
+            seen,
+            openings,
+            gathering_since: None,
+            content_at,
+            is_done,
+        }
     }
 
     fn flush(&mut self, context: &mut Context, now: Duration) {
@@ -149,7 +164,10 @@ impl Controller {
     /// Frees the machines of a shelved job. If a fault has left it incomplete, its user would cancel it.
     fn gather(&mut self, job: &Job, context: &mut Context) {
         let Some(snapshot) = job.shelved().last().filter(|_| job.is_closed()) else { return };
-        if let Some(loss) = context.lost_image(None) {
+        let now = context.agenda.now;
+        if now < *self.gathering_since.get_or_insert(now) + GATHERING_TIME {
+            return;
+        } else if let Some(loss) = context.lost_image(None) {
             context.checks.fail(loss);
         }
         context.given_up.insert(self.job);

@@ -9,6 +9,7 @@ use causeway_wire::{JobId, NodeId, SnapshotId, Timeline};
 
 use super::{Local, Node, NodeEvent};
 use crate::agenda::Event;
+use crate::checks::NO_ROOM;
 use crate::hosts::Rank;
 use crate::world::Context;
 
@@ -260,7 +261,7 @@ impl Node {
             answer.unwrap_or(Progress::Failed(Blame::Image.of("no other node has it")));
         if progress == Progress::Done && job.rollback().is_some() && lacks_room(context) {
             context.checks.see_failed_fetch(job.id());
-            progress = Progress::Failed(Blame::Node.of("it has no room"));
+            progress = Progress::Failed(Blame::Node.of(NO_ROOM));
         }
         match progress {
             Progress::Working => {
