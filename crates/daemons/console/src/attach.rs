@@ -79,10 +79,11 @@ fn undone_entries(spool: &Path) -> io::Result<Vec<Range<u64>>> {
     let (mut marks, mut undone, mut number) = (HashMap::new(), Vec::new(), 0);
     let mut has_succeeded = false;
     if spool::is_finished(spool) {
-        spool::Reader::new(spool).read(|entry| {
+        spool::Reader::of_whole_job(spool).read(|entry| {
             match entry {
                 Entry::Mark(snapshot) => _ = marks.entry(snapshot).or_insert(number),
-                Entry::RollBack(_, snapshot) => {
+                Entry::RollBack(_, snapshot) | Entry::Resumed(snapshot, _) => {
+                    marks.retain(|&other, _| other <= snapshot);
                     undone.extend(marks.get(&snapshot).map(|&at| at..number))
                 }
                 Entry::Exit(status) => has_succeeded = status == 0,
@@ -103,7 +104,7 @@ fn print(
     mut is_abandoned: impl FnMut() -> bool,
 ) -> anyhow::Result<Option<u8>> {
     let (mut transcript, mut reader) =
-        (tenure::printing_transcript(label)?, spool::Reader::new(spool));
+        (tenure::printing_transcript(label)?, spool::Reader::of_whole_job(spool));
     if mode == Some(OutputMode::Live) {
         transcript.printer.go_live()?;
     }
@@ -117,7 +118,9 @@ fn print(
             }
             Entry::Live if mode.is_some() => return Ok(()),
             // The spool keeps what is cut.
-            Entry::RollBack(_, snapshot) => {
+            Entry::RollBack(_, snapshot)
+            | Entry::Kept(snapshot)
+            | Entry::Resumed(snapshot, None) => {
                 transcript.printer.cut_back(*snapshot, |_, _| Ok(()))?
             }
             _ => {}
@@ -135,7 +138,8 @@ fn print(
         }
         read.with_context(unreadable)?;
         if transcript.exit_status.is_some() || is_last {
-            break transcript.printer.finish();
+            // The entry that closes a transcript prints all that `resume` will not.
+            break if transcript.is_closed { Ok(()) } else { transcript.printer.finish() };
         }
         std::thread::sleep(POLL_PERIOD);
     };

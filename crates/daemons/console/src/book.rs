@@ -1,19 +1,23 @@
 //! The console's transcript, as its threads share it.
 
+mod recording;
+#[cfg(test)]
+mod tests;
+
 use std::io;
-use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Once};
 use std::time::Duration;
 
-use causeway_keeper::{Channel, Chunk};
+use causeway_keeper::Chunk;
 use causeway_membership::messages::ConsoleRequest;
 use causeway_membership::{CopyId, Job};
 use causeway_membership_driver::Client;
 use causeway_wire::JobId;
 use tokio::sync::watch;
 
-use super::kept::Effects;
+use self::recording::Recording;
+use super::record::Record;
 use super::spool::Writer;
 use super::transcript::{Entry, Transcript};
 
@@ -28,8 +32,7 @@ pub struct Book {
     /// The job as of the last rollback. Copies of its earlier timelines are not heard.
     fence: Mutex<Option<Arc<Job>>>,
     spool: Option<Writer>,
-    /// The undo journal, once there is one, and the effects that it has.
-    saved_effects: Mutex<Option<(PathBuf, Option<Effects>)>>,
+    recording: Recording,
     has_read_input: Once,
     has_stopped_printing: AtomicBool,
     /// A failure of a standard stream, which ends the job.
@@ -52,7 +55,7 @@ impl Book {
             spool,
             has_stopped_printing: false.into(),
             has_read_input: Once::new(),
-            saved_effects: Mutex::default(),
+            recording: Recording::default(),
             broken: watch::Sender::default(),
         }
     }
@@ -99,8 +102,9 @@ impl Book {
     }
 
     pub fn let_output_go(&self) {
-        let printed = self.open().printer.let_go();
-        printed.unwrap_or_else(|error| self.fail(error));
+        let mut transcript = self.open();
+        self.with_record(Record::let_go);
+        transcript.printer.let_go().unwrap_or_else(|error| self.fail(error));
     }
 
     /// For ranks that run on though their job is kept. What they print is not confirmed.
@@ -123,40 +127,19 @@ impl Book {
 
     /// Output that cannot be printed is dropped, so that the job, which this ends, can clear.
     fn write(&self, mut transcript: MutexGuard<Transcript>, entry: Option<Entry>) {
-        let is_text = matches!(&entry, Some(Entry::Output(_, it)) if matches!(it.channel, Channel::Output | Channel::Error));
         let written = entry.map_or(Ok(()), |entry| {
             let stored = self.spool.as_ref().map_or(Ok(()), |spool| spool.append(&entry));
-            transcript.apply(&entry).and(stored)
+            self.apply(&mut transcript, &entry).and(stored)
         });
         // Threads that wait for the disk together share one write.
         drop(transcript);
         written.unwrap_or_else(|error| self.fail(error));
         self.confirm_tenure();
-        if !is_text {
-            self.save_effects();
-        }
-    }
-
-    pub fn save_effects_in(&self, journal: &Path) {
-        self.saved_effects.lock().unwrap().get_or_insert_with(|| (journal.into(), None));
     }
 
     /// Comes before a rank gets any.
     pub fn note_input(&self) {
-        self.has_read_input.call_once(|| {
-            self.open().has_read_input = true;
-            self.save_effects();
-        });
-    }
-
-    fn save_effects(&self) {
-        if let Some((journal, saved)) = &mut *self.saved_effects.lock().unwrap() {
-            let effects = self.open().lasting_effects();
-            if saved.as_ref() != Some(&effects) {
-                // A failure leaves no file, and `resume` then refuses the job.
-                *saved = effects.save(journal).is_ok().then_some(effects);
-            }
-        }
+        self.has_read_input.call_once(|| self.enter(Entry::InputRead));
     }
 
     pub fn fail(&self, error: io::Error) {

@@ -19,7 +19,7 @@ use causeway_fleet::reach::identity;
 use causeway_keeper::Limits;
 use causeway_membership::messages::ConsoleRequest;
 use causeway_membership::timing::CONSOLE_SUSPECT;
-use causeway_membership::{ConsoleSite, Job, usable_nodes};
+use causeway_membership::{ConsoleSite, Job, KEPT_STATUS, usable_nodes};
 use causeway_membership_driver::Client;
 use causeway_mesh::Delegated;
 use causeway_wire::socket::Stem;
@@ -33,7 +33,6 @@ use super::book::Book;
 use super::hosts::Host;
 use super::input::Feeder;
 use super::kept::Resumption;
-use super::output::Printer;
 use super::protection::has_lost_files;
 use super::scope::Served;
 use super::spool::{self, Reader, Writer};
@@ -167,8 +166,7 @@ impl Daemon {
             return Ok(None);
         };
         ensure!(writer.is_first() || inherited.is_some(), "the job has a console already");
-        let mut transcript =
-            Transcript::new(Printer::new(Box::new(io::sink()), Box::new(io::sink()), false));
+        let mut transcript = Transcript::unprinted();
         Reader::new(spool).read(|entry| transcript.apply(&entry))?;
         let book = Arc::new(Book::new(transcript, Some(writer)));
         if label {
@@ -178,7 +176,8 @@ impl Daemon {
             book.fence(job);
             daemon.keep_own_words(&book)?;
         }
-        let feeder = Arc::new(Feeder::of_file(input));
+        let broken = book.clone();
+        let feeder = Arc::new(Feeder::of_file(input, move |error| broken.fail(error)));
         Ok(Some(Tenure { book, feeder, store, daemon: Some(daemon), inherited }))
     }
 
@@ -339,8 +338,9 @@ impl Daemon {
         rustix::stdio::dup2_stderr(File::create("/dev/null")?)?;
         let _ = scribe.join();
         if book.open().is_closed {
-            book.enter(Entry::Exit(outcome.unwrap_or(1)));
-            spool::finish(&self.spool())?;
+            let status = outcome.unwrap_or(1);
+            book.enter(Entry::Exit(status));
+            spool::finish(&self.spool(), status == KEPT_STATUS)?;
         }
         Ok(0)
     }

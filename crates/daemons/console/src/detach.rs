@@ -56,6 +56,9 @@ pub fn make_spool(program: &Program, resumed: Option<&KeptJob>) -> anyhow::Resul
         })?;
     save_input(&spool::input_path(spool.path()), resumed)
         .context("cannot store the job's input")?;
+    if let Some(earlier) = resumed.and_then(|it| it.job().console_site()?.spool.as_ref()) {
+        spool::follow(spool.path(), earlier.as_ref()).context("cannot store the job's output")?;
+    }
     Ok(spool)
 }
 

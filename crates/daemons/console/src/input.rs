@@ -1,6 +1,7 @@
 //! Standard input for rank 0, read only as it is asked for, and kept until no move or rollback can ask for it again.
 
 pub mod backlog;
+mod source;
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
@@ -9,16 +10,25 @@ use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use causeway_keeper::{INPUT_BYTES_IN_FLIGHT_MAX, Input};
 use causeway_wire::SnapshotId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::task::block_in_place;
 
 use self::backlog::Backlog;
+pub use self::source::Source;
+use self::source::{InputFile, Named, or_empty};
 
 const PIECE_BYTES_MAX: usize = 256 << 10;
+
+const POLL_PERIOD: Duration = Duration::from_millis(50);
+
+/// A read of a stream that was ready takes longer only if another process has taken the bytes.
+const READ_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// What a kept job's directory has of its input.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -42,6 +52,8 @@ pub enum InputSummary {
     /// None had come yet.
     Awaited,
     Partial,
+    /// It is the user's file.
+    Named(Named),
 }
 
 impl InputSummary {
@@ -49,9 +61,10 @@ impl InputSummary {
         let (start, length) = match self {
             Self::Ended(start, bytes) => (*start, io::copy(&mut &bytes[..], file)?),
             Self::Stored(path) => (0, io::copy(&mut File::open(path)?, file)?),
+            Self::Named(named) => (0, io::copy(&mut named.open()?, file)?),
             Self::Awaited if !has_been_read => return Ok(SavedInput::default()),
             Self::Awaited | Self::Partial => anyhow::bail!(
-                "the standard input that it was reading went with its `run`; a job that is started with --detach keeps that"
+                "the standard input that it was reading went with its `run`; a job keeps that if it is a file, or with --detach"
             ),
         };
         Ok(SavedInput { start, end: start + length, is_whole: true })
@@ -59,7 +72,10 @@ impl InputSummary {
 }
 
 pub struct Feeder {
+    /// Whether `file` has all that there is.
     is_finite: bool,
+    file: Option<Arc<InputFile>>,
+    on_failure: Arc<dyn Fn(io::Error) + Send + Sync>,
     /// A resumed rank may ask for any offset up to this, though nothing has been read yet.
     saved_end: u64,
     /// A detached job's whole input. Nothing is kept in memory then.
@@ -72,6 +88,9 @@ pub struct Feeder {
 struct Kept {
     backlog: Backlog,
     finished: bool,
+    /// The input is being saved, so what a stream still has is left there for `resume`.
+    is_paused: bool,
+    is_reading: bool,
     /// The rank has read at least this far.
     consumed_min: u64,
     /// The same, at each snapshot that is needed.
@@ -82,91 +101,103 @@ impl Feeder {
     /// After a failure the input never ends, so that a rank cannot take a part of it for the whole.
     /// `on_loss` hears that input which a rollback could need was not saved.
     ///
-    /// The source begins with what was `saved`. One that `is_finite` has all its bytes already, as a file does.
+    /// The source begins with what was `saved`.
     pub fn start(
-        (mut source, is_finite): (impl Read + Send + 'static, bool),
+        mut source: Source,
         saved: SavedInput,
-        on_failure: impl FnOnce(io::Error) + Send + 'static,
+        on_failure: impl Fn(io::Error) + Send + Sync + 'static,
         on_loss: impl Fn(io::Error) + Send + 'static,
     ) -> Self {
-        let backlog = Backlog::starting_at(saved.start);
+        let (is_finite, file) = (source.stream.is_none(), source.file.clone());
+        let mut backlog = Backlog::starting_at(saved.start);
+        backlog.source.clone_from(&file);
         let kept =
             watch::Sender::new(Kept { backlog, consumed_min: saved.start, ..Kept::default() });
-        let (wanted, requests) = mpsc::channel();
-        let sender = kept.clone();
+        let ((wanted, requests), on_failure) = (mpsc::channel(), Arc::new(on_failure));
+        let (sender, fail) = (kept.clone(), on_failure.clone());
         std::thread::spawn(move || {
-            let mut piece = vec![0; PIECE_BYTES_MAX];
             for offset in requests {
                 while offset >= sender.borrow().backlog.end() && !sender.borrow().finished {
-                    let length = match source.read(&mut piece) {
-                        Ok(length) => length,
-                        // `nohup` leaves standard input open for writing only.
-                        Err(error) if error.raw_os_error() == Some(libc::EBADF) => 0,
-                        Err(error) => return on_failure(error),
+                    let piece = match next_piece(&mut source, &sender) {
+                        Ok(piece) => piece,
+                        Err(error) => return fail(error),
                     };
                     let mut saved = Ok(());
-                    sender.send_modify(|kept| saved = kept.add(&piece[..length]));
+                    sender.send_modify(|kept| saved = kept.add(&piece));
                     saved.unwrap_or_else(&on_loss);
                 }
             }
         });
-        if saved.is_whole {
-            // A rank that had met the end does not ask again, and a summary needs to know of it.
-            wanted.send(saved.start + SUMMARY_BYTES_MAX).expect("the thread waits for it");
-        }
-        Self { is_finite, saved_end: saved.end, stored: None, kept, wanted }
+        Self { is_finite, file, on_failure, saved_end: saved.end, stored: None, kept, wanted }
     }
 
-    pub fn of_file(file: File) -> Self {
+    pub fn of_file(file: File, on_failure: impl Fn(io::Error) + Send + Sync + 'static) -> Self {
         let (kept, wanted) = (watch::Sender::default(), mpsc::channel().0);
-        Self { is_finite: true, saved_end: 0, stored: Some(file), kept, wanted }
+        let (stored, on_failure) = (Some(file), Arc::new(on_failure));
+        Self { is_finite: true, file: None, on_failure, saved_end: 0, stored, kept, wanted }
     }
 
     /// Waits for the input at `offset`. There is none for an offset that no rank can still be at.
     pub async fn read(&self, offset: u64) -> Option<Input> {
-        if let Some(file) = &self.stored {
-            let mut bytes = vec![0; PIECE_BYTES_MAX];
-            let length = tokio::task::block_in_place(|| file.read_at(&mut bytes, offset)).ok()?;
-            bytes.truncate(length);
-            return Some(Input { offset, bytes });
+        if self.stored.is_none() {
+            let consumed_min = offset.saturating_sub(INPUT_BYTES_IN_FLIGHT_MAX as u64);
+            self.kept.send_modify(|kept| kept.consumed_min = kept.consumed_min.max(consumed_min));
+            let mut kept = self.kept.subscribe();
+            let reach = kept.borrow().backlog.end().max(self.saved_end);
+            self.wanted.send(Some(offset).filter(|&offset| offset <= reach)?).ok()?;
+            kept.wait_for(|kept| offset < kept.backlog.end() || kept.finished).await.ok()?;
         }
-        let consumed_min = offset.saturating_sub(INPUT_BYTES_IN_FLIGHT_MAX as u64);
-        self.kept.send_modify(|kept| kept.consumed_min = kept.consumed_min.max(consumed_min));
-        let mut kept = self.kept.subscribe();
-        let reach = kept.borrow().backlog.end().max(self.saved_end);
-        self.wanted.send(Some(offset).filter(|&offset| offset <= reach)?).ok()?;
-        let kept = kept.wait_for(|kept| offset < kept.backlog.end() || kept.finished).await.ok()?;
-        let bytes = tokio::task::block_in_place(|| kept.backlog.read(offset, PIECE_BYTES_MAX));
-        Some(Input { offset, bytes: bytes.ok()? })
+        match block_in_place(|| self.peek(offset)) {
+            Ok(bytes) => return Some(Input { offset, bytes }),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => (self.on_failure)(error),
+        }
+        None
     }
 
-    /// Writes all that a rollback to this snapshot could ask for and that needs no wait. No rank may be running.
-    pub async fn save(&self, snapshot: SnapshotId, file: &mut File) -> io::Result<SavedInput> {
-        let (start, consumed_min) = {
-            let kept = self.kept.borrow();
-            (
-                kept.marks.get(&snapshot).copied().filter(|_| self.stored.is_none()),
-                kept.consumed_min,
-            )
-        };
-        let start = start.unwrap_or(0);
-        let (mut saved, mut outcome) = (SavedInput { start, end: start, is_whole: false }, Ok(()));
-        while outcome.is_ok()
-            && !saved.is_whole
-            && (self.is_finite || saved.end < self.saved_end || !self.lacks(saved.end))
-        {
-            outcome = match self.read(saved.end).await {
-                Some(Input { bytes, .. }) => {
-                    (saved.end, saved.is_whole) =
-                        (saved.end + bytes.len() as u64, bytes.is_empty());
-                    tokio::task::block_in_place(|| file.write_all(&bytes))
-                }
-                None => Err(io::Error::other("its standard input cannot be read")),
-            };
+    /// The input at `offset`, as far as it can be had with no wait. It takes nothing from a stream.
+    fn peek(&self, offset: u64) -> io::Result<Vec<u8>> {
+        if let Some(file) = &self.stored {
+            let mut bytes = vec![0; PIECE_BYTES_MAX];
+            let length = file.read_at(&mut bytes, offset)?;
+            bytes.truncate(length);
+            return Ok(bytes);
         }
-        // The ranks may yet run on, and have read none of this.
-        self.kept.send_modify(|kept| kept.consumed_min = consumed_min);
-        outcome.map(|()| saved)
+        let backlog = &self.kept.borrow().backlog;
+        match &self.file {
+            _ if offset < backlog.end() => backlog.read(offset, PIECE_BYTES_MAX),
+            Some(file) => file.read(offset, PIECE_BYTES_MAX),
+            None => Ok(Vec::new()),
+        }
+    }
+
+    /// Copies what needs no wait, until it has more than `bytes_max`.
+    fn copy(&self, start: u64, bytes_max: u64, to: &mut impl Write) -> io::Result<SavedInput> {
+        let (is_whole, mut end) = (self.is_finite || self.kept.borrow().finished, start);
+        while end - start <= bytes_max {
+            let bytes = self.peek(end)?;
+            if bytes.is_empty() {
+                return Ok(SavedInput { start, end, is_whole });
+            }
+            to.write_all(&bytes)?;
+            end += bytes.len() as u64;
+        }
+        Ok(SavedInput { start, end, is_whole: false })
+    }
+
+    /// Writes all that a rollback to this snapshot could ask for and that needs no wait. No more is taken from a stream
+    /// until [`Self::go_on`].
+    pub async fn save(&self, snapshot: SnapshotId, file: &mut File) -> io::Result<SavedInput> {
+        self.kept.send_modify(|kept| kept.is_paused = true);
+        let mut kept = self.kept.subscribe();
+        drop(tokio::time::timeout(READ_TIME_MAX, kept.wait_for(|kept| !kept.is_reading)).await);
+        let start = kept.borrow().marks.get(&snapshot).copied().unwrap_or(0);
+        block_in_place(|| self.copy(start, u64::MAX, file))
+    }
+
+    /// For a job that runs on though its input was saved.
+    pub fn go_on(&self) {
+        self.kept.send_modify(|kept| kept.is_paused = false);
     }
 
     pub fn summary(&self) -> InputSummary {
@@ -174,15 +205,13 @@ impl Feeder {
             let path = std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()));
             return path.map_or(InputSummary::Partial, |path| InputSummary::Stored(path.into()));
         }
-        let kept = self.kept.borrow();
-        let (start, end) = (kept.needed_from(), kept.backlog.end());
-        if !kept.finished {
-            let is_awaited = !self.is_finite && end.max(self.saved_end) == 0;
-            return if is_awaited { InputSummary::Awaited } else { InputSummary::Partial };
+        let (start, mut bytes) = (self.kept.borrow().needed_from(), Vec::new());
+        let name = self.file.as_ref().and_then(|file| file.name.clone());
+        match self.copy(start, SUMMARY_BYTES_MAX, &mut bytes) {
+            Ok(saved) if saved.is_whole => InputSummary::Ended(start, bytes),
+            Ok(SavedInput { end: 0, .. }) => InputSummary::Awaited,
+            _ => name.map_or(InputSummary::Partial, InputSummary::Named),
         }
-        let bytes = kept.backlog.read(start, SUMMARY_BYTES_MAX as usize).ok();
-        let whole = bytes.filter(|bytes| start + bytes.len() as u64 == end);
-        whole.map_or(InputSummary::Partial, |bytes| InputSummary::Ended(start, bytes))
     }
 
     /// Whether the input has come this far and no further, and has not ended.
@@ -221,6 +250,28 @@ impl Feeder {
     }
 }
 
+/// A stream is read only once it has something, so that no read is under way when the input is saved.
+fn next_piece(source: &mut Source, kept: &watch::Sender<Kept>) -> io::Result<Vec<u8>> {
+    let offset = kept.borrow().backlog.end();
+    let from_file = source.file.as_ref().map(|file| file.read(offset, PIECE_BYTES_MAX));
+    let mut piece = from_file.transpose()?.unwrap_or_default();
+    let Some(stream) = source.stream.as_mut().filter(|_| piece.is_empty()) else {
+        return Ok(piece);
+    };
+    loop {
+        stream.await_input();
+        kept.send_modify(|kept| kept.is_reading = !kept.is_paused);
+        if kept.borrow().is_reading {
+            break;
+        }
+        std::thread::sleep(POLL_PERIOD);
+    }
+    piece.resize(PIECE_BYTES_MAX, 0);
+    let length = or_empty(stream.read(&mut piece))?;
+    piece.truncate(length);
+    Ok(piece)
+}
+
 impl Kept {
     fn needed_from(&self) -> u64 {
         self.marks.values().fold(self.consumed_min, |least, &mark| least.min(mark))
@@ -232,7 +283,7 @@ impl Kept {
 
     fn add(&mut self, piece: &[u8]) -> io::Result<()> {
         self.trim();
-        self.finished = piece.is_empty();
+        (self.finished, self.is_reading) = (piece.is_empty(), false);
         self.backlog.push(piece)
     }
 }
@@ -262,12 +313,10 @@ mod tests {
         for (place, is_usable) in [("", true), ("absent", false)] {
             let (told, losses) = mpsc::channel();
             let on_loss = move |error| told.send(error).unwrap();
-            let feeder = Feeder::start(
-                (io::Cursor::new(input.clone()), true),
-                SavedInput::default(),
-                drop,
-                on_loss,
-            );
+            let ((reader, mut writer), sent) = (io::pipe().unwrap(), input.clone());
+            std::thread::spawn(move || writer.write_all(&sent));
+            let source = Source::of(reader).unwrap();
+            let feeder = Feeder::start(source, SavedInput::default(), drop, on_loss);
             feeder.mark(SnapshotId(1), directory.path().join(place));
             assert!(read_all(&feeder).await == input);
             assert_eq!(losses.try_recv().is_err(), is_usable);
@@ -278,5 +327,26 @@ mod tests {
             }
             assert!(feeder.read(0).await.is_none());
         }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_file_takes_no_room_and_comes_again_only_while_it_is_the_same() {
+        let input: Vec<_> = (0..MEMORY_BYTES_MAX as u32 / 2).flat_map(u32::to_le_bytes).collect();
+        let file = tempfile::NamedTempFile::new().unwrap();
+        file.as_file().write_all_at(&input, 0).unwrap();
+        let (told, failures) = mpsc::channel();
+        let fail = move |error| told.send(error).unwrap();
+        let feeder = Feeder::start(Source::of(&file).unwrap(), SavedInput::default(), fail, drop);
+        feeder.mark(SnapshotId(1), "/absent".into());
+        for _course in 0..2 {
+            assert!(read_all(&feeder).await == input);
+            feeder.roll_back(SnapshotId(1));
+        }
+        let outlive_console = || feeder.summary().save(true, &mut tempfile::tempfile().unwrap());
+        assert_eq!(outlive_console().unwrap().end, input.len() as u64);
+
+        std::fs::write(&file, "edited").unwrap();
+        assert!(feeder.read(0).await.is_none() && failures.try_recv().is_ok());
+        assert!(outlive_console().is_err());
     }
 }

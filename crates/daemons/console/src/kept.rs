@@ -3,6 +3,7 @@
 
 mod claim;
 mod directory;
+mod encoding;
 mod handover;
 mod images;
 mod resuming;
@@ -26,20 +27,27 @@ use tokio::sync::watch;
 use tokio::task::block_in_place;
 
 use self::claim::Claim;
-use self::directory::Directory;
 pub use self::directory::Invocation;
-pub use self::handover::Effects;
+use self::directory::{Directory, Draft};
 use self::handover::Handover;
+#[cfg(test)]
+pub use self::handover::load_transcript;
 use self::images::Source;
 pub use self::resuming::{KeptJob, ResumeOptions, Resumption};
 pub use self::shelved::ShelvedJob;
 use super::book::Book;
+use super::desk::Desk;
 use super::input::{Feeder, SavedInput};
+use super::tenure::Tenure;
 
 /// `suspend` sends the console a directory, or none. It hears only why the job runs on: the log tells of success.
 pub const SUSPEND_SERVICE: &str = "suspend";
 
+/// How often a handover that could not be written is tried again.
+const MENDING_PERIOD: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+const NO_DESK: &str = "its console cannot write in its undo journal";
 
 /// The error of a `run` that was given up and has come back. Its process is to resume the job from this directory.
 #[derive(Debug)]
@@ -78,12 +86,14 @@ pub struct Custodian {
 pub struct Calls {
     suspensions: Listener,
     images: Listener,
+    /// The directory that the job was resumed from, if it may need that.
+    origin: Option<io::Result<Directory>>,
 }
 
 impl Custodian {
     pub fn new(
         client: &Client,
-        (book, feeder): (Arc<Book>, Arc<Feeder>),
+        tenure: &Tenure,
         invocation: Invocation,
         resumed: Option<KeptJob>,
     ) -> (Arc<Self>, Calls) {
@@ -91,8 +101,16 @@ impl Custodian {
         let (suspensions, images) =
             (mesh.listen(SUSPEND_SERVICE), mesh.listen(causeway_agent::IMAGE_SERVICE));
         let (origin, claim) =
-            resumed.map(|it| ((it.directory, it.state.snapshot), it.claim)).unzip();
+            resumed.map(|it| ((Ok(it.directory), it.state.snapshot), it.claim)).unzip();
+        let inherited = || {
+            let first =
+                tenure.inherited.as_ref()?.snapshots().iter().find(|it| it.is_with_console)?;
+            Some((tenure.daemon.as_ref()?.resumption()?.directory(), first.id))
+        };
+        let (supplied, snapshot) = origin.or_else(inherited).unzip();
+        let origin = supplied.iter().flatten().next().cloned().zip(snapshot);
         let (client, origin, claim) = (client.clone(), origin.into(), claim.into());
+        let (book, feeder) = (tenure.book.clone(), tenure.feeder.clone());
         let this = Self {
             client,
             book,
@@ -104,23 +122,27 @@ impl Custodian {
             gathered: OnceLock::new(),
             has_open_input: false.into(),
         };
-        (Arc::new(this), Calls { suspensions, images })
+        (Arc::new(this), Calls { suspensions, images, origin: supplied })
     }
 
     /// Does one thing at a time, so that no ranks are let go while their images are copied.
     pub async fn serve(self: Arc<Self>, mut calls: Calls, mut versions: watch::Receiver<Arc<Job>>) {
-        if let Some((directory, _)) = &*self.origin.lock().unwrap() {
-            tokio::spawn(images::supply(directory.clone(), calls.images, versions.clone()));
+        tokio::spawn(self.book.clone().mend_record());
+        if let Some(origin) = calls.origin {
+            let (book, supply) =
+                (self.book.clone(), images::supply(origin, calls.images, versions.clone()));
+            tokio::spawn(async move { book.fail(supply.await) });
         }
         loop {
             let job = versions.borrow_and_update().clone();
-            block_in_place(|| (self.hand_over(&job), self.follow(&job)));
+            let is_handed_over = block_in_place(|| self.follow(&job)).is_ok();
             // Its suspension has failed, or an earlier console has died in it.
             if let Some(snapshot) = job.held_snapshot() {
                 self.tell(&job, ProtectionRequest::LetGo(snapshot)).await;
             }
             tokio::select! {
                 stream = calls.suspensions.accept() => drop(self.answer(stream, &mut versions).await),
+                () = tokio::time::sleep(MENDING_PERIOD), if !is_handed_over => {}
                 changed = versions.changed() => if changed.is_err() { return },
             }
         }
@@ -136,23 +158,25 @@ impl Custodian {
         }
     }
 
-    fn hand_over(&self, job: &Arc<Job>) {
+    /// Stores what `resume` needs of this version. No snapshot may become safe before that is done for it.
+    pub fn hand_over(&self, job: &Arc<Job>) -> io::Result<()> {
         let mut last = self.handed_over.lock().unwrap();
         let outline = |job: &Job| {
             let steps = job.snapshots().iter().map(|it| (it.id, it.is_safe(), it.home));
-            (Vec::from_iter(steps), job.timeline(), job.spec().allowances.clone())
+            (Vec::from_iter(steps), job.timeline(), job.signals().len(), job.snapshot_policy())
         };
-        // The journal exists from the first mark.
-        let is_marked = !job.snapshots().iter().all(Snapshot::is_frozen) && job.is_past_resuming();
-        if let Ok(journal) = self.invocation.journal()
-            && is_marked
-            && last
-                .as_ref()
-                .is_none_or(|(last, _)| !last.is_closed() && outline(last) != outline(job))
+        let is_outdated = |(last, _): &(Arc<Job>, _)| {
+            let differs = outline(last) != outline(job) || last.spec() != job.spec();
+            !last.is_closed() && last.version() < job.version() && differs
+        };
+        if let Some(desk) = self.book.desk()
+            && !job.snapshots().is_empty()
+            && job.is_past_resuming()
+            && last.as_ref().is_none_or(is_outdated)
         {
-            // Without it the job only does not outlive this console, and the next snapshot brings another try.
-            *last = Some((job.clone(), self.handover(job).save(journal).ok()));
+            *last = Some((job.clone(), Some(self.handover(job).save(&desk)?)));
         }
+        Ok(())
     }
 
     /// For a closed job: makes a directory of it if it is shelved and enough nodes answer. Gives the snapshot
@@ -160,7 +184,7 @@ impl Custodian {
     pub async fn gather_shelved(&self, job: Arc<Job>) -> (Option<SnapshotId>, Arc<Job>) {
         let Some(newest) = job.shelved().last().map(|it| it.id) else { return (None, job) };
         let last_seen = self.handed_over.lock().unwrap().as_ref().map(|(job, _)| job.clone());
-        let effects = self.book.open().lasting_effects();
+        let effects = self.book.open().effects.clone();
         if let Err(error) = effects.check_reversible(newest) {
             self.book.say(format!("the job cannot be kept: {error:#}"));
             // If the log does not hear of it, `resume` refuses the job for the same cause.
@@ -205,20 +229,37 @@ impl Custodian {
         snapshots: &[Snapshot],
         cause: &str,
     ) -> anyhow::Result<(SnapshotId, PathBuf)> {
-        let input = async |snapshot, file: &mut File| self.save_input(snapshot, file).await;
-        self.handover(job).gather(&self.client, source, snapshots, cause, input).await
+        let desk = self.book.desk().context(NO_DESK)?;
+        let snapshot =
+            snapshots.iter().rfind(|it| it.is_safe()).context("it has no safe snapshot")?;
+        let (handover, path) =
+            (self.handover(job), shelved::default_place(self.invocation.journal()?, job));
+        let input = async |file: &mut File| self.save_input(snapshot.id, file).await;
+        let claim = handover
+            .gather((self.client.mesh(), source), (&desk, &path), snapshot, cause, input)
+            .await?;
+        *self.claim.lock().unwrap() = Some(claim);
+        handover.release_nodes(&self.client, snapshots, &path, cause).await;
+        Ok((snapshot.id, path))
+    }
+
+    /// Nothing from before goes until `resume` can do without it.
+    fn follow(&self, job: &Arc<Job>) -> io::Result<()> {
+        self.hand_over(job)?;
+        self.book.desk().map_or(Ok(()), |desk| self.clear_spent(job, &desk))
     }
 
     /// Ranks that run change the files, so no directory from before can be resumed any more.
-    fn follow(&self, job: &Job) {
+    fn clear_spent(&self, job: &Job, desk: &Desk) -> io::Result<()> {
         let has_run = job.keeping_advice().is_none() && job.is_past_resuming();
         if has_run && job.rollback().is_none() && job.held_snapshot().is_none() {
+            Claim::withdraw(desk)?;
             self.claim.lock().unwrap().take();
-            // If this fails, the journal itself still refuses all but the snapshots that it can go back to.
-            let _ = self.invocation.journal().map(Claim::withdraw);
         }
         let is_spent = |(_, snapshot): &mut (Directory, SnapshotId)| {
-            (has_run || job.kept().is_some()) && job.snapshot(*snapshot).is_none()
+            (has_run || job.kept().is_some())
+                && job.snapshot(*snapshot).is_none()
+                && !desk.is_lost()
         };
         if let Some((directory, _)) = self.origin.lock().unwrap().take_if(is_spent)
             && let Err(error) = directory.remove()
@@ -228,13 +269,29 @@ impl Custodian {
                 directory.path.display()
             ));
         }
+        Ok(())
+    }
+
+    /// The snapshot of the directory that the job was resumed from, if no rank has run since.
+    pub fn unused_origin(&self, job: &Job) -> Option<SnapshotId> {
+        self.origin.lock().unwrap().as_ref().filter(|_| !job.is_past_resuming()).map(|it| it.1)
     }
 
     /// For a job that has ended. Says whether a directory still needs its undo journal.
     pub fn finish(&self, job: &Arc<Job>) -> bool {
-        self.follow(job);
+        let is_needed = job.keeping_advice().is_some() || !job.is_past_resuming();
+        let desk = self.book.stop_recording();
         self.claim.lock().unwrap().take();
         self.handed_over.lock().unwrap().replace((job.clone(), None));
+        // A console that has come after the job's end has none yet.
+        let take =
+            || Desk::take(self.invocation.journal().ok().filter(|_| !is_needed)?, || ()).ok();
+        if let Some(desk) = desk.or_else(|| take().map(Arc::new)) {
+            // The journal's own removal reports a disk that fails.
+            let _ = self.clear_spent(job, &desk);
+            let _ = (!is_needed).then(|| self.clear_all(&desk));
+            let _ = desk.leave();
+        }
         let unused = self.origin.lock().unwrap().take().filter(|_| !job.is_past_resuming());
         if let Some((directory, _)) = &unused {
             self.book.say(format!(
@@ -242,9 +299,13 @@ impl Custodian {
                 directory.path.display()
             ));
         }
-        let is_needed = job.keeping_advice().is_some() || !job.is_past_resuming();
-        self.invocation.journal().into_iter().filter(|_| !is_needed).for_each(Handover::remove);
         is_needed
+    }
+
+    /// For a job that nobody can resume.
+    fn clear_all(&self, desk: &Desk) -> anyhow::Result<()> {
+        Claim::withdraw(desk).and_then(|()| Handover::remove(desk))?;
+        Ok(shelved::clear_default_places(self.invocation.journal()?)?)
     }
 
     async fn answer(
@@ -258,7 +319,7 @@ impl Custodian {
         }
         let (mut reader, mut writer) = stream.messages::<Option<OsString>, String>();
         let place = reader.expect().await?.map(PathBuf::from);
-        let outcome = self.suspend(versions, place).await;
+        let outcome = self.suspend(versions, place).await.inspect_err(|_| self.feeder.go_on());
         tokio::spawn(async move {
             if let Err(error) = outcome {
                 writer.send(&format!("{error:#}")).await?;
@@ -284,7 +345,7 @@ impl Custodian {
         }
         let job = self.catch_up(versions).await?;
         // This frees the name of the directory that it was resumed from.
-        block_in_place(|| (self.hand_over(&job), self.follow(&job)));
+        block_in_place(|| self.follow(&job)).context(NO_DESK)?;
         let snapshot = job.held_snapshot().context("it has rolled back meanwhile; try again")?;
         self.keep(versions, snapshot, place).await
     }
@@ -311,7 +372,8 @@ impl Custodian {
         let (job, journal) = (versions.borrow().clone(), self.invocation.journal()?);
         let path = place.unwrap_or_else(|| shelved::default_place(journal, &job));
         let unwritable = || format!("cannot write {}", path.display());
-        let directory = Directory::create(path.clone()).with_context(unwritable)?;
+        self.book.confirm_tenure();
+        let draft = Draft::create(&path, journal).with_context(unwritable)?;
         let keeping = Keeping {
             timeline: job.timeline(),
             snapshot,
@@ -320,30 +382,29 @@ impl Custodian {
         };
         let mut later = versions.clone();
         let written = tokio::select! {
-            written = self.write(&directory, &job, &keeping) => written.with_context(unwritable),
+            written = self.write(&draft, &job, &keeping) => written.with_context(unwritable),
             _ = later.wait_for(|job| !job.awaits(&keeping)) => Err(anyhow::anyhow!(OVERTAKEN)),
         };
         if written.is_ok() {
             self.tell(&job, ProtectionRequest::Keep(keeping)).await;
             // In doubt the directory stays, since it may be all that is left of the job.
             if self.catch_up(versions).await?.kept().is_some() {
+                // `resume` tries again.
+                let _ = draft.directory.settle();
                 return Ok(());
             }
         }
-        let _ = block_in_place(|| directory.remove());
+        block_in_place(|| draft.abandon());
         written.and(Err(anyhow::anyhow!(OVERTAKEN)))
     }
 
-    async fn write(
-        &self,
-        directory: &Directory,
-        job: &Job,
-        keeping: &Keeping,
-    ) -> anyhow::Result<()> {
+    async fn write(&self, draft: &Draft, job: &Job, keeping: &Keeping) -> anyhow::Result<()> {
         let snapshot = job.snapshot(keeping.snapshot).context("its snapshot has gone")?;
-        let input = self.save_input(snapshot.id, &mut directory.create_input()?).await?;
+        let input = self.save_input(snapshot.id, &mut draft.directory.create_input()?).await?;
         let holders = (self.client.mesh(), Source::Holders);
-        let claim = self.handover(job).write(directory, holders, snapshot, input, None).await?;
+        let desk = self.book.desk().context(NO_DESK)?;
+        let claim =
+            self.handover(job).write((&desk, draft), holders, snapshot, input, None).await?;
         *self.claim.lock().unwrap() = Some(claim);
         Ok(())
     }

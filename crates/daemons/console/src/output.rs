@@ -12,6 +12,7 @@ mod lines;
 mod outlet;
 #[cfg(test)]
 mod property;
+mod sending;
 #[cfg(test)]
 mod tests;
 
@@ -26,14 +27,19 @@ use causeway_keeper::{Channel, Chunk};
 use causeway_membership::CopyId;
 use causeway_wire::SnapshotId;
 use rustix::fs::fstat;
+use serde::{Deserialize, Serialize};
 
 use self::arrears::Arrears;
 use self::lines::Source;
 use self::outlet::{Destination, Outlet};
+use self::sending::Tally;
 
 const SPOILT_NOTE: &str = "a rollback went back past lines that standard output had given, and their replay \
     differs. The job's files are right, and a marker there says which lines no longer count. \
     Send it to a file of its own, or accept such markers with `--output live`";
+
+const REPEAT_NOTE: &str = "note: the output begins with lines that the job's earlier `run` had yet to give. \
+    If it was lost just as it wrote them, the first of them may have come twice";
 
 /// When standard output gets its lines, if it is a pipe of its own.
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -44,6 +50,8 @@ pub enum OutputMode {
     Live,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(bound = "")]
 pub struct Printer<W> {
     /// Standard output's, and then standard error's unless both lead to one place.
     outlets: Vec<Outlet<W>>,
@@ -53,6 +61,10 @@ pub struct Printer<W> {
     awaited_input: Option<u64>,
     arrears: Arrears,
     is_finished: bool,
+    /// An earlier console's standard output [was](Self::is_spoilt).
+    was_spoilt: bool,
+    /// See [`Self::recall`].
+    recalled: ([u64; 2], bool),
 }
 
 impl<W: Write> Printer<W> {
@@ -71,6 +83,8 @@ impl<W: Write> Printer<W> {
             awaited_input: None,
             arrears: Arrears::default(),
             is_finished: false,
+            was_spoilt: false,
+            recalled: Default::default(),
         }
     }
 
@@ -112,6 +126,11 @@ impl<W: Write> Printer<W> {
         self.next.get(&copy).copied().unwrap_or(0)
     }
 
+    /// A resumed job may use the ids of its lost course again.
+    pub fn forget_copies(&mut self) {
+        self.next.clear();
+    }
+
     /// Prints or holds a chunk, unless it is a repeat.
     pub fn print(&mut self, copy: CopyId, chunk: &Chunk) -> io::Result<()> {
         if chunk.number != self.next(copy) {
@@ -123,13 +142,19 @@ impl<W: Write> Printer<W> {
             self.arrears.count(copy.member, &chunk.bytes);
         }
         match chunk.channel {
-            Channel::Output => self.outlets[0].add(source, &chunk.bytes),
-            Channel::Error => self.errors().add(source, &chunk.bytes),
+            Channel::Output | Channel::Error => self.add(source, &chunk.bytes),
             Channel::InputAwaited => {
                 self.awaited_input = chunk.bytes[..].try_into().ok().map(u64::from_le_bytes);
                 Ok(())
             }
             Channel::Command | Channel::Irreversible | Channel::Contact => Ok(()),
+        }
+    }
+
+    fn add(&mut self, source: Source, bytes: &[u8]) -> io::Result<()> {
+        match source.channel {
+            Channel::Error => self.errors().add(source, bytes),
+            _ => self.outlets[0].add(source, bytes),
         }
     }
 
@@ -171,7 +196,7 @@ impl<W: Write> Printer<W> {
     /// Whether standard output has lines that no longer count, where its reader may rely on having none.
     /// The command must then not exit with 0.
     pub fn is_spoilt(&self) -> bool {
-        self.outlets[0].is_spoilt()
+        self.was_spoilt || self.outlets[0].is_spoilt()
     }
 
     pub fn mark(&mut self, snapshot: SnapshotId) -> io::Result<()> {
@@ -207,5 +232,69 @@ impl<W: Write> Printer<W> {
         self.awaited_input = None;
         self.arrears.roll_back(snapshot);
         self.each(|outlet| outlet.roll_back(snapshot))
+    }
+}
+
+/// For the console's [record](crate::record).
+impl<W: Write> Printer<W> {
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.each(Outlet::sync)
+    }
+
+    /// It grows when a disk or another process changes where lines go, which no replay of its entries would.
+    pub fn surprises(&self) -> usize {
+        self.outlets.iter().map(Outlet::surprises).sum()
+    }
+
+    /// For standard output and standard error.
+    pub fn tally(&mut self, tallies: [Tally; 2]) {
+        self.outlets.iter_mut().zip(tallies).for_each(|(it, tally)| it.sender.tally = Some(tally));
+    }
+
+    /// What its encoding leaves out, in pieces for [`Self::hold_again`].
+    pub fn held(&self) -> impl Iterator<Item = io::Result<Vec<u8>>> {
+        self.outlets[0].hold.iter().flat_map(hold::Hold::bytes)
+    }
+
+    pub fn hold_again(&mut self, piece: &[u8]) -> io::Result<()> {
+        self.outlets[0].hold.iter_mut().try_for_each(|hold| hold.restore(piece))
+    }
+
+    /// Takes note of what its tallies had last heard, and of whether its record had all that it was given to print.
+    pub fn recall(&mut self, given: [u64; 2], is_whole: bool) {
+        self.recalled = (given, is_whole);
+    }
+
+    /// Goes on from one that was read from a record and rolled back to the snapshot, which is to be marked next.
+    pub fn follow(
+        &mut self,
+        earlier: Self,
+        snapshot: SnapshotId,
+        mut set_aside: impl FnMut(&File, Range<u64>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        (self.was_spoilt, self.arrears) = (earlier.is_spoilt(), earlier.arrears);
+        let (given, is_whole) = earlier.recalled;
+        let (is_alike, last) =
+            (self.outlets.len() == earlier.outlets.len(), self.outlets.len() - 1);
+        let mut leftovers = Vec::new();
+        for (at, outlet) in earlier.outlets.into_iter().enumerate() {
+            let (own, facts) = (&mut self.outlets[at.min(last)], (given[at], is_whole, is_alike));
+            leftovers.push(own.follow(outlet, facts, snapshot, &mut set_aside));
+        }
+        let mut outcomes =
+            Vec::from_iter(leftovers.iter_mut().flat_map(|it| it.failure.take().map(Err)));
+        if leftovers.iter().any(|it| it.may_repeat) {
+            outcomes.push(self.say(REPEAT_NOTE));
+        }
+        if leftovers[0].is_ahead {
+            outcomes.push(self.say(&format!(
+                "note: the lines that the job printed after snapshot {} no longer count, and come again here",
+                snapshot.0
+            )));
+        }
+        for (source, bytes) in leftovers.iter().flat_map(|it| &it.unfinished) {
+            outcomes.push(self.add(*source, bytes));
+        }
+        outcomes.into_iter().collect()
     }
 }

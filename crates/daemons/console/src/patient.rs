@@ -19,6 +19,11 @@ impl Patient {
         Self { is_terminal: stream.is_terminal(), stream }
     }
 
+    /// Returns once a read is unlikely to wait.
+    pub fn await_input(&self) {
+        while poll(&mut [PollFd::new(&self.stream, PollFlags::IN)], None) == Err(Errno::INTR) {}
+    }
+
     fn when_ready(
         &self,
         event: PollFlags,

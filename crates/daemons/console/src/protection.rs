@@ -7,10 +7,10 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use causeway_files::Server;
-use causeway_keeper::Channel;
 use causeway_membership::messages::{ConsoleRequest, ProtectionRequest};
-use causeway_membership::{Job, Outcome, RollbackStep, Snapshot, SnapshotStep};
+use causeway_membership::{Job, Origin, Outcome, RollbackStep, Snapshot, SnapshotStep};
 use causeway_membership_driver::Client;
 use causeway_mesh::Listener;
 use causeway_resize::OBSTACLE_SERVICE;
@@ -22,9 +22,12 @@ use tokio::time::sleep;
 
 use super::book::Book;
 use super::input::Feeder;
+use super::kept::Custodian;
 use super::output::delays;
 use super::tenure::Tenure;
-use super::transcript::Entry;
+use super::transcript::{Entry, Transcript};
+
+const UNRECORDED: &str = "cannot write the console's record in the job's undo journal";
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -86,7 +89,8 @@ impl Protector {
             .as_ref()
             .is_some_and(|job| !job.snapshots().iter().all(Snapshot::is_frozen))
         {
-            journal.directories().take(1).for_each(|store| book.save_effects_in(store));
+            // It is tried again, and no mark succeeds without it.
+            let _ = journal.directories().next().map(|store| book.record_in(store));
         }
         Arc::new(Self {
             book,
@@ -115,7 +119,12 @@ impl Protector {
     }
 
     /// Does what each version of the job asks of the console.
-    pub async fn follow(self: Arc<Self>, client: Client, mut versions: watch::Receiver<Arc<Job>>) {
+    pub async fn follow(
+        self: Arc<Self>,
+        client: Client,
+        custodian: Arc<Custodian>,
+        mut versions: watch::Receiver<Arc<Job>>,
+    ) {
         tokio::spawn(self.clone().tidy(versions.clone()));
         tokio::spawn(
             self.clone().answer_inquiries(client.mesh().listen(OBSTACLE_SERVICE), versions.clone()),
@@ -131,8 +140,8 @@ impl Protector {
         let mut progress = Progress { announced: self.first_timeline, ..Progress::default() };
         loop {
             let (this, job) = (self.clone(), versions.borrow_and_update().clone());
-            let id = job.id();
-            let step = move || (this.step(&job, &mut progress), progress);
+            let (id, custodian) = (job.id(), custodian.clone());
+            let step = move || (this.step(&job, &custodian, &mut progress), progress);
             let Ok((mut report, after)) = spawn_blocking(step).await else { return };
             progress = after;
             if let Some(ProtectionRequest::Undone(timeline, outcome @ Ok(()))) = &mut report {
@@ -149,7 +158,12 @@ impl Protector {
         }
     }
 
-    fn step(&self, job: &Arc<Job>, progress: &mut Progress) -> Option<ProtectionRequest> {
+    fn step(
+        &self,
+        job: &Arc<Job>,
+        custodian: &Custodian,
+        progress: &mut Progress,
+    ) -> Option<ProtectionRequest> {
         let is_closed = || *self.is_closed.lock().unwrap();
         if job.is_doomed() {
             self.files.fail_other_timelines();
@@ -164,7 +178,8 @@ impl Protector {
         let needed = Vec::from_iter(needed.chain(job.kept().map(|kept| kept.snapshot)));
         if progress.kept != needed {
             self.feeder.retain_marks(&needed);
-            self.book.enter(Entry::Keep(needed.clone()));
+            let for_resume = needed.iter().copied().chain(custodian.unused_origin(job));
+            self.book.enter(Entry::Keep(for_resume.collect()));
             if needed.is_empty() && !is_closed() {
                 // The watch over a replay ends with the recording, and that with the job.
                 self.check_replay(job);
@@ -194,7 +209,7 @@ impl Protector {
             let failure = has_failed.then(|| "a rank's use of a file has failed".into());
             ProtectionRequest::Marked(
                 id,
-                failure.map_or_else(|| self.mark(job.timeline(), id), Err),
+                failure.map_or_else(|| self.mark(job, id, custodian), Err),
             )
         })
     }
@@ -408,7 +423,9 @@ impl Protector {
     }
 
     fn certain_obstacle(&self, job: &Job, snapshot: SnapshotId) -> Option<String> {
-        if let Some(cause) = self.book.open().obstacles(snapshot, &job.spec().allowances).next() {
+        if let Some(cause) =
+            self.book.open().effects.obstacles(snapshot, &job.spec().allowances).next()
+        {
             return Some(cause);
         }
         let journal = self.journal_of(job);
@@ -423,22 +440,34 @@ impl Protector {
         self.journal.with_feeds(&job.spec().allowances.feeds)
     }
 
-    fn mark(&self, timeline: Timeline, snapshot: SnapshotId) -> Result<(), String> {
+    fn mark(
+        &self,
+        job: &Arc<Job>,
+        snapshot: SnapshotId,
+        custodian: &Custodian,
+    ) -> Result<(), String> {
         self.book.confirm_tenure();
-        self.journal.mark(timeline, snapshot).map_err(|error| error.to_string())?;
+        self.journal.mark(job.timeline(), snapshot).map_err(|error| error.to_string())?;
         self.files.pause_recording();
-        self.mark_streams(snapshot);
-        Ok(())
+        let stored = self.mark_streams(snapshot).and_then(|()| custodian.hand_over(job));
+        stored.map_err(|error| format!("{UNRECORDED}: {error}"))
     }
 
-    /// The streams of a resumed job begin at its snapshot.
-    pub fn mark_streams(&self, snapshot: SnapshotId) {
+    /// The streams of a resumed job go on from the kept job's, at its snapshot.
+    pub fn resume_streams(&self, origin: &Origin, earlier: Transcript) -> anyhow::Result<()> {
+        let set_aside =
+            |file: &std::fs::File, bytes| self.journal.set_aside(origin.timeline, file, bytes);
+        self.book.follow(earlier, origin.snapshot, set_aside);
+        self.mark_streams(origin.snapshot).context(UNRECORDED)
+    }
+
+    fn mark_streams(&self, snapshot: SnapshotId) -> std::io::Result<()> {
         let store = self.journal.directories().next();
         let spare = store.map_or_else(std::env::temp_dir, Into::into);
-        store.into_iter().for_each(|store| self.book.save_effects_in(store));
         self.book.open().printer.spill_to(&spare);
         self.feeder.mark(snapshot, spare);
         self.book.enter(Entry::Mark(snapshot));
+        store.map_or(Ok(()), |store| self.book.record_in(store))
     }
 
     fn undo(&self, job: &Arc<Job>, snapshot: SnapshotId) -> Result<(), String> {
@@ -452,11 +481,10 @@ impl Protector {
         if !transcript.printer.has_mark(snapshot) {
             return Err("the console has no record of its output at that snapshot".into());
         }
-        if let Some(cause) = transcript.obstacles(snapshot, &job.spec().allowances).next() {
+        if let Some(cause) = transcript.effects.obstacles(snapshot, &job.spec().allowances).next() {
             return Err(cause);
         }
-        let commands =
-            transcript.effects_since(snapshot, Channel::Command).collect::<Vec<_>>().join(", ");
+        let commands = transcript.effects.commands.since(snapshot).collect::<Vec<_>>().join(", ");
         drop(transcript);
         self.book.confirm_tenure();
 
@@ -478,25 +506,25 @@ impl Protector {
             ));
         }
         self.take_streams_back(timeline, snapshot)?;
+        self.book.enter(Entry::RollBack(timeline, snapshot));
         // If the lost course has left no trace, the watch ends before any rank runs.
         self.follow_replay(job);
         Ok(())
     }
 
-    /// For a job that is kept since it could not go on. `resume` prints what followed the snapshot again.
+    /// For a job that is kept. `resume` prints what followed the snapshot again.
     pub fn leave_streams_at(&self, timeline: Timeline, snapshot: SnapshotId) {
         if let Err(cause) = self.take_streams_back(timeline, snapshot) {
             self.book.say(format!("warning: {cause}"));
         }
+        self.book.enter(Entry::Kept(snapshot));
     }
 
     fn take_streams_back(&self, timeline: Timeline, snapshot: SnapshotId) -> Result<(), String> {
         self.feeder.roll_back(snapshot);
         let set_aside = |file: &std::fs::File, bytes| self.journal.set_aside(timeline, file, bytes);
-        let cut = self.book.open().printer.cut_back(snapshot, set_aside);
-        cut.map_err(|error| format!("its output cannot be taken back: {error}"))?;
-        self.book.enter(Entry::RollBack(timeline, snapshot));
-        Ok(())
+        let cut = self.book.cut_back(snapshot, set_aside);
+        cut.map_err(|error| format!("its output cannot be taken back: {error}"))
     }
 
     /// Waits until the replay can have the locks that lost nodes had, or this rollback is over.

@@ -4,13 +4,14 @@
 //! ones, and a console confirms nothing without looking for that file. So whatever was confirmed is read.
 
 use std::fs::File;
-use std::io::{self, BufReader, Seek, SeekFrom, Write};
+use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use causeway_process::own::OwnDirectory;
+use causeway_undo::STORE_PREFIX;
 use causeway_wire::codec;
 
 use super::transcript::Entry;
@@ -20,6 +21,12 @@ const CLAIM_PREFIX: &str = "console-";
 
 /// A file that holds the job's name.
 const NAME: &str = "name";
+
+/// An empty file that shows that the last entry is written. Older releases only removed the input.
+const FINISHED: &str = "finished";
+
+/// In a resumed job's spool, a link to the one that the job had until it was kept.
+const EARLIER: &str = "earlier";
 
 /// How long a write waits for room on a full disk, and the ranks' output with it, before the job is ended.
 const FULL_TIME_MAX: Duration = Duration::from_secs(30);
@@ -32,12 +39,19 @@ pub fn name(directory: &Path, job: &str) -> io::Result<()> {
 /// The user's spool at this path, or their latest of this name in the working directory. It is not finished if the job
 /// has lost all its consoles.
 pub fn find(job: &str) -> Option<PathBuf> {
-    let mut spools = OwnDirectory::all_in(".".as_ref(), causeway_undo::STORE_PREFIX);
+    let mut spools = OwnDirectory::all_in(".".as_ref(), STORE_PREFIX);
+    // A resumed job's is in its undo journal.
+    let inner = spools.iter().flat_map(|(path, _)| OwnDirectory::all_in(path, STORE_PREFIX));
+    spools.extend(Vec::from_iter(inner));
     spools.retain(|(_, it)| std::fs::read(it.join(NAME)).is_ok_and(|name| name == job.as_bytes()));
     let began = |spool: &OwnDirectory| spool.join(NAME).metadata().ok()?.modified().ok();
     let latest = spools.into_iter().max_by_key(|(_, spool)| began(spool)).map(|(path, _)| path);
     let is_spool = |path: &PathBuf| OwnDirectory::open(path).is_ok_and(|it| is_begun(&it.path()));
     Some(PathBuf::from(job)).filter(is_spool).or(latest)
+}
+
+pub fn follow(directory: &Path, earlier: &Path) -> io::Result<()> {
+    std::os::unix::fs::symlink(earlier, directory.join(EARLIER))
 }
 
 pub fn input_path(directory: &Path) -> PathBuf {
@@ -48,15 +62,18 @@ pub fn is_begun(directory: &Path) -> bool {
     exists(directory, 0)
 }
 
-/// For when the last entry is written. Nobody needs the input then.
-pub fn finish(directory: &Path) -> io::Result<()> {
+/// For when the last entry is written. Only `resume` may need the input then.
+pub fn finish(directory: &Path, is_kept: bool) -> io::Result<()> {
     let mut generations = (0..).take_while(|&generation| exists(directory, generation));
     generations.try_for_each(|generation| File::open(path(directory, generation))?.sync_all())?;
-    std::fs::remove_file(input_path(directory))
+    match is_kept {
+        true => File::create(directory.join(FINISHED)).map(drop),
+        false => std::fs::remove_file(input_path(directory)),
+    }
 }
 
 pub fn is_finished(directory: &Path) -> bool {
-    File::open(input_path(directory)).is_err()
+    File::open(input_path(directory)).is_err() || File::open(directory.join(FINISHED)).is_ok()
 }
 
 fn path(directory: &Path, generation: u32) -> PathBuf {
@@ -142,6 +159,9 @@ impl Writer {
 }
 
 pub struct Reader {
+    /// The spools that follow this one, the next last.
+    later: Vec<PathBuf>,
+    has_read_earlier: bool,
     directory: PathBuf,
     generation: u32,
     offset: u64,
@@ -149,7 +169,20 @@ pub struct Reader {
 
 impl Reader {
     pub fn new(directory: &Path) -> Self {
-        Self { directory: directory.into(), generation: 0, offset: 0 }
+        let (later, has_read_earlier) = Default::default();
+        Self { later, has_read_earlier, directory: directory.into(), generation: 0, offset: 0 }
+    }
+
+    /// One that begins with the spools that a resumed job had before, as far as those are left.
+    pub fn of_whole_job(directory: &Path) -> Self {
+        let mut this = Self::new(directory);
+        while let Ok(earlier) = this.directory.join(EARLIER).read_link()
+            && OwnDirectory::open(&earlier).is_ok_and(|it| is_begun(&it.path()))
+            && !this.later.contains(&earlier)
+        {
+            this.later.push(std::mem::replace(&mut this.directory, earlier));
+        }
+        this
     }
 
     /// Gives each entry that has come since the last call.
@@ -159,7 +192,11 @@ impl Reader {
             let mut file = BufReader::new(File::open(path(&self.directory, self.generation))?);
             file.seek(SeekFrom::Start(self.offset))?;
             loop {
-                match codec::read(&mut file) {
+                match read_entry(&mut file) {
+                    Ok(Entry::Closed(_) | Entry::Exit(_)) if !self.later.is_empty() => {}
+                    Ok(Entry::Resumed(snapshot, _)) if self.has_read_earlier => {
+                        visit(Entry::Resumed(snapshot, None))?
+                    }
                     Ok(entry) => visit(entry)?,
                     // The last entry is still being written, or its writer died in it.
                     Err(error) if error.raw_os_error().is_none() => break,
@@ -167,12 +204,24 @@ impl Reader {
                 }
                 self.offset = file.stream_position()?;
             }
-            if !is_complete {
+            if is_complete {
+                (self.generation, self.offset) = (self.generation + 1, 0);
+            } else if let Some(next) = self.later.pop() {
+                (self.directory, self.has_read_earlier) = (next, true);
+                (self.generation, self.offset) = (0, 0);
+            } else {
                 return Ok(());
             }
-            (self.generation, self.offset) = (self.generation + 1, 0);
         }
     }
+}
+
+/// [`Entry::Resumed`] may be larger than any message.
+fn read_entry(file: &mut impl Read) -> io::Result<Entry> {
+    let (mut prefix, mut body) = ([0; codec::LENGTH_BYTES], Vec::new());
+    file.read_exact(&mut prefix)?;
+    file.take(u32::from_le_bytes(prefix).into()).read_to_end(&mut body)?;
+    codec::decode(&body)
 }
 
 #[cfg(test)]

@@ -127,7 +127,7 @@ impl<'a> Launch<'a> {
 async fn run(
     client: &Client,
     cluster: &Cluster,
-    Launch { options, parts, programs, limits, resumed, .. }: Launch<'_>,
+    Launch { options, parts, programs, limits, mut resumed, .. }: Launch<'_>,
     arguments: Vec<OsString>,
     tenure: &Tenure,
 ) -> anyhow::Result<u8> {
@@ -177,7 +177,9 @@ async fn run(
     let places = Places::with_holders(tenure.store.clone(), &served.holders, roots);
     let protector = Protector::new(tenure, files.clone(), places.clone());
     let origin = resumed.as_ref().map(|kept| kept.origin(&Journal::new(&places))).transpose()?;
-    origin.iter().for_each(|origin| protector.mark_streams(origin.snapshot));
+    if let Some((origin, kept)) = origin.as_ref().zip(resumed.as_mut()) {
+        protector.resume_streams(origin, kept.take_over()?)?;
+    }
     let invocation = Invocation {
         arguments,
         environment: std::env::vars_os().collect(),
@@ -234,8 +236,7 @@ async fn run(
         }
         None => spec,
     };
-    let streams = (tenure.book.clone(), tenure.feeder.clone());
-    let (custodian, calls) = Custodian::new(client, streams, invocation, resumed);
+    let (custodian, calls) = Custodian::new(client, tenure, invocation, resumed);
     // A daemon that is told to end does so, and a standby takes over.
     let signals = tenure.daemon.is_none().then(|| Signals::catch(&RANKS_SIGNALS)).transpose()?;
     let job = match &tenure.inherited {

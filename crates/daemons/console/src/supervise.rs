@@ -34,7 +34,7 @@ pub async fn until_closed(
 ) -> anyhow::Result<u8> {
     let (mut deaths_told, mut delay_told) = (job.death_count(), false);
     let mut versions = client.watch(job);
-    tokio::spawn(protector.clone().follow(client.clone(), versions.clone()));
+    tokio::spawn(protector.clone().follow(client.clone(), custodian.clone(), versions.clone()));
     let job = loop {
         let job = versions.borrow_and_update().clone();
         console.follow(&job);
@@ -65,10 +65,10 @@ pub async fn until_closed(
         tokio::task::block_in_place(|| protector.check_replay(&job));
     }
     let (shelved, job) = custodian.gather_shelved(job).await;
-    if let Some(snapshot) = shelved {
-        protector.leave_streams_at(job.timeline(), snapshot);
+    match shelved.or(job.kept().map(|kept| kept.snapshot)).or(custodian.unused_origin(&job)) {
+        Some(snapshot) => protector.leave_streams_at(job.timeline(), snapshot),
+        None => console.book.enter(Entry::Closed(Vec::new())),
     }
-    console.book.enter(Entry::Closed(Vec::new()));
     let have_files_failed = console.book.open().have_files_failed;
     protector.close(|| custodian.finish(&job));
     match console.book.broken.borrow().as_ref() {

@@ -1,6 +1,6 @@
 //! How a console comes by its streams and its job: as the `run` command, or as a detached job's daemon.
 
-use std::io::{self, IsTerminal, Read};
+use std::io::{self, IsTerminal};
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,11 +8,10 @@ use std::time::Duration;
 use causeway_membership::messages::ConsoleRequest;
 use causeway_membership::{ConsoleSite, Job};
 use causeway_membership_driver::{Client, NoLeader};
-use rustix::fs::FileType;
 
 use super::book::Book;
 use super::daemon::Daemon;
-use super::input::{Feeder, SavedInput};
+use super::input::{Feeder, SavedInput, Source};
 use super::kept::KeptJob;
 use super::output::Printer;
 use super::patient::Patient;
@@ -37,15 +36,6 @@ pub fn new_store_name() -> String {
 
 pub fn own(stream: impl AsFd) -> io::Result<Patient> {
     stream.as_fd().try_clone_to_owned().map(Patient::new)
-}
-
-/// Whether standard input is a regular file or `/dev/null`.
-fn is_input_finite() -> bool {
-    let (Ok(input), Ok(null)) = (rustix::fs::fstat(io::stdin()), rustix::fs::stat("/dev/null"))
-    else {
-        return false;
-    };
-    FileType::from_raw_mode(input.st_mode) == FileType::RegularFile || input.st_rdev == null.st_rdev
 }
 
 /// A transcript that prints on this process's streams.
@@ -73,17 +63,12 @@ impl Tenure {
                 "its standard input could not be saved: {error}"
             )))
         };
-        let (mut source, mut is_finite): (Box<dyn Read + Send>, _) =
-            (Box::new(own(io::stdin())?), is_input_finite());
-        let (mut saved, mut store) = (SavedInput::default(), new_store_name());
-        if let Some(kept) = resumed {
-            let file;
-            ((file, saved), store) = (kept.input()?, kept.store_name());
-            source = if saved.is_whole { Box::new(file) } else { Box::new(file.chain(source)) };
-            is_finite |= saved.is_whole;
-        }
-        let feeder =
-            Feeder::start((source, is_finite), saved, move |error| broken.fail(error), on_loss);
+        let (source, saved) = match resumed.map(KeptJob::input).transpose()? {
+            Some((file, saved)) => (Source::after(file, saved, io::stdin())?, saved),
+            None => (Source::of(io::stdin())?, SavedInput::default()),
+        };
+        let store = resumed.map_or_else(new_store_name, KeptJob::store_name);
+        let feeder = Feeder::start(source, saved, move |error| broken.fail(error), on_loss);
         Ok(Self { book, feeder: feeder.into(), store, daemon: None, inherited: None })
     }
 

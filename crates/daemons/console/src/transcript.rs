@@ -1,22 +1,20 @@
 //! All that a console must remember about its job's streams, as the sum of a list of entries.
 //!
 //! A detached job's entries are also stored. Replaying them gives the next console its state, and
-//! `attach` the output.
+//! `attach` the output. Every job with a snapshot has a [record](crate::record) of it, for `resume`.
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::io::{self, Write};
+use std::ops::Range;
 
 use causeway_keeper::{Channel, Chunk};
 use causeway_membership::CopyId;
-use causeway_wire::{Allowances, MemberId, NodeId, SnapshotId, Timeline};
+use causeway_wire::{MemberId, NodeId, SnapshotId, Timeline, codec};
 use serde::{Deserialize, Serialize};
 
-use super::contacts::Contacts;
-use super::kept::Effects;
+use super::effects::Effects;
 use super::output::Printer;
-
-/// Of each kind, this many effects are kept for each snapshot, and named by a rollback.
-const EFFECTS_KEPT_MAX: usize = 3;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Entry {
@@ -45,27 +43,34 @@ pub enum Entry {
     Safe(SnapshotId),
     /// The job was started with `--output live`.
     Live,
+    /// A rank is about to get its first input.
+    InputRead,
+    /// The job has ended, and `resume` would run it on from this snapshot.
+    Kept(SnapshotId),
+    /// It does so. The job's encoded [`Transcript`] comes with it, unless the entries before this one add up to that.
+    Resumed(SnapshotId, Option<Vec<u8>>),
+}
+
+impl Entry {
+    pub fn may_be_effect(&self) -> bool {
+        match self {
+            Self::Output(_, chunk) => !matches!(chunk.channel, Channel::Output | Channel::Error),
+            _ => matches!(self, Self::Irreversible(_) | Self::InputRead),
+        }
+    }
 }
 
 pub type Sink = Box<dyn Write + Send>;
 
-/// Something that happened after a snapshot, and that a rollback does not take back.
-struct Effect {
-    after: SnapshotId,
-    channel: Channel,
-    text: String,
-}
-
+#[derive(Serialize, Deserialize)]
 pub struct Transcript {
     pub printer: Printer<Sink>,
     latest_mark: Option<SnapshotId>,
-    effects: Vec<Effect>,
-    contacts: Contacts,
+    pub effects: Effects,
     /// The timeline of the last rollback that is done.
     pub timeline: Timeline,
     pub served: BTreeSet<NodeId>,
     pub have_files_failed: bool,
-    pub has_read_input: bool,
     pub is_closed: bool,
     pub exit_status: Option<u8>,
 }
@@ -75,44 +80,38 @@ impl Transcript {
         Self {
             printer,
             latest_mark: None,
-            effects: Vec::new(),
-            contacts: Contacts::default(),
+            effects: Effects::default(),
             timeline: Timeline::default(),
             served: BTreeSet::new(),
             have_files_failed: false,
-            has_read_input: false,
             is_closed: false,
             exit_status: None,
         }
+    }
+
+    pub fn unprinted() -> Self {
+        Self::new(Printer::new(Box::new(io::sink()), Box::new(io::sink()), false))
     }
 
     /// An error comes from printing, and leaves the state right.
     pub fn apply(&mut self, entry: &Entry) -> io::Result<()> {
         match entry {
             Entry::Output(copy, chunk) => {
-                if chunk.number == self.printer.next(*copy) {
-                    let text = || String::from_utf8_lossy(&chunk.bytes);
-                    match (chunk.channel, copy.member.0) {
-                        (Channel::Command, rank) => self.note(
-                            chunk.channel,
-                            format!("rank {rank} ran `{}`", text().escape_debug()),
-                        ),
-                        (Channel::Irreversible, rank) => {
-                            self.note(chunk.channel, format!("rank {rank}: {}", text()))
-                        }
-                        (Channel::Contact, _) => {
-                            if let Some(after) = self.latest_mark {
-                                self.contacts.note(after, copy.member, &text());
-                            }
-                        }
-                        (Channel::Output | Channel::Error | Channel::InputAwaited, _) => {}
-                    }
+                if let Some(after) = self.latest_mark
+                    && chunk.number == self.printer.next(*copy)
+                {
+                    self.note_effect(after, copy.member, chunk);
                 }
                 self.printer.print(*copy, chunk)?;
             }
             Entry::Labelled => self.printer.label(),
             Entry::Notice(text) => self.printer.say(text)?,
-            Entry::Irreversible(text) => self.note(Channel::Irreversible, text.clone()),
+            Entry::Irreversible(text) => {
+                if let Some(after) = self.latest_mark {
+                    self.effects.irreversible.note(after, text.clone());
+                }
+            }
+            Entry::InputRead => self.effects.has_read_input = true,
             &Entry::Mark(snapshot) => {
                 self.latest_mark = Some(snapshot);
                 self.printer.mark(snapshot)?;
@@ -120,14 +119,12 @@ impl Transcript {
             &Entry::Safe(snapshot) => self.printer.cover(snapshot)?,
             Entry::Live => self.printer.go_live()?,
             Entry::Keep(needed) => {
-                self.contacts.keep_for(needed);
-                self.effects
-                    .retain(|effect| needed.iter().any(|&snapshot| snapshot <= effect.after));
+                self.effects.keep_for(needed);
                 self.printer.retain_marks(needed)?;
             }
             &Entry::RollBack(timeline, snapshot) => {
                 self.served.clear();
-                self.effects.retain(|effect| effect.after < snapshot);
+                self.effects.roll_back(snapshot);
                 (self.timeline, self.latest_mark) = (timeline, Some(snapshot));
                 self.printer.roll_back(snapshot)?;
             }
@@ -137,10 +134,23 @@ impl Transcript {
                 self.is_closed = true;
                 self.printer.finish()?;
             }
+            &Entry::Kept(snapshot) => {
+                self.is_closed = true;
+                self.printer.roll_back(snapshot)?;
+            }
+            &Entry::Resumed(snapshot, None) => {
+                self.is_closed = false;
+                self.printer.forget_copies();
+                self.printer.roll_back(snapshot)?;
+            }
+            Entry::Resumed(snapshot, Some(earlier)) => {
+                let keep_nowhere = |_: &File, _| Err(io::ErrorKind::Unsupported.into());
+                self.follow(codec::decode(earlier)?, *snapshot, keep_nowhere)?;
+            }
             Entry::Founded(_) => {}
             &Entry::Exit(status) => self.exit_status = Some(status),
         }
-        let is_barred = |mark| self.effects_since(mark, Channel::Irreversible).next().is_some();
+        let is_barred = |mark| self.effects.bars(mark).next().is_some();
         // No rollback can take back what is held.
         if self.printer.is_holding() && self.latest_mark.is_some_and(is_barred) {
             self.printer.let_go()?;
@@ -148,43 +158,29 @@ impl Transcript {
         Ok(())
     }
 
-    fn note(&mut self, channel: Channel, text: String) {
-        let Some(after) = self.latest_mark else { return };
-        if self.effects_since(after, channel).count() < EFFECTS_KEPT_MAX {
-            self.effects.push(Effect { after, channel, text });
+    fn note_effect(&mut self, after: SnapshotId, member: MemberId, chunk: &Chunk) {
+        let (text, rank) = (|| String::from_utf8_lossy(&chunk.bytes), member.0);
+        match chunk.channel {
+            Channel::Command => self
+                .effects
+                .commands
+                .note(after, format!("rank {rank} ran `{}`", text().escape_debug())),
+            Channel::Irreversible => {
+                self.effects.irreversible.note(after, format!("rank {rank}: {}", text()))
+            }
+            Channel::Contact => self.effects.note_contact(after, member, &text()),
+            Channel::Output | Channel::Error | Channel::InputAwaited => {}
         }
     }
 
-    /// What the job has done since a snapshot that rules a rollback to it out.
-    pub fn obstacles(
-        &self,
+    /// Goes on from a kept job's. Its effects stand until the rollback with which the resumed job begins.
+    pub fn follow(
+        &mut self,
+        earlier: Self,
         snapshot: SnapshotId,
-        allowances: &Allowances,
-    ) -> impl Iterator<Item = String> {
-        let effects = self.effects_since(snapshot, Channel::Irreversible);
-        let effects = effects.map(|effect| format!("something cannot be undone ({effect})"));
-        effects.chain(self.contacts.obstacles(snapshot, &allowances.may_repeat))
-    }
-
-    pub fn lasting_effects(&self) -> Effects {
-        let irreversible = self.effects.iter().filter(|it| it.channel == Channel::Irreversible);
-        Effects {
-            irreversible: irreversible.map(|it| (it.after, it.text.clone())).collect(),
-            contacts: self.contacts.clone(),
-            has_read_input: self.has_read_input,
-        }
-    }
-
-    /// The first few, if there are many.
-    pub fn effects_since(
-        &self,
-        snapshot: SnapshotId,
-        channel: Channel,
-    ) -> impl Iterator<Item = &str> {
-        let since = self
-            .effects
-            .iter()
-            .filter(move |effect| effect.after >= snapshot && effect.channel == channel);
-        since.map(|effect| effect.text.as_str()).take(EFFECTS_KEPT_MAX)
+        set_aside: impl FnMut(&File, Range<u64>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.effects = earlier.effects;
+        self.printer.follow(earlier.printer, snapshot, set_aside)
     }
 }

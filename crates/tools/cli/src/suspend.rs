@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use causeway_console::SUSPEND_SERVICE;
@@ -12,6 +13,8 @@ use causeway_mesh::Cluster;
 use causeway_wire::Lane;
 
 use crate::Globals;
+
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -46,14 +49,23 @@ async fn suspend(client: &Client, options: &Options) -> anyhow::Result<OsString>
     let job = client.job(&options.job).await?;
     ensure!(job.life() == Life::Running, "it has ended, or is ending");
     let (console, mut versions) = (job.console(), client.watch(job));
-    let (mut reader, mut writer) =
-        client.mesh().connect(console, SUSPEND_SERVICE, Lane::Control).messages::<String, _>();
-    let refusal = async {
+    let ask = async || {
+        let stream = client.mesh().connect(console, SUSPEND_SERVICE, Lane::Control);
+        let (mut reader, mut writer) = stream.messages::<String, _>();
         writer.send(&place).await?;
         reader.expect().await
     };
+    // A console that has just taken another's place does not listen yet.
+    let refusal = async {
+        loop {
+            match ask().await {
+                Ok(cause) => return cause,
+                Err(_) => tokio::time::sleep(RETRY_DELAY).await,
+            }
+        }
+    };
     tokio::select! {
-        Ok(cause) = refusal => bail!("{cause}. The job runs on"),
+        cause = refusal => bail!("{cause}. The job runs on"),
         job = versions.wait_for(|job| job.is_closed() || job.console() != console) => {
             let job = job.ok().context(JOB_FORGOTTEN)?;
             match (job.kept(), job.failure()) {

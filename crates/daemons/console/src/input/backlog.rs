@@ -6,8 +6,11 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use causeway_keeper::INPUT_BYTES_IN_FLIGHT_MAX;
+
+use super::source::InputFile;
 
 /// More than a move can ask for again, so only a job with snapshots ever uses the disk.
 pub const MEMORY_BYTES_MAX: usize = 16 << 20;
@@ -20,6 +23,8 @@ const SEGMENT_BYTES_MAX: u64 = 1 << 30;
 pub struct Backlog {
     /// Where segments are made. They have no names, so they go with this process.
     pub directory: PathBuf,
+    /// Bytes that this file still has are not copied.
+    pub source: Option<Arc<InputFile>>,
     segments: VecDeque<Segment>,
     /// The offset of `memory`.
     start: u64,
@@ -28,7 +33,20 @@ pub struct Backlog {
 
 struct Segment {
     offsets: Range<u64>,
-    file: File,
+    place: Place,
+}
+
+enum Place {
+    Copy(File),
+    /// With the hash of its bytes.
+    Source(Arc<InputFile>, blake3::Hash),
+}
+
+/// The most that one of the console's streams may take on this file's disk, since the job's writes come first.
+pub fn share_of_disk(file: &File) -> u64 {
+    // Some file systems in user space say nothing.
+    let disk = rustix::fs::fstatvfs(file).ok().filter(|disk| disk.f_blocks > 0);
+    disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize) / 4)
 }
 
 impl Backlog {
@@ -67,20 +85,37 @@ impl Backlog {
     }
 
     fn spill(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let is_full = |last: &Segment| last.offsets.end - last.offsets.start >= SEGMENT_BYTES_MAX;
-        if self.segments.back().is_none_or(is_full) {
-            let file = tempfile::tempfile_in(&self.directory)?;
-            self.segments.push_back(Segment { offsets: self.start..self.start, file });
+        let added = self.start..self.start + bytes.len() as u64;
+        if let Some(source) = &self.source
+            && source.read(self.start, bytes.len()).is_ok_and(|found| found == bytes)
+        {
+            let place = Place::Source(source.clone(), blake3::hash(bytes));
+            self.segments.push_back(Segment { offsets: added, place });
+            return Ok(());
         }
-        let Segment { offsets, file } = self.segments.back_mut().expect("there is a segment");
+        let copied = |it: &Segment| match it.place {
+            Place::Copy(_) => Some(it.offsets.end - it.offsets.start),
+            Place::Source(..) => None,
+        };
+        if self.segments.back().and_then(copied).is_none_or(|bytes| bytes >= SEGMENT_BYTES_MAX) {
+            let place = Place::Copy(tempfile::tempfile_in(&self.directory)?);
+            self.segments.push_back(Segment { offsets: self.start..self.start, place });
+        }
+        let total = self.segments.iter().filter_map(copied).sum::<u64>() + bytes.len() as u64;
+        let Some(Segment { offsets, place: Place::Copy(file) }) = self.segments.back_mut() else {
+            unreachable!("the last segment is a copy");
+        };
         assert_eq!(offsets.end, self.start, "the segments end where memory begins");
+        if total > share_of_disk(file) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         file.write_all_at(bytes, offsets.end - offsets.start)?;
-        offsets.end += bytes.len() as u64;
+        offsets.end = added.end;
         Ok(())
     }
 
     pub fn forget_before(&mut self, offset: u64) {
-        self.segments.retain(|segment| segment.offsets.end > offset);
+        while self.segments.pop_front_if(|segment| segment.offsets.end <= offset).is_some() {}
         let unneeded = offset.clamp(self.start, self.end()) - self.start;
         self.memory.drain(..unneeded as usize);
         self.start += unneeded;
@@ -91,10 +126,24 @@ impl Backlog {
         if let Some(at) = offset.checked_sub(self.start) {
             return Ok(self.memory.range(at as usize..).take(length_max).copied().collect());
         }
-        let segment = self.segments.iter().find(|segment| segment.offsets.contains(&offset));
-        let Segment { offsets, file } = segment.ok_or(io::ErrorKind::NotFound)?;
-        let mut bytes = vec![0; length_max.min((offsets.end - offset) as usize)];
-        file.read_exact_at(&mut bytes, offset - offsets.start)?;
-        Ok(bytes)
+        let segment =
+            self.segments.get(self.segments.partition_point(|it| it.offsets.end <= offset));
+        let segment = segment.filter(|it| it.offsets.contains(&offset));
+        let Segment { offsets, place } = segment.ok_or(io::ErrorKind::NotFound)?;
+        let (at, length) =
+            (offset - offsets.start, length_max.min((offsets.end - offset) as usize));
+        match place {
+            Place::Copy(file) => {
+                let mut bytes = vec![0; length];
+                file.read_exact_at(&mut bytes, at).map(|()| bytes)
+            }
+            Place::Source(file, hash) => {
+                let all = file.read(offsets.start, (offsets.end - offsets.start) as usize)?;
+                match blake3::hash(&all) == *hash {
+                    true => Ok(all[at as usize..][..length].into()),
+                    false => Err(io::Error::other("the file has changed since the job read it")),
+                }
+            }
+        }
     }
 }

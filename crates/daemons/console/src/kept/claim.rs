@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 
+use crate::desk::Desk;
+
 const TICKET: &str = "ticket";
 
 /// The console that kept the job may still be on its way out.
@@ -17,27 +19,21 @@ const LOCK_WAIT_MAX: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub struct Claim {
-    pub ticket: u64,
     _locked: File,
 }
 
 impl Claim {
     /// It takes the place of any earlier one.
-    pub fn make(journal: &Path) -> io::Result<Self> {
-        let (mut draft, ticket) =
-            (tempfile::NamedTempFile::new_in(journal)?, rand::random::<u64>());
-        draft.as_file().lock()?;
-        write!(draft, "{ticket:016x}")?;
-        draft.as_file().sync_all()?;
-        let _locked = draft.persist(journal.join(TICKET))?;
-        File::open(journal)?.sync_all()?;
-        Ok(Self { ticket, _locked })
+    pub fn make(desk: &Desk, ticket: u64) -> io::Result<Self> {
+        let write = |mut draft: &File| draft.lock().and_then(|()| write!(draft, "{ticket:016x}"));
+        let _locked = desk.publish(TICKET, write)?;
+        desk.sync().map(|()| Self { _locked })
     }
 
     pub fn take(journal: &Path, ticket: u64) -> anyhow::Result<Self> {
         const SPENT: &str = "the job has run on since, so its files no longer fit";
         let path = journal.join(TICKET);
-        ensure!(path.exists(), SPENT);
+        ensure!(!Self::is_spent(journal, ticket), SPENT);
         let unusable = || format!("cannot lock {}", path.display());
         let mut file = File::options().read(true).write(true).open(&path).with_context(unusable)?;
         let began = Instant::now();
@@ -55,11 +51,18 @@ impl Claim {
         file.read_to_string(&mut text).with_context(unusable)?;
         let is_current = std::fs::read_to_string(&path).is_ok_and(|named| named == text);
         ensure!(is_current && text == format!("{ticket:016x}"), SPENT);
-        Ok(Self { ticket, _locked: file })
+        Ok(Self { _locked: file })
     }
 
-    pub fn withdraw(journal: &Path) -> io::Result<()> {
-        std::fs::remove_file(journal.join(TICKET))?;
-        File::open(journal)?.sync_all()
+    /// Whether this ticket is known to have been withdrawn or replaced.
+    pub fn is_spent(journal: &Path, ticket: u64) -> bool {
+        match std::fs::read_to_string(journal.join(TICKET)) {
+            Ok(text) => text != format!("{ticket:016x}"),
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        }
+    }
+
+    pub fn withdraw(desk: &Desk) -> io::Result<()> {
+        desk.discard(TICKET)
     }
 }

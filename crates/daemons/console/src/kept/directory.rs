@@ -7,6 +7,7 @@
 //! | `record` | The [`Job`], as the registrars' log has it |
 //! | `console` | The [`State`] |
 //! | `input` | Standard input, from where a rank may ask for it again |
+//! | `draft.*` | Until the registrars know of the directory: whose it is. Only that job may clear it, and only that console remove it |
 //! | `images/`, `causeway-shipped/` | Each rank's image and label, and the files that they map, as an agent keeps them |
 //!
 //! Every later release must read the [`Heading`]. All else is encoded as its release sends it between daemons,
@@ -16,11 +17,12 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
+use causeway_fleet::reach::identity;
 use causeway_keeper::Limits;
 use causeway_membership::Job;
 use causeway_mover::Mover;
@@ -29,17 +31,21 @@ use causeway_program_store::Content;
 use causeway_wire::{PROTOCOL_VERSION, SnapshotId, codec};
 use serde::{Deserialize, Serialize};
 
+use super::encoding::{PROTOCOLS, decode};
 use super::images;
+use crate::desk::unless_absent;
 use crate::input::SavedInput;
 
 const FORMAT: u32 = 1;
 
 const MANIFEST: &str = "job.json";
+const NEXT_MANIFEST: &str = "job.json.new";
 const PROGRAM: &str = "causeway";
 const RECORD: &str = "record";
 const CONSOLE: &str = "console";
 const INPUT: &str = "input";
 const IMAGES: &str = "images";
+const DRAFT_PREFIX: &str = "draft";
 
 /// The keys that every format has.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -78,6 +84,19 @@ impl Invocation {
     pub fn journal(&self) -> anyhow::Result<&Path> {
         let first = self.stores.first().map(Path::new);
         first.context("the user may write in none of its directories, so it has no undo journal")
+    }
+
+    /// Refuses a copy of the job's undo journal, from which the job would run on in the original's directory.
+    pub fn check_original(&self, found: &Path) -> anyhow::Result<()> {
+        let journal = self.journal()?;
+        let is_copy =
+            found.file_name() == journal.file_name() && identity(found) != identity(journal);
+        ensure!(
+            !is_copy,
+            "the job's directory has been copied or moved here, and its ranks know their files by their paths in {}",
+            journal.parent().unwrap_or(journal).display()
+        );
+        Ok(())
     }
 }
 
@@ -119,19 +138,76 @@ pub struct Directory {
     held: Arc<OwnDirectory>,
 }
 
-impl Directory {
-    /// One that exists must be empty. Images hold all of their ranks' memory, so only the user may look in.
-    pub fn create(path: PathBuf) -> io::Result<Self> {
-        match DirBuilder::new().mode(0o700).create(&path) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
-                if path.read_dir()?.next().is_some() {
-                    return Err(io::ErrorKind::DirectoryNotEmpty.into());
-                }
-            }
+/// A directory that one console is writing.
+pub struct Draft {
+    pub directory: Directory,
+    /// That of its [`Claim`](super::claim::Claim).
+    pub ticket: u64,
+    marker: PathBuf,
+}
+
+/// How the names of the markers of this journal's job begin. They end with a ticket.
+fn marker_prefix(journal: &Path) -> String {
+    format!("{DRAFT_PREFIX}{}-", journal.file_name().unwrap_or_default().display())
+}
+
+impl Draft {
+    /// One that exists must be empty, or a draft that the same job has left behind. Images hold all of their ranks'
+    /// memory, so only the user may look in.
+    pub fn create(path: &Path, journal: &Path) -> io::Result<Self> {
+        if let Ok(left) = Directory::at(path.into())
+            && left.draft_ticket(journal).is_some()
+        {
+            // A console that wakes must find its own directory gone, but that may be a mount point.
+            left.remove().or_else(|_| left.clear())?;
+        }
+        match DirBuilder::new().mode(0o700).create(path) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
             made => made?,
         }
-        let this = Self::at(path)?;
-        this.held.make_private().map(|()| this)
+        let (directory, ticket) = (Directory::at(path.into())?, rand::random());
+        if !directory.names()?.is_empty() {
+            return Err(io::ErrorKind::DirectoryNotEmpty.into());
+        }
+        directory.held.make_private()?;
+        let marker = directory.held.join(format!("{}{ticket:016x}", marker_prefix(journal)));
+        File::create_new(&marker)?;
+        // Another job may have been given the same directory just now.
+        if directory.names()?.len() > 1 {
+            return fs::remove_file(marker).and(Err(io::ErrorKind::DirectoryNotEmpty.into()));
+        }
+        Ok(Self { directory, ticket, marker })
+    }
+
+    /// Removes it, unless another console has taken it over.
+    pub fn abandon(self) {
+        if self.marker.exists() {
+            // What is left keeps its marker, so the next try clears it.
+            let _ = self.directory.remove();
+        }
+        // A fetch that was cut short may still use the descriptor's number.
+        std::mem::forget(self.directory.held);
+    }
+}
+
+impl Directory {
+    fn names(&self) -> io::Result<Vec<String>> {
+        let name = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
+        self.held.path().read_dir()?.map(|entry| entry.map(name)).collect()
+    }
+
+    /// Its ticket, if this journal's job wrote it and did not live to [settle](Self::settle) it.
+    pub fn draft_ticket(&self, journal: &Path) -> Option<u64> {
+        let prefix = marker_prefix(journal);
+        let ticket = |name: &String| u64::from_str_radix(name.strip_prefix(&prefix)?, 16).ok();
+        self.names().ok()?.iter().find_map(ticket)
+    }
+
+    /// Makes it the user's, which no console clears.
+    pub fn settle(&self) -> io::Result<()> {
+        let prefix = format!("{DRAFT_PREFIX}{}", causeway_undo::STORE_PREFIX);
+        let mut markers = self.names()?.into_iter().filter(|name| name.starts_with(&prefix));
+        markers.try_for_each(|name| fs::remove_file(self.held.join(name)))
     }
 
     /// Refuses another user's.
@@ -180,11 +256,15 @@ impl Directory {
             files: names.into_iter().map(seal).collect::<io::Result<_>>()?,
         };
         self.held.sync()?;
-        let mut draft = tempfile::NamedTempFile::new_in(self.held.path())?;
+        let mut draft = File::options()
+            .write(true)
+            .create_new(true)
+            .mode(0o600)
+            .open(self.held.join(NEXT_MANIFEST))?;
         writeln!(draft, "{}", serde_json::to_string_pretty(&manifest)?)?;
-        backdate(draft.as_file())?;
-        draft.as_file().sync_all()?;
-        draft.persist(self.held.join(MANIFEST))?;
+        backdate(&draft)?;
+        draft.sync_all()?;
+        fs::rename(self.held.join(NEXT_MANIFEST), self.held.join(MANIFEST))?;
         Ok(self
             .path
             .ancestors()
@@ -226,25 +306,26 @@ impl Directory {
             ensure!(manifest.files.contains_key(name), "{MANIFEST} is damaged: it lacks {name}");
             Ok(fs::read(this.held.join(name))?)
         };
+        let protocol = manifest.heading.protocol;
         let (job, state): (Job, State) =
-            (codec::decode(&read(RECORD)?)?, codec::decode(&read(CONSOLE)?)?);
+            (decode(protocol, &read(RECORD)?)?, decode(protocol, &read(CONSOLE)?)?);
         this.check_images(&job, state.snapshot)?;
         Ok((this, job, state))
     }
 
     /// What others have put there stays.
-    pub fn remove(&self) -> io::Result<()> {
-        let unless_absent = |removed: io::Result<()>| match removed {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            removed => removed,
-        };
-        for name in [MANIFEST, PROGRAM, RECORD, CONSOLE, INPUT] {
+    fn clear(&self) -> io::Result<()> {
+        for name in [MANIFEST, NEXT_MANIFEST, PROGRAM, RECORD, CONSOLE, INPUT] {
             unless_absent(fs::remove_file(self.held.join(name)))?;
         }
         for name in [IMAGES, causeway_mover::SHIPPED_DIRECTORY] {
             unless_absent(fs::remove_dir_all(self.held.join(name)))?;
         }
-        unless_absent(fs::remove_dir(&self.path))
+        unless_absent(self.settle())
+    }
+
+    pub fn remove(&self) -> io::Result<()> {
+        self.clear().and_then(|()| unless_absent(fs::remove_dir(&self.path)))
     }
 }
 
@@ -254,7 +335,7 @@ impl Manifest {
         let Heading { format, release, protocol } =
             serde_json::from_slice(text).with_context(damaged)?;
         ensure!(
-            (format, protocol) == (FORMAT, PROTOCOL_VERSION),
+            format == FORMAT && PROTOCOLS.contains(&protocol),
             "Causeway {release} wrote it, in format {format} and for protocol {protocol}, and its ranks run only \
              with that release's daemons; start a cluster with {}, which is that release, and resume it there",
             directory.join(PROGRAM).display()
@@ -280,7 +361,7 @@ mod tests {
         assert_eq!(serde_json::to_string_pretty(&manifest).unwrap(), current.trim_end());
 
         let later = r#"{"format": 2, "release": "9.0.0", "protocol": 6, "files": []}"#;
-        for other in [&with(PROTOCOL_VERSION - 1), later] {
+        for other in [&with(PROTOCOLS.start() - 1), later] {
             let error = Manifest::parse(other.as_bytes(), "/kept".as_ref()).unwrap_err();
             assert!(error.to_string().contains("start a cluster with /kept/causeway"), "{error}");
         }

@@ -1,23 +1,28 @@
 //! What a console leaves in the undo journal as its job runs, so that `resume` can do without it.
 
 use std::ffi::OsString;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use causeway_membership::Job;
 use causeway_process::own::{OwnDirectory, backdate};
 use causeway_undo::STORE_PREFIX;
-use causeway_wire::{Allowances, PROTOCOL_VERSION, SnapshotId, codec};
+use causeway_wire::{PROTOCOL_VERSION, SnapshotId, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Invocation;
-use crate::contacts::Contacts;
+use super::encoding::{self, PROTOCOLS};
+use crate::desk::Desk;
 use crate::input::InputSummary;
+use crate::record::{self, Record};
+use crate::transcript::Transcript;
 
 const HANDOVER: &str = "handover";
+
+/// What a console of protocol 6 left in place of a [`Record`].
 const EFFECTS: &str = "effects";
 
 /// It is written anew at each step of a snapshot, and its console holds a lock on it.
@@ -30,46 +35,50 @@ pub struct Handover {
     pub origin: Option<OsString>,
 }
 
-/// What the job has done that no rollback takes back. It is on the disk before the rank that does it goes on.
-#[derive(Default, PartialEq, Serialize, Deserialize)]
-pub struct Effects {
-    /// Each with the snapshot after which it came.
-    pub irreversible: Vec<(SnapshotId, String)>,
-    pub contacts: Contacts,
-    pub has_read_input: bool,
+fn seal(protocol: u32, bytes: &[u8]) -> blake3::Hash {
+    blake3::Hasher::new().update(&protocol.to_le_bytes()).update(bytes).finalize()
 }
 
-/// Returns the file, locked. After a failure there is none, since an old one would mislead.
-fn replace(journal: &Path, name: &str, content: &impl Serialize) -> io::Result<File> {
-    let write = || {
-        let (mut draft, bytes) =
-            (tempfile::NamedTempFile::new_in(journal)?, codec::encode(content));
-        draft.as_file().lock()?;
-        draft.write_all(&[seal(&bytes).as_bytes(), &bytes[..]].concat())?;
-        backdate(draft.as_file())?;
-        draft.as_file().sync_all()?;
-        let file = draft.persist(journal.join(name))?;
-        File::open(journal)?.sync_all().map(|()| file)
+pub(super) fn unseal<T: Serialize + DeserializeOwned>(all: &[u8]) -> anyhow::Result<T> {
+    const DAMAGED: &str = "it is damaged, or another release wrote it";
+    let (hash, bytes) = all.split_first_chunk().context(DAMAGED)?;
+    let protocol = PROTOCOLS.into_iter().find(|&it| seal(it, bytes) == *hash).context(DAMAGED)?;
+    Ok(encoding::decode(protocol, bytes)?)
+}
+
+fn load<T: Serialize + DeserializeOwned>(journal: &Path, name: &str) -> anyhow::Result<T> {
+    let read = || unseal(&OwnDirectory::open(journal)?.read_trusted(name)?);
+    read().with_context(|| format!("cannot read {}", journal.join(name).display()))
+}
+
+/// The transcript that the job's last console left, rolled back to this snapshot.
+pub fn load_transcript(journal: &Path, snapshot: SnapshotId) -> anyhow::Result<Transcript> {
+    let unreadable = || format!("cannot read {}", journal.join(record::NAME).display());
+    let Some(mut transcript) = Record::load(journal).with_context(unreadable)? else {
+        anyhow::ensure!(journal.join(EFFECTS).exists(), "{}: it has gone", unreadable());
+        let mut transcript = Transcript::unprinted();
+        transcript.effects = load(journal, EFFECTS)?;
+        return Ok(transcript);
     };
-    write().inspect_err(|_| drop(fs::remove_file(journal.join(name))))
-}
-
-fn seal(bytes: &[u8]) -> blake3::Hash {
-    blake3::Hasher::new().update(&PROTOCOL_VERSION.to_le_bytes()).update(bytes).finalize()
-}
-
-fn load<T: DeserializeOwned>(journal: &Path, name: &str) -> anyhow::Result<T> {
-    let path = journal.join(name);
-    let all = OwnDirectory::open(journal).and_then(|it| it.read_trusted(name));
-    let all = all.with_context(|| format!("cannot read {}", path.display()))?;
-    let whole = all.split_first_chunk().filter(|(hash, bytes)| seal(bytes) == **hash);
-    let damaged = || format!("{} is damaged, or another release wrote it", path.display());
-    Ok(codec::decode(whole.with_context(damaged)?.1)?)
+    anyhow::ensure!(
+        transcript.printer.has_mark(snapshot),
+        "its console left no record of snapshot {}",
+        snapshot.0
+    );
+    transcript.printer.roll_back(snapshot).with_context(unreadable)?;
+    Ok(transcript)
 }
 
 impl Handover {
-    pub fn save(&self, journal: &Path) -> io::Result<File> {
-        replace(journal, HANDOVER, self)
+    /// Returns the file, locked.
+    pub fn save(&self, desk: &Desk) -> io::Result<File> {
+        let bytes = codec::encode(self);
+        let file = desk.publish(HANDOVER, |mut draft| {
+            draft.lock()?;
+            draft.write_all(&[seal(PROTOCOL_VERSION, &bytes).as_bytes(), &bytes[..]].concat())?;
+            backdate(draft)
+        })?;
+        desk.sync().map(|()| file)
     }
 
     pub fn load(journal: &Path) -> anyhow::Result<Self> {
@@ -81,15 +90,19 @@ impl Handover {
         if OwnDirectory::open(name).is_ok_and(|it| it.join(HANDOVER).exists()) {
             return Some(name.into());
         }
-        let here = std::env::current_dir().ok()?;
+        Self::latest_in(&std::env::current_dir().ok()?, |job| Path::new(&job.spec().name) == name)
+    }
+
+    /// The user's latest journal of such a job that ran in this directory.
+    pub fn latest_in(here: &Path, is_sought: impl Fn(&Job) -> bool) -> Option<PathBuf> {
         // The journal is above it if `--files` names a directory there, and below it if it may not be written.
         let below = here.read_dir().ok()?.flatten().map(|entry| entry.path());
-        let is_frozen = rustix::fs::access(&here, rustix::fs::Access::WRITE_OK).is_err();
+        let is_frozen = rustix::fs::access(here, rustix::fs::Access::WRITE_OK).is_err();
         let places = here.ancestors().map(Path::to_owned).chain(below.take_while(|_| is_frozen));
         let is_wanted = |journal: &PathBuf| {
             Self::load(journal).is_ok_and(|Self { job, .. }| {
                 let ran_here = job.spec().programs.iter().any(|it| it.directory == here);
-                Path::new(&job.spec().name) == name && (ran_here || journal.parent() == Some(&here))
+                is_sought(&job) && (ran_here || journal.parent() == Some(here))
             })
         };
         let journals = places.flat_map(|place| OwnDirectory::all_in(&place, STORE_PREFIX));
@@ -107,34 +120,7 @@ impl Handover {
     }
 
     /// For a job that nobody can resume.
-    pub fn remove(journal: &Path) {
-        for name in [HANDOVER, EFFECTS] {
-            // The journal's own removal reports a disk that fails.
-            let _ = fs::remove_file(journal.join(name));
-        }
-    }
-}
-
-impl Effects {
-    pub fn save(&self, journal: &Path) -> io::Result<()> {
-        replace(journal, EFFECTS, self).map(drop)
-    }
-
-    pub fn load(journal: &Path) -> anyhow::Result<Self> {
-        load(journal, EFFECTS)
-    }
-
-    /// Refuses a snapshot that no option would let the job go back to.
-    pub fn check_reversible(&self, snapshot: SnapshotId) -> anyhow::Result<()> {
-        match self.irreversible.iter().find(|(after, _)| *after >= snapshot) {
-            Some((_, effect)) => anyhow::bail!("something cannot be undone ({effect})"),
-            None => Ok(()),
-        }
-    }
-
-    pub fn check(&self, snapshot: SnapshotId, allowances: &Allowances) -> anyhow::Result<()> {
-        let causes = Vec::from_iter(self.contacts.obstacles(snapshot, &allowances.may_repeat));
-        ensure!(causes.is_empty(), "{}", causes.join("\n  and "));
-        self.check_reversible(snapshot)
+    pub fn remove(desk: &Desk) -> io::Result<()> {
+        [HANDOVER, EFFECTS, record::NAME].into_iter().try_for_each(|name| desk.discard(name))
     }
 }

@@ -1,6 +1,7 @@
 //! Brings a snapshot's images from their holders into a directory, and from there to a resumed job's nodes.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -160,14 +161,25 @@ pub fn check(kept: &Mover, snapshot: &Snapshot) -> anyhow::Result<()> {
     })
 }
 
-/// A node gets only the images of the ranks that it is to restore.
-pub async fn supply(kept: Directory, mut listener: Listener, versions: watch::Receiver<Arc<Job>>) {
+/// A node gets only the images of the ranks that it is to restore. Returns if one asks and there is no directory.
+pub async fn supply(
+    kept: io::Result<Directory>,
+    mut listener: Listener,
+    versions: watch::Receiver<Arc<Job>>,
+) -> io::Error {
+    let kept = match kept {
+        Ok(kept) => kept,
+        Err(error) => {
+            listener.accept().await.abort();
+            return error;
+        }
+    };
     let serve = async |kept: Mover, mut versions: watch::Receiver<Arc<Job>>, mut stream: Stream| {
         let ImageOrder { version, image, .. } = read_message(&mut stream).await?;
         let job = versions
             .wait_for(|job| job.version() >= version)
             .await
-            .map_err(std::io::Error::other)?
+            .map_err(io::Error::other)?
             .clone();
         let is_wanted = job.wants_image(NodeId(stream.peer()), image);
         let granted = is_wanted.then(|| name_of(image)).ok_or_else(|| "it is not wanted".into());

@@ -13,13 +13,16 @@ use causeway_undo::Journal;
 use causeway_wire::{Allowances, NodeId, Seat, SnapshotId};
 use serde::{Deserialize, Serialize};
 
+use super::ShelvedJob;
 use super::claim::Claim;
 use super::directory::{Directory, Invocation, State};
-use super::{Effects, ShelvedJob};
+use super::handover::load_transcript;
 use crate::allowed::Allowed;
 use crate::input::SavedInput;
 use crate::options::{Options, Placement};
 use crate::output::OutputMode;
+use crate::programs;
+use crate::transcript::Transcript;
 
 #[derive(clap::Args)]
 pub struct ResumeOptions {
@@ -33,6 +36,12 @@ pub struct ResumeOptions {
     pub placement: Placement,
     #[command(flatten)]
     allowed: Allowed,
+    /// Serve this directory too, as for `run`
+    #[arg(long, value_name = "DIR")]
+    files: Vec<PathBuf>,
+    /// Go back to this older snapshot of a shelved job, whose newest is gone for good
+    #[arg(long, value_name = "NUMBER")]
+    snapshot: Option<u32>,
     /// When standard output gets its lines, as for `run`
     #[arg(long, env = "CAUSEWAY_OUTPUT", value_enum, default_value_t = OutputMode::Safe)]
     output: OutputMode,
@@ -50,6 +59,7 @@ pub struct Resumption {
     pub cluster_file: OsString,
     directory: OsString,
     allowances: Allowances,
+    served: Vec<OsString>,
     name: Option<String>,
     is_output_live: bool,
     pub(crate) places: (Vec<Seat>, BTreeSet<NodeId>),
@@ -62,7 +72,14 @@ impl Resumption {
     }
 
     pub(crate) fn open(&self) -> anyhow::Result<KeptJob> {
-        KeptJob::open_at(self.directory.clone().into(), &self.allowances)
+        KeptJob::open_at(self.directory.clone().into(), &self.allowances, &self.served)
+    }
+
+    /// For a console that takes another's place.
+    pub(super) fn directory(&self) -> io::Result<Directory> {
+        Directory::at(self.directory.clone().into()).map_err(|error| {
+            io::Error::other(format!("{} has its images: {error}", self.directory.display()))
+        })
     }
 }
 
@@ -70,7 +87,7 @@ impl ResumeOptions {
     /// The job, if it has to be gathered before it can be [opened](KeptJob::open).
     pub fn find_shelved(&mut self) -> anyhow::Result<Option<ShelvedJob>> {
         let named = refusal(&self.directory);
-        ShelvedJob::find(&mut self.directory).context(named)
+        ShelvedJob::find(&mut self.directory, self.snapshot.map(SnapshotId)).context(named)
     }
 }
 
@@ -80,25 +97,41 @@ pub struct KeptJob {
     pub(super) state: State,
     pub(super) claim: Claim,
     job: Job,
+    transcript: Transcript,
     allowances: Allowances,
 }
 
 impl KeptJob {
     /// Changes nothing.
     pub fn open(options: &ResumeOptions) -> anyhow::Result<Self> {
-        Self::open_at(std::path::absolute(&options.directory)?, &options.allowed.resolve()?)
+        let files = options.files.iter().map(|path| Ok(programs::directory(path)?.into()));
+        let files = files.collect::<anyhow::Result<Vec<_>>>()?;
+        let this = Self::open_at(
+            std::path::absolute(&options.directory)?,
+            &options.allowed.resolve()?,
+            &files,
+        )?;
+        let (own, refused) = (this.snapshot().0, refusal(&options.directory));
+        ensure!(
+            options.snapshot.is_none_or(|it| it == own),
+            "{refused}: it has only snapshot {own}"
+        );
+        Ok(this)
     }
 
-    fn open_at(path: PathBuf, more: &Allowances) -> anyhow::Result<Self> {
+    fn open_at(path: PathBuf, more: &Allowances, files: &[OsString]) -> anyhow::Result<Self> {
         let open = || {
             let (directory, job, mut state) = Directory::open(path.clone())?;
+            state.invocation.check_original(&path.join("..").canonicalize()?)?;
             state.check_stores()?;
+            let served = &mut state.invocation.served;
+            served.extend(Vec::from_iter(files.iter().filter(|it| !served.contains(it)).cloned()));
             let claim = Claim::take(state.invocation.journal()?, state.ticket)?;
             let allowances = job.spec().allowances.and(more);
-            if state.has_run_on {
-                Effects::load(state.invocation.journal()?)?.check(state.snapshot, &allowances)?;
-            }
-            anyhow::Ok(Self { directory, state, claim, job, allowances })
+            let transcript = load_transcript(state.invocation.journal()?, state.snapshot)?;
+            let causes = Vec::from_iter(transcript.effects.obstacles(state.snapshot, &allowances));
+            ensure!(causes.is_empty(), "{}", causes.join("\n  and "));
+            anyhow::Ok(Self { directory, state, claim, job, transcript, allowances })
         };
         open().with_context(|| refusal(&path))
     }
@@ -144,10 +177,17 @@ impl KeptJob {
             cluster_file: cluster_file.into(),
             directory: self.directory.path.into(),
             allowances: self.allowances,
+            served: self.state.invocation.served,
             name: options.name.clone(),
             is_output_live: options.output == OutputMode::Live,
             places,
         }
+    }
+
+    /// For when nothing more can refuse it. Gives what its last console left.
+    pub(crate) fn take_over(&mut self) -> anyhow::Result<Transcript> {
+        self.directory.settle().with_context(|| refusal(&self.directory.path))?;
+        Ok(std::mem::replace(&mut self.transcript, Transcript::unprinted()))
     }
 
     pub(crate) fn invocation(&self) -> &Invocation {

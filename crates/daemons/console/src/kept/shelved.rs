@@ -1,60 +1,117 @@
 //! Gathers a job whose images are on its nodes' shelves into a directory, which is then like any kept job's.
 
 use std::fs::File;
+use std::io;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, bail, ensure};
 use causeway_membership::messages::ProtectionRequest;
 use causeway_membership::{Job, Keeping, Snapshot};
 use causeway_membership_driver::{Client, NoLeader};
 use causeway_mesh::Mesh;
+use causeway_process::own::OwnDirectory;
 use causeway_wire::SnapshotId;
 use tokio::task::block_in_place;
 
 use super::claim::Claim;
-use super::directory::{Directory, State};
-use super::handover::{Effects, Handover};
+use super::directory::{Directory, Draft, State};
+use super::handover::{Handover, load_transcript};
 use super::images::{self, Source};
+use crate::desk::Desk;
 use crate::input::SavedInput;
+
+const PLACE_PREFIX: &str = "kept-";
 
 /// A job whose console has gone, and left no directory.
 pub struct ShelvedJob {
     journal: PathBuf,
+    place: PathBuf,
+    /// The snapshot that the user has asked for.
+    chosen: Option<SnapshotId>,
 }
 
 pub(super) fn default_place(journal: &Path, job: &Job) -> PathBuf {
-    journal.join(format!("kept-{:016x}", job.spec().console.0))
+    journal.join(format!("{PLACE_PREFIX}{:016x}", job.spec().console.0))
+}
+
+pub(super) fn clear_default_places(journal: &Path) -> io::Result<()> {
+    let mut places = OwnDirectory::all_in(journal, PLACE_PREFIX).into_iter();
+    places.try_for_each(|(path, _)| Directory::at(path)?.remove())
+}
+
+/// Whether it has a directory, other than one whose console died before the job ran on.
+fn is_gathered(place: &Path, journal: &Path) -> bool {
+    let ticket = || Directory::at(place.into()).ok()?.draft_ticket(journal);
+    Directory::is_complete(place) && !ticket().is_some_and(|it| Claim::is_spent(journal, it))
 }
 
 impl ShelvedJob {
+    /// For a job that the log has as shelved. Gives nothing if it has been gathered.
+    pub fn of(job: &Job) -> anyhow::Result<Option<Self>> {
+        let directory = Path::new(&job.spec().programs[0].directory);
+        let journal = Handover::latest_in(directory, |it| it.spec().console == job.spec().console);
+        let unseen = || format!("this user finds no undo journal of it in {}", directory.display());
+        Self::find(&mut journal.with_context(unseen)?, None)
+    }
+
     /// `name` is a kept directory, an undo journal or a job's name. It becomes the directory, if there is one yet.
-    pub(super) fn find(name: &mut PathBuf) -> anyhow::Result<Option<Self>> {
+    pub(super) fn find(
+        name: &mut PathBuf,
+        chosen: Option<SnapshotId>,
+    ) -> anyhow::Result<Option<Self>> {
         let Some(journal) = Handover::find(name).filter(|_| !Directory::is_complete(name)) else {
             return Ok(None);
         };
         let journal = std::path::absolute(journal)?;
-        *name = default_place(&journal, &Handover::load(&journal)?.job);
-        Ok((!Directory::is_complete(name)).then_some(Self { journal }))
+        let handover = Handover::load(&journal)?;
+        handover.invocation.check_original(&journal)?;
+        *name = default_place(&journal, &handover.job);
+        if let Some(snapshot) = chosen.filter(|_| !is_gathered(name, &journal)) {
+            name.as_mut_os_string().push(format!("-{}", snapshot.0));
+        }
+        Ok((!is_gathered(name, &journal)).then(|| Self { journal, place: name.clone(), chosen }))
     }
 
     /// A failure changes nothing.
     pub async fn gather(&self, client: &Client) -> anyhow::Result<()> {
-        let journal = &self.journal;
-        let gather = async {
-            let _locked = Handover::lock(journal)?;
-            let (handover, effects) = (Handover::load(journal)?, Effects::load(journal)?);
-            let snapshots = snapshots_left(client, &handover.job).await?;
-            let input =
-                async |_, file: &mut File| handover.input.save(effects.has_read_input, file);
-            let cause = "its console or its nodes were lost";
-            handover.gather(client, Source::Shelves, &snapshots, cause, input).await
-        };
-        gather.await.map(drop).with_context(|| super::resuming::refusal(journal))
+        self.try_to_gather(client).await.with_context(|| super::resuming::refusal(&self.journal))
+    }
+
+    async fn try_to_gather(&self, client: &Client) -> anyhow::Result<()> {
+        const CAUSE: &str = "its console or its nodes were lost";
+        let Self { journal, place, chosen } = self;
+        let _locked = Handover::lock(journal)?;
+        let mut handover = Handover::load(journal)?;
+        let mut snapshots = snapshots_left(client, &mut handover.job).await?;
+        snapshots.retain(Snapshot::is_safe);
+        let numbers = Vec::from_iter(snapshots.iter().map(|it| it.id.0));
+        let snapshot = snapshots.iter().rfind(|it| chosen.is_none_or(|id| id == it.id));
+        let snapshot = snapshot.with_context(|| format!("its safe snapshots are {numbers:?}"))?;
+        let has_read_input = load_transcript(journal, snapshot.id)?.effects.has_read_input;
+        let input = async |file: &mut File| handover.input.save(has_read_input, file);
+        ensure!(!is_gathered(place, journal), "another command has gathered it meanwhile");
+        let desk = Desk::take(journal, || ())?;
+        let shelves = (client.mesh(), Source::Shelves);
+        let gathered = handover.gather(shelves, (&desk, place), snapshot, CAUSE, input).await;
+        // The next to take it clears what is left.
+        let _ = desk.leave();
+        match (gathered, snapshots.iter().rfind(|it| it.id < snapshot.id)) {
+            (Err(error), Some(older)) => bail!(
+                "{error:#}. If snapshot {} is gone for good, `--snapshot {}` goes further back",
+                snapshot.id.0,
+                older.id.0
+            ),
+            (Err(error), None) => return Err(error),
+            // The newer one stays, since `resume` may yet refuse this one.
+            (Ok(_), _) if snapshots.last() != Some(snapshot) => {}
+            (Ok(_claim), _) => handover.release_nodes(client, &snapshots, place, CAUSE).await,
+        }
+        Ok(())
     }
 }
 
-/// The log may know of a step that the console did not live to see.
-async fn snapshots_left(client: &Client, last_seen: &Job) -> anyhow::Result<Vec<Snapshot>> {
+/// The log may know of a step or a signal that the console did not live to see.
+async fn snapshots_left(client: &Client, last_seen: &mut Job) -> anyhow::Result<Vec<Snapshot>> {
     let job = match client.job_by_id(last_seen.id()).await {
         Ok(job) if job.spec().console == last_seen.spec().console => job,
         Err(error) if error.is::<NoLeader>() => return Err(error),
@@ -69,62 +126,64 @@ async fn snapshots_left(client: &Client, last_seen: &Job) -> anyhow::Result<Vec<
         "the job was not kept: {}",
         job.failure().as_deref().unwrap_or("it finished")
     );
+    last_seen.take_signals_of(&job);
     Ok(job.shelved().into())
 }
 
 impl Handover {
-    /// Makes a directory of the newest of these snapshots that can be had.
+    /// Makes a directory of the snapshot.
     pub(super) async fn gather(
         &self,
-        client: &Client,
-        source: Source,
-        snapshots: &[Snapshot],
+        holders: (&Mesh, Source),
+        (desk, path): (&Desk, &Path),
+        snapshot: &Snapshot,
         cause: &str,
-        save_input: impl AsyncFn(SnapshotId, &mut File) -> anyhow::Result<SavedInput>,
-    ) -> anyhow::Result<(SnapshotId, PathBuf)> {
-        let (path, mut first_error) = (default_place(self.invocation.journal()?, &self.job), None);
-        let mesh = client.mesh();
-        ensure!(!Directory::is_complete(&path), "another command has gathered it meanwhile");
-        Directory::at(path.clone()).iter().try_for_each(Directory::remove)?;
-        for snapshot in snapshots.iter().rev().filter(|it| it.is_safe()) {
-            let directory = Directory::create(path.clone())?;
-            let write = async {
-                let input = save_input(snapshot.id, &mut directory.create_input()?).await?;
-                self.write(&directory, (mesh, source), snapshot, input, Some(cause)).await
-            };
-            match write.await {
-                Ok(_) => {
-                    let keeping = Keeping {
-                        timeline: self.job.timeline(),
-                        snapshot: snapshot.id,
-                        directory: path.clone().into(),
-                        refusal: Some(cause.into()),
-                    };
-                    // If the log does not hear of it, the job only goes on holding its nodes.
-                    let _ = client.protect(self.job.id(), ProtectionRequest::Keep(keeping)).await;
-                    images::clear_shelves(mesh, &self.job, snapshots).await;
-                    return Ok((snapshot.id, path));
-                }
-                Err(error) => _ = first_error.get_or_insert(error),
-            }
-            block_in_place(|| directory.remove())?;
-        }
-        Err(first_error.unwrap_or_else(|| anyhow!("it has no safe snapshot")))
+        save_input: impl AsyncFnOnce(&mut File) -> anyhow::Result<SavedInput>,
+    ) -> anyhow::Result<Claim> {
+        let journal = self.invocation.journal()?;
+        ensure!(
+            !desk.is_lost() && !is_gathered(path, journal),
+            "another command has gathered it meanwhile"
+        );
+        let draft = Draft::create(path, journal)?;
+        let write = async {
+            let input = save_input(&mut draft.directory.create_input()?).await?;
+            self.write((desk, &draft), holders, snapshot, input, Some(cause)).await
+        };
+        write.await.inspect_err(|_| block_in_place(|| draft.abandon()))
+    }
+
+    /// For when the newest of these snapshots is in the directory.
+    pub(super) async fn release_nodes(
+        &self,
+        client: &Client,
+        snapshots: &[Snapshot],
+        path: &Path,
+        cause: &str,
+    ) {
+        let Some(newest) = snapshots.iter().rfind(|it| it.is_safe()) else { return };
+        let keeping = Keeping {
+            timeline: self.job.timeline(),
+            snapshot: newest.id,
+            directory: path.into(),
+            refusal: Some(cause.into()),
+        };
+        // If the log does not hear of it, the job only goes on holding its nodes.
+        let _ = client.protect(self.job.id(), ProtectionRequest::Keep(keeping)).await;
+        images::clear_shelves(client.mesh(), &self.job, snapshots).await;
     }
 
     /// Completes a directory that has the job's input. A job that is suspended has no `cause`.
     pub(super) async fn write(
         &self,
-        directory: &Directory,
+        (desk, Draft { directory, ticket, .. }): (&Desk, &Draft),
         (mesh, source): (&Mesh, Source),
         snapshot: &Snapshot,
         input: SavedInput,
         cause: Option<&str>,
     ) -> anyhow::Result<Claim> {
         let (journal, has_run_on) = (self.invocation.journal()?, cause.is_some());
-        if has_run_on {
-            Effects::load(journal)?.check_reversible(snapshot.id)?;
-        }
+        load_transcript(journal, snapshot.id)?.effects.check_reversible(snapshot.id)?;
         let job = self
             .job
             .with_snapshot(snapshot)
@@ -133,8 +192,8 @@ impl Handover {
         let origin = origin.as_ref().map(Directory::images);
         images::collect((mesh, source), &job, snapshot, origin, &directory.images()).await?;
         block_in_place(|| {
-            let claim = Claim::make(journal)?;
-            let (invocation, ticket) = (self.invocation.clone(), claim.ticket);
+            let claim = Claim::make(desk, *ticket)?;
+            let (invocation, ticket) = (self.invocation.clone(), *ticket);
             let state = State { invocation, snapshot: snapshot.id, input, ticket, has_run_on };
             directory.complete(&job, cause.unwrap_or("it was suspended"), &state).map(|()| claim)
         })

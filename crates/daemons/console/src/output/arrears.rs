@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, HashMap};
 
 use causeway_wire::{MemberId, SnapshotId};
+use serde::{Deserialize, Serialize};
 
 type Counts = HashMap<MemberId, usize>;
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Arrears {
     printed: Counts,
     marks: BTreeMap<SnapshotId, Counts>,

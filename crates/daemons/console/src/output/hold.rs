@@ -17,8 +17,11 @@ pub enum Item {
 }
 
 /// A queue of items, of which those are due that come before the snapshot to which a rollback would go.
+#[derive(Serialize, Deserialize)]
+#[serde(from = "Outline")]
 pub struct Hold {
     /// Each item's length, and then the item.
+    #[serde(skip)]
     backlog: Backlog,
     /// The offset of the first item.
     start: u64,
@@ -28,11 +31,34 @@ pub struct Hold {
     safe: Option<SnapshotId>,
 }
 
+/// The fields of a [`Hold`] but for its [bytes](Hold::bytes), which may be too many for memory.
+type Outline = (u64, BTreeMap<SnapshotId, u64>, Option<SnapshotId>);
+
+const PIECE_BYTES: usize = 1 << 20;
+
+impl From<Outline> for Hold {
+    fn from((start, marks, safe): Outline) -> Self {
+        let mut backlog = Backlog::starting_at(start);
+        backlog.directory = std::env::temp_dir();
+        Self { backlog, start, marks, safe }
+    }
+}
+
 impl Hold {
     pub fn new() -> Self {
-        let mut backlog = Backlog::default();
-        backlog.directory = std::env::temp_dir();
-        Self { backlog, start: 0, marks: BTreeMap::new(), safe: None }
+        Outline::default().into()
+    }
+
+    /// All that it holds, in pieces for [`Self::restore`].
+    pub fn bytes(&self) -> impl Iterator<Item = io::Result<Vec<u8>>> {
+        let (end, piece) = (self.backlog.end(), PIECE_BYTES);
+        (self.start..end)
+            .step_by(piece)
+            .map(move |at| self.read(at, piece.min((end - at) as usize)))
+    }
+
+    pub fn restore(&mut self, piece: &[u8]) -> io::Result<()> {
+        self.backlog.push(piece)
     }
 
     pub fn spill_to(&mut self, directory: &Path) {

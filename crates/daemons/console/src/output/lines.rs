@@ -24,7 +24,7 @@ pub struct Source {
     pub channel: Channel,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Lines {
     courses: BTreeMap<Source, Course>,
     marks: BTreeMap<SnapshotId, Mark>,
@@ -34,7 +34,7 @@ pub struct Lines {
 }
 
 /// One source's lines.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Course {
     position: Position,
     /// How many lines the stream has that no marker has withdrawn. After a rollback that is more than were written.
@@ -46,19 +46,20 @@ struct Course {
 }
 
 /// How far a source is on the present timeline.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Position {
     written: u64,
     unfinished: Vec<u8>,
 }
 
+#[derive(Serialize, Deserialize)]
 struct Mark {
     positions: BTreeMap<Source, Position>,
     in_line: Option<Source>,
 }
 
 /// The end of the stream.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Page {
     /// What has yet to be written.
     bytes: Vec<u8>,
@@ -156,6 +157,24 @@ impl Lines {
 
     pub fn say(&mut self, text: &str) {
         self.page.say(text);
+    }
+
+    /// Says that lines above no longer count, where it is not known which.
+    pub fn withdraw(&mut self, text: &str) {
+        self.say(text);
+        self.page.has_marker = true;
+    }
+
+    /// What each source had written of a line at the snapshot.
+    pub fn unfinished_at(&self, snapshot: SnapshotId) -> Vec<(Source, Vec<u8>)> {
+        let positions = self.marks.get(&snapshot).into_iter().flat_map(|mark| &mark.positions);
+        positions.map(|(&source, position)| (source, position.unfinished.clone())).collect()
+    }
+
+    /// Goes on with another stream's lines. Its markers are no concern of this one's.
+    pub fn go_on_from(&mut self, earlier: Self) {
+        let page = Page { in_line: earlier.page.in_line, ..take(&mut self.page) };
+        *self = Self { page, marks: BTreeMap::new(), ..earlier };
     }
 
     pub fn add(&mut self, source: Source, mut bytes: &[u8]) {

@@ -8,11 +8,14 @@ use std::path::Path;
 
 use causeway_wire::SnapshotId;
 use rustix::fs::{FileType, fstat};
+use serde::{Deserialize, Serialize};
 
-use super::file::OutputFile;
+use super::file::{Found, OutputFile};
 use super::hold::{Hold, Item};
 use super::lines::{Lines, Source};
+use super::sending::Sender;
 
+#[derive(Serialize, Deserialize)]
 pub enum Destination {
     Terminal,
     /// Or a socket.
@@ -35,17 +38,38 @@ impl Destination {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(bound = "")]
 pub struct Outlet<W> {
-    pub(super) writer: W,
+    pub sender: Sender<W>,
     destination: Destination,
     /// There is one if the reader may rely on getting the surviving timeline's lines and no others.
-    hold: Option<Hold>,
+    pub hold: Option<Hold>,
     lines: Lines,
+    /// How often the hold has had no room.
+    overflows: usize,
+}
+
+/// What is left to do for an earlier console's stream once it has been [followed](Outlet::follow).
+#[derive(Default)]
+pub struct Leftover {
+    pub unfinished: Vec<(Source, Vec<u8>)>,
+    /// It went to another place, which has lines from after the snapshot.
+    pub is_ahead: bool,
+    /// Bytes were given that it may have been giving as it was lost.
+    pub may_repeat: bool,
+    pub failure: Option<io::Error>,
 }
 
 impl<W: Write> Outlet<W> {
     pub fn new(writer: W, destination: Destination) -> Self {
-        Self { writer, destination, hold: None, lines: Lines::default() }
+        Self {
+            sender: Sender::new(writer),
+            destination,
+            hold: None,
+            lines: Lines::default(),
+            overflows: 0,
+        }
     }
 
     /// For a standard output that standard error does not share. A program may read that.
@@ -109,7 +133,10 @@ impl<W: Write> Outlet<W> {
             None => self.print(item),
             Some(Ok(())) => Ok(()),
             // With no room to wait in, lines go early. If a rollback passes them, it shows.
-            Some(Err(_)) => self.let_go().and(self.print(item)),
+            Some(Err(_)) => {
+                self.overflows += 1;
+                self.let_go().and(self.print(item))
+            }
         }
     }
 
@@ -129,7 +156,8 @@ impl<W: Write> Outlet<W> {
             Item::Mark(snapshot) => {
                 // A file that is ahead of the ranks has no size that stands for the snapshot.
                 if !self.lines.has_mark(snapshot) && self.lines.has_caught_up() {
-                    self.file().into_iter().for_each(|file| file.mark(snapshot));
+                    let owed = self.sender.owed.len();
+                    self.file().into_iter().for_each(|file| file.mark(snapshot, owed));
                 }
                 self.lines.mark(snapshot);
             }
@@ -138,9 +166,64 @@ impl<W: Write> Outlet<W> {
     }
 
     fn write(&mut self) -> io::Result<()> {
-        let bytes = self.lines.poll();
-        self.file().into_iter().for_each(|file| file.note_write(bytes.len()));
-        self.writer.write_all(&bytes)
+        let (bytes, owed) = (self.lines.poll(), self.sender.owed.len());
+        self.file().into_iter().for_each(|file| file.note_write(bytes.len(), owed));
+        self.sender.send(&bytes, matches!(self.destination, Destination::Pipe))
+    }
+
+    pub fn surprises(&self) -> usize {
+        self.overflows + usize::from(!self.can_cut())
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.file().map_or(Ok(()), OutputFile::sync)
+    }
+
+    /// Goes on from a stream that was read from a record, and that has been rolled back to the snapshot. Its tally had
+    /// last heard `given`. With `is_alike`, the two carry the same channels.
+    pub fn follow(
+        &mut self,
+        mut earlier: Self,
+        (given, is_whole, is_alike): (u64, bool, bool),
+        snapshot: SnapshotId,
+        set_aside: impl FnOnce(&File, Range<u64>) -> io::Result<()>,
+    ) -> Leftover {
+        let taken = earlier.sender.taken_by(given);
+        let owed = std::mem::take(&mut earlier.sender.owed);
+        let found = match (&mut earlier.destination, &self.destination) {
+            (Destination::File(file), Destination::File(present)) => {
+                file.find_in(present, &owed, taken, is_whole)
+            }
+            // Its reader may rely on getting each line once.
+            (Destination::Pipe, _) if earlier.hold.is_some() && is_alike => Found::Stream(taken),
+            _ => Found::Nothing,
+        };
+        let missing = &owed[if let Found::Stream(count) = found { count } else { taken }..];
+        let mut written = self.sender.send(missing, matches!(self.destination, Destination::Pipe));
+        let is_exact =
+            matches!((&found, &earlier.destination), (Found::Stream(_), Destination::File(_)));
+        let mut leftover =
+            Leftover { may_repeat: !missing.is_empty() && !is_exact, ..Leftover::default() };
+        if let Found::Stream(_) = found {
+            // A file that lacks some of the stream is not cut.
+            written = written.and_then(|()| earlier.cut_back(snapshot, set_aside));
+            written = written.and(self.sender.send(&earlier.sender.owed, false));
+        }
+        let is_ahead = earlier.lines.has_printed_since(snapshot);
+        match found {
+            Found::Stream(_) if is_alike => {
+                self.lines.go_on_from(earlier.lines);
+                return Leftover { failure: written.err(), ..leftover };
+            }
+            Found::Stream(_) if !is_ahead => {}
+            Found::Stream(_) | Found::Doubt => self.lines.withdraw(&format!(
+                "the job goes on from snapshot {}; the lines above that it printed after that no longer count",
+                snapshot.0
+            )),
+            Found::Nothing => leftover.is_ahead = is_ahead,
+        }
+        leftover.unfinished = earlier.lines.unfinished_at(snapshot);
+        Leftover { failure: written.and(self.write()).err(), ..leftover }
     }
 
     pub fn say(&mut self, text: &str) -> io::Result<()> {
@@ -183,7 +266,7 @@ impl<W: Write> Outlet<W> {
         set_aside: impl FnOnce(&File, Range<u64>) -> io::Result<()>,
     ) -> io::Result<()> {
         let Destination::File(file) = &mut self.destination else { return Ok(()) };
-        if !self.lines.has_printed_since(snapshot) {
+        if !self.lines.has_printed_since(snapshot) || !self.sender.owed.is_empty() {
             return Ok(());
         }
         let Some(notices) = file.cut_back(snapshot, set_aside)? else { return Ok(()) };

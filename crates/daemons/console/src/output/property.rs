@@ -82,10 +82,10 @@ impl Run {
     fn roll_back(&mut self, snapshot: SnapshotId) {
         self.has_gone_far |= Some(snapshot) != self.safe;
         (self.texts, self.safe) = (self.snapshots[&snapshot].clone(), Some(snapshot));
-        let length = self.printer.outlets[0].writer.len();
+        let length = self.printer.outlets[0].sender.writer.as_ref().unwrap().len();
         self.keep_needed();
         self.printer.roll_back(snapshot).unwrap();
-        let has_printed = self.printer.outlets[0].writer.len() > length;
+        let has_printed = self.printer.outlets[0].sender.writer.as_ref().unwrap().len() > length;
         assert!(!has_printed || self.has_let_go, "a rollback releases no line that it undoes");
     }
 
@@ -150,7 +150,7 @@ fn a_reader_is_left_with_the_surviving_lines_and_a_held_pipe_never_gets_others_u
         };
         for _ in 0..150 {
             run.step(goes_far);
-            let (got, has_marker) = read(&run.printer.outlets[0].writer);
+            let (got, has_marker) = read(run.printer.outlets[0].sender.writer.as_ref().unwrap());
             let due = whole_lines(run.due(is_live));
             if is_live || run.has_gone_far {
                 assert!(got.iter().zip(&due).all(|(got, due)| got.starts_with(due)), "seed {seed}");
@@ -160,7 +160,7 @@ fn a_reader_is_left_with_the_surviving_lines_and_a_held_pipe_never_gets_others_u
             assert!(!(has_marker && is_deterministic), "seed {seed}");
         }
         run.printer.finish().unwrap();
-        let (got, has_marker) = read(&run.printer.outlets[0].writer);
+        let (got, has_marker) = read(run.printer.outlets[0].sender.writer.as_ref().unwrap());
         assert_eq!(got, run.texts.each_ref().map(|it| Vec::from_iter(it.lines())), "seed {seed}");
         assert_eq!(run.printer.is_spoilt(), has_marker && !is_live, "seed {seed}");
         assert!(run.has_gone_far || !run.printer.is_spoilt(), "seed {seed}");

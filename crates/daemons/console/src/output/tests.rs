@@ -23,7 +23,7 @@ fn printer(destination: Destination) -> Printer<Vec<u8>> {
 }
 
 fn printed(printer: &Printer<Vec<u8>>) -> &str {
-    str::from_utf8(&printer.outlets[0].writer).unwrap()
+    str::from_utf8(printer.outlets[0].sender.writer.as_ref().unwrap()).unwrap()
 }
 
 fn marker(count: usize) -> String {

@@ -25,7 +25,7 @@ impl Protector {
             };
             let look = move || {
                 Vec::from_iter(
-                    book.open().obstacles(safe, &job.spec().allowances).take(WARNINGS_MAX),
+                    book.open().effects.obstacles(safe, &job.spec().allowances).take(WARNINGS_MAX),
                 )
             };
             for cause in spawn_blocking(look).await.unwrap_or_default() {
