@@ -136,7 +136,8 @@ impl Command {
     /// The names of the places that are to take ranks.
     pub(crate) fn targets(&self) -> Vec<&str> {
         match self {
-            Self::Grow(Grow { nodes: shares, .. }) | Self::Join { ranks: shares, .. } => {
+            Self::Grow(Grow { gathered: crate::start::Gathered { shares, .. }, .. })
+            | Self::Join { ranks: shares, .. } => {
                 shares.iter().map(|share| share.domain.as_str()).collect()
             }
             Self::Move { moves, .. } => moves.iter().map(|each| each.target.as_str()).collect(),

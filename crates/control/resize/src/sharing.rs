@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use anyhow::ensure;
 use causeway_fleet::{Fleets, pool};
-use causeway_membership::DomainView;
+use causeway_membership::{DomainView, Job};
 use causeway_membership_driver::Client;
-use causeway_placement::{Place, Share, Standing};
+use causeway_placement::{Place, Pool, Share, Standing};
 use causeway_wire::{JobId, NodeId};
 
 use crate::plan::Plan;
@@ -16,7 +16,7 @@ use crate::{Grow, Scene};
 /// Plans again without the nodes that another job takes meanwhile. Their load would show too late.
 pub async fn plan_apart(scene: &Scene<'_>, grow: &Grow) -> anyhow::Result<Plan> {
     let mut scene = scene.clone();
-    keep_to_part(&mut scene, grow);
+    scene.pool = takeable(scene.pool, &scene.domains, &scene.job, grow);
     loop {
         let plan = Plan::grow(&scene, &grow.gathered.shares, grow).await?;
         let is_named = |node: NodeId| {
@@ -35,10 +35,16 @@ pub async fn plan_apart(scene: &Scene<'_>, grow: &Grow) -> anyhow::Result<Plan> 
     }
 }
 
-pub fn keep_to_part(scene: &mut Scene, grow: &Grow) {
-    if grow.is_part {
-        let others = held_by_others(&scene.domains, Some(scene.job.id()));
-        scene.pool = scene.pool.clone().only(|node| !others.contains(&node.id));
+/// The nodes that a `grow` may count, start and plan with. Those of other jobs are among them only for a
+/// job that grows alone, and asks for a whole domain, for them by name, or for more than are free.
+pub fn takeable(pool: Pool, domains: &[DomainView], job: &Job, grow: &Grow) -> Pool {
+    let others = held_by_others(domains, Some(job.id()));
+    let free = pool.clone().only(|node| !others.contains(&node.id));
+    let is_counted = grow.nodes.iter().all(|share| share.count.is_some());
+    if grow.is_part || is_counted && free.offered(job.map(), &grow.nodes).is_ok() {
+        free
+    } else {
+        pool
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use causeway_fleet::Fleets;
+use causeway_fleet::{Directory, Fleets};
 use causeway_membership::{Aim, Amendment, OfferEvent, Terms};
 use causeway_membership_driver::Client;
 use causeway_placement::{BURST_USUAL, Place, Standing};
@@ -29,7 +29,7 @@ pub fn amendment(
     Some(match command {
         Command::Grow(_) if !command.makes_standing_offer() => return None,
         Command::Grow(grow) => Amendment::Stand {
-            terms: terms(grow, plan, scene),
+            terms: terms(grow, plan, scene, &Directory::new(&scene.domains, fleets)),
             burst: grow.burst.unwrap_or(BURST_USUAL),
             started: grow.gathered.started.clone(),
         },
@@ -51,14 +51,15 @@ pub fn fix_all(scene: &Scene) -> Amendment {
 }
 
 /// A `grow` adds to the nodes that the job has in each domain that it names, and to the offer there.
-fn terms(grow: &Grow, plan: &Plan, scene: &Scene) -> BTreeMap<DomainId, Terms> {
+fn terms(grow: &Grow, plan: &Plan, scene: &Scene, known: &Directory) -> BTreeMap<DomainId, Terms> {
     let (before, after) = (nodes_by_domain(scene.job.map()), nodes_by_domain(&plan.map));
     let mut all = BTreeMap::new();
     for share in &grow.nodes {
         let (domain, node) = match scene.pool.place(&share.domain) {
             Ok(Place::Domain(domain)) => (domain, None),
             Ok(Place::Node(node)) => (node.id.domain(), Some(node.id)),
-            // It was named, and has not come. Nothing says which domain it would be in.
+            Err(_) if let Ok((late, _)) = known.find(&share.domain) => (late.domain(), Some(late)),
+            // It has never come, and is not in the cluster file. Nothing says which domain it would be in.
             Err(_) => continue,
         };
         let terms = all.entry(domain).or_insert_with(|| {

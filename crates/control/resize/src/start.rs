@@ -13,6 +13,7 @@ use causeway_wire::{DomainId, JobId, NodeId};
 use futures::future::try_join_all;
 
 use super::plan::Plan;
+use super::sharing::takeable;
 use super::{Grow, Report, Scene};
 
 const POLL_PERIOD: Duration = Duration::from_millis(500);
@@ -54,6 +55,7 @@ pub async fn gather(
     }
     let domains = client.domains(&[]).await?;
     let with_stopped = pool(&domains, Some(job)).with(stopped_nodes(&domains, fleets));
+    let with_stopped = takeable(with_stopped, &domains, job, grow);
     let is_stopped =
         |pool: &Pool, node| pool.node(node).is_some_and(|at| at.standing == Standing::Stopped);
     let offered = with_stopped.offered(job.map(), &shares).unwrap_or_default();
@@ -70,7 +72,7 @@ pub async fn gather(
     let mut scene =
         Scene::look(client, client.job_by_id(job.id()).await?, &grow.options, &named).await?;
     scene.pool = scene.pool.with(stopped_nodes(&scene.domains, fleets));
-    crate::sharing::keep_to_part(&mut scene, grow);
+    scene.pool = takeable(scene.pool, &scene.domains, &scene.job, grow);
     let plan = Plan::grow(&scene, &shares, grow).await?;
     let needed = plan.offer.iter().filter(|&&node| is_stopped(&scene.pool, node));
     let needed = NodeList::new(needed.map(|&node| (node, scene.node_name(node).to_owned())));
@@ -101,7 +103,8 @@ pub async fn gather(
     };
     let missing = try_join_all(starting.filter(|(_, nodes)| !nodes.is_empty()).map(start)).await?;
     missing.into_iter().for_each(|nodes| report.missing_nodes.append(nodes));
-    let live = pool(&client.domains(&[]).await?, Some(&scene.job));
+    let domains = client.domains(&[]).await?;
+    let live = takeable(pool(&domains, Some(&scene.job)), &domains, &scene.job, grow);
     if !report.missing_nodes.is_empty() {
         eprintln!("causeway: {} did not come in time", report.missing_nodes.describe());
     }

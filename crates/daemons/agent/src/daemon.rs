@@ -3,15 +3,21 @@
 mod ending;
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use anyhow::bail;
 use causeway_files::listener::Listener;
+use causeway_membership::CopyId;
 use causeway_mesh::Mesh;
 
 use crate::agent::Agent;
+use crate::job::LocalJob;
 use crate::node::{Node, Options, images, shelf};
 use crate::state::{Kept, State};
 use crate::{Gauges, consoles, inquiry, job, services};
+
+/// How long a new agent waits for an old keeper, which may be stopped.
+const KEEPER_WAIT_MAX: Duration = Duration::from_secs(3);
 
 /// Runs an agent until its process is killed, and calls `started` once it is on the mesh. It needs a local runtime.
 pub async fn run(
@@ -26,8 +32,8 @@ pub async fn run(
     node.recover_images().await;
     for (job, kept) in node.state.keepers()? {
         match kept {
-            Kept::Rank(copy) => agent.job(job).keepers.recover(copy),
-            Kept::Mount => agent.job(job).adopt_old_mount()?,
+            Kept::Rank(copy) => adopt_rank(agent.job(job), copy),
+            Kept::Mount => adopt_mount(&agent.job(job)).await?,
         }
     }
     let data_path = tokio::spawn(node.switch.clone().pump(node.mesh.clone()));
@@ -37,6 +43,27 @@ pub async fn run(
         ended = data_path => bail!("the data path stopped: {ended:?}"),
         () = ending::catch(&agent)? => bail!("a signal has ended the agent"),
     }
+}
+
+/// Also learns again what the rank's earlier agent knew of the job.
+fn adopt_rank(job: Rc<LocalJob>, copy: CopyId) {
+    job.keepers.recover(copy);
+    job.scope.clone().spawn(async move {
+        job.scope.replica_when(|job| !job.is_doomed()).await;
+        match job.setup.setting().await {
+            Ok(_) => job.scope.touch(),
+            Err(error) => {
+                tracing::info!("cannot learn the setting of {} again: {error:#}", job.scope.id)
+            }
+        }
+    });
+}
+
+/// Until it has answered, the mount's keeper would bind its socket again, over that of the job's next mount.
+async fn adopt_mount(job: &LocalJob) -> anyhow::Result<()> {
+    job.adopt_old_mount()?;
+    let _ = tokio::time::timeout(KEEPER_WAIT_MAX, job.mount.open_mounts_fence()).await;
+    Ok(())
 }
 
 async fn serve(agent: &Rc<Agent>) -> anyhow::Result<()> {

@@ -106,11 +106,14 @@ impl Mover {
     pub fn new(state: &Path, programs: &Path, allows_tracing: bool) -> io::Result<Self> {
         let state = std::path::absolute(state)?;
         let restorer = std::path::absolute(programs)?.join("restorer");
-        // Moved ranks may be running the old one, so it is replaced and not rewritten.
-        let mut file = tempfile::NamedTempFile::new_in(programs)?;
-        file.write_all(carrier::RESTORER)?;
-        file.as_file().set_permissions(std::fs::Permissions::from_mode(0o755))?;
-        file.into_temp_path().persist(&restorer)?;
+        // An agent that restarts on a full disk must still take its ranks over.
+        if !std::fs::read(&restorer).is_ok_and(|bytes| bytes == carrier::RESTORER) {
+            // Moved ranks may be running the old one, so it is replaced and not rewritten.
+            let mut file = tempfile::NamedTempFile::new_in(programs)?;
+            file.write_all(carrier::RESTORER)?;
+            file.as_file().set_permissions(std::fs::Permissions::from_mode(0o755))?;
+            file.into_temp_path().persist(&restorer)?;
+        }
 
         Ok(Self(Arc::new(Shared {
             platform: Platform::detect(&restorer)?,

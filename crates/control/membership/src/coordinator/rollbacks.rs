@@ -353,6 +353,13 @@ impl Coordinator {
         job: &Job,
         loss: Loss,
     ) -> Option<Result<RollbackPlan, String>> {
+        // The plan names agents, which a new leader has yet to hear of.
+        let is_known = |at| {
+            self.domains.is_live(at, self.vigil.now()) || self.domains.is_cut_off(at, &self.vigil)
+        };
+        if !job.domains().into_iter().all(is_known) {
+            return None;
+        }
         let mut survivors = job.hosts().difference(&loss.lost);
         let is_any_unheard =
             survivors.any(|&node| self.domains.node(node, self.vigil.now()).is_none());

@@ -122,15 +122,16 @@ impl Controller {
 
     fn decide(&mut self, view: Option<&OfferView>, context: &mut Context, now: Duration) {
         let job = self.seen.0.clone().expect("it is asked for first");
+        self.gather(&job, context);
+        let is_over = job.is_closed() && job.shelved().is_empty();
         let Some(view) = view else {
-            (self.is_done, self.content_at) = (job.is_closed(), Some(context.agenda.now));
+            (self.is_done, self.content_at) = (is_over, Some(context.agenda.now));
             return self.grow(&job, context);
         };
-        self.is_done = job.is_closed() && view.offer.rented.is_empty();
+        self.is_done = is_over && view.offer.rented.is_empty();
         if view.offer.supplier != Some(self.id) {
             return self.log(OfferEvent::Supply(self.id));
         }
-        self.gather(&job, context);
         let domain = self.seen.1.iter().find(|it| it.id == CLOUD).expect("all are listed").clone();
         let machine = |&id: &NodeId| (id, Machine::of(id, &[id], &domain, view));
         let machines = BTreeMap::from_iter(context.cloud.machines.iter().map(machine));
