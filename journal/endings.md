@@ -1,40 +1,45 @@
-# When an exit with 0 is a success
+# Which endings keep a job
 
 ## The problem
 
-A rank can exit with 0 though its work was cut short: by the `SIGTERM` of its node's shutdown, or because a command that it left running was killed. Five open bugs lay here, and two were false successes.
-Each earlier fix had guessed, and the next had undone it.
-
-| Guess | Right for | Wrong for |
-|---|---|---|
-| Doubt every signalled rank, and roll back when its node goes | A result that is written after `MPI_Finalize` | [A last checkpoint](bugs/a-shutdown-of-all-nodes-undoes-the-checkpoint-of-a-job-that-ended-cleanly.md), which the rollback undid |
-| Trust a rank that finalised after the signal | That checkpoint | [A rank that waited in `MPI_Finalize`](bugs/a-shutdown-while-a-rank-waits-in-finalize-loses-its-result-and-the-job-succeeds.md) |
-| Have the library say which came first (not built) | That rank, in C | Python, which takes the signal before the call and runs its handler after |
-| A command that holds no output is a monitor: kill it after 20 s, and succeed | `vmstat` | [`gzip restart >log 2>&1 &`](bugs/a-ranks-long-background-command-is-killed.md) |
+Testers (models) lost a whole, safe snapshot in nine ways: a closed pipe, a full disk, a guard's stop, a refused rollback whose copy failed, a holder that was restarting.
+All had one cause. `Job::end` dropped the snapshots, and four endings were excepted.
 
 ## The rule
 
-A rank that had a stray `SIGTERM`, or whose command had to be killed, has not succeeded. The first gives 143 and the second 1. Files stay as they are, so the status is the only price of a needless doubt.
+Every ending shelves the job, except success, `cancel` and the program's own failure (`Job::was_cut_short`).
 
-- The keeper counts a signal only while the rank or its commands run. That replaced three flags in the agent, which had tried to order signal, exit and the job's end from messages that come by different ways.
-- The mark travels with the rank's image, or a move would wipe it out.
-- Once a finished job has logged such an exit, it drops its snapshots. A later loss of any node would otherwise undo the checkpoint after all.
-- The exit is held until 3 s after the signal. Slurm signals `run` too, which passes that on after a second, and a quick rank would have looked stray. A node that goes within those 3 s is an ordinary loss.
-- Now that killing fails the job, all commands get 10 minutes, whether or not they hold the output. The 2 s of a spawned rank became 20 s, and a drain no longer hurries any. `--kill-leftovers` is in the log, so that `set` can free a job that already waits.
+- A refused rollback shelves too, and is gathered afterwards. Its own copying path is deleted, and with it a deadlock against `suspend`.
+- A failed use of a file ends a job that has a snapshot at once. Had it run on, a later snapshot would have held the damage, and `resume` would have succeeded.
+- A rank that a stray `SIGKILL` or `SIGTERM` ends did not fail by itself, so the job is kept. Its status stays 137 or 143: a script that resumes at 75 would run out of memory for ever.
+- `cancel` gives a shelf up. `cancel --force` does not while the job is still ending, since that is the only way to stop waiting for a dead cloud.
 
-A `SIGTERM` that somebody sends to one rank alone, which handles it and runs on, does not count. No shutdown spares the keeper, and stock MPI gives 0 there too. To see it the library would have to own every handler, and tell the job's own signals from others'.
+A failed restart says whom it counts against.
 
-The cost is two scripts reversed. A job that saves and finalises in a shutdown gives 143 where it gave 0. One whose handler exits with 0 after `MPI_Finalize`, on a node that goes over 3 s later, gives 143 where it rolled back and succeeded.
+| Blame | Means | Then |
+|---|---|---|
+| Image | Every holder has answered, and they lack it | The older snapshot, or the shelf |
+| Node | No room, or a holder's stream broke for two minutes | Another node. With none left, the shelf |
+| Either | The image was whole, and made no rank | The older snapshot once three *holders*, or all nodes, have failed |
+| Neither | An agent restarted | The same again, uncounted |
 
-## A slow shutdown at home
+## Options
 
-The leader waited 20 s for the node of a rank that `SIGTERM` had killed, and a shutdown may take 90 s. [Two fixes](bugs/a-slow-shutdown-of-a-home-node-ends-the-job.md) let the agent leave early, and lost other ranks' checkpoints.
-Waiting longer has no such race. It is done only for a rank that died of the signal, since one that saves and exits must still end the job before its node goes.
-A handler that saves and then raises the signal again has the same status, and its checkpoint was rolled back in a shutdown of all nodes. The keeper now sees that signal being sent, and such a rank gets the 20 s of one that exits.
-To count it as finished, and drop the snapshots, would end the job at each spot notice under a shell with an exit trap, which raises the signal again too. A node that goes within the 20 s is an ordinary loss.
+| Option | Verdict |
+|---|---|
+| New events for each ending | Deaths reach `end` from three events. One missed is a lost job |
+| Change what the old events do | An old log's statuses would change on replay |
+| A job records the log's format at its creation | Chosen. One field serves every such change |
+| Never fall back to home's copy | A cloud's images that home's processors cannot run would stop a job that can go on |
 
-## Finished nodes in the log
+## Wrong guesses
 
-[An earlier fix](bugs/a-finished-nodes-reboot-fails-an-elastic-job.md) kept this out of the log, because each entry makes every node report again. So a new leader did not know.
-Now the first batch is logged at once, and later ones a second apart, and only when the leader has nothing else to log. A job whose nodes finish apart pays about one more round trip at its end; that was not timed.
-Batching by complete rounds of reports was rejected: 2,000 nodes that finish one by one would make 2,000 rounds.
+- *The restarting holder needs only a patient fetch.* It still failed. The leader gave the silent holder up early, trusting the other, which had come back with an empty disk.
+  During a rollback a restarted holder no longer counts towards sparing another, and a shelf lists the holders that the rollback began with.
+- *Only a holder that is cut off misses the shelf.* Once the simulator judged by its disks, 7 of 2,000 seeds lost an image with no fault at all: the event that shelved a job also let go of its holders without ranks.
+- *The old check would notice a snapshot that a full disk spent.* The planted bug passed 10,000 seeds, since any loss of power excused it. Its own check finds it in a second.
+
+## Cost, and what is left
+
+A killed or stopped job now leaves a directory as large as its memory. A silent holder in a rollback may be waited for for the whole node time-out.
+`causeway-sim --mishaps` has shelves, full disks, refused rollbacks and failed streams. It does not run `resume`: it checks that the images which `resume` needs are on some disk.

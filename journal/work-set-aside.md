@@ -10,7 +10,7 @@ The finders are models. `git show 2b934b00:journal/the-last-wide-runs.md` has th
 
 | Defect | What is known |
 |---|---|
-| A message is delivered twice | `causeway-sim --protected --seed 9001195` there. By reading, a rebooted node believes a lagging relay and restores a rank again |
+| A message is delivered twice | `causeway-sim --protected --seed 9001195` there. By reading, a rebooted node believes a lagging relay and restores a rank again. 953f10fe could too, and that is [fixed](bugs/a-rebooted-node-restores-its-ranks-again.md) |
 | A rollback leaves a temporary file a link too many | 953f10fe has it too. It failed the independent check in CI |
 | After a snapshot, ranks fall back from verbs to UDP | 4 of 7 runs. Two cures failed |
 | A flood of 500 senders takes 263 to 283 MB, where 250 are allowed | 3 of 3 runs |

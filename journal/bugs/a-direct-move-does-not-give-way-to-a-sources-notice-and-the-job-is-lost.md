@@ -1,6 +1,6 @@
 # A direct move does not give way to its source's notice, and the job is lost
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/fleet/a-direct-move-does-not-give-way-to-a-sources-notice-and-the-job-is-lost`
 - Rank: 1 (model-labelled)
 - Group: notices
@@ -12,3 +12,5 @@
 - The tester's cause: membership/src/coordinator/transit.rs:117 gives way only for nodes that have ranks after the move (read).
 - The tester's remedy: One rule for every phase: an overdue notice ends whatever keeps its node from being emptied.
 - Repeats at 953f10fe: 2 of 2; control right 1 of 1
+- Cause: As the tester says.
+- Fix: An overdue notice aborts a resize in any phase, also one that takes the node's ranks across a link. See [the design](../last-copies-and-rentals.md).

@@ -1,6 +1,6 @@
 # A `grow` that outlives a lost node makes no offer, and its machines run for good
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/fleet/a-grow-that-outlives-a-lost-node-makes-no-offer-and-its-machines-run-for-good`
 - Rank: 1 (model-labelled)
 - Group: rentals
@@ -12,3 +12,5 @@
 - The tester's cause: membership/src/transit.rs:90 commits the move inside a rollback. registry.rs:184 and offer.rs:166 act only on `Event::Commit` (read).
 - The tester's remedy: Derive offers and releases from the attempt's becoming decided, whichever event did it. Log a rental before its start.
 - Repeats at 953f10fe: 2 of 2; control right 1 of 1
+- Cause: As the tester says.
+- Fix: The offer follows the attempt's becoming decided, by whichever event. See [the design](../last-copies-and-rentals.md).

@@ -1,6 +1,6 @@
 # A job that one of Causeway's own guards stops loses its safe snapshot
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/kept/a-guard-that-stops-a-job-deletes-its-snapshot`
 - Rank: 1 (model-labelled)
 - Group: ending
@@ -12,3 +12,5 @@
 - The tester's cause: console/src/book.rs:194 logs a fault, for which membership/src/keeping.rs:67 hides every snapshot. A death that a guard causes counts as the program's.
 - The tester's remedy: Shelve the job whenever Causeway itself stops it. Give `resume` a `--files`.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause: As the tester says.
+- Fix: A fault ends the job at once and shelves it, and a guard's kill is a cause of its own. See [the design](../endings.md).

@@ -1,6 +1,6 @@
 # A job bursts again after a `shrink` that outlived a lost node
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/fleet/a-job-bursts-again-after-a-shrink-that-outlived-a-lost-node`
 - Rank: 2 (model-labelled)
 - Group: rentals
@@ -12,3 +12,5 @@
 - The tester's cause: membership/src/transit.rs:90 commits the move inside a rollback. offer.rs:166 and registry.rs:184 act only on `Event::Commit`, so the amendment is dropped (read).
 - The tester's remedy: Derive offers and releases from the attempt's becoming decided, whichever event did it.
 - Repeats at 953f10fe: 2 of 2; control right 1 of 1
+- Cause: As the tester says.
+- Fix: The offer follows the attempt's becoming decided, by whichever event. See [the design](../last-copies-and-rentals.md).

@@ -1,6 +1,6 @@
 # A record-lock deadlock between home and a cloud hangs once the home agent has restarted
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/record/a-lock-deadlock-hangs-once-a-home-agent-has-restarted`
 - Rank: 2 (model-labelled)
 - Group: restart
@@ -12,3 +12,5 @@
 - The tester's cause: crates/daemons/agent/src/job/leases/follower.rs:75 reports lock waits only once `known_setting()` exists. A restarted agent fetches that only for a snapshot, move or start (read).
 - The tester's remedy: fetch the setting when a job's ranks are recovered, and let no caller take "unknown" for "no".
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause: As the tester says.
+- Fix: An agent fetches a job's setting as soon as it takes a rank over.

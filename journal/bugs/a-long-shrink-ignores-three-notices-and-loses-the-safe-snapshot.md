@@ -1,6 +1,6 @@
 # A long `shrink` ignores notices for three of its sources, and the safe snapshot is lost
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/fleet/a-long-shrink-ignores-three-notices-and-loses-the-safe-snapshot`
 - Rank: 1 (model-labelled)
 - Group: notices
@@ -12,3 +12,5 @@
 - The tester's cause: membership/src/coordinator/transit.rs:104 cannot spare them, since the snapshot would not survive, and :117 gives way only for nodes that have ranks after the move (read).
 - The tester's remedy: Give way to every overdue notice that cannot be spared, or copy those images to neighbours first.
 - Repeats at 953f10fe: 2 of 2; control right 1 of 1
+- Cause: As the tester says.
+- Fix: An overdue notice aborts a resize in any phase, also one that takes the node's ranks across a link. See [the design](../last-copies-and-rentals.md).

@@ -1,6 +1,6 @@
 # One node that has no room for its own image ends the job, and a whole snapshot is deleted
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/kept/a-node-with-no-room-for-its-image-ends-the-job`
 - Rank: 1 (model-labelled)
 - Group: ending
@@ -12,3 +12,5 @@
 - The tester's cause: membership/src/participant/images.rs:181 calls any failed fetch `lacks_image`. coordinator/rollbacks.rs:107 then counts the snapshot as spent, and stranding.rs:41 gives up without shelving.
 - The tester's remedy: Tell "the holders have none" from "this node could not take it". Shelve in every doubt.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause: As the tester says.
+- Fix: A fetch that lacks room counts against the node, so the rank goes elsewhere. See [the design](../endings.md).

@@ -1,6 +1,6 @@
 # If a refused rollback's directory cannot be written, the nodes' whole images are deleted too
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/kept/a-refused-rollback-whose-copy-fails-deletes-the-snapshot`
 - Rank: 1 (model-labelled)
 - Group: ending
@@ -12,3 +12,5 @@
 - The tester's cause: console/src/protection.rs:154 reports a failed undo, which ends in `GiveUp` and not `Shelve`. Any error of the copy does this.
 - The tester's remedy: Shelve first, and treat the copy into a directory as a step that can be tried again.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause: As the tester says.
+- Fix: A refusal shelves the job. The copy comes afterwards, and can be tried again. See [the design](../endings.md).

@@ -1,6 +1,6 @@
 # Agents that restart in turn during a rollback count as failed nodes, so the job drops a whole snapshot and ends
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/burst/a-rolling-restart-of-agents-uses-up-a-rollbacks-tries`
 - Rank: 3 (model-labelled)
 - Group: restart
@@ -12,3 +12,5 @@
 - The tester's cause: membership/src/participant/images.rs:185 reports "its agent restarted" as `Unrestorable`, which coordinator/rollbacks.rs:107 counts toward `FAILURES_MAX`
 - The tester's remedy: treat a restart as a loss: begin afresh without counting it or blaming the node; give up a snapshot only for its images' faults
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause: As the tester says.
+- Fix: A restart begins the rollback afresh, and counts against nothing. See [the design](../endings.md).

@@ -1,6 +1,6 @@
 # A `shrink` that is pending leaves its machines running for good
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/fleet/a-shrink-that-is-pending-leaves-its-machines-running-for-good`
 - Rank: 2 (model-labelled)
 - Group: rentals
@@ -12,3 +12,5 @@
 - The tester's cause: membership/src/offer.rs:202 strikes the rentals off at the commit, for the command to stop. cli/src/resize.rs:89 stops them only if done (read).
 - The tester's remedy: Keep each rental in the log until its stop is confirmed.
 - Repeats at 953f10fe: 2 of 2; control right 1 of 1
+- Cause: As the tester says.
+- Fix: A rental stays in the log until its stop is confirmed, so `supply` stops it. See [the design](../last-copies-and-rentals.md).

@@ -1,6 +1,6 @@
 # Cloud agents that restart as a rollback begins cannot mount the job's files, so one lost node ends the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/burst/agents-that-restart-as-a-node-is-lost-end-the-job`
 - Rank: 2 (model-labelled)
 - Group: restart
@@ -12,3 +12,5 @@
 - The tester's cause: agent/src/job/mount.rs:270 unlinks the old mount keeper's socket before `Keeper::find` has connected. That keeper rebinds it (keeper/src/address.rs:64; traced), so new mounts get `EADDRINUSE`, or its `Quit`
 - The tester's remedy: name each mount's socket uniquely; unlink only once its keeper has gone; never spend a snapshot on nodes' own failures
 - Repeats at 953f10fe: 4 of 4; control right 2 of 2
+- Cause: As the tester says.
+- Fix: A new agent waits for each old mount's keeper to answer before it follows the log.

@@ -1,6 +1,6 @@
 # An agent that restarts while its disk is full exits, and its running ranks are lost
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/disks/an-agent-cannot-restart-on-a-full-disk`
 - Rank: 2 (model-labelled)
 - Group: single
@@ -12,3 +12,5 @@
 - The tester's cause: At each start the agent writes a new copy of the restorer into `--state` before it finds its keepers, though an equal one is there (crates/daemons/agent/src/node.rs:84).
 - The tester's remedy: Keep equal files. Take the running ranks over first, and let a failed write refuse only new work.
 - Repeats at 953f10fe: 2 of 2; control right 1 of 1
+- Cause: As the tester says.
+- Fix: An equal restorer is left in place.

@@ -1,6 +1,6 @@
 # An interrupted `grow` leaves its machines running for good
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/fleet/an-interrupted-grow-leaves-its-machines-running-for-good`
 - Rank: 2 (model-labelled)
 - Group: rentals
@@ -12,3 +12,5 @@
 - The tester's cause: cli/src/resize.rs:109 leaves a `supply` only if it has seen the commit; the nodes are held, so it stops none (read).
 - The tester's remedy: Log the rentals and leave the `supply` before the first start.
 - Repeats at 953f10fe: 2 of 2; control right 1 of 1
+- Cause: As the tester says.
+- Fix: `grow` logs its rentals and leaves `supply` running before the first start. See [the design](../last-copies-and-rentals.md).

@@ -1,6 +1,6 @@
 # `drain` throws home's copy away, and the job then cannot outlive its cloud
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/fleet/drain-throws-homes-copy-away-and-a-lost-cloud-then-ends-the-job`
 - Rank: 1 (model-labelled)
 - Group: last-copy
@@ -12,3 +12,5 @@
 - The tester's cause: membership/src/coordinator/snapshots.rs:211 makes a resize wait only for the safe snapshot. protection.rs:557 then drops home's copy (read).
 - The tester's remedy: Hand every copy on before its holder is released; within home that crosses no link.
 - Repeats at 953f10fe: 2 of 2; control right 1 of 1
+- Cause: As the tester says.
+- Fix: The nodes stay held until home has a new copy, and `drain` waits for that. See [the design](../last-copies-and-rentals.md).

@@ -1,6 +1,6 @@
 # `grow` with a count takes another job's nodes though others are idle
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/fleet/grow-with-a-count-takes-another-jobs-nodes-though-others-are-idle`
 - Rank: 3 (model-labelled)
 - Group: choosing
@@ -12,3 +12,5 @@
 - The tester's cause: placement/src/seating.rs:129 leaves out only the job's own nodes, and then picks the first so many (read).
 - The tester's remedy: Pick idle nodes first, then stopped ones, and another job's only by name.
 - Repeats at 953f10fe: 2 of 2; control right 1 of 1
+- Cause: As the tester says.
+- Fix: One function gives the nodes with which `grow` counts, starts and plans. It leaves out other jobs' nodes if enough are free.

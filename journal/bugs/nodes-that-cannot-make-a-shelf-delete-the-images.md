@@ -1,6 +1,6 @@
 # A node that cannot make its shelf deletes the images, while run says that the job is kept
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/disks/nodes-that-cannot-make-a-shelf-delete-the-images`
 - Rank: 2 (model-labelled)
 - Group: custody
@@ -12,3 +12,5 @@
 - The tester's cause: crates/state/mover/src/archive.rs:133 needs a new directory and links. daemons/agent/src/node/images.rs:162 only logs the failure, and the images are then discarded.
 - The tester's remedy: Discard images only once they are shelved, and retry until then. Tell the log what each shelf really has.
 - Repeats at 953f10fe: 2 of 2; control right 1 of 1
+- Cause: As the tester says.
+- Fix: Images stay where they are, and are supplied from there, until a later try has shelved them. See [the design](../endings.md).

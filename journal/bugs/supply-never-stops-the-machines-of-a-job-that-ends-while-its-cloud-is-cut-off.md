@@ -1,6 +1,6 @@
 # `supply` never stops the machines of a job that ends while its cloud is cut off
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/fleet/supply-never-stops-the-machines-of-a-job-that-ends-while-its-cloud-is-cut-off`
 - Rank: 2 (model-labelled)
 - Group: rentals
@@ -12,3 +12,5 @@
 - The tester's cause: fleet/src/supplier.rs:81 passes over a domain whose relays do not list all its nodes (read).
 - The tester's remedy: Run the stop whatever the link does, and report it as unconfirmed.
 - Repeats at 953f10fe: 2 of 2; control right 1 of 1
+- Cause: As the tester says.
+- Fix: `supply` notes `NOT STOPPED`, and stops them when the domain is back. It does not stop them blindly, since a cut is when data stays behind. See [the design](../last-copies-and-rentals.md).

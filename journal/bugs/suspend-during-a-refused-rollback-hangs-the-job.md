@@ -1,6 +1,6 @@
 # `suspend` during a rollback that is then refused hangs the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/kept/suspend-during-a-refused-rollback-hangs-the-job`
 - Rank: 2 (model-labelled)
 - Group: ending
@@ -12,3 +12,5 @@
 - The tester's cause: The console does one thing at a time (console/src/kept.rs:132). `suspend` waits there for the rollback to end (kept.rs:305), and the rollback waits for its turn to keep the job (protection.rs:152) (read).
 - The tester's remedy: Let a refusal interrupt a `suspend` that has no snapshot yet, or refuse `suspend` during a rollback.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause: As the tester says.
+- Fix: A refusal goes straight to the log, and needs no turn. See [the design](../endings.md).

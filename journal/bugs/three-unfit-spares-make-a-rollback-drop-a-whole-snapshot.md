@@ -1,6 +1,6 @@
 # Three spares with full disks make a rollback drop a whole snapshot
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/fleet/three-unfit-spares-make-a-rollback-drop-a-whole-snapshot`
 - Rank: 2 (model-labelled)
 - Group: last-copy
@@ -12,3 +12,5 @@
 - The tester's cause: membership/src/coordinator/rollbacks.rs:107,117 count any three failed nodes against the snapshot, though the fault is each node's own (read).
 - The tester's remedy: Give a snapshot up only for the image's fault. Check spares before they are counted on.
 - Repeats at 953f10fe: 2 of 2; control right 1 of 1
+- Cause: As the tester says.
+- Fix: Only holders that had the whole image count against a snapshot. See [the design](../endings.md).

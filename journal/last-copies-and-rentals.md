@@ -1,0 +1,38 @@
+# When a machine may go
+
+## The problem
+
+`supply` switched off the machines of a shelved job, `drain` threw home's copy away, and other machines ran for good. "Held" left out shelves and home's copy,
+and the duty to stop a machine passed between three commands.
+
+## Last copies
+
+A resize lets go only of the nodes without which the safe snapshot is whole, and home's copy whole at home. The others stay held, which brings a new snapshot or copy at once, and `drain` waits for that.
+A shelved job keeps its holders from being stopped, though not from being used, until the log hears that it was gathered or cancelled, or for 72 hours. `supply` gathers its own job.
+
+| Option | Verdict |
+|---|---|
+| Copy home's images to other home nodes | It crosses no link. It needs a third kind of holder, and has no target if all others hold shards. Not built |
+| Hold the node until a successor is safe | Chosen: no new transfer. The tester's script, with four images of 8 MB on 10 Mbit/s, takes 56 s |
+| Each agent guesses from its last version whether a job that has gone was shelved | As it was. It missed holders without ranks, and shelving always would fill every released node |
+| The feed says whether the node was released or given up | Chosen. In doubt a node shelves |
+
+## Rentals
+
+`grow` logs its machines and leaves `supply` running before it starts any. A commit no longer strikes them off: only a confirmed stop does, or `--no-stop`.
+The offer follows an attempt's becoming decided, whether by `Commit` or by a rollback. `supply` leaves a machine alone while a command switches it, and for 2 s after its release.
+
+We first struck a machine off every offer at `EndSwitching`, and took that back: by reading, it also strikes off another job's rental of the same machine that is logged during the stop.
+
+## Notices
+
+An overdue notice that cannot be spared aborts any undecided resize that keeps ranks on its node, or sends them across a link while the domain has another node. A drain of warned nodes alone is left to run.
+A decided resize settles without waiting for its snapshot, which is safe now that last copies stay held.
+The first version asked for *usable* neighbours, and so never gave way in a `shrink`, which has released them all.
+
+## The simulator's stalled seeds
+
+Eight seeds of `--offers` made no progress. A request for a snapshot starved where each snapshot outlasted the period, since the clock was asked first.
+And `supply` took a machine whose stop was unconfirmed for one that an operator had set aside. All eight pass now, but any change reshuffles seeds, and the two that lacked a spare were not traced.
+Of 40,000 new seeds from 100,000 on, none stalled. Three rolled back once too often, because a new leader planned before it had heard every domain, which it now waits for.
+Two, 118737 and 119990, rented three machines on an offer of two. They are not traced. Our guess is a `grow` that raises the limit to the nodes in use, which the check does not allow for.
