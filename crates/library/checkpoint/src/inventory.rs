@@ -72,6 +72,7 @@ const CODE: u8 = 1;
 const SHARED: u8 = 2;
 const NAMED_APPENDED: u8 = 16;
 const NAMED_WRITTEN: u8 = 17;
+const NAMED_GUARD: u8 = 18;
 
 /// [`Files`] without a heap. Each record is a kind, an inode's number, and a path with a zero after it.
 pub(crate) struct Inventory(List<u8>);
@@ -130,6 +131,7 @@ impl Inventory {
             OpenFor::Reading => NAMED,
             OpenFor::Appending => NAMED_APPENDED,
             OpenFor::WritingAtOffset => NAMED_WRITTEN,
+            OpenFor::Guarding => NAMED_GUARD,
         };
         self.add(kind, inode.unwrap_or(0), path)
     }
@@ -165,6 +167,7 @@ impl Files {
                 NAMED => files.named.push((path, number, OpenFor::Reading)),
                 NAMED_APPENDED => files.named.push((path, number, OpenFor::Appending)),
                 NAMED_WRITTEN => files.named.push((path, number, OpenFor::WritingAtOffset)),
+                NAMED_GUARD => files.named.push((path, number, OpenFor::Guarding)),
                 READABLE => files.readable.push(path),
                 MAPPED.. => {
                     let file = mapped.entry((name, inode)).or_insert_with(|| MappedFile {

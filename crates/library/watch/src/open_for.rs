@@ -8,6 +8,14 @@ pub enum OpenFor {
     Reading,
     Appending,
     WritingAtOffset,
+    /// It has a shared lock on a directory or an empty file, which must stand for other files.
+    Guarding,
+}
+
+impl OpenFor {
+    pub fn writes(self) -> bool {
+        matches!(self, Self::Appending | Self::WritingAtOffset)
+    }
 }
 
 impl From<OFlags> for OpenFor {

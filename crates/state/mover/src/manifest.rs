@@ -172,7 +172,7 @@ impl Manifest {
     /// Takes whatever has its name for each file with one of these inode numbers.
     pub fn accept_copies(&mut self, replaced: &[u64]) {
         let replaced = HashSet::<_>::from_iter(replaced);
-        for entry in self.open.iter_mut().chain(&mut self.mapped) {
+        for entry in self.directory.iter_mut().chain(&mut self.open).chain(&mut self.mapped) {
             entry.is_replaced = replaced.contains(&entry.identity.inode);
         }
     }

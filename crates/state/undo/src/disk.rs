@@ -14,8 +14,12 @@ use rustix::fs::{CWD, Mode, OFlags, RenameFlags, ResolveFlags, SeekFrom, seek};
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
+use crate::store::is_store;
+
 /// Files that are worked on at once. Each waits for a disk or a server most of the time.
 const THREADS: usize = 16;
+
+const SMALL_TREE_NAMES_MAX: usize = 2048;
 
 pub fn in_parallel<T: Sync, R: Send>(
     items: &[T],
@@ -146,6 +150,23 @@ pub fn move_to_free_name(from: &Path, to: &Path) -> io::Result<()> {
         Err(Errno::INVAL) if look(to)?.is_none() => std::fs::rename(from, to),
         moved => Ok(moved?),
     }
+}
+
+/// All the paths in a tree but the journal's, unless they are many.
+pub fn small_tree(top: &Path) -> Option<Vec<PathBuf>> {
+    let (mut found, mut next) = (vec![top.to_owned()], 0);
+    while let Some(path) = found.get(next) {
+        if found.len() > SMALL_TREE_NAMES_MAX {
+            return None;
+        } else if path.symlink_metadata().is_ok_and(|it| it.is_dir()) {
+            let entries = path.read_dir().into_iter().flatten().flatten();
+            let entries =
+                entries.filter(|it| !is_store(&it.file_name())).take(SMALL_TREE_NAMES_MAX);
+            found.extend(entries.map(|entry| entry.path()));
+        }
+        next += 1;
+    }
+    Some(found)
 }
 
 pub fn parent(path: &Path) -> &Path {

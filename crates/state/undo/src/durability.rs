@@ -12,16 +12,12 @@ use crate::disk::{self, explain, in_parallel};
 use crate::interval::Interval;
 use crate::keeping::Annexes;
 use crate::record::Key;
-use crate::store::is_store;
 
 /// In an interval, it says that all which the job had written by its start is on the disk.
 const SYNCED: &str = "synced";
 
 /// In an interval, it says that the job's changes were not recorded up to its end.
 const LAPSED: &str = "lapsed";
-
-/// Syncing a whole disk waits for all other users' writes, so it is only for a tree with more names than this.
-const WALKED_NAMES_MAX: usize = 2048;
 
 /// For when recording stops.
 pub fn note_lapse(interval: &Interval) -> io::Result<()> {
@@ -78,21 +74,12 @@ fn changed_in(interval: &Interval) -> io::Result<Vec<PathBuf>> {
     Ok(names.iter().flat_map(|name| [name.clone(), disk::parent(name).into()]).collect())
 }
 
-/// Adds the names in a tree that the user can have changed. Says false if it is too large.
+/// Adds the names in a tree that the user can have changed. Says false if it is too large. Only then is its whole
+/// disk synced, which waits for all other users' writes.
 fn walk(root: &Path, names: &mut BTreeSet<PathBuf>) -> bool {
-    let (mut found, mut next) = (vec![root.to_owned()], 0);
-    while let Some(path) = found.get(next).filter(|_| found.len() <= WALKED_NAMES_MAX) {
-        if path.symlink_metadata().is_ok_and(|it| it.is_dir()) {
-            let entries = path.read_dir().into_iter().flatten().flatten();
-            let entries = entries.filter(|it| !is_store(&it.file_name())).take(WALKED_NAMES_MAX);
-            found.extend(entries.map(|entry| entry.path()));
-        }
-        next += 1;
-    }
-    let (is_small, user) = (next == found.len(), rustix::process::geteuid().as_raw());
+    let user = rustix::process::geteuid().as_raw();
     let may_change = |path: &PathBuf| {
         path.symlink_metadata().is_ok_and(|it| it.uid() == user || it.mode() & 0o022 != 0)
     };
-    names.extend(found.into_iter().filter(|path| is_small && may_change(path)));
-    is_small
+    disk::small_tree(root).map(|found| names.extend(found.into_iter().filter(may_change))).is_some()
 }

@@ -9,7 +9,7 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use causeway_watch::{BootId, Found, OpenFor, is_local};
+use causeway_watch::{BootId, Found, is_local};
 use causeway_wire::{SnapshotId, Timeline};
 use rustix::fs::FileType;
 use serde::{Deserialize, Serialize};
@@ -119,6 +119,10 @@ impl Journal {
         self.stores.iter().filter(|store| store.is_marked())
     }
 
+    fn survey(&self, snapshot: SnapshotId) -> io::Result<Vec<Rollback<'_>>> {
+        self.stores.iter().map(|store| Rollback::survey(store, snapshot)).collect()
+    }
+
     /// Begins the interval after a snapshot. A rollback can go there only if every writer was paused.
     pub fn mark(&self, timeline: Timeline, snapshot: SnapshotId) -> io::Result<()> {
         self.stores.iter().try_for_each(|store| {
@@ -150,7 +154,7 @@ impl Journal {
         let Some(first) = self.stores.first() else { return Ok(()) };
         named.iter().for_each(|(name, ..)| self.pins.add(name.as_ref(), snapshot));
         // Nothing else may know of one that was written before the first snapshot.
-        for (name, ..) in named.iter().filter(|it| it.2 != OpenFor::Reading) {
+        for (name, ..) in named.iter().filter(|it| it.2.writes()) {
             if !self.places.is_in_root(name.as_ref()) && is_local(name) {
                 disk::sync(name.as_ref())?;
             }
@@ -303,9 +307,7 @@ impl Journal {
             if self.unfinished()?.is_some() {
                 return Ok(BTreeSet::new());
             }
-            let surveys = self.stores.iter().map(|store| Rollback::survey(store, snapshot));
-            let (rollbacks, mut found) =
-                (surveys.collect::<io::Result<Vec<_>>>()?, BTreeSet::new());
+            let (rollbacks, mut found) = (self.survey(snapshot)?, BTreeSet::new());
             let pasts = Vec::from_iter(rollbacks.iter().map(|rollback| &rollback.past));
             for name in inputs::changed(&rollbacks, &self.feeds)?.iter().take(INPUTS_NAMED_MAX) {
                 found.insert(Obstacle { is_input: true, ..lasting(inputs::explain(name)) });
@@ -326,7 +328,11 @@ impl Journal {
                     let is_certain = rotation.is_certain;
                     found.insert(Obstacle { is_certain, ..lasting(rotation.to_string()) });
                 }
-                for file in open_files::missing(rollback.first_interval(), &pasts)? {
+                for file in
+                    open_files::missing(rollback.first_interval(), &pasts, &self.places, |it| {
+                        self.is_fed(it)
+                    })?
+                {
                     found.insert(Obstacle {
                         is_certain: file.is_certain,
                         ..lasting(file.to_string())
@@ -345,8 +351,7 @@ impl Journal {
         if !causes.is_empty() || self.unfinished()?.is_some() {
             return Ok(causes);
         }
-        let surveys = self.stores.iter().map(|store| Rollback::survey(store, snapshot));
-        let rollbacks = surveys.collect::<io::Result<Vec<_>>>()?;
+        let rollbacks = self.survey(snapshot)?;
         let pasts = Vec::from_iter(rollbacks.iter().map(|rollback| &rollback.past));
         for rollback in &rollbacks {
             let names = open_files::rewritten(rollback.first_interval(), &pasts)?;

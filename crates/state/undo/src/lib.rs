@@ -58,7 +58,7 @@ pub use causeway_access::Question;
 pub use causeway_watch::{STORE_PREFIX, is_local};
 pub use inputs::Seen;
 pub use journal::{ChangedInput, Journal, Obstacle, Replaced, Undone};
-pub use locks::{BYTE_MAX, Claims, LockLine, Snag, overlap};
+pub use locks::{BYTE_MAX, Bridge, Claims, LockLine, Snag, overlap};
 pub use open_files::OpenFile;
 pub use own_disk::note_open_on_own_disk;
 pub use places::Places;

@@ -4,6 +4,7 @@
 //! under the file's name would cut off whoever else has it open. So the replay waits, or is told why not.
 //! See `journal/locks-of-lost-nodes.md`.
 
+mod bridge;
 mod claimant;
 mod claims;
 mod held;
@@ -16,6 +17,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::bridge::Bridge;
 pub use self::claims::{Claims, Snag};
 pub use self::left::{follow_names, in_the_way};
 pub use self::ranges::{BYTE_MAX, LockLine, overlap};

@@ -1,6 +1,6 @@
-//! The open files of a snapshot's ranks that no image holds. A rollback needs them under their names.
+//! The open files and directories of a snapshot's ranks that no image holds. A rollback needs them under their names.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ffi::OsString;
 use std::fmt;
 use std::fs::File;
@@ -13,10 +13,13 @@ use causeway_wire::codec;
 use serde::{Deserialize, Serialize};
 
 use crate::disk::{self, in_parallel};
-use crate::identity::{Birth, hash};
+use crate::identity::{Birth, hash, own_kernel};
+use crate::inputs::is_on_a_hosts_disk;
 use crate::interval::Interval;
 use crate::past::Past;
 use crate::places::Places;
+use crate::record::Was;
+use crate::renewal::names_of;
 
 /// In the snapshot's interval. It has a list from each node.
 const LISTS: &str = "open-files";
@@ -37,8 +40,13 @@ struct Noted {
 #[derive(Serialize, Deserialize)]
 struct State {
     birth: Birth,
-    /// Of one that is written at an offset: its size, and the hash of its last bytes.
+    is_directory: bool,
+    /// Of one that is written: its size, and the hash of its last bytes.
     end: Option<(u64, Option<u128>)>,
+    /// The console's kernel, if no other has the file's disk.
+    kernel: Option<u64>,
+    /// That of the store. If it has another later, the job's directory has come back from an archive.
+    store: Birth,
 }
 
 /// A mount keeps only the low half of an inode's number.
@@ -61,10 +69,15 @@ fn end_of(found: &Found) -> (u64, Option<u128>) {
 }
 
 impl Noted {
-    fn of(file: &OpenFile) -> Self {
+    fn of(file: &OpenFile, places: &Places, store: Birth) -> Self {
         let state = |found: Found| {
-            let has_end = file.2 == OpenFor::WritingAtOffset && found.kind().is_file();
-            Some(State { birth: Birth::of(&found).ok()?, end: has_end.then(|| end_of(&found)) })
+            Some(State {
+                birth: Birth::of(&found).ok()?,
+                is_directory: found.kind().is_dir(),
+                end: (file.2.writes() && found.kind().is_file()).then(|| end_of(&found)),
+                kernel: is_on_a_hosts_disk(places, &found.path, &found).then(own_kernel),
+                store,
+            })
         };
         Self { file: file.clone(), state: find(file).ok().flatten().and_then(state) }
     }
@@ -72,12 +85,44 @@ impl Noted {
     fn name(&self) -> &Path {
         self.file.0.as_ref()
     }
+
+    fn inode(&self) -> Option<u64> {
+        self.state.as_ref().map(|it| it.birth.inode).or(self.file.1)
+    }
+
+    /// Nothing, if the job has changed neither the name nor a file by it.
+    fn comes_back(&self, pasts: &[&Past], changed: &HashMap<&Path, u64>) -> Option<bool> {
+        let recorded =
+            pasts.iter().find_map(|past| past.names.get(self.name()).copied()).map(Was::inode);
+        let inode = recorded.or_else(|| Some(Some(*changed.get(self.name())?)))?;
+        Some(inode.is_some_and(|inode| self.file.1.is_none_or(|it| short(it) == short(inode))))
+    }
+
+    /// Whether an equal copy has its name, and was made together with one of the `store`.
+    fn is_restored(&self, store: &Birth) -> io::Result<bool> {
+        let Some(state) = self.state.as_ref().filter(|it| !it.store.may_be(store)) else {
+            return Ok(false);
+        };
+        let is_equal = |now: Found| {
+            now.kind().is_dir() == state.is_directory
+                && state.end.is_none_or(|it| it == end_of(&now))
+        };
+        Ok(disk::look(self.name())?.is_some_and(is_equal))
+    }
+}
+
+fn birth_of_store(interval: &Interval) -> io::Result<Birth> {
+    Birth::of(&Found::at(interval.store().directory)?)
 }
 
 /// Outside the job's directories, a file that this host does not see is its node's own, and is left out.
 pub fn note(interval: &Interval, places: &Places, named: BTreeSet<OpenFile>) -> io::Result<()> {
-    let mut list = in_parallel(&Vec::from_iter(named), |file| Ok(Noted::of(file)))?;
-    list.retain(|it| it.state.is_some() || places.is_in_root(it.name()));
+    let store = birth_of_store(interval)?;
+    let mut list = in_parallel(&Vec::from_iter(named), |file| Ok(Noted::of(file, places, store)))?;
+    list.retain(|it| match &it.state {
+        Some(state) => !state.is_directory || places.may_be_input(it.name()),
+        None => places.is_in_root(it.name()),
+    });
     append(interval, &list)
 }
 
@@ -91,34 +136,58 @@ fn append(interval: &Interval, list: &[Noted]) -> io::Result<()> {
     lists.sync_data()
 }
 
-/// Those that the job has not changed itself since the snapshot, and the others.
-fn read(interval: &Interval, pasts: &[&Past]) -> io::Result<(Vec<Noted>, Vec<Noted>)> {
+fn read(interval: &Interval) -> io::Result<Vec<Noted>> {
     let mut lists = match File::open(interval.directory.join(LISTS)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Default::default()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
         lists => BufReader::new(lists?),
-    };
-    let changed: HashSet<_> =
-        pasts.iter().flat_map(|past| past.files.keys()).map(|id| short(id.inode)).collect();
-    let names: HashSet<_> =
-        pasts.iter().flat_map(|past| past.files.values()).map(|old| &*old.name).collect();
-    let is_untouched = |it: &Noted| {
-        !names.contains(it.name())
-            && !pasts.iter().any(|past| past.names.contains_key(it.name()))
-            && it.file.1.is_none_or(|inode| !changed.contains(&short(inode)))
     };
     // The last list may still be on its way.
     let all = std::iter::from_fn(|| codec::read::<Vec<Noted>>(&mut lists).ok()).flatten();
-    Ok(all.partition(is_untouched))
+    let mut seen = BTreeSet::new();
+    Ok(all.filter(|it| seen.insert(it.file.clone())).collect())
+}
+
+/// The inode numbers of the older files that the job has changed, by name.
+fn changed_files<'a>(pasts: &[&'a Past]) -> HashMap<&'a Path, u64> {
+    pasts.iter().flat_map(|past| &past.files).map(|(id, old)| (&*old.name, id.inode)).collect()
+}
+
+/// Those that the job has not changed itself since the snapshot, and the others.
+fn divide(interval: &Interval, pasts: &[&Past]) -> io::Result<(Vec<Noted>, Vec<Noted>)> {
+    let changed = changed_files(pasts);
+    let inodes: HashSet<_> = changed.values().copied().collect();
+    let is_untouched = |it: &Noted| {
+        it.comes_back(pasts, &changed).is_none()
+            && it.inode().is_none_or(|it| !inodes.contains(&it))
+    };
+    Ok(read(interval)?.into_iter().partition(is_untouched))
 }
 
 /// For a rollback that has put the files back. The restored ranks have the same ones open, or copies of them.
-pub fn hand_on(from: &Interval, pasts: &[&Past], to: &Interval) -> io::Result<()> {
-    let (mut list, restored) = read(from, pasts)?;
+pub fn hand_on(from: &Interval, pasts: &[&Past], places: &Places, to: &Interval) -> io::Result<()> {
+    let ((untouched, mut restored), store) = (divide(from, pasts)?, birth_of_store(from)?);
+    let mut list = Vec::new();
+    for noted in untouched {
+        if noted.is_restored(&store)? {
+            noted.inode().map_or(Ok(()), |inode| from.store().note_replaced(inode))?;
+            restored.push(noted);
+        } else {
+            list.push(noted);
+        }
+    }
     list.extend(in_parallel(&restored, |Noted { file: (path, inode, usage), .. }| {
         let now = disk::look(path.as_ref())?.map(|found| found.stat.stx_ino);
-        Ok(Noted::of(&(path.clone(), inode.and(now), *usage)))
+        Ok(Noted::of(&(path.clone(), inode.and(now), *usage), places, store))
     })?);
     append(to, &list)
+}
+
+pub fn lock_files(interval: &Interval) -> io::Result<Vec<PathBuf>> {
+    Ok(read(interval)?
+        .iter()
+        .filter(|it| it.file.2 == OpenFor::Guarding)
+        .map(|it| it.name().into())
+        .collect())
 }
 
 /// One that is no longer under its name.
@@ -126,34 +195,77 @@ pub struct Missing {
     name: PathBuf,
     /// False if an equal copy would do, and something has the name.
     pub is_certain: bool,
+    /// It is open for writing as Fortran's inputs are, so only the user knows whether it is a log.
+    may_be_input: bool,
 }
 
 impl fmt::Display for Missing {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let name = self.name.display();
-        write!(f, "{name}, which a rank had open then, has been moved, removed or replaced")
+        write!(f, "{name}, which a rank had open then, has been moved, removed or replaced")?;
+        f.write_str(if self.may_be_input {
+            "; if the job only reads it, give it to --feed"
+        } else {
+            ""
+        })
     }
 }
 
-pub fn missing(interval: &Interval, pasts: &[&Past]) -> io::Result<Vec<Missing>> {
+pub fn missing(
+    interval: &Interval,
+    pasts: &[&Past],
+    places: &Places,
+    is_fed: impl Fn(&Path) -> bool + Sync,
+) -> io::Result<Vec<Missing>> {
+    let (changed, store, here) = (changed_files(pasts), birth_of_store(interval)?, own_kernel());
     let look = |noted: &Noted| {
-        let (name, (_, inode, usage)) = (noted.name().to_owned(), &noted.file);
+        let (name, (_, inode, usage), state) = (noted.name(), &noted.file, noted.state.as_ref());
+        let missing = |is_certain| Missing { name: name.into(), is_certain, may_be_input: false };
+        if let Some(comes_back) = noted.comes_back(pasts, &changed) {
+            return Ok((!comes_back).then(|| missing(true)));
+        } else if state.is_some_and(|it| it.kernel.is_some_and(|it| it != here))
+            || noted.is_restored(&store)?
+        {
+            // The rank's next node has to judge it.
+            return Ok(None);
+        }
+        let Some(found) = find(&noted.file)? else {
+            return Ok(Some(missing(usage.writes() || !name.exists())));
+        };
+        let Some(state) = state.filter(|it| !it.birth.is_of(&found)) else { return Ok(None) };
         // The rule on inputs compares the bytes of one that is only read.
-        let needs_itself = inode.is_some() && *usage != OpenFor::Reading;
-        let birth = noted.state.as_ref().map(|it| it.birth).filter(|_| needs_itself);
-        let is_there =
-            find(&noted.file)?.is_some_and(|it| birth.is_none_or(|birth| birth.is_of(&it)));
-        Ok((!is_there).then(|| Missing { is_certain: needs_itself || !name.exists(), name }))
+        Ok(if state.is_directory || usage.writes() && inode.is_some() {
+            Some(missing(true))
+        } else {
+            let is_log = usage.writes() && !is_fed(name) && is_rotated(state.birth, &found, places);
+            is_log.then(|| Missing { may_be_input: true, ..missing(true) })
+        })
     };
-    Ok(in_parallel(&read(interval, pasts)?.0, look)?.into_iter().flatten().collect())
+    let mut files = read(interval)?;
+    files.retain(|it| it.file.2 != OpenFor::Guarding);
+    Ok(in_parallel(&files, look)?.into_iter().flatten().collect())
+}
+
+/// An editor leaves nothing of the file that it replaces, and its `successor` is not empty.
+fn is_rotated(old: Birth, successor: &Found, places: &Places) -> bool {
+    let roots = Vec::from_iter(places.roots.iter().map(PathBuf::from));
+    successor.stat.stx_size == 0
+        || names_of(|inode| inode == old.inode, &roots)
+            .into_iter()
+            .flat_map(Found::named)
+            .any(|it| old.is_of(&it))
 }
 
 /// Those in which a restored rank would write over what another process has put there, or behind their end.
 pub fn rewritten(interval: &Interval, pasts: &[&Past]) -> io::Result<Vec<PathBuf>> {
     let look = |noted: &Noted| {
-        let Some(State { birth, end: Some(end) }) = &noted.state else { return Ok(None) };
-        let found = find(&noted.file)?.filter(|found| found.stat.stx_ino == birth.inode);
-        Ok(found.filter(|found| end_of(found) != *end).map(|found| found.path))
+        let (Some(state), OpenFor::WritingAtOffset) = (&noted.state, noted.file.2) else {
+            return Ok(None);
+        };
+        let found = find(&noted.file)?.filter(|found| state.birth.is_of(found));
+        Ok(found
+            .filter(|found| state.end.is_some_and(|end| end != end_of(found)))
+            .map(|found| found.path))
     };
-    Ok(in_parallel(&read(interval, pasts)?.0, look)?.into_iter().flatten().collect())
+    Ok(in_parallel(&divide(interval, pasts)?.0, look)?.into_iter().flatten().collect())
 }

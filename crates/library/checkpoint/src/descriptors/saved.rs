@@ -156,6 +156,21 @@ impl Descriptors {
                     if purpose != Purpose::Move && descriptor.reads() {
                         inventory.add_readable(path.bytes())?;
                     }
+                    let has_no_data = || {
+                        descriptor.file_type == FileType::Directory
+                            || causeway_watch::fstat_unwatched(borrow(number))
+                                .is_ok_and(|it| it.st_size == 0)
+                    };
+                    if purpose != Purpose::Move
+                        && this.locks.of(number) == Some(Lock::Shared)
+                        && has_no_data()
+                    {
+                        inventory.add_named(
+                            path.bytes(),
+                            None,
+                            causeway_watch::OpenFor::Guarding,
+                        )?;
+                    }
                     // This foresees what `choose` will need.
                     if purpose != Purpose::Move && (spare.is_none() || descriptor.writes()) {
                         let needs_itself = descriptor.file_type == FileType::RegularFile

@@ -17,6 +17,7 @@ use super::{ChangedInput, Journal, Undone};
 use crate::disk::{self, explain};
 use crate::inputs::replay::Legacy;
 use crate::ledger::Trust;
+use crate::locks::Bridge;
 use crate::passage::Passage;
 use crate::rollback::Rollback;
 use crate::store::{NOTICE_AGE_MAX, Notice, Store};
@@ -79,6 +80,24 @@ impl Journal {
             make_room(store, timeline)?;
         }
         Ok(undone)
+    }
+
+    /// Takes the shared locks that the snapshot's ranks had on lock files. It fails if another process has used one's
+    /// lapse.
+    pub fn bridge_locks(&self, snapshot: SnapshotId) -> io::Result<Bridge> {
+        let intervals = self.existing().next().map_or(Ok(Default::default()), Store::intervals)?.0;
+        let Some(interval) = intervals.iter().find(|it| it.snapshot == snapshot) else {
+            return Ok(Bridge::default());
+        };
+        let bridge = Bridge::over(
+            open_files::lock_files(interval)?.into_iter().filter(|name| !self.is_fed(name)),
+        )?;
+        if !bridge.lapsed.is_empty() {
+            let rollbacks = self.survey(snapshot)?;
+            let pasts = Vec::from_iter(rollbacks.iter().map(|rollback| &rollback.past));
+            bridge.check(interval.stamp()?, &pasts, |name| self.is_fed(name))?;
+        }
+        Ok(bridge)
     }
 
     /// The timeline and snapshot of a rollback that has begun to change the files, and has not been committed.
@@ -153,7 +172,10 @@ impl Journal {
         }
         let pasts = Vec::from_iter(rollbacks.iter().map(|rollback| &rollback.past));
         for rollback in rollbacks {
-            if let Some(file) = open_files::missing(rollback.first_interval(), &pasts)?
+            if let Some(file) =
+                open_files::missing(rollback.first_interval(), &pasts, &self.places, |it| {
+                    self.is_fed(it)
+                })?
                 .iter()
                 .find(|it| it.is_certain)
             {
@@ -179,7 +201,12 @@ impl Journal {
                 let open = rollback.past.reads.answers.keys().filter(|it| it.1 == Question::Open);
                 let open: BTreeSet<OsString> = open.map(|(name, _)| name.into()).collect();
                 self.note_readable(std::slice::from_ref(&draft.interval), open)?;
-                open_files::hand_on(rollback.first_interval(), &pasts, &draft.interval)?;
+                open_files::hand_on(
+                    rollback.first_interval(),
+                    &pasts,
+                    &self.places,
+                    &draft.interval,
+                )?;
                 legacy.leave_in(&draft.interval, &self.feeds).map(|()| draft)
             };
             drafts.push(write().map_err(explain("write in", &rollback.store.directory))?);

@@ -116,3 +116,19 @@ fn another_readers_lock_is_not_taken_for_that_of_a_writer_that_has_died() {
     let replay = Claims::new(job.places.clone(), job.timeline);
     assert_eq!(ask(&job, &replay, "b", true, false), Ok(()));
 }
+
+#[test]
+fn a_shared_lock_on_a_lock_file_is_bridged_and_its_lapse_is_harmless_or_refused() {
+    let job = Job::new("touch lock; echo monday > rain");
+    let guard = (job.at("lock").into(), None, causeway_watch::OpenFor::Guarding);
+    let snapshot = causeway_wire::SnapshotId(1);
+    job.journal.note_open(job.timeline, snapshot, [guard].into(), [].into()).unwrap();
+    job.run("echo 1 > out");
+    let bridge = job.journal.bridge_locks(snapshot).unwrap();
+    job.outside("! flock -n lock true");
+    drop(bridge);
+    job.outside("until [ rain -nt out ]; do echo friday > rain; done");
+    let refusal = job.journal.bridge_locks(snapshot).err().unwrap().to_string();
+    assert!(refusal.contains("/rain;"), "{refusal}");
+    assert!(job.journal.with_feeds([job.at("lock")]).bridge_locks(snapshot).is_ok());
+}

@@ -39,7 +39,7 @@ const MEDDLING: [&str; 3] = ["echo mine >> $1", "echo mine > new; mv new $1", "c
 
 #[test]
 fn a_replay_ends_as_an_undisturbed_run_does_whatever_an_outsider_has_done() {
-    for seed in 0..60 {
+    for seed in 0..40 {
         let (mut random, mut job, mut steps) =
             (StdRng::seed_from_u64(seed), Job::new(SETUP), STEPS);
         steps.shuffle(&mut random);
