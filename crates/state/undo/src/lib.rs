@@ -51,6 +51,7 @@ mod room;
 mod stamps;
 mod store;
 mod touched;
+mod unpacking;
 mod writer;
 
 pub use caches::forget_undone;

@@ -1,7 +1,8 @@
 //! Older files that the job has changed and another process has then archived.
 //!
-//! The journal has only their overwritten bytes. A rollback takes the rest from the file itself, under its new name or
-//! through a descriptor, and gives the old name to a copy. A link would be surer, but `gzip` refuses a file with two.
+//! The journal has only their overwritten bytes. A rollback takes the rest from the file itself, under its new name,
+//! through a descriptor or by unpacking it, and gives the old name to a copy.
+//! A link would be surer, but `gzip` refuses a file with two.
 
 use std::collections::{BTreeMap, HashMap};
 use std::io;
@@ -15,13 +16,14 @@ use causeway_wire::SnapshotId;
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Resource, getrlimit};
 
-use crate::checksums::Story;
+use crate::checksums::{self, Story};
 use crate::disk::{self, Entry, path_of};
 use crate::identity::{FileId, Volumes};
+use crate::interval::Interval;
 use crate::past::{Past, Whereabouts};
 use crate::places::Places;
 use crate::renewal::names_of;
-use crate::store::Store;
+use crate::unpacking::unpack;
 
 /// Lustre and GPFS keep an open file that any host removes. NFS does not, and like FUSE would leave a hidden name
 /// that keeps the user from removing its directory.
@@ -101,11 +103,12 @@ impl Retrievals {
     /// Changes nothing. `roots` are the job's directories.
     pub fn find(
         past: &Past,
-        store: &Store,
+        first: &Interval,
         pins: &Pins,
         roots: &[PathBuf],
-        stories: &HashMap<FileId, Story>,
+        stories: &mut HashMap<FileId, Story>,
     ) -> io::Result<Self> {
+        let store = first.store();
         let (mut sources, mut sought) = (HashMap::new(), HashMap::new());
         for (&id, old) in &past.files {
             if past.successor(id).is_some() || !past.locate(id)?.is_gone() || !is_free(&old.name)? {
@@ -126,6 +129,19 @@ impl Retrievals {
             let story = stories.get(&id).filter(|_| sought.get(&id.inode) == Some(&id));
             if story.is_some_and(|it| it.is_all_of(&path_of(&file), is_local(&store.directory))) {
                 sources.insert(id, file.into());
+            }
+        }
+        for id in Vec::from_iter(sought.into_values().filter(|id| !sources.contains_key(id))) {
+            let old = &past.files[&id];
+            let (Some(story), Some(file)) = (stories.get_mut(&id), unpack(&old.name, first)?)
+            else {
+                continue;
+            };
+            story.allow_for_copies();
+            if checksums::unexplained(&path_of(&file), story, (Some(old), old.shape.size), true)?
+                .is_none()
+            {
+                sources.insert(id, Arc::new(file.into()));
             }
         }
         Ok(Self(sources))

@@ -149,7 +149,8 @@ impl<'a> Rollback<'a> {
             let older = stories.iter_mut().filter(|(id, _)| self.past.files.contains_key(id));
             older.for_each(|(_, story)| story.allow_for_undoing());
         }
-        self.retrievals = Retrievals::find(&self.past, self.store, pins, &roots, &stories)?;
+        self.retrievals =
+            Retrievals::find(&self.past, self.first_interval(), pins, &roots, &mut stories)?;
         let (mut clashes, mut unproved) = (self.clashes()?, BTreeSet::new());
         let is_local = is_local(&self.store.directory);
         for (name, clash) in

@@ -148,6 +148,11 @@ impl Story {
         self.0.extend(undone);
     }
 
+    /// From now on it is about any file with the right bytes.
+    pub fn allow_for_copies(&mut self) {
+        self.0.iter_mut().for_each(|entry| entry.call.handle = None);
+    }
+
     /// Whether this is the file, and the job has changed no other with its number.
     pub fn is_all_of(&self, file: &Path, is_local: bool) -> bool {
         let handles = self.0.iter().filter_map(|entry| entry.call.handle);

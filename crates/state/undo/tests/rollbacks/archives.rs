@@ -12,6 +12,7 @@ fn an_archived_file_that_spans_the_snapshot_comes_back_as_a_copy() {
     let cases = [
         ("mv out archive", "cat archive/out", false),
         ("gzip out", "zcat out.gz", true),
+        ("gzip out", "zcat out.gz", false),
         ("tar --remove-files -cf archive/all out", "tar -xOf archive/all", true),
     ];
     for (archiving, reading, is_audited) in cases {
@@ -46,6 +47,18 @@ fn a_file_that_was_open_in_the_snapshot_can_be_compressed_before_any_audit() {
     job.outside("gzip out");
     job.roll_back(1).unwrap();
     assert_eq!(job.tree()[&job.at("out")], before);
+}
+
+#[test]
+fn an_archive_of_another_file_is_not_unpacked_in_its_place() {
+    for (setup, change) in
+        [("gzip -k out; touch -d yesterday out.gz", "rm out"), ("true", "seq 7 8 > out; gzip out")]
+    {
+        let mut job = Job::new(&format!("echo 1 > out; {setup}"));
+        job.run("echo 2 >> out; touch out");
+        job.outside(change);
+        assert!(job.roll_back(1).unwrap_err().contains("/out has been moved"), "{change}");
+    }
 }
 
 #[test]
