@@ -26,7 +26,7 @@ pub struct Files {
     pub open: Vec<OpenFile>,
     /// The open files on which it has an exclusive lock.
     pub locked: Vec<OsString>,
-    /// For a snapshot, the open files that a rollback must find under their names. Each has its inode's
+    /// For a snapshot, the open files and directories that a rollback must find under their names. Each has its inode's
     /// lasting number, unless another file would do.
     pub named: Vec<(OsString, Option<u64>, OpenFor)>,
     /// For a snapshot, the open files that it can read.
@@ -87,6 +87,7 @@ impl Inventory {
         let mut this = Inventory(List::new());
         if !temporary.carries(directory) {
             this.add(DIRECTORY, 0, directory)?;
+            this.add_named(directory, None, OpenFor::Reading)?;
         }
         this.add_mappings(std::process::id(), ours, temporary).map(|()| this)
     }

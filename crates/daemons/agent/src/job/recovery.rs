@@ -17,7 +17,7 @@ use causeway_membership::{
 };
 use causeway_mover::{Arrivals, Buffer, Passage, Pause, Restorer, Survey, Target};
 use causeway_program_store::Shown;
-use causeway_watch::{BootId, OpenFor};
+use causeway_watch::BootId;
 use causeway_wire::{Epoch, JobId, MemberId, SnapshotId};
 
 use self::transit::Party;
@@ -61,8 +61,6 @@ impl Capture {
             let mut surveys = std::mem::take(&mut self.frozen);
             for (_, Survey { files, temporary, .. }) in &surveys {
                 used.named.extend(files.named.iter().cloned());
-                let directory = Some(files.directory.clone()).filter(|it| !it.is_empty());
-                used.named.extend(directory.map(|it| (it, None, OpenFor::Reading)));
                 let data = files.mapped.iter().filter(|file| !file.is_code).map(|file| &file.path);
                 let is_lasting =
                     |path: &&OsString| temporary.iter().all(|file| file.path != **path);

@@ -250,6 +250,7 @@ impl Relative {
             && !temporary.carries(directory.bytes())
         {
             inventory.add_open(directory.bytes(), Usage::Reads, false)?;
+            inventory.add_named(directory.bytes(), None, causeway_watch::OpenFor::Reading)?;
         }
         inventory.add_mappings(self.0, &[], temporary)
     }
