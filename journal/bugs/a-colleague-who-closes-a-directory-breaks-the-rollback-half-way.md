@@ -1,6 +1,6 @@
 # A colleague's `chmod` of their inbox stops a rollback half-way
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/accounts/a-colleague-who-closes-a-directory-breaks-the-rollback-half-way`
 - Rank: 2 (model-labelled)
 - Group: commit
@@ -12,3 +12,4 @@
 - The tester's cause: neither crates/state/undo/src/journal.rs:320 nor `Rollback::check` asks for the rights that restore.rs:212 needs
 - The tester's remedy: plan each step first, and check its rights, in the audit too
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: rights, owners and directories are checked before the first change, and by the audit, so a new snapshot follows. See [planned rollbacks](../planned-rollbacks.md).

@@ -1,6 +1,6 @@
 # A backup link to a colleague's log ends a job unwarned, and for good
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/accounts/a-colleagues-backup-link-makes-a-kept-job-unresumable`
 - Rank: 3 (model-labelled)
 - Group: commit
@@ -12,3 +12,4 @@
 - The tester's cause: the audit plans no copies. crates/state/undo/src/rollback.rs:147 marks the journal disturbed before the copy fails, and renewal.rs:52 then wants a copy of every changed file
 - The tester's remedy: check owners in the audit, and mark only at the first change
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: rights, owners and directories are checked before the first change, and by the audit, so a new snapshot follows. See [planned rollbacks](../planned-rollbacks.md).

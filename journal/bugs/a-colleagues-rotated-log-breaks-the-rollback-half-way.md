@@ -1,6 +1,6 @@
 # A colleague's archived log stops a rollback at its last step
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/accounts/a-colleagues-rotated-log-breaks-the-rollback-half-way`
 - Rank: 3 (model-labelled)
 - Group: commit
@@ -12,3 +12,4 @@
 - The tester's cause: crates/state/undo/src/rollback.rs:167 makes the copy after all else is undone, and only then finds that it would have another owner (renewal.rs:126)
 - The tester's remedy: make all copies before the first change
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: every store makes all its copies, and checks its room, before any changes a file. See [planned rollbacks](../planned-rollbacks.md).

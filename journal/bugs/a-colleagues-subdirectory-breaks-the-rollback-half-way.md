@@ -1,6 +1,6 @@
 # A colleague's directory inside a new one of the job's stops a rollback half-way
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/undo/a-colleagues-subdirectory-breaks-the-rollback-half-way`
 - Rank: 2 (model-labelled)
 - Group: directories
@@ -12,3 +12,4 @@
 - The tester's cause: crates/state/undo/src/clash.rs:241 assumes that any entry can wait. Moving a directory needs the right to write in it, so deferred.rs:26 fails
 - The tester's remedy: check every needed right before the first change, in the audit too; or park the job's directory whole
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: a new directory is parked whole, and comes back within the replay's `mkdir`, or at the job's end. See [planned rollbacks](../planned-rollbacks.md).

@@ -1,6 +1,6 @@
 # A console that dies as a rollback ends leaves the replay unwatched
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/undo/a-console-that-dies-as-a-rollback-ends-leaves-the-replay-unwatched`
 - Rank: 2 (model-labelled)
 - Group: commit
@@ -12,3 +12,4 @@
 - The tester's cause: crates/state/undo/src/journal.rs:241 commits with `mark` before `leave_in` has written the lost answers. The successor finds no store due (:192), and writes none
 - The tester's remedy: build the new interval with its answers and course under another name, and commit by a rename
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: an interval is built under a draft name, with all its records, and published by a rename. `commits.rs` fails each call. See [planned rollbacks](../planned-rollbacks.md).

@@ -1,6 +1,6 @@
 # A file that a rollback set aside returns into another day's directory
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/undo/a-deferred-file-returns-to-a-directory-that-the-job-has-renamed`
 - Rank: 1 (model-labelled)
 - Group: directories
@@ -12,3 +12,4 @@
 - The tester's cause: crates/state/undo/src/deferred.rs:39 returns it by path at the next snapshot, when the replay has renamed `current` and made another
 - The tester's remedy: return deferred files within the call that makes their directory
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: a new directory is parked whole, and comes back within the replay's `mkdir`, or at the job's end. See [planned rollbacks](../planned-rollbacks.md).

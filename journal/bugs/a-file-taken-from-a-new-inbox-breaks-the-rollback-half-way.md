@@ -1,6 +1,6 @@
 # A job that took a file from an inbox that it had made since the snapshot can never roll back or resume
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/undo/a-file-taken-from-a-new-inbox-breaks-the-rollback-half-way`
 - Rank: 1 (model-labelled)
 - Group: directories
@@ -12,3 +12,4 @@
 - The tester's cause: crates/state/undo/src/page.rs records the arrival as the name's old state. restore.rs:227 removes the directory, and :253 then links the file into it
 - The tester's remedy: defer such files; check the whole plan before the first change
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: the file goes back into the parked directory. See [planned rollbacks](../planned-rollbacks.md).

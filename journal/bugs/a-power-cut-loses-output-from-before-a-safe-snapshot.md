@@ -1,6 +1,6 @@
 # A job that is resumed after a power cut succeeds without output from before its safe snapshot
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/undo/a-power-cut-loses-output-from-before-a-safe-snapshot`
 - Rank: 1 (model-labelled)
 - Group: commit
@@ -12,3 +12,4 @@
 - The tester's cause: crates/state/undo/src/journal.rs:113: `mark` syncs none of the files that the job has written, and records no size for them
 - The tester's remedy: sync the files of the closing interval's ledgers before the snapshot is safe
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: the console syncs what the job has written before any node reports its images saved. See [planned rollbacks](../planned-rollbacks.md).

@@ -1,6 +1,6 @@
 # A job in a directory on its machine's own disk can never be resumed after that machine's reboot
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/kept/a-reboot-makes-a-suspended-job-unresumable`
 - Rank: 1 (model-labelled)
 - Group: identity
@@ -12,3 +12,4 @@
 - The tester's cause: A local disk is known by boot id and device (watch/src/disk.rs:22), which images record and mover/src/manifest.rs:77 compares.
 - The tester's remedy: Know a disk by what lasts, such as machine id and file system id, or by a token in the job's journal.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: the store lists the boots of the machine that has it, and a restored rank takes their disks for one. See [planned rollbacks](../planned-rollbacks.md).

@@ -1,6 +1,6 @@
 # A replay misses the user's file in a directory that the job made since the snapshot
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/undo/a-replay-misses-the-users-file-in-a-directory-that-the-job-made`
 - Rank: 1 (model-labelled)
 - Group: directories
@@ -12,3 +12,4 @@
 - The tester's cause: crates/state/undo/src/restore.rs:227 defers the file, and journal.rs:358 returns it only at a later snapshot. Nothing holds a look at a deferred name against the replay
 - The tester's remedy: return deferred files within the call that makes their directory; stop a replay that asks for one still away
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: a new directory is parked whole, and comes back within the replay's `mkdir`, or at the job's end. See [planned rollbacks](../planned-rollbacks.md).

@@ -1,6 +1,6 @@
 # A rollback leaves the user's file in the wrong generation of a rotated directory, and the job then deletes it
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/undo/a-replay-rotates-away-the-users-file-with-an-older-directory`
 - Rank: 1 (model-labelled)
 - Group: directories
@@ -12,3 +12,4 @@
 - The tester's cause: crates/state/undo/src/restore.rs:200 and clash.rs:235 take any directory under the name for the old one, so its foreign entries are neither deferred nor a clash
 - The tester's remedy: compare directories by identity, as files are
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: directories are compared by birth. See [planned rollbacks](../planned-rollbacks.md).

@@ -1,6 +1,6 @@
 # A rollback takes a colleague's write-protected file away
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/accounts/a-rollback-leaves-a-colleagues-write-protected-file-with-no-name`
 - Rank: 2 (model-labelled)
 - Group: commit
@@ -12,3 +12,4 @@
 - The tester's cause: crates/state/undo/src/restore.rs:210 unlinks the new name, and line 266 may then not link the old one, under `fs.protected_hardlinks`
 - The tester's remedy: undo a rename by a rename; never remove a name before its successor exists
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: a file that may not be linked gets its name by a rename of the journal's link. See [planned rollbacks](../planned-rollbacks.md).

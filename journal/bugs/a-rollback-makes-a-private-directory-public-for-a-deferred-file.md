@@ -1,6 +1,6 @@
 # A deferred file returns into a public copy of the job's private directory
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/undo/a-rollback-makes-a-private-directory-public-for-a-deferred-file`
 - Rank: 2 (model-labelled)
 - Group: directories
@@ -12,3 +12,4 @@
 - The tester's cause: crates/state/undo/src/deferred.rs:59 makes missing directories with the default mode
 - The tester's remedy: keep the directory itself with its deferred files
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: a new directory is parked whole, and comes back within the replay's `mkdir`, or at the job's end. See [planned rollbacks](../planned-rollbacks.md).

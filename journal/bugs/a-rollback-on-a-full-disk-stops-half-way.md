@@ -1,6 +1,6 @@
 # A rollback that runs out of room leaves some files taken back and others not
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/disks/a-rollback-on-a-full-disk-stops-half-way`
 - Rank: 2 (model-labelled)
 - Group: commit
@@ -12,3 +12,4 @@
 - The tester's cause: crates/state/undo/src/journal.rs:237 runs store after store, and restore.rs:82 batch after batch. Each finds its room only as it goes.
 - The tester's remedy: Make all copies and reserve all room, in every store, before the first change.
 - Repeats at 953f10fe: 3 of 3; control right 1 of 1
+- Fix: every store makes all its copies, and checks its room, before any changes a file. See [planned rollbacks](../planned-rollbacks.md).

@@ -1,6 +1,6 @@
 # A rollback removes a directory in which another process works, so that process cannot write its result
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/undo/a-rollback-removes-the-directory-in-which-another-process-works`
 - Rank: 3 (model-labelled)
 - Group: directories
@@ -12,3 +12,4 @@
 - The tester's cause: crates/state/undo/src/restore.rs:227 removes the directory, and the replay makes another inode
 - The tester's remedy: park the directory whole, and let the replay's `mkdir` bring it back; that would replace deferred files too
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: a new directory is parked whole, and comes back within the replay's `mkdir`, or at the job's end. See [planned rollbacks](../planned-rollbacks.md).

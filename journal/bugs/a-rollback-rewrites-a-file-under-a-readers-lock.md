@@ -1,6 +1,6 @@
 # A rollback rewrites a file in place while another process copies it under a lock
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/undo/a-rollback-rewrites-a-file-under-a-readers-lock`
 - Rank: 1 (model-labelled)
 - Group: in-place
@@ -12,3 +12,4 @@
 - The tester's cause: crates/state/undo/src/restore.rs:298 takes no lock, and renewal.rs:33 does not know of readers
 - The tester's remedy: give the name to a copy unless nobody else can have the file open
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: the name goes to a copy unless a lease shows that nobody reads the file (`outsiders.rs`). See [planned rollbacks](../planned-rollbacks.md).

@@ -1,6 +1,6 @@
 # A rollback does not undo a file that has a removed scratch file's inode number
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/undo/a-rollback-skips-a-file-that-has-a-removed-scratch-files-inode-number`
 - Rank: 1 (model-labelled)
 - Group: identity
@@ -12,3 +12,4 @@
 - The tester's cause: a second writer leaves a shape record under the inode's number (crates/state/undo/src/page.rs `touch`). The first record wins, so past.rs `locate` takes the later file for the scratch file, which is new
 - The tester's remedy: key every record by birth or handle too
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: a new file leaves no record, and an older one's has its birth (`identities.rs`). See [planned rollbacks](../planned-rollbacks.md).

@@ -1,6 +1,6 @@
 # A rollback clears a directory's set-group-id bit, so later results leave the project
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/accounts/a-rollback-takes-set-group-id-from-a-directory`
 - Rank: 2 (model-labelled)
 - Group: directories
@@ -12,3 +12,4 @@
 - The tester's cause: crates/state/undo/src/restore.rs:164 calls `chmod` on every recorded directory, even with an unchanged mode. Linux clears the bit for a user outside the group
 - The tester's remedy: change a mode only if it differs, and read it back
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: a mode is set only if it differs. See [planned rollbacks](../planned-rollbacks.md).

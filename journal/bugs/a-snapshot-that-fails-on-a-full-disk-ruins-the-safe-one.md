@@ -1,6 +1,6 @@
 # A snapshot that fails on a full disk makes every earlier snapshot useless
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/disks/a-snapshot-that-fails-on-a-full-disk-ruins-the-safe-one`
 - Rank: 1 (model-labelled)
 - Group: commit
@@ -12,3 +12,4 @@
 - The tester's cause: crates/state/undo/src/interval.rs:44 makes the interval's directory under its final name, then fails at the canaries. past.rs:128 takes that for a purge. past.rs:273 passes the damage to home's copy (read).
 - The tester's remedy: Build every record under a draft name, and rename it once whole.
 - Repeats at 953f10fe: 3 of 3; control right 1 of 1
+- Fix: an interval is built under a draft name, with all its records, and published by a rename. `commits.rs` fails each call. See [planned rollbacks](../planned-rollbacks.md).

@@ -1,6 +1,6 @@
 # A suspended job whose directory is restored whole at the same path can never resume
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/user/a-suspended-job-that-is-restored-from-a-backup-can-never-resume`
 - Rank: 3 (model-labelled)
 - Group: identity
@@ -12,3 +12,4 @@
 - The tester's cause: images know the directory by inode number (read), as in `kept/a-reboot-makes-a-suspended-job-unresumable`.
 - The tester's remedy: know a kept job's files by path and content.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: if the store itself is a copy, equal copies stand for the open files and directories. See [planned rollbacks](../planned-rollbacks.md).

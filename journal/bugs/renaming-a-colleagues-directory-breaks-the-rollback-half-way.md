@@ -1,6 +1,6 @@
 # A job that has renamed a colleague's directory can neither roll back nor resume
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/accounts/renaming-a-colleagues-directory-breaks-the-rollback-half-way`
 - Rank: 2 (model-labelled)
 - Group: commit
@@ -12,3 +12,4 @@
 - The tester's cause: crates/state/undo/src/writer.rs:376 records a directory's rename as one of each file in it, so restore.rs:207 needs a right that the job never had
 - The tester's remedy: undo a directory's rename by one rename
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: a directory goes back by one rename, with its files in it. See [planned rollbacks](../planned-rollbacks.md).

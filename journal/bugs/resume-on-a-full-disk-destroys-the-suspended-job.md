@@ -1,6 +1,6 @@
 # One resume while the job's disk is full makes a suspended job unresumable for good
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/disks/resume-on-a-full-disk-destroys-the-suspended-job`
 - Rank: 1 (model-labelled)
 - Group: commit
@@ -12,3 +12,4 @@
 - The tester's cause: crates/state/undo/src/journal.rs:241 commits the rollback by making an interval's directory. interval.rs:46 then fails, and the half-made interval supersedes the good one (store.rs:104).
 - The tester's remedy: Commit by renaming a whole interval, which already holds what journal.rs:243-248 adds.
 - Repeats at 953f10fe: 3 of 3; control right 1 of 1
+- Fix: an interval is built under a draft name, with all its records, and published by a rename. `commits.rs` fails each call. See [planned rollbacks](../planned-rollbacks.md).

@@ -1,6 +1,6 @@
 # A resumed rank overwrites what was added to its open output file while it was suspended
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/kept/resume-overwrites-what-was-added-to-an-open-output-file`
 - Rank: 1 (model-labelled)
 - Group: identity
@@ -12,3 +12,4 @@
 - The tester's cause: A file that is open only for writing is known by its inode number alone (undo/src/open_files.rs:27, mover/src/manifest.rs:77). The rank writes at its old offset.
 - The tester's remedy: Record size, change time and handle of every open file at the snapshot, and refuse on any difference.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: `resume` compares the size and last bytes of each file that is open at an offset. See [planned rollbacks](../planned-rollbacks.md).

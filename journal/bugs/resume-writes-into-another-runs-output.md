@@ -1,6 +1,6 @@
 # A resumed rank writes into another run's file that has got its output's name and inode number
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/kept/resume-writes-into-another-runs-output`
 - Rank: 1 (model-labelled)
 - Group: identity
@@ -12,3 +12,4 @@
 - The tester's cause: undo/src/open_files.rs:27 and mover/src/manifest.rs:77 compare inode numbers. While the job is kept, no descriptor keeps that number taken.
 - The tester's remedy: One identity for files everywhere, with handle or time of birth, as undo/src/identity.rs has.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: an open file's birth is noted with the snapshot, and compared before a rollback. See [planned rollbacks](../planned-rollbacks.md).

@@ -14,7 +14,7 @@ use causeway_membership::{Job, Origin, Outcome, RollbackStep, Snapshot, Snapshot
 use causeway_membership_driver::Client;
 use causeway_mesh::Listener;
 use causeway_resize::OBSTACLE_SERVICE;
-use causeway_undo::{Journal, Obstacle, Places};
+use causeway_undo::{Bridge, Journal, Obstacle, Places};
 use causeway_wire::{Change, Role, SnapshotId, Timeline};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -73,6 +73,8 @@ struct Progress {
     tries: u32,
     /// The safe snapshot that the user knows to have no successor.
     told_of: Option<SnapshotId>,
+    /// It lasts as long as a rollback.
+    bridge: Option<Bridge>,
 }
 
 impl Protector {
@@ -168,6 +170,7 @@ impl Protector {
         if job.is_doomed() {
             self.files.fail_other_timelines();
         }
+        progress.bridge.take_if(|_| job.rollback().is_none());
         self.announce(job, progress);
         if let Some(safe) = job.safe_snapshot().map(|snapshot| snapshot.id)
             && progress.covered.replace(safe) != Some(safe)
@@ -196,7 +199,7 @@ impl Protector {
             return is_new.then(|| {
                 ProtectionRequest::Undone(
                     job.timeline(),
-                    self.undo(job, rollback.snapshot).map(open),
+                    self.undo(job, rollback.snapshot, &mut progress.bridge).map(open),
                 )
             });
         }
@@ -470,8 +473,15 @@ impl Protector {
         store.map_or(Ok(()), |store| self.book.record_in(store))
     }
 
-    fn undo(&self, job: &Arc<Job>, snapshot: SnapshotId) -> Result<(), String> {
-        let timeline = job.timeline();
+    fn undo(
+        &self,
+        job: &Arc<Job>,
+        snapshot: SnapshotId,
+        bridge: &mut Option<Bridge>,
+    ) -> Result<(), String> {
+        let (timeline, journal) = (job.timeline(), self.journal_of(job));
+        // The remote ranks' locks go with the fence. If an exclusive one is in the way, there is a second try.
+        let locks = journal.bridge_locks(snapshot);
         self.files.fence();
         self.book.fence(job);
         let transcript = self.book.open();
@@ -489,9 +499,11 @@ impl Protector {
         self.book.confirm_tenure();
 
         let is_closed = self.is_closed.lock().unwrap();
-        let undone = (!*is_closed)
-            .then(|| self.journal_of(job).roll_back(timeline, snapshot))
-            .ok_or("it has ended")?;
+        let roll_back = || {
+            *bridge = Some(locks.or_else(|_| journal.bridge_locks(snapshot))?);
+            journal.roll_back(timeline, snapshot)
+        };
+        let undone = (!*is_closed).then(roll_back).ok_or("it has ended")?;
         drop(is_closed);
         let undone = undone.map_err(|error| format!("its files cannot be taken back: {error}"))?;
         undone.warnings.iter().for_each(|text| self.book.say(format!("warning: {text}")));
