@@ -84,6 +84,9 @@ at() {
   return "$(<"$file.status")"
 }
 
+# A mount that has never written keeps no page for long.
+warm() { at "$1" 'dd if=/dev/zero of=warm bs=1M count=30 conv=fsync && rm warm' >/dev/null; }
+
 # start HOST OPTIONS... runs `acts`, or else $PROGRAM, as the job $NAME, from that machine. Its streams go to $OUT and $ERR.
 start() {
   CONSOLE=$1 STEP=0

@@ -23,6 +23,7 @@ pub struct Account {
     /// The files of writers that were lost on a network's file system. Their hosts may yet send writes to them.
     pub unflushed: HashSet<FileId>,
     pub trust: Trust,
+    has_synced_arrivals: bool,
 }
 
 /// What the job did to one name, in no order.
@@ -51,6 +52,7 @@ impl Default for Account {
             ended: HashSet::new(),
             unflushed: HashSet::new(),
             trust: Trust::Local,
+            has_synced_arrivals: true,
         }
     }
 }
@@ -66,6 +68,7 @@ impl Account {
             for bytes in in_parallel(ledgers, |&&key| std::fs::read(interval.path(key)))? {
                 let (trust, lines) = Ledger::parse(&bytes);
                 self.trust = self.trust.min(trust);
+                self.has_synced_arrivals &= Ledger::has_synced_arrivals(&bytes);
                 for line in lines {
                     if let Line::Saved(key) = line {
                         is_whole &= keys.binary_search(&key).is_ok() || interval.has(key)?;
@@ -114,6 +117,11 @@ impl Account {
             Line::Mapped(id, writer) => _ = self.mapped.insert((id, writer)),
             Line::Ended(writer) => _ = self.ended.insert(writer),
         }
+    }
+
+    /// Whether the job has put nothing under a name that its history does not allow for.
+    pub fn has_all_arrivals(&self) -> bool {
+        self.trust > Trust::Partial || self.has_synced_arrivals
     }
 
     pub fn was_mapped(&self) -> HashSet<FileId> {

@@ -213,7 +213,7 @@ pub fn explain_unproved(name: &Path) -> String {
 pub fn is_others_flag(past: &Past, name: &Path, holder: &Holder) -> bool {
     let history = past.account.names.get(&NameId::of(name));
     past.names[name] == Was::Absent
-        && past.account.trust > Trust::Partial
+        && past.account.has_all_arrivals()
         && holder.found.kind() == FileType::RegularFile
         && holder.found.stat.stx_size == 0
         && history.is_some_and(|history| {

@@ -20,6 +20,9 @@ use crate::record::{Key, NameId, Shape};
 /// Room for the header, or for one line. No slot crosses a page, so each is written whole or not at all.
 const SLOT_BYTES: usize = 128;
 
+/// The header's second byte, if the writer syncs each [`Traffic::Arriving`] before its call.
+const SYNCS_ARRIVALS: u8 = 1;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WriterId(pub u64);
 
@@ -160,7 +163,12 @@ fn encode(line: &Line) -> Vec<u8> {
 
 impl Ledger {
     pub fn create(interval: &Interval, is_local: bool) -> io::Result<Self> {
-        Self::with_trust(interval, Trust::of_complete(is_local))
+        let ledger = Self::with_trust(interval, Trust::of_complete(is_local))?;
+        if !is_local {
+            ledger.file.write_all_at(&[SYNCS_ARRIVALS], 1)?;
+            ledger.sync()?;
+        }
+        Ok(ledger)
     }
 
     fn with_trust(interval: &Interval, trust: Trust) -> io::Result<Self> {
@@ -188,6 +196,11 @@ impl Ledger {
             trust.unwrap_or(Trust::Partial),
             bytes.chunks_exact(SLOT_BYTES).skip(1).flat_map(codec::decode),
         )
+    }
+
+    /// Whether it tells of all that its writer has put under any name, even if that host has lost power.
+    pub fn has_synced_arrivals(bytes: &[u8]) -> bool {
+        Self::parse(bytes).0 == Trust::Sealed || bytes.get(1) == Some(&SYNCS_ARRIVALS)
     }
 
     pub fn reserve(&mut self) -> Slot {

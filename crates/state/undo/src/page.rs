@@ -234,6 +234,10 @@ impl Page {
     ) -> io::Result<()> {
         self.save_name(name, Was::Absent)?;
         let slot = self.note(name, Traffic::Arriving)?;
+        // If this host is lost, a rollback must still tell its flags from the user's.
+        if !self.is_local {
+            self.ledger.sync()?;
+        }
         if let Source::Moved(file) = source
             && let Some(touched) = self.files.get_mut(&FileKey::of(file))
         {
