@@ -60,6 +60,13 @@ impl Line {
     }
 
     fn take_flag(&mut self, flag: &str) -> anyhow::Result<()> {
+        // A program's own options must not be taken for the whole job's.
+        if let Some((name, value)) = flag.split_once('=')
+            && matches!(name.trim_start_matches('-'), "env" | "wdir")
+        {
+            self.parts.push(format!("--{}={value}", name.trim_start_matches('-')).into());
+            return Ok(());
+        }
         let Self { unread, global, parts, .. } = self;
         let mut value = || unread.pop_front().with_context(|| format!("{flag} needs a value"));
         let has_equals_sign = |word: &OsString| word.as_encoded_bytes().contains(&b'=');
@@ -170,6 +177,10 @@ mod tests {
             "causeway run --genv A=1 --label -n 2 a"
         );
         assert_eq!(rewritten("causeway mpiexec --elastic -n 2 a"), "causeway run --elastic -n 2 a");
+        assert_eq!(
+            rewritten("mpiexec -n 1 a : --env=A=1 -wdir=air -n 1 b"),
+            "causeway run -n 1 a : --env=A=1 --wdir=air -n 1 b"
+        );
         assert_eq!(rewritten("causeway run -n 1 mpiexec"), "causeway run -n 1 mpiexec");
         assert_eq!(
             rewritten("mpirun --mca btl self -x PATH -x A=1 --map-by ppr:4:node --name=j -c 8 a"),
