@@ -14,11 +14,13 @@ use causeway_wire::{AttemptId, JobId, MemberId};
 /// Leaves room for a keeper's name within the 107 bytes of a Unix socket's path.
 const PATH_BYTES_MAX: usize = 80;
 
+const USUAL_PARENTS: [&str; 2] = ["/var/tmp", "/tmp"];
+
 /// Hardened hosts mount their temporary directories with `noexec`.
 pub fn default_library_directory() -> PathBuf {
     let user = nix::unistd::getuid();
     let cache = || Some(nix::unistd::User::from_uid(user).ok()??.dir.join(".cache"));
-    let usual = ["/var/tmp", "/tmp"].map(PathBuf::from);
+    let usual = USUAL_PARENTS.map(PathBuf::from);
     let mut parents = usual.iter().cloned().chain(std::iter::once_with(cache).flatten());
     let parent = parents.find(|parent| allows_programs(parent));
     unless_taken(parent.as_ref().unwrap_or(&usual[0]), &format!("causeway-{user}"))
@@ -32,6 +34,20 @@ fn unless_taken(parent: &Path, name: &str) -> PathBuf {
     }
     let earlier = OwnDirectory::all_in(parent, &prefix).into_iter().map(|(path, _)| path).min();
     earlier.unwrap_or_else(|| parent.join(format!("{prefix}{:016x}", rand::random::<u64>())))
+}
+
+/// The default library directories of this node's other accounts. A job that was kept under their agents names one.
+pub fn foreign_library_directories() -> Vec<PathBuf> {
+    let entries = USUAL_PARENTS.into_iter().flat_map(fs::read_dir).flatten().flatten();
+    let is_foreign = |entry: &fs::DirEntry| {
+        let name = entry.file_name();
+        let user = name.to_str().and_then(|name| name.strip_prefix("causeway-")?.parse().ok());
+        user.is_some_and(|user: u32| {
+            user != rustix::process::getuid().as_raw()
+                && entry.metadata().is_ok_and(|it| it.is_dir() && it.uid() == user)
+        })
+    };
+    entries.filter(is_foreign).map(|entry| entry.path()).collect()
 }
 
 /// Whether code may run from this directory, which need not exist yet.

@@ -246,12 +246,17 @@ pub fn unshare(spaces: UnshareFlags, launch: &Launch) -> io::Result<()> {
 }
 
 fn mount_instances(plan: &Plan, launch: &Launch) -> io::Result<Covered> {
-    if plan.instances.is_empty() {
+    let stand_ins = if plan.is_restored { &plan.directories.stand_ins[..] } else { &[] };
+    if plan.instances.is_empty() && stand_ins.is_empty() {
         return Ok(Covered::default());
     }
     unshare(UnshareFlags::NEWNS, launch)?;
     mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
-    plan.instances.mount(&plan.directories)
+    let covered = plan.instances.mount(&plan.directories)?;
+    for (source, target) in stand_ins {
+        rustix::mount::mount_bind(source, target)?;
+    }
+    Ok(covered)
 }
 
 /// Those of a process's first thread, or else of the calling thread.

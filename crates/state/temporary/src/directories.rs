@@ -19,6 +19,8 @@ pub struct Directories {
     pub named: Vec<OsString>,
     /// What lies in one of these is not temporary, unless a temporary directory lies deeper.
     pub lasting: Vec<OsString>,
+    /// A rank that comes from an image sees the first of each pair in place of the second.
+    pub stand_ins: Vec<(OsString, OsString)>,
     /// The name of the job's hidden directory.
     pub store: String,
 }

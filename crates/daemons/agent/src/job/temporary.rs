@@ -109,8 +109,10 @@ impl Temporary {
         let own = [self.scope.node.state.directory(), &self.scope.node.library_directory];
         let processes = self.processes.table();
         let libraries = processes.values().filter_map(|it| it.tag().library.as_ref());
+        let covered = Vec::from_iter(self.setup.covered_libraries(setting));
         let lasting = shares
             .chain(own)
+            .chain(covered.iter().map(Path::new))
             .chain(libraries.map(Path::new))
             .chain(["/proc", "/sys"].map(Path::new));
         let mut lasting: Vec<_> = lasting.flat_map(|path| [path.into(), real(path)]).collect();
@@ -121,7 +123,15 @@ impl Temporary {
             is_folder && setting.view.as_ref().is_some_and(|view| view.covers(path))
         };
         lasting.extend(around.filter(is_window).map(OsString::from));
-        Directories { common, named, lasting, store: setting.context.places.store.clone() }
+        let library = &self.scope.node.library_directory;
+        let stand_ins = covered.iter().map(|it| (library.into(), it.into())).collect();
+        Directories {
+            common,
+            named,
+            lasting,
+            stand_ins,
+            store: setting.context.places.store.clone(),
+        }
     }
 
     /// The running copies that began here with these instances, and have never been restored.

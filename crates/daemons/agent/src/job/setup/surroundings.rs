@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use anyhow::{Context, ensure};
 use causeway_temporary::{Journal, Scratch, provide_scratch};
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Setting;
 use super::Setup;
 use crate::job::processes::Tag;
-use crate::state::library_directory;
+use crate::state::{foreign_library_directories, library_directory};
 
 #[derive(Serialize, Deserialize)]
 pub struct Surroundings {
@@ -47,6 +48,13 @@ pub fn scratch_under_view(
 }
 
 impl Setup {
+    /// The other accounts' library directories, in whose place a restored rank sees this node's.
+    pub fn covered_libraries(&self, setting: &Setting) -> impl Iterator<Item = &'static PathBuf> {
+        static FOREIGN: LazyLock<Vec<PathBuf>> = LazyLock::new(foreign_library_directories);
+        let can_mount = setting.view.is_none() && self.scope.node.mover.platform().keeps_ids;
+        FOREIGN.iter().filter(move |path| can_mount && path.is_dir())
+    }
+
     pub fn surroundings(&self, setting: &Setting, tag: &Tag) -> Surroundings {
         let mut scratch = Vec::from_iter(setting.scratch.iter().map(|it| it.given.clone()));
         scratch.retain(|path| setting.view.is_some() || check_writable(path.as_ref()).is_ok());
@@ -72,7 +80,9 @@ impl Setup {
             linked.with_context(|| format!("cannot make the link {:?}", scratch.given))?;
         }
         let library = Path::new(&wanted.library);
-        if library == self.scope.node.library_directory {
+        if library == self.scope.node.library_directory
+            || self.covered_libraries(setting).any(|it| it == library)
+        {
             return Ok(());
         }
         let install = || {
