@@ -1,6 +1,6 @@
 # After `slurm.sbatch resume`, Slurm's SIGTERM cancels a job that is saving
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/accounts/a-job-that-is-resumed-under-slurm-is-cancelled-in-its-last-checkpoint`
 - Rank: 1 (model-labelled)
 - Group: slurm
@@ -12,3 +12,5 @@
 - The tester's cause: crates/daemons/console/src/kept/resuming.rs:117 replaces the environment by the first `run`'s, so supervise/signals.rs:31 finds no `SLURM_JOB_ID` and takes Slurm's repeat for a second SIGTERM
 - The tester's remedy: keep the ranks' environment as data, and leave `resume` its own
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause: `resume` took on the first `run`'s environment, and with it the lack of `SLURM_JOB_ID`
+- Fix: `resume` keeps its own value of that variable, or its own lack of one

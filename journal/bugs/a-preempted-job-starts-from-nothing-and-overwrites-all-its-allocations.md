@@ -1,6 +1,6 @@
 # One preemption restarts a long job from nothing, over its output
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/accounts/a-preempted-job-starts-from-nothing-and-overwrites-all-its-allocations`
 - Rank: 1 (model-labelled)
 - Group: slurm
@@ -12,3 +12,5 @@
 - The tester's cause: Slurm's SIGTERM counts as a rank's failure, and packaging/slurm.sbatch:107 takes a missing link for a first start
 - The tester's remedy: keep a job that Slurm ends, and resume it in any later allocation; otherwise refuse to begin again
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause: Slurm's SIGTERM counted as the user's word, and a missing link as a first start
+- Fix: a job that dies of it in an allocation is shelved, and [`causeway batch`](../outlasting-allocations.md) resumes it by its record

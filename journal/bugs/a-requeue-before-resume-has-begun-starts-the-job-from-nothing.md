@@ -1,6 +1,6 @@
 # A requeue in an allocation's first seconds starts a suspended job from nothing
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/accounts/a-requeue-before-resume-has-begun-starts-the-job-from-nothing`
 - Rank: 1 (model-labelled)
 - Group: slurm
@@ -12,3 +12,5 @@
 - The tester's cause: packaging/slurm.sbatch:110 removes its only pointer before `resume` has begun
 - The tester's remedy: keep the pointer until the job has ended, and never use `run` when `SLURM_RESTART_COUNT` shows an earlier allocation that had begun
 - Repeats at 953f10fe: 4 of 4; control right 2 of 2
+- Cause: the script removed its only note of the job before `resume` had begun
+- Fix: [`causeway batch`](../outlasting-allocations.md) keeps a record that outlasts every allocation

@@ -1,6 +1,6 @@
 # Suspending a Slurm array's last member restarts the others from step 0, over their output
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/user/a-suspended-array-member-restarts-the-whole-ensemble`
 - Rank: 1 (model-labelled)
 - Group: slurm
@@ -12,3 +12,5 @@
 - The tester's cause: packaging/slurm.sbatch:130 requeues `$SLURM_JOB_ID`, which for the last member names the whole array.
 - The tester's remedy: name `${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID`; never start cold when `SLURM_RESTART_COUNT` is set, unless asked.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause: the last member's `SLURM_JOB_ID` names the whole array
+- Fix: [`causeway batch`](../outlasting-allocations.md) names a member as `ARRAY_TASK`

@@ -1,6 +1,6 @@
 # A Slurm job's warning suspends another job of the same name
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/accounts/a-waiting-slurm-jobs-warning-suspends-another-job-of-that-name`
 - Rank: 3 (model-labelled)
 - Group: slurm
@@ -12,3 +12,5 @@
 - The tester's cause: packaging/slurm.sbatch:98 suspends by name, which is the whole cluster's
 - The tester's remedy: suspend by the id of the job that this script's `run` has made
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause: the script suspended by name
+- Fix: [`causeway batch`](../outlasting-allocations.md) suspends the job that its own console has made

@@ -1,6 +1,6 @@
 # One passing refusal of `suspend` leaves a Slurm job to die at its time limit
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/accounts/one-refused-suspension-loses-a-slurm-job-at-its-time-limit`
 - Rank: 1 (model-labelled)
 - Group: slurm
@@ -12,3 +12,5 @@
 - The tester's cause: packaging/slurm.sbatch:112 calls `suspend` once, even after "try again". A rollback or a slow link refuses it too
 - The tester's remedy: repeat `suspend` until it succeeds or the job ends
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause: the script tried `suspend` once
+- Fix: [`causeway batch`](../outlasting-allocations.md) tries until the job has ended

@@ -1,6 +1,6 @@
 # A Slurm job with `--files` is suspended and never queued again
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/accounts/slurm-does-not-requeue-a-suspended-job-that-has-files`
 - Rank: 2 (model-labelled)
 - Group: slurm
@@ -12,3 +12,5 @@
 - The tester's cause: the kept directory is in the served directory that sorts first (crates/daemons/console/src/kept/directory.rs:77). packaging/slurm.sbatch:99 leaves its link there, and line 102 looks only in the working directory. `--wdir` does the same (read)
 - The tester's remedy: let the script choose the place, with `suspend --to`
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause: the script looked for its link only in its own directory
+- Fix: [`causeway batch`](../outlasting-allocations.md) asks the log whether and where its job is kept

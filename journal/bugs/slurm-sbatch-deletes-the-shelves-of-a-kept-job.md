@@ -1,6 +1,6 @@
 # `slurm.sbatch` deletes the images of a job that `status` calls kept
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/accounts/slurm-sbatch-deletes-the-shelves-of-a-kept-job`
 - Rank: 1 (model-labelled)
 - Group: slurm
@@ -12,3 +12,5 @@
 - The tester's cause: packaging/slurm.sbatch:51 removes each agent's state as the script ends, and line 41 gives the next agent another directory
 - The tester's remedy: gather a job into a directory before its agents end, and keep shelves at a lasting path
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause: the script removed each agent's state, whatever was in it
+- Fix: [`causeway batch`](../outlasting-allocations.md) gathers the images before its agents end. State that may hold any stays, for the node's next agent

@@ -128,6 +128,8 @@ impl Job {
     /// Whether it has failed, and neither by its program's doing nor at its user's word.
     pub(crate) fn was_cut_short(&self) -> bool {
         let is_imposed = |death: &Death| match death.cause {
+            // Many a runtime turns SIGTERM into an exit code or an abort.
+            _ if self.is_evicted() => true,
             Cause::Exited(Exit::Signal(signal)) if self.signals().any(|it| it == signal) => false,
             Cause::Exited(Exit::KilledLeftovers) => true,
             ref cause => cause.is_external(),

@@ -83,6 +83,7 @@ pub enum Event {
     PrepareBySnapshot(Protect),
     /// Gives such a move a spare in place of each of these targets.
     Redirect(Vec<(NodeId, NodeEntry)>),
+    Batch(crate::Batch),
 }
 
 impl Event {
@@ -187,6 +188,7 @@ impl Job {
                 self.record(*token, Verdict::Done { epoch: self.epoch(), stall: None });
             }
             (Event::Console(id, site), _) => self.console = Some(Arc::new((*id, site.clone()))),
+            (&Event::Batch(batch), _) => self.batch = Some(batch),
             (Event::Standbys(nodes), _) => self.standbys.clone_from(nodes),
             (Event::PruneHosts, None) => self.prune_hosts(),
             (Event::SetSends(mode), _) => Arc::make_mut(&mut self.spec).settings.sends = *mode,

@@ -88,6 +88,8 @@ pub struct Job {
     /// The nodes that have done all their part in the current epoch, and may go.
     #[serde(deserialize_with = "stored::since_7")]
     pub(crate) finished: Arc<BTreeSet<NodeId>>,
+    #[serde(deserialize_with = "stored::since_8")]
+    pub(crate) batch: Option<crate::Batch>,
     /// See [`Creation::format`](crate::Creation::format).
     #[serde(deserialize_with = "stored::since_8")]
     pub(crate) format: u32,
@@ -149,6 +151,7 @@ impl Job {
             console: None,
             standbys: Vec::new(),
             fault: None,
+            batch: None,
             finished: Arc::default(),
             format: stored::FORMAT,
         };

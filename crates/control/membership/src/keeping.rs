@@ -160,6 +160,7 @@ impl Job {
     /// A rollback sends again those that followed its snapshot.
     pub fn take_signals_of(&mut self, later: &Self) {
         self.signals.clone_from(&later.signals);
+        self.batch = later.batch;
     }
 
     /// Whether no rank has run since the console began to copy this snapshot.
@@ -205,6 +206,7 @@ impl Job {
         job.protection = job.protection.for_resuming(snapshot, origin.timeline);
         (job.console, job.standbys, job.fault, job.founders) = Default::default();
         (job.hosts, job.offered) = Default::default();
+        job.leave_batch();
         job.roll_back(&RollbackPlan {
             snapshot: origin.snapshot,
             lost: Vec::new(),

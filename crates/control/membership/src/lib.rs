@@ -15,6 +15,7 @@
 mod account;
 mod aggregator;
 mod attempt;
+mod batch;
 mod chain;
 mod console;
 mod coordinator;
@@ -51,6 +52,7 @@ mod transit;
 pub use account::{Account, AccountPhase, DomainAccount, Measure, PhaseKind, WallTime};
 pub use aggregator::{Aggregator, AggregatorOutput};
 pub use attempt::{Attempt, Outcome, Phase, Resize, Spawn, Token, Verdict};
+pub use batch::Batch;
 pub use chain::Mark;
 pub use console::ConsoleSite;
 pub use coordinator::pids::{PID_CLASSES, PidClaim, PidGrant};

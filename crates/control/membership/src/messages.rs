@@ -242,6 +242,7 @@ pub enum ConsoleRequest {
     Fail(String),
     /// The job must end, for this reason. It is shelved.
     GiveUp(String),
+    Batch(crate::Batch),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

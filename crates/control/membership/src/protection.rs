@@ -194,7 +194,9 @@ impl Job {
     pub fn takes_snapshots(&self) -> bool {
         let is_wanted = match self.snapshot_policy() {
             SnapshotPolicy::Off => false,
-            SnapshotPolicy::Auto => self.protection.is_armed || self.is_leaving_home(),
+            SnapshotPolicy::Auto => {
+                self.protection.is_armed || self.batch.is_some() || self.is_leaving_home()
+            }
             SnapshotPolicy::Every(_) => true,
         };
         is_wanted && self.can_have_snapshots()

@@ -7,6 +7,7 @@ mod encoding;
 mod handover;
 mod images;
 mod resuming;
+mod same_input;
 mod shelved;
 
 use std::ffi::OsString;

@@ -6,6 +6,7 @@
 #[macro_use]
 extern crate causeway_process;
 
+mod batch;
 mod check;
 mod fleet;
 mod heap;
@@ -63,6 +64,8 @@ enum Command {
     #[command(flatten)]
     Run(run::Command),
     #[command(flatten)]
+    Batch(batch::Command),
+    #[command(flatten)]
     Resize(causeway_resize::Command),
     /// Take a snapshot of a job now, and return when it is safe
     Snapshot { job: String },
@@ -99,6 +102,7 @@ pub fn main() -> ExitCode {
     heap::keep_freed_memory();
     let result = match command {
         Command::Run(command) => run::execute(command, &globals),
+        Command::Batch(command) => batch::execute(command, &globals),
         Command::Resize(command) => resize::execute(command, &globals),
         Command::Snapshot { job } => resize::snapshot(&job, &globals),
         Command::Suspend(options) => suspend::execute(options, &globals),

@@ -15,14 +15,23 @@ use causeway_mesh::{Cluster, Delegated, Mesh};
 use clap::Parser;
 pub use hydra::as_mpiexec;
 
+use crate::batch::announce_console;
 use crate::{Arguments, Globals};
+
+const SLURM_VARIABLE: &str = "SLURM_JOB_ID";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Start a job, print its output, and exit with its status (also as `mpiexec` and `mpirun`)
     Run(Box<Options>),
     /// Run a suspended or kept job on, as `run` does
-    Resume(Box<ResumeOptions>),
+    Resume {
+        #[command(flatten)]
+        options: Box<ResumeOptions>,
+        /// Standard input begins again at its first byte
+        #[arg(long, hide = true)]
+        same_input: bool,
+    },
     /// Print a detached job's output from its start, and exit with its status
     Attach {
         /// The job's name or id
@@ -39,26 +48,34 @@ pub enum Command {
 }
 
 pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> {
-    // `resume` changes the working directory.
+    // `resume` changes the working directory and the environment.
+    let variables = Vec::from_iter(std::env::vars_os());
     let cluster_file = globals.cluster_file().and_then(|file| Ok(std::path::absolute(file)?));
-    let returned = match perform(command, globals) {
+    let returned = match perform(command, globals, &variables) {
         Ok(status) => return Ok(status),
         Err(error) => error.downcast::<Returned>()?,
     };
     eprintln!("causeway: {returned}");
-    let words = ["resume", "--as-before", "--cluster"].map(OsString::from);
-    Err(start_again(words.into_iter().chain([cluster_file?.into(), returned.0.into()])))
+    let words = ["resume", "--as-before", "--cluster"];
+    let mut resume = own_program();
+    resume.args(words).args([cluster_file?, returned.0]).env_clear().envs(variables);
+    Err(resume.exec().into())
 }
 
-fn perform(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> {
+/// `variables` are those with which this process began.
+fn perform(
+    command: Command,
+    globals: &Globals,
+    variables: &[(OsString, OsString)],
+) -> anyhow::Result<ExitCode> {
     match command {
         Command::Run(mut options) => {
             options.placement.read_host_file()?;
             // Nodes pass over an interface that they lack, so a misspelt one must be caught here.
             options.interface.as_deref().map(causeway_wire::interface::address_of).transpose()?;
-            start(&options, globals, None)
+            start(&options, globals, None, variables)
         }
-        Command::Resume(mut resuming) => {
+        Command::Resume { options: mut resuming, same_input } => {
             resuming.placement.read_host_file()?;
             let cluster = Cluster::load(&std::path::absolute(globals.cluster_file()?)?)?;
             if let Some(shelved) = resuming.find_shelved()? {
@@ -66,13 +83,18 @@ fn perform(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> {
                     shelved.gather(client).await.map(|()| 0)
                 })?;
                 // Only a process with one thread may take on the job's environment.
-                return Err(start_again(std::env::args_os().skip(1)));
+                return Err(own_program().args(std::env::args_os().skip(1)).exec().into());
             }
             let kept = KeptJob::open(&resuming)?;
+            if same_input {
+                kept.pass_repeated_input()?;
+            }
             let (_, mut options) = parse_run(kept.assume()?)?;
+            keep_own_allocation(variables);
             kept.adapt(&mut options, *resuming)?;
             let launch = Launch::resume(&options, options.parts()?, kept);
             with_client(&cluster, None, async |client| {
+                announce_console(variables, client.mesh().id())?;
                 launch.start(client, &cluster, Vec::new(), globals.json).await
             })
         }
@@ -86,14 +108,27 @@ fn perform(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> {
             let (globals, mut options) = parse_run(&duty.arguments)?;
             options.placement.hosts.clone_from(&duty.hosts);
             duty.resumption.iter().for_each(|resumption| resumption.adapt(&mut options));
-            start(&options, &globals, Some(duty))
+            start(&options, &globals, Some(duty), &[])
         }
     }
 }
 
-/// Replaces this process with one that has these arguments.
-fn start_again(arguments: impl Iterator<Item = OsString>) -> anyhow::Error {
-    std::process::Command::new("/proc/self/exe").arg0("causeway").args(arguments).exec().into()
+pub fn own_program() -> std::process::Command {
+    let mut command = std::process::Command::new("/proc/self/exe");
+    command.arg0("causeway");
+    command
+}
+
+/// Slurm's rules for signals hold if `resume` is in an allocation, wherever the first `run` was.
+#[allow(unsafe_code)]
+fn keep_own_allocation(variables: &[(OsString, OsString)]) {
+    // SAFETY: no thread exists yet when a command starts.
+    unsafe {
+        match variables.iter().find(|(name, _)| name == SLURM_VARIABLE) {
+            Some((name, value)) => std::env::set_var(name, value),
+            None => std::env::remove_var(SLURM_VARIABLE),
+        }
+    }
 }
 
 fn parse_run(arguments: &[OsString]) -> anyhow::Result<(Globals, Box<Options>)> {
@@ -105,7 +140,12 @@ fn parse_run(arguments: &[OsString]) -> anyhow::Result<(Globals, Box<Options>)> 
     }
 }
 
-fn start(options: &Options, globals: &Globals, duty: Option<Duty>) -> anyhow::Result<ExitCode> {
+fn start(
+    options: &Options,
+    globals: &Globals,
+    duty: Option<Duty>,
+    variables: &[(OsString, OsString)],
+) -> anyhow::Result<ExitCode> {
     let parts = options.parts().unwrap_or_else(|error| error.exit());
     let cluster = match duty.as_ref().and_then(|duty| duty.resumption.as_ref()) {
         Some(resumption) => Cluster::load(std::path::Path::new(&resumption.cluster_file))?,
@@ -115,6 +155,7 @@ fn start(options: &Options, globals: &Globals, duty: Option<Duty>) -> anyhow::Re
     let launch = Launch::prepare(options, parts, duty)?;
     let arguments = as_mpiexec(std::env::args_os().collect());
     with_client(&cluster, delegated, async |client| {
+        announce_console(variables, client.mesh().id())?;
         launch.start(client, &cluster, arguments, globals.json).await
     })
 }

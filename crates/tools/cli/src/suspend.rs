@@ -3,11 +3,12 @@
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use causeway_console::SUSPEND_SERVICE;
-use causeway_membership::Life;
+use causeway_membership::{Job, Life};
 use causeway_membership_driver::{Client, JOB_FORGOTTEN};
 use causeway_mesh::Cluster;
 use causeway_wire::Lane;
@@ -29,7 +30,9 @@ pub fn execute(options: Options, globals: &Globals) -> anyhow::Result<ExitCode> 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let directory = runtime.block_on(async {
         let client = Client::connect(&cluster).await?;
-        let suspended = suspend(&client, &options).await;
+        let place = options.to.as_ref().map(std::path::absolute).transpose()?.map(OsString::from);
+        let suspended =
+            async { suspend(&client, client.job(&options.job).await?, place).await }.await;
         client.mesh().close().await;
         suspended.with_context(|| format!("cannot suspend {}", options.job))
     })?;
@@ -44,9 +47,11 @@ pub fn execute(options: Options, globals: &Globals) -> anyhow::Result<ExitCode> 
 }
 
 /// Returns once the job's nodes are free.
-async fn suspend(client: &Client, options: &Options) -> anyhow::Result<OsString> {
-    let place = options.to.as_ref().map(std::path::absolute).transpose()?.map(OsString::from);
-    let job = client.job(&options.job).await?;
+pub async fn suspend(
+    client: &Client,
+    job: Arc<Job>,
+    place: Option<OsString>,
+) -> anyhow::Result<OsString> {
     ensure!(job.life() == Life::Running, "it has ended, or is ending");
     let (console, mut versions) = (job.console(), client.watch(job));
     let ask = async || {

@@ -43,6 +43,9 @@ impl Coordinator {
             ConsoleRequest::Fail(reason) => job.fault.is_none().then(|| Event::Fail(clip(reason))),
             ConsoleRequest::GiveUp(reason) => (held.command == job.console() && !job.is_doomed())
                 .then(|| Event::Protect(Protect::Shelve(clip(reason)))),
+            &ConsoleRequest::Batch(batch) => {
+                (job.batch != Some(batch) && !job.is_closed()).then_some(Event::Batch(batch))
+            }
             ConsoleRequest::Pids(pids) => return Some(self.exchange_pids(job.id(), pids)),
         };
         let Some(event) = event else { return Some(Reply::Logged) };

@@ -135,7 +135,7 @@ impl Coordinator {
         timers.snapshots.observe(job, now);
         timers.snapshots.has_console = self.vigil.watched(timers.console_heard) < 2 * BEAT;
         // A command reaches the leader through home's relays, so without them its silence says nothing.
-        if !self.domains.is_live(DomainId::HOME, now) {
+        if !self.domains.is_live(DomainId::HOME, now) || job.is_paused() {
             timers.console_heard = now;
         }
         // No node can be found lost during a cut.

@@ -14,6 +14,9 @@ use crate::{ImageSet, Job, Snapshot};
 /// A node's loss waits for those of its job that have fallen silent up to this long after it.
 const TOGETHER: Duration = Duration::from_secs(3);
 
+/// A batch system may end a paused job with no signal that could tell of it.
+const PAUSE_TIME_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
+
 impl Coordinator {
     /// A node is waited for as long as any of its jobs wants.
     pub(super) fn set_waits_for_silent_nodes(&mut self) {
@@ -29,6 +32,9 @@ impl Coordinator {
     fn silent_hosts(&self, job: &Job) -> Vec<(NodeId, Duration)> {
         let silent = self.domains.silent().filter(|(node, _)| job.hosts().contains(node));
         let silent = BTreeMap::from_iter(silent);
+        if job.is_paused() {
+            return silent.into_keys().map(|node| (node, PAUSE_TIME_MAX)).collect();
+        }
         let timeout = self.settings.node_timeout;
         let mut wait = LOSS_GRACE;
         if !silent.is_empty() && !self.can_spare(job, silent.keys().copied().collect()) {

@@ -130,7 +130,9 @@ impl Schedule {
             _ if holds_vacant_cloud(job) => usual.min(CALM_PERIOD_MIN),
             _ => usual,
         };
-        job.takes_snapshots() && (!job.has_tried_snapshot() || now >= self.last_ended + period)
+        job.takes_snapshots()
+            && !job.is_evicted()
+            && (!job.has_tried_snapshot() || now >= self.last_ended + period)
     }
 
     /// Brings the log up to date with what has been measured. A snapshot keeps the pace that it began with.

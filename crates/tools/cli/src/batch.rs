@@ -1,0 +1,202 @@
+//! `causeway batch`, which `slurm.sbatch` calls: takes a job through the allocations of one Slurm job.
+//!
+//! Slurm runs a script from its first line whenever it has queued it again. A [`Record`] says what has begun, and
+//! that is resumed or refused, and never started anew. See `journal/outlasting-allocations.md`.
+
+mod attend;
+mod node;
+mod record;
+mod slurm;
+
+use std::ffi::OsString;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+pub use attend::announce_console;
+use causeway_console::ShelvedJob;
+use causeway_membership::{Batch, Job};
+use causeway_membership_driver::{Client, NoLeader};
+use causeway_mesh::Cluster;
+use clap::Parser;
+use tokio::time::{Instant, sleep, timeout};
+
+use self::attend::{Attendant, Ended};
+use self::record::{Begun, Identity, Record, Turn};
+use self::slurm::{Agents, Allocation};
+use crate::signals::Caught;
+use crate::{Arguments, Globals, run};
+
+/// The last job's agents had the same names, and may count as alive for 4 s yet. A rank that is placed on one is lost.
+const OLD_AGENTS_TIME: Duration = Duration::from_secs(5);
+/// How long the allocation's agents may take to answer.
+const AGENTS_TIME_MAX: Duration = Duration::from_secs(120);
+/// How long Slurm may take to end an allocation whose job it has queued again.
+const REQUEUE_TIME_MAX: Duration = Duration::from_secs(30);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+const NOT_AGAIN: &str =
+    "It is not started again, since it would overwrite its output; to do that, submit it anew";
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    #[command(hide = true, disable_help_flag = true)]
+    Batch {
+        /// Those of `run`, or `resume` and its own
+        #[arg(last = true)]
+        arguments: Vec<OsString>,
+    },
+    #[command(hide = true)]
+    BatchNode(node::Options),
+}
+
+pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let status = runtime.block_on(async {
+        match command {
+            Command::Batch { arguments } => batch(arguments, globals).await,
+            Command::BatchNode(options) => node::keep_agent(options).await.map(|()| 0),
+        }
+    });
+    runtime.shutdown_background();
+    status.map(ExitCode::from)
+}
+
+/// What the script has asked for.
+struct Request {
+    /// `run` or `resume`, with its arguments.
+    line: Vec<OsString>,
+    /// The options that put a job on the allocation's nodes.
+    placement: Vec<OsString>,
+    identity: Identity,
+}
+
+impl Request {
+    fn parse(mut arguments: Vec<OsString>, allocation: &Allocation) -> anyhow::Result<Self> {
+        let is_resume = arguments.first().is_some_and(|word| word == "resume");
+        let verb = if is_resume { arguments.remove(0) } else { "run".into() };
+        let mut placement = vec![
+            format!("--hosts={}", allocation.hosts()).into(),
+            format!("--wait={}", AGENTS_TIME_MAX.as_secs()).into(),
+        ];
+        let line = [&[verb], &placement[..], &arguments].concat();
+        let (name, ppn) =
+            match Arguments::parse_from([&["causeway".into()], &line[..]].concat()).command {
+                crate::Command::Run(run::Command::Run(options)) => {
+                    (options.name, options.placement.ppn)
+                }
+                crate::Command::Run(run::Command::Resume { options, .. }) => {
+                    (None, options.placement.ppn)
+                }
+                _ => unreachable!("the verb is one of these"),
+            };
+        placement.extend(ppn.map(|ranks| format!("--ppn={ranks}").into()));
+        let words = name.map_or(arguments, |name| vec![name.into()]);
+        let identity = Identity { directory: std::env::current_dir()?.into(), words };
+        Ok(Self { line, placement, identity })
+    }
+}
+
+async fn batch(arguments: Vec<OsString>, globals: &Globals) -> anyhow::Result<u8> {
+    let signals = Caught::new(attend::SIGNALS)?;
+    let allocation = Allocation::find()?;
+    let request = Request::parse(arguments, &allocation)?;
+    let cluster = Cluster::load(&std::path::absolute(globals.cluster_file()?)?)?;
+    let mut record = Record::open(&allocation)?;
+    let turn = record.take_turn(request.identity.clone())?;
+    if let Turn::Finished(status) = turn {
+        eprintln!("causeway: this job has ended in an earlier allocation, with status {status}");
+        return Ok(status);
+    }
+    let agents = Agents::start(&allocation)?;
+    let work = async {
+        let client = Client::connect(&cluster).await?;
+        let mut attendant = Attendant::new(&client, signals, agents.first_limit);
+        let ended = match attendant.unless_ended(prepare(&client, &mut record, turn, request)).await
+        {
+            Ok(line) => attendant.attend(&line?, &mut record).await?,
+            Err(status) => Ended { status, is_kept: false },
+        };
+        client.mesh().close().await;
+        anyhow::Ok((ended, attendant))
+    };
+    let outcome = work.await;
+    agents.end(record.may_be_on_nodes()).await;
+    let (Ended { status, is_kept }, mut attendant) = outcome?;
+    if is_kept && attendant.wants_another_allocation() {
+        allocation.requeue()?;
+        // The rest of the job's script must not run now.
+        timeout(REQUEUE_TIME_MAX, attendant.unless_ended(std::future::pending::<()>())).await.ok();
+    }
+    Ok(status)
+}
+
+/// Gives the command line for the job's console, and enters the directory for it.
+async fn prepare(
+    client: &Client,
+    record: &mut Record,
+    turn: Turn,
+    Request { line, placement, .. }: Request,
+) -> anyhow::Result<Vec<OsString>> {
+    sleep(OLD_AGENTS_TIME).await;
+    if turn == Turn::New {
+        return Ok(line);
+    }
+    if let Some(job) = settle(client, record).await?
+        && job.is_past_resuming()
+        && job.keeping_advice().is_none()
+    {
+        let cause = job.failure().unwrap_or_else(|| "it finished".into());
+        bail!("the job has ended in an earlier allocation, and was not kept: {cause}. {NOT_AGAIN}");
+    }
+    match record.begun() {
+        Some(Begun { name, directory, source: Some(source), .. }) => {
+            std::env::set_current_dir(directory).with_context(|| {
+                format!("cannot enter the job's directory {}", directory.display())
+            })?;
+            let own = ["resume".into(), "--same-input".into(), format!("--name={name}").into()];
+            Ok([&own[..], &placement, &["--".into(), source.clone()]].concat())
+        }
+        // A kept job is refused once it has run on.
+        _ if line[0] == "resume" => Ok(line),
+        _ => bail!("an earlier allocation ended as the job began. {NOT_AGAIN}"),
+    }
+}
+
+/// Waits for the end of a job whose console has gone, and takes its images off the nodes. Gives nothing if the
+/// registrars know of no such job.
+async fn settle(client: &Client, record: &mut Record) -> anyhow::Result<Option<Arc<Job>>> {
+    let Some(begun) = record.begun().cloned() else { return Ok(None) };
+    let deadline = Instant::now() + AGENTS_TIME_MAX;
+    let job = loop {
+        match client.job_by_id(begun.job).await {
+            Ok(job) if job.spec().console == begun.console => break job,
+            Err(error) if error.is::<NoLeader>() && Instant::now() > deadline => return Err(error),
+            Err(error) if error.is::<NoLeader>() => sleep(RETRY_DELAY).await,
+            _ => return Ok(None),
+        }
+    };
+    // Its allocation may have ended in a pause.
+    attend::tell(client, &job, Batch::Running).await;
+    let closed = client.watch(job).wait_for(|job| job.is_closed()).await.map(|job| job.clone());
+    let Ok(job) = closed else { return Ok(None) };
+    record.follow(&job)?;
+    if !job.shelved().is_empty() {
+        gather(client, &job).await.context("the job is kept on its nodes only")?;
+        record.follow(&*client.job_by_id(job.id()).await?)?;
+    }
+    Ok(Some(job))
+}
+
+async fn gather(client: &Client, job: &Job) -> anyhow::Result<()> {
+    let Some(shelved) = ShelvedJob::of(job)? else { return Ok(()) };
+    let deadline = Instant::now() + AGENTS_TIME_MAX;
+    loop {
+        match shelved.gather(client).await {
+            Err(_) if Instant::now() < deadline => sleep(RETRY_DELAY).await,
+            outcome => return outcome,
+        }
+    }
+}

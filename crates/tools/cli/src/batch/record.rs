@@ -1,0 +1,309 @@
+//! What one Slurm job's script has begun. It is on the disk before any rank starts.
+
+use std::ffi::OsString;
+use std::fs::{File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use causeway_membership::{Cause, Exit, Job};
+use causeway_process::own::OwnDirectory;
+use causeway_wire::{HostId, JobId};
+use serde::{Deserialize, Serialize};
+
+use super::NOT_AGAIN;
+use super::slurm::Allocation;
+
+/// Like a job's hidden directories, it is out of the reach of ranks and clouds.
+const PREFIX: &str = ".causeway-job-slurm-";
+
+/// What makes a call of `slurm.sbatch` the same as one in an earlier allocation.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Identity {
+    pub directory: OsString,
+    /// Its `--name`, or else all its arguments.
+    pub words: Vec<OsString>,
+}
+
+/// The last job that a call has made.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Begun {
+    pub job: JobId,
+    pub console: HostId,
+    pub name: String,
+    pub directory: OsString,
+    /// The argument for `resume`, in that directory. None, if it is still the script's own.
+    pub source: Option<OsString>,
+    is_on_nodes: bool,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Call {
+    identity: Identity,
+    /// None, until the registrars have named its job. It may have run all the same.
+    begun: Option<Begun>,
+    /// Whether it has needed more than one allocation.
+    is_carried_over: bool,
+    /// With which the program has ended by itself.
+    status: Option<u8>,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Script {
+    /// The last allocation's restarts and step.
+    allocation: (u32, Option<u32>),
+    calls: Vec<Call>,
+    /// How many of them that allocation has reached.
+    reached: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Turn {
+    New,
+    Begun,
+    /// It has ended with this status, and the script is on its way to a later call that has not.
+    Finished(u8),
+}
+
+impl Script {
+    fn take_turn(
+        &mut self,
+        allocation: (u32, Option<u32>),
+        identity: &Identity,
+    ) -> anyhow::Result<Turn> {
+        if allocation != self.allocation {
+            let is_over = self.calls.iter().all(|call| call.status.is_some());
+            let is_first = allocation.0 == 0;
+            if !is_first && is_over && self.calls.iter().any(|call| call.is_carried_over) {
+                bail!("the job has finished in an earlier allocation. {NOT_AGAIN}");
+            }
+            // Programs that end within each allocation go on from restart files of their own, as under any MPI.
+            self.calls.retain(|_| !is_first && !is_over);
+            (self.allocation, self.reached) = (allocation, 0);
+        }
+        let ahead = &mut self.calls[self.reached..];
+        let Some(at) = ahead.iter().position(|call| call.identity == *identity) else {
+            ensure!(
+                ahead.iter().all(|call| call.status.is_some()),
+                "an earlier allocation has begun the job with another --name, directory or arguments. {NOT_AGAIN}"
+            );
+            self.reached = self.calls.len();
+            return Ok(Turn::New);
+        };
+        self.reached += at + 1;
+        ahead[at].is_carried_over |= ahead[at].status.is_none();
+        Ok(ahead[at].status.map_or(Turn::Begun, Turn::Finished))
+    }
+}
+
+pub struct Record {
+    directory: OwnDirectory,
+    name: String,
+    /// For messages.
+    path: PathBuf,
+    allocation: (u32, Option<u32>),
+    script: Script,
+    /// This call, while it is not in the script.
+    unbegun: Option<Identity>,
+}
+
+/// Another user could make a directory first whose name can be foreseen.
+pub fn private_directory(parent: &Path, prefix: &str) -> io::Result<tempfile::TempDir> {
+    tempfile::Builder::new()
+        .prefix(prefix)
+        .permissions(Permissions::from_mode(0o700))
+        .tempdir_in(parent)
+}
+
+pub fn publish(directory: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
+    let mut draft = tempfile::NamedTempFile::new_in(directory)?;
+    draft.write_all(bytes)?;
+    draft.as_file().sync_all()?;
+    draft.persist(directory.join(name))?;
+    File::open(directory)?.sync_all()
+}
+
+/// Where a record may be, best first. The next allocation may not see this node's own disks.
+fn parents(allocation: &Allocation) -> Vec<PathBuf> {
+    let disk = |path: &Path| path.metadata().map(|it| it.dev()).ok();
+    let own_disks = ["/", "/tmp"].map(|path| disk(path.as_ref()));
+    let all =
+        [allocation.submit_directory.clone(), std::env::current_dir().ok(), std::env::home_dir()];
+    let mut all = Vec::from_iter(all.into_iter().flatten());
+    if !own_disks.contains(&disk(".".as_ref())) {
+        all.sort_by_key(|path| own_disks.contains(&disk(path)));
+    }
+    all
+}
+
+impl Record {
+    pub fn open(allocation: &Allocation) -> anyhow::Result<Self> {
+        let (name, parents) =
+            (format!("{}-{}.json", allocation.cluster, allocation.job), parents(allocation));
+        let with = |(path, directory): (PathBuf, _), script| Self {
+            directory,
+            path: path.join(&name),
+            name: name.clone(),
+            allocation: (allocation.restarts, allocation.step),
+            script,
+            unbegun: None,
+        };
+        for (path, directory) in parents.iter().flat_map(|it| OwnDirectory::all_in(it, PREFIX)) {
+            match directory.read_trusted(&name).and_then(|text| Ok(serde_json::from_slice(&text)?))
+            {
+                Ok(script) => return Ok(with((path, directory), script)),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) => {
+                    bail!("cannot read {}: {error}. {NOT_AGAIN}", path.join(&name).display())
+                }
+            }
+        }
+        let find_or_make = |parent: &PathBuf| {
+            OwnDirectory::all_in(parent, PREFIX).pop().or_else(|| {
+                let path = private_directory(parent, PREFIX).ok()?.keep();
+                File::open(parent).and_then(|it| it.sync_all()).ok()?;
+                OwnDirectory::open(&path).ok().map(|directory| (path, directory))
+            })
+        };
+        let place = parents.iter().find_map(find_or_make);
+        let place = place.context(
+            "cannot record that the job has begun; submit it from a directory that you may write",
+        )?;
+        Ok(with(place, Script::default()))
+    }
+
+    /// After a failure the record is as it was.
+    fn change<T>(&mut self, edit: impl FnOnce(&mut Script) -> T) -> anyhow::Result<T> {
+        let mut script = self.script.clone();
+        let result = edit(&mut script);
+        if script != self.script {
+            publish(&self.directory.path(), &self.name, &serde_json::to_vec(&script)?)
+                .with_context(|| format!("cannot write {}", self.path.display()))?;
+            self.script = script;
+        }
+        Ok(result)
+    }
+
+    /// Comes first, and says what earlier allocations have made of this call.
+    pub fn take_turn(&mut self, identity: Identity) -> anyhow::Result<Turn> {
+        let allocation = self.allocation;
+        let turn = self.change(|script| script.take_turn(allocation, &identity))??;
+        self.unbegun = (turn == Turn::New).then_some(identity);
+        Ok(turn)
+    }
+
+    fn call(&self) -> Option<&Call> {
+        self.script.calls[..self.script.reached].last().filter(|_| self.unbegun.is_none())
+    }
+
+    pub fn begun(&self) -> Option<&Begun> {
+        self.call()?.begun.as_ref()
+    }
+
+    /// Whether the job's last images may be with its agents.
+    pub fn may_be_on_nodes(&self) -> bool {
+        self.begun().is_some_and(|begun| begun.is_on_nodes)
+    }
+
+    /// Comes before the console starts.
+    pub fn begin(&mut self) -> anyhow::Result<()> {
+        let Some(identity) = self.unbegun.clone() else { return Ok(()) };
+        self.change(|script| {
+            script.calls.push(Call { identity, begun: None, is_carried_over: false, status: None });
+            script.reached += 1;
+        })?;
+        self.unbegun = None;
+        Ok(())
+    }
+
+    /// For a console that is known to have made no job.
+    pub fn take_back(&mut self) -> anyhow::Result<()> {
+        if self.call().is_some_and(|call| call.begun.is_none() && !call.is_carried_over) {
+            self.unbegun = self.change(|script| {
+                script.reached -= 1;
+                script.calls.pop().map(|call| call.identity)
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Takes in a version of the call's job.
+    pub fn follow(&mut self, job: &Job) -> anyhow::Result<()> {
+        let (spec, earlier) = (job.spec(), self.begun().and_then(|begun| begun.source.clone()));
+        let running = job.is_past_resuming().then(|| spec.name.clone().into());
+        let begun = Begun {
+            job: job.id(),
+            console: spec.console,
+            name: spec.name.clone(),
+            directory: spec.programs[0].directory.clone(),
+            source: job.kept().map(|kept| kept.directory.clone()).or(running).or(earlier),
+            is_on_nodes: !job.is_closed() || !job.shelved().is_empty(),
+        };
+        self.change(|script| {
+            let call = &mut script.calls[script.reached - 1];
+            (call.begun, call.status) =
+                (Some(begun), has_ended_by_itself(job).then(|| job.exit_code()));
+        })
+    }
+}
+
+/// Many a runtime turns SIGTERM into an exit code, so only success counts after that.
+fn has_ended_by_itself(job: &Job) -> bool {
+    let has_exited = job.deaths().next().is_some_and(|first| {
+        matches!(
+            first.cause,
+            Cause::Aborted(_) | Cause::Exited(Exit::Code(_) | Exit::NotStarted(_))
+        )
+    });
+    let is_over = job.is_closed() && job.is_past_resuming() && job.keeping_advice().is_none();
+    is_over && (job.failure().is_none() || has_exited && !job.was_sent_sigterm())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The turns of these calls in an allocation, after a first that has left those.
+    fn turns(
+        left: &[(&str, Option<u8>, bool)],
+        restarts: u32,
+        calls: &[&str],
+    ) -> Vec<Option<Turn>> {
+        let identity = |name: &str| Identity { directory: "/".into(), words: vec![name.into()] };
+        let call = |&(name, status, is_carried_over)| Call {
+            identity: identity(name),
+            begun: None,
+            is_carried_over,
+            status,
+        };
+        let mut script = Script {
+            allocation: (0, Some(1)),
+            calls: left.iter().map(call).collect(),
+            reached: left.len(),
+        };
+        calls
+            .iter()
+            .map(|name| script.take_turn((restarts, Some(2)), &identity(name)).ok())
+            .collect()
+    }
+
+    #[test]
+    fn a_script_passes_its_finished_calls_and_goes_on_with_the_one_that_was_cut_short() {
+        let left = [("month", Some(0), false), ("month", None, false)];
+        let wanted = [Turn::Finished(0), Turn::Begun, Turn::New].map(Some);
+        assert_eq!(turns(&left, 1, &["month"; 3]), wanted);
+        assert_eq!(turns(&left, 1, &["other"]), [None]);
+    }
+
+    #[test]
+    fn only_a_program_that_ends_within_each_allocation_runs_again() {
+        assert_eq!(turns(&[("model", Some(0), false)], 1, &["model"]), [Some(Turn::New)]);
+        assert_eq!(turns(&[("model", Some(0), true)], 1, &["model"; 2]), [None; 2]);
+    }
+
+    #[test]
+    fn a_new_slurm_job_with_an_old_number_inherits_nothing() {
+        assert_eq!(turns(&[("model", None, true)], 0, &["model"]), [Some(Turn::New)]);
+    }
+}
