@@ -39,12 +39,12 @@ The leader does not wait longer for a console, since the ranks of a `run` that w
 
 A shelf is hard links, so it costs no copy. It is named for the job's first console, since emptied registrars count jobs from one again. A returning agent cannot tell a shelved job from one that ran on without it, and shelves both.
 
-The console leaves two files in the undo journal, each sealed with a hash that covers the protocol's version. With them and the shelves, `resume` writes the same directory as `suspend`, by the same code.
+The console leaves two files in the undo journal, each sealed with hashes. With them and the shelves, `resume` writes the same directory as `suspend`, by the same code.
 
 | File | Holds | Written |
 |---|---|---|
-| `handover` | The job's record, the command line and environment, and a small input. Its lock shows that the console lives | When a snapshot begins, is safe or is at home |
-| `effects` | Sends outside the job, and changes that were not recorded | Before the console confirms one |
+| `handover` | The job's record, the command line and environment, and a small input. Its lock shows that the console lives | At each mark and signal, and when a snapshot is safe or at home |
+| [`console-record`](the-consoles-record.md) | The state of the job's streams, and what no rollback takes back | At each mark, and with each entry |
 
 The log keeps a shelved job's snapshots, since one may become safe after the console has died, and the one before it is then gone.
 
@@ -59,14 +59,13 @@ The log keeps a shelved job's snapshots, since one may become safe after the con
 | `input` | Standard input, from where a rank may ask for it again |
 | `images/`, `causeway-shipped/` | Each rank's image and label, and the files that they map |
 
-An image holds the library that its rank ran with, which speaks one protocol for life. So no conversion could make a later protocol's daemons run it, and a stable encoding of the other files would buy nothing. A later release reads the heading, and either runs the job or points
-at the program in the directory. `crates/daemons/console/src/kept/samples/job-1.json` pins the manifest.
+An image holds the library that its rank ran with, which speaks one protocol for life. So later daemons run it only while what they say to ranks is unchanged, as from protocol 6 to 7. A later release reads the heading, and either runs the job or points
+at the program in the directory. `crates/daemons/console/src/kept/samples/job-1.json` pins the manifest, the samples beside it the other files, and `tests/site/upgrade-kept` resumes the last release's real jobs.
 
 ## What is left
 
 - A detached console that returns after `--run-timeout` cannot create a job, and so leaves it for `resume`.
 - The simulator has waiting, shelving and suspending, but not the shelves or `Resume`. The model check has none of them.
-- No stored sample has images, so a change of `record` or `console` without a new protocol version would not fail a test.
+- No stored sample has images, so only `scripts/faults`, which builds the last release, tries those.
 - A holder with no rank that is cut off, with its agent running, until its job has ended drops its images.
 - `status` gives what the log knew at the job's end, and not what is on the shelves now.
-- A detached console that is lost before its resumed job has a new snapshot takes the only source of the images with it.

@@ -11,6 +11,7 @@ mod pace;
 mod parity;
 mod snapshots;
 mod spawns;
+mod sweep;
 
 use std::fs;
 

@@ -305,7 +305,7 @@ fn a_cloud_that_shares_a_store_but_not_its_annex_does_not_fail_the_job() {
     lab.write("old", "text");
     let shell = compile("tests/bugs/programs/shell.c");
     let job = lab.run(&format!(
-        "--name j --snapshots 3600 --files ../logs --hosts home-0,east-0 -n 2 {shell}"
+        "--name j --snapshots 3600 --wdir ../logs --files . --hosts home-0,east-0 -n 2 {shell}"
     ));
     let step = |number: usize, line: &str| {
         job.write_input(&format!("{line}\n"));
@@ -314,7 +314,10 @@ fn a_cloud_that_shares_a_store_but_not_its_annex_does_not_fail_the_job() {
     step(1, "echo text > ../logs/$RANK");
     lab.resize("move j 0:home-1").done();
     lab.causeway("snapshot j").succeeded();
-    step(2, "rm -f old; ln ../logs/$RANK ../logs/again.$RANK; stat -c 'links %h' ../logs/$RANK");
+    step(
+        2,
+        "rm -f ../work/old; ln ../logs/$RANK ../logs/again.$RANK; stat -c 'links %h' ../logs/$RANK",
+    );
     let names = lab.path("").read_dir().unwrap().map(|entry| entry.unwrap().file_name());
     assert!(Vec::from_iter(names).iter().any(|name| name.to_string_lossy().ends_with("-annex")));
     job.close_input();

@@ -6,11 +6,11 @@ mod directory;
 mod encoding;
 mod handover;
 mod images;
+mod order;
 mod resuming;
 mod same_input;
 mod shelved;
 
-use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
@@ -34,6 +34,7 @@ use self::handover::Handover;
 #[cfg(test)]
 pub use self::handover::load_transcript;
 use self::images::Source;
+pub use self::order::SuspendOrder;
 pub use self::resuming::{KeptJob, ResumeOptions, Resumption};
 pub use self::shelved::ShelvedJob;
 use super::book::Book;
@@ -41,7 +42,7 @@ use super::desk::Desk;
 use super::input::{Feeder, SavedInput};
 use super::tenure::Tenure;
 
-/// `suspend` sends the console a directory, or none. It hears only why the job runs on: the log tells of success.
+/// `suspend` sends the console a [`SuspendOrder`]. It hears only why the job runs on: the log tells of success.
 pub const SUSPEND_SERVICE: &str = "suspend";
 
 /// How often a handover that could not be written is tried again.
@@ -318,9 +319,9 @@ impl Custodian {
             stream.abort();
             return Ok(());
         }
-        let (mut reader, mut writer) = stream.messages::<Option<OsString>, String>();
-        let place = reader.expect().await?.map(PathBuf::from);
-        let outcome = self.suspend(versions, place).await.inspect_err(|_| self.feeder.go_on());
+        let (mut reader, mut writer) = stream.messages::<SuspendOrder, String>();
+        let order = reader.expect().await?;
+        let outcome = self.suspend(versions, order).await.inspect_err(|_| self.feeder.go_on());
         tokio::spawn(async move {
             if let Err(error) = outcome {
                 writer.send(&format!("{error:#}")).await?;
@@ -333,8 +334,9 @@ impl Custodian {
     async fn suspend(
         &self,
         versions: &mut watch::Receiver<Arc<Job>>,
-        place: Option<PathBuf>,
+        order: SuspendOrder,
     ) -> anyhow::Result<()> {
+        let place = order.accept()?;
         self.invocation.journal()?;
         let id = versions.borrow().id();
         match self.client.hold(id).await {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use causeway_console::SUSPEND_SERVICE;
+use causeway_console::{SUSPEND_SERVICE, SuspendOrder};
 use causeway_membership::{Job, Life};
 use causeway_membership_driver::{Client, JOB_FORGOTTEN};
 use causeway_mesh::Cluster;
@@ -57,7 +57,8 @@ pub async fn suspend(
     let ask = async || {
         let stream = client.mesh().connect(console, SUSPEND_SERVICE, Lane::Control);
         let (mut reader, mut writer) = stream.messages::<String, _>();
-        writer.send(&place).await?;
+        let order = SuspendOrder::new(place.clone());
+        writer.send(&order).await?;
         reader.expect().await
     };
     // A console that has just taken another's place does not listen yet.
@@ -74,6 +75,9 @@ pub async fn suspend(
         job = versions.wait_for(|job| job.is_closed() || job.console() != console) => {
             let job = job.ok().context(JOB_FORGOTTEN)?;
             match (job.kept(), job.failure()) {
+                (Some(kept), _) if place.as_ref().is_some_and(|it| *it != kept.directory) => {
+                    bail!("it was kept in {} meanwhile", kept.directory.display())
+                }
                 (Some(kept), _) => Ok(kept.directory.clone()),
                 (None, Some(failure)) => bail!("it failed meanwhile: {failure}"),
                 (None, None) if job.is_closed() => bail!("it finished meanwhile"),

@@ -8,6 +8,7 @@
 //! | `console` | The [`State`] |
 //! | `input` | Standard input, from where a rank may ask for it again |
 //! | `draft.*` | Until the registrars know of the directory: whose it is. Only that job may clear it, and only that console remove it |
+//! | `users-mode-*` | If the user made the directory: the mode that it had. It then outlasts the job |
 //! | `images/`, `causeway-shipped/` | Each rank's image and label, and the files that they map, as an agent keeps them |
 //!
 //! Every later release must read the [`Heading`]. All else is encoded as its release sends it between daemons,
@@ -15,9 +16,9 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -45,6 +46,7 @@ const RECORD: &str = "record";
 const CONSOLE: &str = "console";
 const INPUT: &str = "input";
 const IMAGES: &str = "images";
+const USERS_MODE: &str = "users-mode-";
 const DRAFT_PREFIX: &str = "draft";
 
 /// The keys that every format has.
@@ -158,24 +160,32 @@ impl Draft {
         if let Ok(left) = Directory::at(path.into())
             && left.draft_ticket(journal).is_some()
         {
-            // A console that wakes must find its own directory gone, but that may be a mount point.
-            left.remove().or_else(|_| left.clear())?;
+            left.remove()?;
         }
-        match DirBuilder::new().mode(0o700).create(path) {
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-            made => made?,
-        }
+        let users_mode = match DirBuilder::new().mode(0o700).create(path) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                Some(path.metadata()?.permissions().mode())
+            }
+            made => made.map(|()| None)?,
+        };
         let (directory, ticket) = (Directory::at(path.into())?, rand::random());
         if !directory.names()?.is_empty() {
             return Err(io::ErrorKind::DirectoryNotEmpty.into());
         }
-        directory.held.make_private()?;
         let marker = directory.held.join(format!("{}{ticket:016x}", marker_prefix(journal)));
         File::create_new(&marker)?;
-        // Another job may have been given the same directory just now.
-        if directory.names()?.len() > 1 {
-            return fs::remove_file(marker).and(Err(io::ErrorKind::DirectoryNotEmpty.into()));
-        }
+        let adopt = || {
+            // Another job may have been given the same directory just now.
+            if directory.names()?.len() > 1 {
+                return Err(io::ErrorKind::DirectoryNotEmpty.into());
+            }
+            let note = |mode| {
+                File::create_new(directory.held.join(format!("{USERS_MODE}{mode:o}"))).map(drop)
+            };
+            users_mode.map_or(Ok(()), note)
+        };
+        adopt().inspect_err(|_| drop(fs::remove_file(&marker)))?;
+        directory.held.make_private()?;
         Ok(Self { directory, ticket, marker })
     }
 
@@ -315,17 +325,49 @@ impl Directory {
 
     /// What others have put there stays.
     fn clear(&self) -> io::Result<()> {
+        let text = fs::read(self.held.join(MANIFEST)).unwrap_or_default();
+        let hashes = Manifest::parse(&text, &self.path).map(|it| it.files).unwrap_or_default();
+        let is_rewritten = |name: &str| {
+            hashes.get(name).is_some_and(|own| self.hash(name).is_ok_and(|it| it != *own))
+        };
         for name in [MANIFEST, NEXT_MANIFEST, PROGRAM, RECORD, CONSOLE, INPUT] {
-            unless_absent(fs::remove_file(self.held.join(name)))?;
+            if name == PROGRAM || !is_rewritten(name) {
+                unless_absent(fs::remove_file(self.held.join(name)))?;
+            }
         }
-        for name in [IMAGES, causeway_mover::SHIPPED_DIRECTORY] {
-            unless_absent(fs::remove_dir_all(self.held.join(name)))?;
-        }
+        unless_absent(self.clear_images())?;
+        unless_absent(fs::remove_dir_all(self.held.join(causeway_mover::SHIPPED_DIRECTORY)))?;
         unless_absent(self.settle())
     }
 
+    fn clear_images(&self) -> io::Result<()> {
+        let images = self.held.join(IMAGES);
+        for entry in images.read_dir()? {
+            let name = entry?.file_name().to_string_lossy().into_owned();
+            if name.ends_with(".image") || name.ends_with(".label") || name.starts_with(".tmp") {
+                unless_absent(fs::remove_file(images.join(name)))?;
+            }
+        }
+        remove_if_empty(&images)
+    }
+
+    /// One that the user made is given back.
     pub fn remove(&self) -> io::Result<()> {
-        self.clear().and_then(|()| unless_absent(fs::remove_dir(&self.path)))
+        self.clear()?;
+        let mode = |name: &str| u32::from_str_radix(name.strip_prefix(USERS_MODE)?, 8).ok();
+        let Some((mode, note)) = self.names()?.into_iter().find_map(|it| Some((mode(&it)?, it)))
+        else {
+            return remove_if_empty(&self.path);
+        };
+        fs::set_permissions(self.held.path(), Permissions::from_mode(mode))?;
+        fs::remove_file(self.held.join(note))
+    }
+}
+
+fn remove_if_empty(directory: &Path) -> io::Result<()> {
+    match fs::remove_dir(directory) {
+        Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(()),
+        removed => unless_absent(removed),
     }
 }
 
