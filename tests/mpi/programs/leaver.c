@@ -20,7 +20,8 @@ static void await_both_returns(const char *manner) {
     static int payload[1 << 20];
     for (int flag, tag, bytes; handled < 2; usleep(1000)) {
         MPI_Comm comm;
-        note(MPI_Iprobe(0, NEVER_SENT, WORLD, &flag, MPI_STATUS_IGNORE));
+        CHECK(MPI_Iprobe(0, NEVER_SENT, WORLD, &flag, MPI_STATUS_IGNORE) == MPI_SUCCESS);
+        note(MPI_Send(NULL, 0, MPI_INT, MPI_PROC_NULL, 0, WORLD));
         if (strcmp(manner, "collect")) continue;
         causeway_returned(&flag, &comm, &tag, &bytes, payload, sizeof payload);
         CHECK(!flag || (comm == WORLD && tag == IGNORED && payload[0] == 77 && (bytes == 4 || bytes == sizeof payload)));

@@ -42,10 +42,11 @@ impl<B: Buffer> Pair<B> {
         }
     }
 
-    /// A leaver's synchronous sends are about to complete with no receive.
+    /// A leaver's synchronous sends are about to complete with no receive. One that has timed out is
+    /// known to be in doubt already.
     pub fn expect_receipts_of_unmatched(&mut self, common: &Common<B>) {
-        let unmatched =
-            self.payloads.outbound.iter().filter(|(_, it)| it.unmatched && common.settings.elastic);
+        let outbound = self.payloads.outbound.iter().filter(|_| common.settings.elastic);
+        let unmatched = outbound.filter(|(_, it)| it.unmatched && it.is_open());
         self.receipts.awaited.extend(unmatched.map(|(&message, it)| (message, it.envelope)));
     }
 
@@ -71,11 +72,15 @@ impl<B: Buffer> Pair<B> {
         }
     }
 
-    /// The completed sends that may yet be reported as returned or lost.
+    /// The completed sends that may yet be reported as returned or lost, and those that a seal would complete.
     pub fn unsettled(&self) -> impl Iterator<Item = &Envelope> {
         let returning = self.payloads.returning.iter().map(|(_, sent, _)| sent);
         let returned = self.payloads.returned.values().map(|(sent, _)| sent);
-        self.receipts.awaited.values().chain(returning).chain(returned)
+        let unmatched = self.payloads.outbound.iter().filter(|(message, it)| {
+            it.unmatched && it.is_open() && !self.receipts.awaited.contains_key(message)
+        });
+        let unmatched = unmatched.map(|(_, it)| &it.envelope);
+        self.receipts.awaited.values().chain(returning).chain(returned).chain(unmatched)
     }
 
     /// The receiver's side: a receive has completed with this message.

@@ -119,6 +119,19 @@ pub fn exit(status: i32) -> ! {
     unsafe { libc::exit(status) }
 }
 
+unsafe extern "C" {
+    fn on_exit(handler: extern "C" fn(i32, usize), argument: usize) -> i32;
+}
+
+/// For a destructor. Gives the exit in progress the status 1, once the other libraries' destructors have run.
+pub fn fail_this_exit() {
+    extern "C" fn fail(_: i32, _: usize) {
+        exit(1);
+    }
+    // SAFETY: the library is never unloaded.
+    unsafe { on_exit(fail, 0) };
+}
+
 /// Ends this thread so that it can be joined. `pthread_exit` would unwind into the program's `catch (...)`.
 /// The main thread stays, since `/proc/self` goes with it.
 pub fn exit_unless_main_thread() {
@@ -139,9 +152,6 @@ fn exit_status() -> i32 {
 /// Has an aborting process end only once its abort can outlive the agent. This must be called while the
 /// library loads, so that the wait comes after all exit handlers, which race with the job's end.
 pub fn prepare() {
-    unsafe extern "C" {
-        fn on_exit(handler: extern "C" fn(i32, usize), argument: usize) -> i32;
-    }
     extern "C" fn last(_: i32, _: usize) {
         make_sure();
     }

@@ -8,6 +8,7 @@ use causeway_mpi::handler::{Kind, Scope};
 use causeway_mpi::{Result, datatype, lifecycle};
 
 use crate::argument::{Comm, Out, Type};
+use crate::call_site::python;
 use crate::fortran::attribute::{Width, proxies};
 use crate::fortran::is_predefined;
 use crate::table::Handled;
@@ -90,7 +91,10 @@ impl attribute::Callbacks for Callbacks {
     fn is_cache(&self) -> bool {
         let is_given =
             |function: Option<usize>| function.is_some_and(|it| !is_predefined(it, &FORTRAN_NULLS));
-        is_given(self.delete.map(|it| it as usize)) && !is_given(self.copy.map(|it| it as usize))
+        let (copy, delete) = (self.copy.map(|it| it as usize), self.delete.map(|it| it as usize));
+        let in_python = copy.and_then(|copy| python::key_functions(copy, self.state));
+        let [copies, deletes] = in_python.unwrap_or_else(|| [copy, delete].map(is_given));
+        deletes && !copies
     }
 
     fn as_any(&self) -> &dyn Any {

@@ -7,9 +7,11 @@ use causeway_mpi::construct::{self, Made};
 use causeway_mpi::engine::Outcome;
 use causeway_mpi::group::{self, Likeness};
 use causeway_mpi::handler::{Kind, Slot};
+use causeway_mpi::returned::Bearer;
 use causeway_mpi::{Name, Result, TAG_MAX, UNDEFINED, dynamic, elastic, handler, info, request};
 
 use crate::argument::{Comm, Out, Text};
+use crate::table::carry_late_error;
 use crate::{call_site, leaving};
 
 const TYPE_SHARED: i32 = 1;
@@ -56,7 +58,9 @@ fn store_furnished(
 
 calls! {
     fn MPI_Barrier(comm: Comm) on comm {
-        elastic::barrier(&comm.get()?, call_site::current).map(|()| leaving::exit_if_left())
+        elastic::barrier(&comm.get()?, call_site::current)?;
+        leaving::exit_if_left();
+        carry_late_error(Bearer::Barrier, comm.0)
     }
 
     fn MPI_Comm_rank(comm: Comm, rank: Out<i32>) on comm {

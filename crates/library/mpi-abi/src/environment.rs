@@ -119,6 +119,7 @@ calls! {
 // Handlers first get what they can of the messages that have come back.
 fn finalise() -> i32 {
     let code = crate::table::enter("MPI_Finalize", None, lifecycle::finalise);
+    let code = if code == 0 { returned::last_code() } else { code };
     returned::report_unclaimed();
     code
 }

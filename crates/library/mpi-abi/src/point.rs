@@ -2,16 +2,19 @@
 
 use causeway_mpi::engine::Outcome;
 use causeway_mpi::point::{self, Peer, SendMode};
+use causeway_mpi::returned::Bearer;
 use causeway_mpi::{Buffer, Result, Status, buffered, request};
 
 use crate::argument::{Address, Comm, Out, StatusOut, Type, items};
+use crate::table::carry_late_error;
 
 /// The blocking, non-blocking and persistent calls of one send mode.
 macro_rules! sends {
     ($($blocking:ident $immediate:ident $persistent:ident: $mode:expr;)*) => {$(calls! {
         fn $blocking[c](buffer: Address, count: Count, datatype: Type, rank: Rank, tag: Tag, comm: Comm) on comm {
             let (to, buffer) = (Peer::destination(comm.get()?, rank, tag)?, buffer.buffer(count, datatype)?);
-            point::send(to, buffer, $mode)
+            point::send(to, buffer, $mode)?;
+            carry_late_error(Bearer::BlockingSend, comm.0)
         }
 
         fn $immediate[c](

@@ -180,8 +180,19 @@ fn report_late_errors(call: &str) -> i32 {
     if call_site::frames_of(report_late_errors as *const () as usize) > 1 {
         return 0;
     }
+    returned::report_at(call);
     // A tail call would take this function's frame off the stack.
-    std::hint::black_box(returned::report_at(call))
+    std::hint::black_box(0)
+}
+
+/// Ends a call that may return an earlier message's error. mpi4py's Python modules send one object in several
+/// calls, and would stop half way.
+#[inline]
+pub fn carry_late_error(bearer: returned::Bearer, communicator: i32) -> Result<()> {
+    if returned::are_held() && !call_site::python::is_in_mpi4py() {
+        return returned::carry(bearer, communicator);
+    }
+    Ok(())
 }
 
 #[cold]

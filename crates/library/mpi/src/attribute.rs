@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use crate::handle::{Table, locked};
 use crate::handler::Kind;
-use crate::{Class, Error, Result};
+use crate::{Class, Error, Result, ending, runtime};
 
 pub const INVALID_KEY: i32 = 0x2400_0000;
 
@@ -97,11 +97,13 @@ pub fn callbacks(kind: Option<Kind>, key: i32) -> Result<Arc<dyn Callbacks>> {
 pub struct Attributes {
     kind: Kind,
     entries: Mutex<Vec<(i32, Value)>>,
+    /// The key that [`Self::clear`] is deleting. A leaver's delete function may never return.
+    clearing: Mutex<Option<i32>>,
 }
 
 impl Attributes {
     pub const fn new(kind: Kind) -> Self {
-        Self { kind, entries: Mutex::new(Vec::new()) }
+        Self { kind, entries: Mutex::new(Vec::new()), clearing: Mutex::new(None) }
     }
 
     pub fn get(&self, key: i32) -> Result<Option<Value>> {
@@ -135,13 +137,28 @@ impl Attributes {
         Ok(())
     }
 
-    /// Deletes all attributes, newest first, and stops at a callback that fails.
+    /// Deletes all attributes, newest first, and stops at a callback that fails, except in a leaver.
     pub fn clear(&self, object: i32) -> Result<()> {
+        if let Some(cut_short) = locked(&self.clearing).take() {
+            locked(&self.entries).retain(|entry| entry.0 != cut_short);
+        }
         loop {
             let Some(key) = locked(&self.entries).last().map(|entry| entry.0) else {
                 return Ok(());
             };
-            self.delete(object, key)?;
+            *locked(&self.clearing) = ending::is_leaver().then_some(key);
+            let deleted = self.delete(object, key);
+            *locked(&self.clearing) = None;
+            match deleted {
+                // The other libraries must still be told.
+                Err(error) if ending::is_leaver() => {
+                    runtime::report(&format!(
+                        "a rank that was leaving could not clean up: {error}"
+                    ));
+                    locked(&self.entries).retain(|entry| entry.0 != key);
+                }
+                deleted => deleted?,
+            }
         }
     }
 

@@ -71,9 +71,5 @@ pub(crate) fn of(context: u64) -> Option<Carrier> {
     let Some(properties) = noted.or_else(live) else {
         return Some(Carrier { handle: communicator::NULL, scope: Scope::unattached() });
     };
-    // A freed handle may name another communicator by now.
-    let holder = communicator::get(properties.handle()).ok();
-    let holder = holder.filter(|holder| Arc::ptr_eq(&holder.properties, &properties));
-    let handle = holder.map_or(communicator::NULL, |holder| holder.handle());
-    Some(Carrier { handle, scope: properties.handler.scope(handle as isize) })
+    Some(Carrier { handle: properties.live_handle(), scope: Scope::Of(properties) })
 }

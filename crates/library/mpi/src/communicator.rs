@@ -97,6 +97,12 @@ impl Properties {
         self.handle.get().copied().unwrap_or(NULL)
     }
 
+    /// The null handle once the program has freed its own, which may name another communicator by now.
+    pub(crate) fn live_handle(self: &Arc<Self>) -> i32 {
+        let is_held = get(self.handle()).is_ok_and(|it| Arc::ptr_eq(&it.properties, self));
+        if is_held { self.handle() } else { NULL }
+    }
+
     pub(crate) fn predefined(handle: i32, name: &str) -> Arc<Self> {
         let properties = Self::new(handler::Slot::new(Kind::Communicator, handler::FATAL));
         properties.name.set(name);
@@ -237,7 +243,7 @@ impl Communicator {
     }
 
     pub fn scope(&self) -> Scope {
-        self.properties.handler.scope(self.handle() as isize)
+        Scope::Of(self.properties.clone())
     }
 
     /// A name for messages.

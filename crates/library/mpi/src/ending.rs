@@ -5,6 +5,7 @@
 //! what the program can no longer learn, as a rank that finalises does.
 
 use std::cell::Cell;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ static IS_LEAVER: AtomicBool = AtomicBool::new(false);
 /// The program's exit handlers have all run.
 static IS_EXITING: AtomicBool = AtomicBool::new(false);
 static IS_ABORTING: AtomicBool = AtomicBool::new(false);
+/// Runs what is left of a leaver's exit.
+static GO_ON_EXITING: OnceLock<fn() -> !> = OnceLock::new();
 
 thread_local! {
     /// This thread runs the exit of a leaver.
@@ -47,10 +50,13 @@ fn await_dismissal(library: &mut Library) {
     library.wait_on_membership(|_, engine| engine.endpoint.notice().dismissed.then_some(()));
 }
 
-/// Says, once, that this thread's last call has made the rank a leaver.
+/// Runs `exit` if this thread's last call has made the rank a leaver. It is called anew, from inside itself,
+/// whenever a part of the program's clean-up is cut short, and must then go on with the next.
 #[inline]
-pub fn must_exit() -> bool {
-    is_leaver() && MUST_EXIT.take()
+pub fn exit_if_left(exit: fn() -> !) {
+    if is_leaver() && MUST_EXIT.take() {
+        GO_ON_EXITING.get_or_init(|| exit)();
+    }
 }
 
 #[inline]
@@ -93,19 +99,29 @@ pub(crate) fn finish() -> Result<()> {
     Ok(())
 }
 
-/// An error that has reached the fatal handler. One that a leaver has by leaving is no reason to end the
-/// job: it ends only the thread or the exit handler that met it.
-pub(crate) fn fail(class: i32, text: &str) -> ! {
-    let is_of_leaving =
-        matches!(Class::from_number(class), Some(Class::ProcAborted | Class::Returned));
-    if is_bystander() && (is_of_leaving || runtime::has_ended()) {
+/// Whether a leaver gets errors of this class by leaving.
+fn is_of_leaving(class: Class) -> bool {
+    matches!(class, Class::ProcAborted | Class::Returned | Class::InStatus)
+}
+
+/// A leaver's other threads end at an error of leaving, before any handler can take it for a failure.
+pub(crate) fn end_if_bystander(class: Class) {
+    if is_bystander() && (is_of_leaving(class) || runtime::has_ended()) {
         abort::exit_unless_main_thread();
         park();
     }
-    if is_leaver() && is_of_leaving {
+}
+
+/// An error that has reached the fatal handler. One that a leaver has by leaving is no reason to end the
+/// job: it ends only the part of the clean-up that met it.
+pub(crate) fn fail(class: i32, text: &str) -> ! {
+    if let Some(go_on) = GO_ON_EXITING.get()
+        && !is_bystander()
+        && Class::from_number(class).is_some_and(is_of_leaving)
+    {
         let member = runtime::member().unwrap_or_default();
         report(&format!("member {member} has left, so part of its clean-up was cut short: {text}"));
-        abort::exit(0);
+        go_on();
     }
     abort(if (1..256).contains(&class) { class } else { 1 }, format_args!("{text}"))
 }

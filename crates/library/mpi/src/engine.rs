@@ -290,6 +290,8 @@ impl Engine<'_> {
                         record_receipt(*operation, *pattern, message, &buffer);
                     }
                 }
+                // A receive that got no message has lost none.
+                request.abandoned |= outcome.is_err();
                 if let Err(Failure::Departed(source)) = outcome {
                     request.departed = Some(source);
                 }

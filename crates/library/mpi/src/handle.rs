@@ -54,6 +54,13 @@ impl<T> Table<T> {
         self.with(handle, |value| value.clone())
     }
 
+    pub(crate) fn all(&self) -> Vec<T>
+    where
+        T: Clone,
+    {
+        locked(&self.entries).iter().map(|(_, entry)| entry.0.clone()).collect()
+    }
+
     /// Looks at an object in place. `visit` must not use this table.
     pub fn with<R>(&self, handle: i32, visit: impl FnOnce(&mut T) -> R) -> Result<R> {
         let mut entries = locked(&self.entries);

@@ -2,8 +2,9 @@
 
 use std::sync::{Arc, Mutex};
 
+use crate::communicator::Properties;
 use crate::handle::{Table, locked};
-use crate::{Class, Error, Result, communicator, ending};
+use crate::{Class, Error, Result, communicator, elastic, ending, returned};
 
 pub const NULL: i32 = 0x1400_0000;
 pub const FATAL: i32 = 0x5400_0000;
@@ -74,7 +75,9 @@ impl Slot {
             ensure!(kind == self.kind, Arg, "a {kind:?}'s handler cannot serve a {:?}", self.kind);
             HANDLERS.retain(handler)?;
         }
-        free(std::mem::replace(&mut *locked(&self.handler), handler))
+        let old = std::mem::replace(&mut *locked(&self.handler), handler);
+        returned::note_new_handler();
+        free(old)
     }
 
     /// A new reference to the handler, for the program to free.
@@ -127,6 +130,8 @@ pub enum Scope {
     Fatal,
     Return,
     Call(Callback, isize),
+    /// Whichever handler this communicator has when the error is raised.
+    Of(Arc<Properties>),
 }
 
 impl Scope {
@@ -142,9 +147,18 @@ impl Scope {
         communicator::get(handle).ok()?.properties.handler.own_scope(handle as isize)
     }
 
+    /// The handler that this stands for at present.
+    pub(crate) fn resolved(&self) -> Scope {
+        match self {
+            Scope::Of(properties) => properties.handler.scope(properties.live_handle() as isize),
+            scope => scope.clone(),
+        }
+    }
+
     /// Runs the handler, and gives the code as it leaves it. No lock may be held.
     pub fn invoke(&self, code: i32) -> i32 {
         match self {
+            Scope::Of(_) => self.resolved().invoke(code),
             Scope::Return => code,
             Scope::Call(callback, object) => callback(*object, code),
             Scope::Fatal => {
@@ -158,7 +172,9 @@ impl Scope {
 
 /// Gives the error of `call` to the proper handler, and returns its code if the handler returns.
 pub fn raise(call: &str, error: &Error, object: Option<Scope>) -> i32 {
-    let scope = error.scope().cloned().or(object).unwrap_or_else(Scope::unattached);
+    ending::end_if_bystander(error.class());
+    elastic::note_error(error.class());
+    let scope = error.scope().cloned().or(object).unwrap_or_else(Scope::unattached).resolved();
     // The standard names this very code, and programs compare with it. The statuses hold the details.
     let is_bare = error.class() == Class::InStatus && !matches!(scope, Scope::Fatal);
     scope.invoke(if is_bare { Class::InStatus as i32 } else { error.code(call) })

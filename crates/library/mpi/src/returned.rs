@@ -1,9 +1,13 @@
 //! Errors that arrive when their request is gone: messages that a leaver never received, or that the
 //! dead may not have.
+//!
+//! Such an error never costs another call its result, and is never left unsaid. A handler gets it at the end
+//! of the next call. Under `MPI_ERRORS_RETURN` it waits for a call that can [`carry`] it, and what is left
+//! at the end is printed.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 
 use causeway_endpoint::{Envelope, Failure, Returned};
 use causeway_wire::MemberId;
@@ -33,8 +37,10 @@ static LATE: Mutex<Late> = Mutex::new(Late { errors: VecDeque::new(), messages: 
 /// How often a leaver's witnesses will print each line if its receiver dies.
 static WITNESSED: Mutex<BTreeMap<String, usize>> = Mutex::new(BTreeMap::new());
 
-/// Whether there are errors, so that each call can check without a lock.
+/// Whether a handler may be owed an error, so that each call can check without a lock.
 static WAITING: AtomicBool = AtomicBool::new(false);
+/// Whether there may be any error at all.
+static HELD: AtomicBool = AtomicBool::new(false);
 
 /// Keeps the error of a request that was freed, for the next call to report.
 pub(crate) fn defer(mut error: Error) {
@@ -48,7 +54,9 @@ pub(crate) fn defer(mut error: Error) {
         let scope = error.scope().cloned().unwrap_or(Scope::Fatal);
         error = Error::new(class, error.message()).on(scope);
     }
-    locked(&LATE).errors.push_back(error);
+    let mut late = locked(&LATE);
+    late.errors.push_back(error);
+    HELD.store(true, Ordering::Relaxed);
     WAITING.store(true, Ordering::Relaxed);
 }
 
@@ -160,51 +168,88 @@ pub fn are_waiting() -> bool {
     WAITING.load(Ordering::Relaxed)
 }
 
-/// Reports late errors at the end of `call`, which has itself succeeded. Each goes to its handler.
-/// One whose handler is `MPI_ERRORS_RETURN` becomes this call's code if it
-/// communicates, and the rest wait their turn. A leaver's go to the job's report instead.
-pub fn report_at(call: &str) -> i32 {
-    if crate::callback::is_running() || ending::is_leaver() {
-        return 0;
-    }
-    loop {
+/// An error that waits to be a call's code may have a handler now.
+pub(crate) fn note_new_handler() {
+    WAITING.fetch_or(HELD.load(Ordering::Relaxed), Ordering::Relaxed);
+}
+
+fn handler_of(error: &Error) -> Scope {
+    error.scope().map_or_else(Scope::unattached, Scope::resolved)
+}
+
+/// A leaver's errors go to the job's report instead.
+fn can_be_heard() -> bool {
+    !crate::callback::is_running() && !ending::is_leaver()
+}
+
+/// Gives late errors to their handlers, at the end of `call`, which has itself succeeded.
+pub fn report_at(call: &str) {
+    while can_be_heard() {
         // A handler need not return, so all is in order before each one runs.
         let mut late = locked(&LATE);
-        WAITING.store(late.errors.len() > 1, Ordering::Relaxed);
-        let Some(error) = late.errors.pop_front() else { return 0 };
+        let mut handlers = late.errors.iter().map(handler_of).enumerate();
+        let next = handlers.find(|(_, handler)| !matches!(handler, Scope::Return));
+        let next = next.and_then(|(at, handler)| Some((late.errors.remove(at)?, handler)));
+        let Some((error, handler)) = next else { return WAITING.store(false, Ordering::Relaxed) };
         drop(late);
-        let code = || error.code(&format!("noticed in {call}, which itself succeeded"));
-        match error.scope().cloned().unwrap_or_else(Scope::unattached) {
-            Scope::Return => {
-                // Nobody reads the code of `MPI_Comm_rank`, or of the `MPI_Error_class` with which
-                // they examine the error before this one.
-                let code = if may_carry(call, &error) { code() } else { 0 };
-                if code == 0 {
-                    locked(&LATE).errors.push_front(error);
-                }
-                WAITING.store(true, Ordering::Relaxed);
-                return code;
-            }
-            scope => _ = scope.invoke(code()),
+        handler.invoke(late_code(&error, call));
+    }
+}
+
+fn late_code(error: &Error, call: &str) -> i32 {
+    error.code(&format!("noticed in {call}, which itself succeeded"))
+}
+
+/// The calls whose code may be an earlier message's. They have no results, which bindings would drop.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Bearer {
+    BlockingSend,
+    Barrier,
+    Finalize,
+}
+
+impl Bearer {
+    /// Any other class would blame the call itself.
+    fn bears(self, error: &Error) -> bool {
+        match error.class() {
+            Class::ReturnedEarlier => true,
+            // Survivors of a death rely on the barrier to succeed.
+            Class::UnknownEarlier => self != Self::Barrier,
+            _ => false,
         }
     }
 }
 
-/// Survivors of a death rely on the barrier to succeed, so it never brings news of one.
-fn may_carry(call: &str, error: &Error) -> bool {
-    let is_spared =
-        error.class() == Class::UnknownEarlier && call.eq_ignore_ascii_case("MPI_Barrier");
-    communicates(call) && !is_spared
+#[inline]
+pub fn are_held() -> bool {
+    HELD.load(Ordering::Relaxed)
 }
 
-/// Whether a call sends, receives, probes, completes or is collective, as its name tells.
-fn communicates(call: &str) -> bool {
-    const LOCAL: &str = "_init _cancelled _local finalized";
-    const OTHERS: &str = "send recv probe mpi_start mpi_wait mpi_test mpi_finalize \
-        barrier bcast reduce gather scatter alltoall scan";
-    let call = call.to_ascii_lowercase();
-    let has = |stems: &str| stems.split(' ').any(|stem| call.contains(stem));
-    !has(LOCAL) && has(OTHERS)
+/// Takes the late error that a successful call on `handle` is to return. It is one of that communicator's,
+/// or any if that is the world: on a library's own communicator, a call may be one step of many.
+#[cold]
+pub fn carry(bearer: Bearer, handle: i32) -> Result<()> {
+    let Ok(communicator) = communicator::get(handle) else { return Ok(()) };
+    if !can_be_heard() || !matches!(communicator.scope().resolved(), Scope::Return) {
+        return Ok(());
+    }
+    let is_own = |error: &Error| matches!(error.scope(), Some(Scope::Of(it)) if Arc::ptr_eq(it, &communicator.properties));
+    let is_due = |error: &Error| {
+        bearer.bears(error)
+            && (handle == communicator::WORLD || is_own(error))
+            && matches!(handler_of(error), Scope::Return)
+    };
+    let errors = &mut locked(&LATE).errors;
+    let due = errors.iter().position(is_due).and_then(|at| errors.remove(at));
+    HELD.store(!errors.is_empty(), Ordering::Relaxed);
+    due.map_or(Ok(()), Err)
+}
+
+/// The code of an `MPI_Finalize` that has succeeded. Its error is still printed, since few read this code.
+pub fn last_code() -> i32 {
+    let late = locked(&LATE);
+    let first = late.errors.iter().find(|error| Bearer::Finalize.bears(error));
+    first.filter(|_| can_be_heard()).map_or(0, |error| late_code(error, "MPI_Finalize"))
 }
 
 /// Puts what the program can no longer learn in the job's report.

@@ -56,19 +56,24 @@ fn locate(address: usize) -> Option<Place> {
     *known.entry(address).or_insert_with(|| ask_the_loader(address))
 }
 
-fn ask_the_loader(address: usize) -> Option<Place> {
+/// The bias and path of the loaded file that holds `address`.
+fn file_of(address: usize) -> Option<(usize, Vec<u8>)> {
     const WITH_LINK_MAP: i32 = 2;
     // SAFETY: `Dl_info` is plain data, which `dladdr1` fills with strings that the loader keeps. A
     // link map starts with its file's bias.
-    let (bias, path) = unsafe {
+    unsafe {
         let (mut found, mut map) = (std::mem::zeroed::<libc::Dl_info>(), std::ptr::null_mut());
         if libc::dladdr1(address as *const c_void, &mut found, &mut map, WITH_LINK_MAP) == 0
             || found.dli_fname.is_null()
         {
             return None;
         }
-        (map.cast::<usize>().read(), CStr::from_ptr(found.dli_fname).to_bytes())
-    };
+        Some((map.cast::<usize>().read(), CStr::from_ptr(found.dli_fname).to_bytes().to_vec()))
+    }
+}
+
+fn ask_the_loader(address: usize) -> Option<Place> {
+    let (bias, path) = file_of(address)?;
     let file = path.rsplit(|&byte| byte == b'/').next()?;
     // A version may follow a name, and more letters make it another.
     let is_named = |name: &&str| {

@@ -142,23 +142,59 @@ pub fn run_last(script: &CStr) -> bool {
     }
 }
 
-/// A hash of the chain of Python calls that this thread is in, if it is in any.
-pub fn position() -> Option<u64> {
+/// Asks about the borrowed object that `find` gives, if this is a thread of Python's.
+fn inspect<T>(
+    find: impl FnOnce(&Interpreter) -> Pointer,
+    ask: impl FnOnce(Object) -> Option<T>,
+) -> Option<T> {
     let python = INTERPRETER.as_ref()?;
-    // SAFETY: the first two calls need no lock, and the rest hold it. The frame is borrowed from
-    // the thread, which does not leave it meanwhile.
+    // SAFETY: the first two calls need no lock, and the rest hold it.
     unsafe {
         if (python.is_initialised)() == 0 || (python.thread_state)().is_null() {
             return None;
         }
         let state = (python.lock)();
-        let pointer = (python.frame)();
-        let frame = (!pointer.is_null()).then_some(Object { python, pointer, is_owned: false });
-        let position = frame.map(Object::hash_stack);
-        if position == Some(None) {
+        let pointer = find(python);
+        let answer = (!pointer.is_null()).then(|| ask(Object { python, pointer, is_owned: false }));
+        if let Some(None) = answer {
             (python.clear_error)();
         }
         (python.unlock)(state);
-        position.flatten()
+        answer.flatten()
     }
+}
+
+fn inspect_frame<T>(ask: impl FnOnce(Object) -> Option<T>) -> Option<T> {
+    // SAFETY: the lock is held, and the thread does not leave its frame meanwhile.
+    inspect(|python| unsafe { (python.frame)() }, ask)
+}
+
+/// A hash of the chain of Python calls that this thread is in, if it is in any.
+pub fn position() -> Option<u64> {
+    inspect_frame(|frame| frame.hash_stack())
+}
+
+fn is_mpi4pys(path: &[u8]) -> bool {
+    let mut folders = path.rsplit(|&byte| byte == b'/').skip(1);
+    folders.find(|&name| name != b"util" && name != b"futures").is_some_and(|it| it == b"mpi4py")
+}
+
+/// Whether this thread's innermost Python call is in one of mpi4py's own modules.
+#[cold]
+pub fn is_in_mpi4py() -> bool {
+    let ask = |frame: Object| {
+        Some(is_mpi4pys(frame.attribute(c"f_code")?.attribute(c"co_filename")?.text()?))
+    };
+    inspect_frame(ask).unwrap_or(false)
+}
+
+/// Whether the program gave a copy and a delete function, if mpi4py made this attribute key. That always
+/// passes functions of its own, and an object that holds the program's as their `state`.
+pub fn key_functions(copy: usize, state: usize) -> Option<[bool; 2]> {
+    super::file_of(copy).filter(|(_, path)| is_mpi4pys(path))?;
+    let ask = |key: Object| {
+        let is_given = |name| Some(key.attribute(name)?.pointer as usize != key.python.none);
+        Some([is_given(c"copy_fn")?, is_given(c"delete_fn")?])
+    };
+    inspect(|_| state as Pointer, ask)
 }

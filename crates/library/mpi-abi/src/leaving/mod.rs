@@ -3,8 +3,9 @@
 mod file_buffers;
 
 use std::ffi::CStr;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
-use causeway_endpoint::abort::exit;
+use causeway_endpoint::abort;
 use causeway_mpi::{ending, lifecycle, runtime};
 
 use crate::call_site::python;
@@ -21,21 +22,45 @@ const PYTHON_CLEAN_UP: &CStr =
 static AT_EXIT: extern "C" fn() = at_exit;
 
 extern "C" fn at_exit() {
+    // A leaver's exit handlers may have written more.
+    if STAGES_DONE.load(SeqCst) == STAGES.len() && !file_buffers::flush_all() {
+        note_loss();
+        abort::fail_this_exit();
+    }
     let _ = std::panic::catch_unwind(lifecycle::at_exit);
 }
 
-/// Goes after each call that may have made this rank a leaver. C's `exit` knows nothing of what other
-/// languages have buffered.
+/// What a leaver does before C's `exit`, which knows nothing of other languages. Whatever may write comes
+/// before the flushing. Each stage says whether all is saved. One that is cut short is run again, and goes
+/// on after the part that it was in.
+const STAGES: [fn() -> bool; 5] = [
+    || python::run_last(PYTHON_CLEAN_UP),
+    || python::run_last(c"_causeway_finish_work()"),
+    || lifecycle::tell_libraries().is_ok(),
+    || python::run_last(c"_causeway_write_out()"),
+    file_buffers::flush_all,
+];
+
+static STAGES_DONE: AtomicUsize = AtomicUsize::new(0);
+static HAS_LOST_DATA: AtomicBool = AtomicBool::new(false);
+
+/// Goes after each call that may have made this rank a leaver.
 pub fn exit_if_left() {
-    if !ending::must_exit() {
-        return;
+    ending::exit_if_left(go_on_exiting);
+}
+
+fn go_on_exiting() -> ! {
+    while let Some(stage) = STAGES.get(STAGES_DONE.load(SeqCst)) {
+        if !stage() {
+            note_loss();
+        }
+        STAGES_DONE.fetch_add(1, SeqCst);
     }
-    let is_saved = python::run_last(PYTHON_CLEAN_UP) & file_buffers::flush_all();
-    if !is_saved {
+    abort::exit(HAS_LOST_DATA.load(SeqCst).into())
+}
+
+fn note_loss() {
+    if !HAS_LOST_DATA.swap(true, SeqCst) {
         runtime::report("a rank that was leaving could not write out all its files");
     }
-    if let Err(error) = lifecycle::tell_libraries() {
-        runtime::report(&format!("a rank that was leaving could not clean up: {error}"));
-    }
-    exit((!is_saved).into())
 }

@@ -1,5 +1,6 @@
 //! The world barrier of an elastic job: the vote, the wait for the decision, and the next world.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use causeway_wire::{AttemptId, Change};
 
 use super::{FIRST_WORLD, Membership, Stack, VOTE_AGAIN, make_world, members_of, watch};
 use crate::runtime::{self, Library};
-use crate::{Communicator, Result, collective, communicator, ending};
+use crate::{Communicator, Result, collective, communicator, ending, file};
 
 /// How long ranks wait for a command to ask again for the resize that a spawn has pushed aside.
 const RETRY_WAIT: Duration = Duration::from_secs(5);
@@ -24,7 +25,7 @@ enum Wish {
     GoOn,
 }
 
-/// `MPI_Barrier`, after which a [leaver](ending::must_exit) must exit. Only an elastic world asks for the `stack`.
+/// `MPI_Barrier`, after which a [leaver](ending::exit_if_left) must exit. Only an elastic world asks for the `stack`.
 pub fn barrier(communicator: &Arc<Communicator>, stack: impl FnOnce() -> Stack) -> Result<()> {
     if communicator.handle() != communicator::WORLD || !runtime::lock()?.parts().0.elastic {
         return collective::barrier(communicator);
@@ -51,7 +52,7 @@ fn world_barrier(world: &Arc<Communicator>, stack: impl FnOnce() -> Stack) -> Re
     let mut library = runtime::lock()?;
     if library.parts().0.hands_over {
         world.check_admitted()?;
-        return vote(&mut library, None, Wish::None).map(drop);
+        return vote(&mut library, None, Wish::None, watch::is_told_of_death).map(drop);
     }
     // Python's lock is taken and files are read from here on, so the library's lock is let go.
     if !world.admitted {
@@ -59,7 +60,9 @@ fn world_barrier(world: &Arc<Communicator>, stack: impl FnOnce() -> Stack) -> Re
         return await_admission(library, here);
     }
     library.unlocked(|| watch::note_barrier(stack()));
-    match poll(&mut library, watch::is_at_head, |site| watch::suits(site, world))? {
+    match poll(&mut library, watch::is_at_head, watch::drops_dead, |site| {
+        watch::suits(site, world)
+    })? {
         Some(offer) => gather(library, &offer).map(drop),
         None => Ok(()),
     }
@@ -69,8 +72,10 @@ fn world_barrier(world: &Arc<Communicator>, stack: impl FnOnce() -> Stack) -> Re
 pub(super) fn poll(
     library: &mut Library,
     is_at_head: impl FnOnce() -> bool,
+    drops_dead: impl FnOnce() -> bool,
     suits: impl Fn(Option<CallSite>) -> bool,
 ) -> Result<Option<Offer>> {
+    let drops_dead = LazyCell::new(drops_dead);
     let pushed_aside = library.endpoint().notice().pushed_aside;
     let owes_turn = pushed_aside.is_some() && pushed_aside != library.parts().0.held_for;
     let stays = owes_turn && library.unlocked(is_at_head);
@@ -88,7 +93,7 @@ pub(super) fn poll(
             _ if stays && is_coming => (offer, Wish::Stay),
             _ => (offer, Wish::None),
         };
-        let offer = vote(library, offer, wish);
+        let offer = vote(library, offer, wish, || *drops_dead);
         let again = offer.is_ok() && library.parts().0.agreed == VOTE_AGAIN;
         if std::mem::replace(&mut is_held, again) != again {
             library.endpoint().set_stage(if again { Stage::Held } else { Stage::Running });
@@ -105,11 +110,21 @@ pub(super) fn poll(
     }
 }
 
-/// Gives `offer` if every rank names it.
-fn vote(library: &mut Library, offer: Option<Offer>, wish: Wish) -> Result<Option<Offer>> {
+/// Gives `offer` if every rank names it. The survivors of a death become the world if each says that it `drops_dead`.
+fn vote(
+    library: &mut Library,
+    offer: Option<Offer>,
+    wish: Wish,
+    drops_dead: impl Fn() -> bool,
+) -> Result<Option<Offer>> {
     let attempt = offer.as_ref().map_or(AttemptId(0), |offer| offer.attempt);
+    let mut keeps_dead = None;
     loop {
         let (furthest, agreed) = library.wait_on_membership(Membership::furthest);
+        if keeps_dead.is_none() && library.parts().0.census.is_some() {
+            keeps_dead = Some(!library.unlocked(&drops_dead));
+            continue;
+        }
         let (membership, mut engine) = library.parts();
         if furthest.barriers() > membership.barriers {
             let theirs =
@@ -124,7 +139,8 @@ fn vote(library: &mut Library, offer: Option<Offer>, wish: Wish) -> Result<Optio
         let voters = membership.survivors.last().unwrap_or(&membership.world).clone();
         // The greatest of the complements is the complement of the least.
         let named = u64::from(attempt.0);
-        let ballot = collective::words(&[named, !named, wish as u64]);
+        let keeps_dead = keeps_dead.unwrap_or(false);
+        let ballot = collective::words(&[named, !named, wish as u64, keeps_dead.into()]);
         let result = collective::start_maximum(&mut engine, &voters, ballot.clone())
             .and_then(|request| library.wait(request).into_result());
 
@@ -135,11 +151,11 @@ fn vote(library: &mut Library, offer: Option<Offer>, wish: Wish) -> Result<Optio
             continue;
         }
         result?;
-        if let Some(census) = membership.census.take() {
+        let word = |at: usize| collective::first_word(&ballot.slice(8 * at, 8));
+        if let Some(census) = membership.census.take_if(|_| word(3) == 0) {
             engine.requests.abandon(census.request);
             membership.set_world(voters);
         }
-        let word = |at: usize| collective::first_word(&ballot.slice(8 * at, 8));
         let outcome = match word(2) {
             _ if named != 0 && word(0) == !word(1) => attempt,
             wish if wish == Wish::Stay as u64 => VOTE_AGAIN,
@@ -156,6 +172,7 @@ pub(super) fn gather(mut library: Library, offer: &Offer) -> Result<bool> {
     // and drive it on, so it ends if all have started it. Any other could not end, and fails after the leave.
     if let Change::Leave(leavers) = &offer.change {
         let world = library.parts().0.world.clone();
+        library.unlocked(|| file::hand_over_pointers(leavers));
         // Only a death fails this, and that may part a call's outcome in any case.
         let started = collective::started_by_all(&mut library, &world, leavers).unwrap_or_default();
         library.wait_on_membership(|_, engine| {

@@ -31,7 +31,12 @@ fn show_pending() -> Result<Option<Pending>> {
     if !membership.elastic {
         return Ok(None);
     }
-    let offer = poll(&mut library, || true, |site| site.is_none_or(|site| site == HAND_OVER_SITE))?;
+    let offer = poll(
+        &mut library,
+        || true,
+        || true,
+        |site| site.is_none_or(|site| site == HAND_OVER_SITE),
+    )?;
     let membership = library.parts().0;
     membership.shown = offer;
     let Some(offer) = &membership.shown else { return Ok(None) };

@@ -9,7 +9,8 @@
 //!
 //! **Failure.** A death can interrupt a barrier that some ranks have already passed. So on each
 //! failure epoch the survivors find out, in the background, how far the furthest of them got. A rank
-//! that is behind passes its barrier too, with their outcome. The next barrier runs among the survivors, who become the world.
+//! that is behind passes its barrier too, with their outcome. Later barriers run among the survivors,
+//! who become the world at the first that none of them takes for the middle of a step.
 
 mod barrier;
 mod hand_over;
@@ -28,6 +29,7 @@ use causeway_wire::{AttemptId, Change, DomainId, MemberId, NodeId, RankMap, Seat
 pub use self::barrier::barrier;
 pub use self::hand_over::{Pending, adopt_pending, pending};
 pub use self::stack::{Frame, Stack};
+pub(crate) use self::watch::note_error;
 pub use self::watch::{note_call, note_size};
 use crate::communicator::{self, Context, Fate, Properties};
 use crate::dynamic::names;
@@ -231,6 +233,7 @@ impl Membership {
     fn set_world(&mut self, world: Arc<Communicator>) {
         self.survivors.retain(|survivors| survivors.size() < world.size());
         world.follow(&self.world);
+        watch::note_new_world();
         communicator::install(world.clone());
         self.world = world;
     }

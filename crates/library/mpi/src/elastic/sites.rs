@@ -41,9 +41,28 @@ struct Visited {
     /// The program has asked for the world's size after a visit, and has not after one.
     is_heeded: bool,
     is_ignored: bool,
+    /// The program has come here with no error to recover from.
+    is_ordinary: bool,
+    /// The number of the last visit, and the fewest barriers from one to the next while all was well.
+    last_visit: u64,
+    gap_min: Option<u64>,
 }
 
 impl Visited {
+    fn new(call: Seen) -> Self {
+        Self {
+            call,
+            witnesses: Vec::new(),
+            recurs: false,
+            is_inner: false,
+            is_heeded: false,
+            is_ignored: false,
+            is_ordinary: false,
+            last_visit: 0,
+            gap_min: None,
+        }
+    }
+
     fn is_mixed(&self) -> bool {
         self.is_heeded && self.is_ignored
     }
@@ -73,17 +92,29 @@ pub(super) struct Sites {
     visited: Vec<Visited>,
     here: Option<CallSite>,
     visits: u64,
+    /// The visit from which steps are counted.
+    first_of_count: u64,
+    /// The barriers that have kept the dead since the program was told of them, and since a step last began.
+    keeping: Vec<CallSite>,
     source_of: fn(&Stack) -> Source,
 }
 
 impl Sites {
     pub const fn new(source_of: fn(&Stack) -> Source) -> Self {
-        Self { visited: Vec::new(), here: None, visits: 0, source_of }
+        Self {
+            visited: Vec::new(),
+            here: None,
+            visits: 0,
+            first_of_count: 1,
+            keeping: Vec::new(),
+            source_of,
+        }
     }
 
     /// `has_asked` is whether the program has asked for the world's size since the barrier before.
+    /// `is_told` is whether a call has failed for a member that is dead and still in the world.
     /// Says whether this barrier is a new one.
-    pub fn visit(&mut self, stack: Stack, has_asked: bool) -> bool {
+    pub fn visit(&mut self, stack: Stack, has_asked: bool, is_told: bool) -> bool {
         let call = Seen::new(stack);
         if let Some(left) = self.current_mut() {
             left.is_heeded |= has_asked;
@@ -96,8 +127,18 @@ impl Sites {
         self.current_mut().into_iter().for_each(|here| here.recurs = true);
         let is_new = self.current().is_none() && self.visited.len() < SITES_MAX;
         if is_new {
-            let (witnesses, [recurs, is_inner, is_heeded, is_ignored]) = Default::default();
-            self.visited.push(Visited { call, witnesses, recurs, is_inner, is_heeded, is_ignored });
+            self.visited.push(Visited::new(call));
+        }
+        let visit = self.visits;
+        if let Some(here) = self.current_mut() {
+            let gap = visit - std::mem::replace(&mut here.last_visit, visit);
+            here.is_ordinary |= !is_told;
+            if here.recurs && !is_told {
+                here.gap_min = Some(here.gap_min.map_or(gap, |least| least.min(gap)));
+            }
+        }
+        if !is_told {
+            self.keeping.clear();
         }
         is_new
     }
@@ -131,9 +172,45 @@ impl Sites {
     /// Whether a step begins at the barrier that was visited last, if each has `barriers` of them. A joiner's
     /// first barrier begins a step, as a founder's does, so all ranks count alike.
     pub fn begins_step(&self, barriers: u64) -> Result<(), Objection> {
-        let first = self.visited.first().filter(|_| (self.visits - 1).is_multiple_of(barriers));
-        let first = first.ok_or(Objection::Elsewhere)?;
-        self.admits(first.call.site, true).map_err(|_| Objection::Miscounted)
+        if !(self.visits - self.first_of_count).is_multiple_of(barriers) {
+            return Err(Objection::Elsewhere);
+        }
+        self.is_at_first().then_some(()).ok_or(Objection::Miscounted)
+    }
+
+    fn is_at_first(&self) -> bool {
+        self.visited.first().is_some_and(|first| self.admits(first.call.site, true).is_ok())
+    }
+
+    /// Whether the world may lose its dead at the barrier that was visited last. In mid-step that would
+    /// leave their share out with no error. Ask once a visit.
+    pub fn drops_dead(&mut self, barriers: Option<u64>, is_told: bool) -> bool {
+        let Some(here) = self.current() else { return is_told };
+        let (site, is_for_recovery) = (here.call.site, !here.is_ordinary);
+        let begins_step = match barriers {
+            // Survivors that give a step up skip barriers, so a call that comes once a step restarts the count.
+            Some(barriers) if here.gap_min >= Some(barriers) && self.is_at_first() => {
+                self.first_of_count = self.visits;
+                true
+            }
+            Some(barriers) => self.begins_step(barriers).is_ok(),
+            // A program that has not asked has no size to go wrong by.
+            None if self.first_heeded().is_none() => true,
+            None => match self.releases(false) {
+                Err(Objection::Mixed) => is_told,
+                Err(Objection::Headless) => is_told || here.is_heeded && !here.is_inner,
+                _ => self.releases(true).is_ok(),
+            },
+        };
+        // A program that recovers in a loop of its own would never reach the next step.
+        if begins_step || is_for_recovery && barriers.is_none() || self.keeping.contains(&site) {
+            self.keeping.clear();
+            return true;
+        }
+        if is_told && !(barriers.is_some() && self.is_at_first()) {
+            self.keeping.push(site);
+        }
+        false
     }
 
     /// Whether ranks may leave at the barrier that was visited last. A step begins at the first barrier
@@ -143,8 +220,6 @@ impl Sites {
         let head = match self.first_heeded() {
             Some(first) if first.recurs => Some(first),
             Some(first) => self.recurring_twin(first),
-            // A program that does not ask has no size to go wrong by.
-            None if self.visited.len() == 1 => Some(here),
             None => self.visited.iter().find(|known| known.recurs),
         };
         match head {
@@ -252,7 +327,7 @@ mod tests {
             if asks {
                 sites.witness(stack(number));
             } else {
-                sites.visit(stack(number), has_asked);
+                sites.visit(stack(number), has_asked, false);
             }
             has_asked = asks;
         }
@@ -315,6 +390,7 @@ mod tests {
 
     #[test]
     fn ranks_leave_at_the_head_of_the_loop_if_it_has_one() {
+        assert!(!releases(&[10]), "it may end the set-up");
         assert!(releases(&[10, 20, 10]));
         assert!(!releases(&[10, 20, 10, 20]));
         assert!(!releases(&[10, 20, 11, 21, 11, 21]), "a peeled loop");
@@ -333,6 +409,32 @@ mod tests {
         assert!(!releases(&long_solve.concat()));
         let peeled = [10, 20, ASK, 11, ASK, 21, ASK, 11];
         assert!(releases(&peeled) && !releases(&[&peeled[..], &[ASK, 21]].concat()));
+    }
+
+    #[test]
+    fn the_dead_are_dropped_unannounced_only_where_a_step_begins() {
+        for count in [None, Some(2)] {
+            let drops = |calls: &[u64]| after(calls).drops_dead(count, false);
+            assert!(drops(&[10]) && drops(&[10, ASK, 20, 10]));
+            assert!(!drops(&[10, ASK, 20]) && !drops(&[10, ASK, 20, 10, ASK, 20]));
+        }
+    }
+
+    #[test]
+    fn survivors_get_their_new_world_however_they_recover() {
+        let drops = |count, recovery: &[u64]| {
+            let mut sites = after(&[10, ASK, 20, 10]);
+            Vec::from_iter(recovery.iter().map(|&call| {
+                sites.visit(stack(call), true, true);
+                sites.drops_dead(count, true)
+            }))
+        };
+        for count in [None, Some(2)] {
+            assert_eq!(drops(count, &[20, 10]), [false, true], "they finish the step");
+            assert_eq!(drops(count, &[10]), [true], "they give it up");
+            assert_eq!(drops(count, &[20, 20]), [false, true], "they try its second half again");
+        }
+        assert_eq!(drops(None, &[30]), [true], "they have a barrier for the purpose");
     }
 
     #[test]

@@ -1,9 +1,9 @@
 //! Watches this process's world barriers and the calls between them, and tells the user why one of
 //! them cannot change the world.
 
-use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::{Arc, Mutex};
 
 use causeway_wire::environment::STEP_BARRIERS_VARIABLE;
 use causeway_wire::local::CallSite;
@@ -12,7 +12,7 @@ use super::Stack;
 use super::sites::{Objection, Sites};
 use super::source::Source;
 use crate::handle::locked;
-use crate::{Communicator, Result, communicator, runtime};
+use crate::{Class, Communicator, Result, communicator, runtime};
 
 /// Set to `1`, it is the user's word that barriers which cannot be told apart need not be.
 const ONE_BARRIER_VARIABLE: &str = "CAUSEWAY_ONE_BARRIER";
@@ -23,6 +23,31 @@ const WITNESSES_MAX: u32 = 64;
 static SITES: Mutex<Sites> = Mutex::new(Sites::new(Source::of));
 static WITNESSES_WANTED: AtomicU32 = AtomicU32::new(0);
 static HAS_ASKED: AtomicBool = AtomicBool::new(false);
+/// A call has failed since a member of the present world died.
+static IS_TOLD: AtomicBool = AtomicBool::new(false);
+
+/// Notes an error that the program is given.
+pub(crate) fn note_error(class: Class) {
+    let is_bereaved = |world: Arc<Communicator>| world.dead_member().is_some();
+    if !matches!(class, Class::ReturnedEarlier | Class::UnknownEarlier)
+        && communicator::get(communicator::WORLD).is_ok_and(is_bereaved)
+    {
+        IS_TOLD.store(true, Relaxed);
+    }
+}
+
+pub(super) fn note_new_world() {
+    IS_TOLD.store(false, Relaxed);
+}
+
+pub(super) fn is_told_of_death() -> bool {
+    IS_TOLD.load(Relaxed)
+}
+
+/// Whether the last barrier may drop the dead.
+pub(super) fn drops_dead() -> bool {
+    locked(&SITES).drops_dead(barriers_per_step(), is_told_of_death())
+}
 
 /// Notes a call of `MPI_Comm_size`.
 #[inline]
@@ -43,7 +68,7 @@ pub fn note_call(stack: impl FnOnce() -> Stack) {
 }
 
 pub(super) fn note_barrier(stack: Stack) {
-    if locked(&SITES).visit(stack, HAS_ASKED.swap(false, Relaxed)) {
+    if locked(&SITES).visit(stack, HAS_ASKED.swap(false, Relaxed), is_told_of_death()) {
         WITNESSES_WANTED.store(WITNESSES_MAX, Relaxed);
     }
 }

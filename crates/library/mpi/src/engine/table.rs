@@ -66,8 +66,8 @@ pub(crate) struct Request {
     pub work: Work,
     /// Nobody will wait for it, so it goes when it is done.
     pub detached: bool,
-    /// Not even its error matters.
-    abandoned: bool,
+    /// If nobody waits for it, not even its error matters.
+    pub abandoned: bool,
     /// Another request that the program sees as part of this one.
     pub partner: Option<RequestId>,
     /// The bytes that it holds of the allowance for buffered sends.

@@ -1,7 +1,8 @@
 //! MPI-IO.
 //!
 //! Each rank reads and writes the file itself, through its `view`. No file locks are taken, since a
-//! lock would stop the rank from moving. The shared pointer and atomic mode use a window on rank 0.
+//! lock would stop the rank from moving. The shared pointer and atomic mode use a window on the first rank
+//! that has not left.
 
 mod aggregate;
 mod descriptor;
@@ -13,6 +14,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, Mutex};
 
+use causeway_wire::MemberId;
+
 use self::descriptor::{Descriptor, failure};
 pub use self::transfer::{Direction, Position, Transfer};
 pub use self::view::{View, register_representation};
@@ -20,8 +23,7 @@ use crate::collective::{Call, agree};
 use crate::engine::RequestId;
 use crate::handle::{Table, locked};
 use crate::handler::{self, Kind, Slot};
-use crate::info::Info;
-use crate::window::{Flavour, Memory, Segment, Window};
+use crate::window::Window;
 use crate::{Class, Communicator, Result, Status, collective, runtime};
 
 /// `MPI_File` is a pointer in C. Ours holds a handle, or zero for `MPI_FILE_NULL`.
@@ -43,7 +45,7 @@ pub struct File {
     path: PathBuf,
     descriptor: Descriptor,
     handler: Arc<Slot>,
-    /// Rank 0's memory is the shared pointer, after the number of the view in which it last moved.
+    /// Its keeper's memory is the shared pointer, after the number of the view in which it last moved.
     /// Its communicator is the file's too.
     window: Window,
     /// One thread at a time may hold the window's lock.
@@ -87,8 +89,6 @@ pub fn open(parent: &Arc<Communicator>, name: &[u8], mode: i32) -> Result<i32> {
     let measure = |file: Descriptor| Ok((if mode & APPEND != 0 { file.size()? } else { 0 }, file));
     let (position, descriptor) = agree(parent, descriptor.and_then(measure))?;
 
-    let memory =
-        Memory::given(Flavour::Allocated, Segment { address: 0, size: SHARED_BYTES as _, unit: 1 });
     let view = Arc::new(View::of_bytes()?);
     let state = State {
         view,
@@ -103,7 +103,7 @@ pub fn open(parent: &Arc<Communicator>, name: &[u8], mode: i32) -> Result<i32> {
         path: std::path::absolute(path).unwrap_or_else(|_| path.into()),
         descriptor,
         handler: Arc::new(Slot::clone(&DEFAULT_HANDLER)),
-        window: Window::new(parent, memory, collective::words(&[0, position]), &Info::default())?,
+        window: Window::internal(parent, collective::words(&[0, position]))?,
         window_user: Mutex::default(),
         view_barrier: Mutex::default(),
         state: Mutex::new(state),
@@ -141,6 +141,14 @@ pub fn close(handle: i32) -> Result<()> {
     let closed = file.window.close();
     FILES.release(handle)?;
     flushed.and(deleted).and(closed)
+}
+
+/// Goes before a leave, while all ranks are in its barrier. If the leave is refused, the copies are never read.
+pub(crate) fn hand_over_pointers(leavers: &[MemberId]) {
+    for file in FILES.all() {
+        // This fails only if the heir is dead, and then so does each use of the pointer.
+        let _ = file.hand_over_pointer(leavers);
+    }
 }
 
 pub fn delete(name: &[u8]) -> Result<()> {

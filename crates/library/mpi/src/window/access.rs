@@ -238,9 +238,9 @@ impl Exchange {
 
 impl Task for Exchange {
     fn advance(&mut self, io: &mut Io) -> Option<Result<Status>> {
-        // A target that knows of the loss may have stopped serving. Replies pair with requests by their
-        // order, so once one is withdrawn none can be believed.
-        if let Err(error) = self.communicator.check_whole()
+        // A target's replies pair with requests by their order, so once one is withdrawn none can be believed.
+        let reach = locked(&self.shared).check_reach(&self.communicator, self.target);
+        if let Err(error) = reach
             && self.loss.replace(error).is_none()
             && *self.open.get_or_insert(0) > 0
         {

@@ -29,7 +29,7 @@ use crate::handle::{Table, locked};
 use crate::handler::{self, Kind, Slot};
 use crate::info::Info;
 use crate::runtime::{self, Library};
-use crate::{Buffer, Class, Communicator, Error, Name, Result, collective};
+use crate::{Buffer, Class, Communicator, Error, Name, Result, collective, communicator};
 
 pub const NULL: i32 = 0x2000_0000;
 
@@ -63,6 +63,24 @@ struct Shared {
     /// For the next synchronising call to report.
     error: Option<Error>,
     closed: bool,
+    /// Its memory is the library's, and no death leaves that half changed.
+    is_internal: bool,
+}
+
+impl Shared {
+    /// Fails if the window's losses rule a request to `target` out. The dead may have left any of the
+    /// program's memory half changed.
+    fn check_reach(&self, communicator: &Communicator, target: MemberId) -> Result<()> {
+        let is_lost = |member| communicator::fate(member).is_some();
+        communicator.check_whole().or_else(|loss| {
+            let is_spoilt = !self.is_internal && communicator.dead_member().is_some();
+            if is_spoilt || is_lost(target) || is_lost(communicator.member()) {
+                Err(loss)
+            } else {
+                Ok(())
+            }
+        })
+    }
 }
 
 const DEFAULT_HINTS: [(&str, &str); 7] = [
@@ -124,6 +142,15 @@ impl Window {
         Ok(window)
     }
 
+    /// A window on `bytes` of the library's own.
+    pub(crate) fn internal(parent: &Communicator, bytes: Buffer) -> Result<Window> {
+        let segment = Segment { address: 0, size: bytes.len() as _, unit: 1 };
+        let memory = Memory::given(Flavour::Allocated, segment);
+        let window = Self::new(parent, memory, bytes, &Info::default())?;
+        locked(&window.shared).is_internal = true;
+        Ok(window)
+    }
+
     /// The value of `MPI_WIN_BASE` and its kin. Fortran's keys are one more than C's.
     pub fn predefined_attribute(&self, key: i32) -> Option<Value> {
         const FIRST_KEY: i32 = 0x6600_0001;
@@ -173,16 +200,22 @@ impl Window {
         Ok(neighbours.get(rank as usize).copied().or(is_own.then_some(*own)).unwrap_or_default())
     }
 
-    /// Stops the service. The ranks must have met since their last accesses.
+    /// Stops the service. The ranks must have met since their last accesses. After a loss they cannot, so
+    /// the service stays for the slower ones, without the program's memory.
     pub fn close(&self) -> Result<()> {
         let mut library = runtime::lock()?;
-        locked(&self.shared).closed = true;
-        library.engine().nudge(self.service);
-        // The caller has reported the loss. Until its accesses have ended, they may write to the program's memory.
-        if self.communicator.has_lost_a_member() {
-            self.wait(&mut library, |shared| shared.open.is_empty())?;
+        if !self.communicator.has_lost_a_member() {
+            locked(&self.shared).closed = true;
+            library.engine().nudge(self.service);
+            return Ok(());
         }
-        Ok(())
+        let mut shared = locked(&self.shared);
+        if !shared.is_internal {
+            shared.regions.clear();
+        }
+        drop(shared);
+        // The caller has reported the loss. Until its accesses have ended, they may write to the program's memory.
+        self.wait(&mut library, |shared| shared.open.is_empty())
     }
 
     /// Drives progress until `ready`, or until the window has lost a member and its requests have ended.

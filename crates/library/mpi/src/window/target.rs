@@ -9,6 +9,7 @@ use causeway_wire::MemberId;
 
 use super::Shared;
 use super::request::{HEAD_BYTES, Lock, Request, Tag, Update};
+use crate::communicator::{self, Fate};
 use crate::handle::locked;
 use crate::listener::{FIRST_STEP, Heard, Listener};
 use crate::task::{Io, Task, Transfer};
@@ -41,6 +42,9 @@ impl Task for Service {
         if locked(&self.shared).closed {
             return Some(Ok(Status::EMPTY));
         }
+        // An epoch may have taken a lock's holder.
+        let granted = self.grant();
+        self.serve_in_turn(io, granted);
         loop {
             let from = match self.listener.next(io, Tag::Head.on(self.context), HEAD_BYTES)? {
                 Heard::Message(from, head) => {
@@ -60,13 +64,7 @@ impl Task for Service {
                     message.peer
                 }
             };
-            let mut ready = Some(from);
-            while let Some(origin) = ready {
-                if let Err(error) = self.serve(io, origin) {
-                    locked(&self.shared).error.get_or_insert(error);
-                }
-                ready = self.grant();
-            }
+            self.serve_in_turn(io, Some(from));
         }
     }
 }
@@ -101,8 +99,24 @@ impl Service {
         self.origins.entry(from).or_default().queue.push_back(entry);
     }
 
+    /// Serves `ready`, and then each origin that gets its lock.
+    fn serve_in_turn(&mut self, io: &mut Io, mut ready: Option<MemberId>) {
+        while let Some(origin) = ready {
+            if let Err(error) = self.serve(io, origin) {
+                locked(&self.shared).error.get_or_insert(error);
+            }
+            ready = self.grant();
+        }
+    }
+
     /// Grants the next lock that can be granted, and says to whom.
     fn grant(&mut self) -> Option<MemberId> {
+        self.waiters.front()?;
+        self.holders.retain(|&(holder, _)| match communicator::fate(holder) {
+            Some(Fate::Died) => !locked(&self.shared).is_internal,
+            Some(Fate::Left) => false,
+            None => true,
+        });
         let free = |wanted: Lock| {
             let shared = |lock| lock != Lock::Exclusive;
             self.holders.first().is_none_or(|&(_, held)| shared(held) && shared(wanted))
