@@ -1,6 +1,6 @@
 # A C program's printed lines are lost when its job fails, where MPICH shows them
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/endings/a-c-programs-printed-lines-are-lost-when-its-job-fails`
 - Rank: 2 (model-labelled)
 - Group: start
@@ -12,3 +12,7 @@
 - The tester's cause: MPICH's `MPI_Init` makes `stdout` unbuffered. Causeway's leaves it a fully buffered pipe, and sets only `GFORTRAN_UNBUFFERED_PRECONNECTED` (agent/src/job/launch.rs:175).
 - The tester's remedy: Flush `stdout` in `MPI_Init`, and make it unbuffered, or at least line-buffered.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+## The fix
+
+The tester's cause held. `MPI_Init` makes `stdout` unbuffered, as MPICH's does, unless the program has chosen whole lines. Each `printf` is then a system call.

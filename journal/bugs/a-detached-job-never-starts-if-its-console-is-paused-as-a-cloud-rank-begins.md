@@ -1,6 +1,6 @@
 # A detached job hangs for good if its console is paused as a cloud node begins to mount its files
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/endings/a-detached-job-never-starts-if-its-console-is-paused-as-a-cloud-rank-begins`
 - Rank: 2 (model-labelled)
 - Group: start
@@ -12,3 +12,7 @@
 - The tester's cause: agent/src/job/mount/service.rs:22 connects the mount to the console of that moment, and never follows a change. That console had not noted the session, so its successor ends nothing (read).
 - The tester's remedy: End each of the mount's streams when the log names another console.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+## The fix
+
+The tester's cause held. The agent ends the mount's streams when the log names another console, and the mount asks again.

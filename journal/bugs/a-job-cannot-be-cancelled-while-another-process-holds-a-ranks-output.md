@@ -1,6 +1,6 @@
 # A job cannot end or be cancelled while a process outside it holds a rank's output open
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/endings/a-job-cannot-be-cancelled-while-another-process-holds-a-ranks-output`
 - Rank: 3 (model-labelled)
 - Group: closing
@@ -12,3 +12,7 @@
 - The tester's cause: keeper/src/process.rs:376 says `Finished` only once both pipes have ended, with no limit, even after `Kill`.
 - The tester's remedy: Once no descendant is left, read what the pipes hold, and close them.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+## The fix
+
+The tester's cause held. Once no descendant is left, the keeper takes what the pipes hold and closes them. See [Closing a job](../closing-a-job.md).

@@ -1,6 +1,6 @@
 # A program that blocks SIGTERM for its last save gets 143, though nobody sent a signal
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/endings/a-program-that-blocks-sigterm-while-it-saves-gets-143`
 - Rank: 2 (model-labelled)
 - Group: signals
@@ -12,3 +12,7 @@
 - The tester's cause: keeper/src/signals.rs:43 takes "caught and blocked at exit" for "ended in the handler" (process.rs:160).
 - The tester's remedy: Count a SIGTERM only on evidence that one was delivered, such as a note from the library's handler.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+## The fix
+
+The tester's cause held. The guess from masks is gone. The library tells the agent when the handler is entered and left. See [Passing signals on](../passing-signals-on.md).

@@ -1,6 +1,6 @@
 # A rank misses the job's signal if its keeper has had that signal too
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/endings/a-rank-misses-the-jobs-signal-if-its-keeper-has-had-it-too`
 - Rank: 3 (model-labelled)
 - Group: signals
@@ -12,3 +12,7 @@
 - The tester's cause: keeper/src/process.rs:265 drops the job's signal for 10 s after the keeper's own, taking it that the rank has had that too.
 - The tester's remedy: Drop it only under a batch system, or if the rank is known to have had it.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+## The fix
+
+The tester's cause held. A keeper drops an echo only under Slurm. See [Passing signals on](../passing-signals-on.md).

@@ -1,6 +1,6 @@
 # A rank that is killed inside `MPI_Finalize` counts as a success if it runs behind `| tee`
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/endings/a-rank-that-is-killed-in-finalize-behind-a-wrapper-counts-as-a-success`
 - Rank: 1 (model-labelled)
 - Group: closing
@@ -12,3 +12,7 @@
 - The tester's cause: agent/src/job/processes/wrapped.rs:45 and membership/src/participant.rs:344 take `Stage::Finalizing`, which the rank says as it enters the call, for finished. The wrapper's 0 then stands.
 - The tester's remedy: Have the rank tell its agent when `MPI_Finalize` returns, and count any earlier end as a death.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+## The fix
+
+The tester's cause held. A rank cannot return from `MPI_Finalize` before its agent has dismissed it, so one that ends earlier is dead. The tester's remedy was not taken: a last message is lost in an agent's restart, and a right job would fail. See [Closing a job](../closing-a-job.md).

@@ -1,6 +1,6 @@
 # A rank that has used a session fails the job if it ends by `exec` or `_exit` after `MPI_Finalize`
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/endings/a-rank-that-used-a-session-fails-if-it-ends-by-exec-after-finalize`
 - Rank: 2 (model-labelled)
 - Group: closing
@@ -12,3 +12,7 @@
 - The tester's cause: library/mpi/src/lifecycle.rs:57 leaves the end to an exit handler, which neither call runs.
 - The tester's remedy: Tell the agent whenever a process has closed all of MPI, once its sends are confirmed, and count an exit in that state as finished.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+## The fix
+
+The tester's cause held. Between `MPI_Finalize` and any next session such a rank *rests*, and an exit in that stage is a finish. See [Closing a job](../closing-a-job.md).

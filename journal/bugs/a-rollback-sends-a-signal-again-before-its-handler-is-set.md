@@ -1,6 +1,6 @@
 # A rollback sends a signal again before the program has set its handler, and so kills the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/endings/a-rollback-sends-a-signal-again-before-its-handler-is-set`
 - Rank: 1 (model-labelled)
 - Group: signals
@@ -12,3 +12,7 @@
 - The tester's cause: agent/src/job/processes/signals.rs:48 sends the backlog as soon as the rank runs. The snapshot is from the set-up, as a job's first always is, and has no handler yet.
 - The tester's remedy: Log whether each rank caught the signal, and hold its repeat until the rank catches it again. Take a snapshot after a signal.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+## The fix
+
+The tester's cause held. A repeated signal waits until the rank catches, ignores or blocks it. See [Passing signals on](../passing-signals-on.md).

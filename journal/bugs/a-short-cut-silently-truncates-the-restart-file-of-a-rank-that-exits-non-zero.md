@@ -1,6 +1,6 @@
 # A cut of 15 s silently truncates the restart file of a cloud rank that has exited non-zero
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/endings/a-short-cut-silently-truncates-the-restart-file-of-a-rank-that-exits-non-zero`
 - Rank: 1 (model-labelled)
 - Group: closing
@@ -12,3 +12,7 @@
 - The tester's cause: agent/src/job.rs:153 stops a doomed job's mount after 10 s of the console's silence. processes/process.rs:126 notes lost writes only for an exit with 0.
 - The tester's remedy: Keep writes until the log gives the console up. Report every lost write.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+## The fix
+
+The tester's cause held. The agent's own verdict is gone. The leader gives the console up in a doomed job too, and only then are writes dropped. A node logs those that it has dropped. See [Closing a job](../closing-a-job.md).

@@ -1,6 +1,6 @@
 # A SIGTERM is dropped if no registrar leads for 6 s, and its repeat cancels the job unsaved
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/endings/a-signal-is-dropped-while-the-registrar-restarts-and-its-repeat-cancels-the-job`
 - Rank: 1 (model-labelled)
 - Group: signals
@@ -12,3 +12,7 @@
 - The tester's cause: console/src/supervise.rs:139 tries each order once, and line 129 counts the interrupt although it never arrived.
 - The tester's remedy: Keep signals in one ordered queue, and repeat each until the log has it, as for the console's other requests.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+## The fix
+
+The tester's cause held. Signals go to the log in order, each repeated under one token until a leader answers. See [Passing signals on](../passing-signals-on.md).

@@ -1,6 +1,6 @@
 # A signal to a job that says it runs kills a cloud rank at its birth
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/endings/a-signal-kills-a-cloud-rank-at-its-birth`
 - Rank: 2 (model-labelled)
 - Group: signals
@@ -12,3 +12,7 @@
 - The tester's cause: agent/src/job/launch.rs:77 gives a founder all earlier signals, and processes/signals.rs:31 sends them as soon as it has a pid.
 - The tester's remedy: Hold a signal that came before a process began until it catches that signal or calls `MPI_Init`.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+## The fix
+
+The tester's cause held. A signal that is older than a process waits until that has called `MPI_Init`. No rank now leaves that call before the others, so the script no longer reaches this wait. See [Passing signals on](../passing-signals-on.md).

@@ -1,6 +1,6 @@
 # After a rollback from past `MPI_Finalize`, a job heeds no notices
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/fleet/after-a-rollback-from-past-finalize-a-job-heeds-no-notices`
 - Rank: 2 (model-labelled)
 - Group: closing
@@ -12,3 +12,7 @@
 - The tester's cause: resize/src/drain.rs:53,84: `heed_warnings` returns for good once the job is not `Running`, but membership/src/protection.rs:463 makes it run again (read).
 - The tester's remedy: End the console's tasks only when the job is closed.
 - Repeats at 953f10fe: 2 of 2; control right 1 of 1
+
+## The fix
+
+The tester's cause held. The console heeds notices until its job is doomed or closed. See [Closing a job](../closing-a-job.md).

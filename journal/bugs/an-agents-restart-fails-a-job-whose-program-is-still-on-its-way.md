@@ -1,6 +1,6 @@
 # An agent's restart fails a job whose program is still on its way to that node
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/endings/an-agents-restart-fails-a-job-whose-program-is-still-on-its-way`
 - Rank: 2 (model-labelled)
 - Group: start
@@ -12,3 +12,7 @@
 - The tester's cause: agent/src/job/launch.rs:74 notes the start before it mounts the files and fetches the program, which can take minutes in a cloud.
 - The tester's remedy: Note each rank just before its keeper is started, and start the unnoted ones after a restart.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+## The fix
+
+The tester's cause held. The start is noted just before the node's first keeper. A restart between the arrivals of two programs on one node still fails the job, with its cause.

@@ -1,6 +1,6 @@
 # `env -i` with a preload runs each rank alone
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/messages/env-i-with-a-preload-runs-each-rank-alone`
 - Rank: 2 (model-labelled)
 - Group: start
@@ -11,3 +11,7 @@
 - Repeats: 2 of 2 runs; the control is right.
 
 It shows at 953f10fe too. [2b934b00](../work-set-aside.md) has a fix, and its cause on this page.
+
+## The fix
+
+The tester's cause held. An environment now counts as cleared if it lacks the ticket and the host's card, which no user sets.

@@ -1,6 +1,6 @@
 # With `--kill-leftovers`, output that is read slowly is cut short, and the job gives 0
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/endings/kill-leftovers-silently-cuts-the-output-if-it-is-read-slowly`
 - Rank: 1 (model-labelled)
 - Group: closing
@@ -12,3 +12,7 @@
 - The tester's cause: keeper/src/process/commands.rs:62 counts the 2 s "to pass their output on" also while the keeper itself takes no output (pipes.rs:41). A failed rank's commands have the same limit.
 - The tester's remedy: Stop every leftover's clock while the keeper holds output back.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+## The fix
+
+The tester's cause held. The commands' clock stands still while their keeper holds output back, for up to 16 MiB of it, so that a monitor which never stops printing still ends. See [Closing a job](../closing-a-job.md).

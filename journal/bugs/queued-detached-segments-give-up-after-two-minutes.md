@@ -1,6 +1,6 @@
 # Detached segments that are queued together give up after two minutes, whatever `--wait` says
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/endings/queued-detached-segments-give-up-after-two-minutes`
 - Rank: 2 (model-labelled)
 - Group: start
@@ -12,3 +12,7 @@
 - The tester's cause: The loser waits inside its console (console/src/start.rs:342), and detach.rs:33 gives that 120 s.
 - The tester's remedy: Wait in one place only: if the name is taken at creation, go back to the first wait.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+## The fix
+
+The tester's cause held. `run --detach` gives its console the time of `--wait` as well. Going back to the first wait would have needed the input a second time.

@@ -1,6 +1,6 @@
 # `run` ignores any number of SIGTERMs while nobody reads the held lines of a job that has ended
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/endings/run-cannot-be-interrupted-while-nobody-reads-its-last-output`
 - Rank: 2 (model-labelled)
 - Group: signals
@@ -12,3 +12,7 @@
 - The tester's cause: console/src/supervise.rs:72 prints the held lines with a blocking call, in the task that also runs `pass_signals` (start.rs:259). The `eprintln!` at line 59 can block it in the same way (read).
 - The tester's remedy: Read signals on a thread of their own, which never writes.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+## The fix
+
+The tester's cause held. A thread that never prints reads the signals, and ends the process 5 s after the third interrupt. See [Passing signals on](../passing-signals-on.md).

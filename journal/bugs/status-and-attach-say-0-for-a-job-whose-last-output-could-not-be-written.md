@@ -1,6 +1,6 @@
 # `status` and `attach` say 0 for a job whose last output could not be written
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/endings/status-and-attach-say-0-for-a-job-whose-last-output-could-not-be-written`
 - Rank: 1 (model-labelled)
 - Group: closing
@@ -12,3 +12,7 @@
 - The tester's cause: console/src/supervise.rs:72 prints held and unfinished lines only after the job is closed. membership/src/coordinator/consoles.rs:44 then ignores the failure. A marker in a held stream is never logged either (read).
 - The tester's remedy: Log both as `Event::Fail`, which a closed job takes, before `run` exits.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+## The fix
+
+The tester's cause held. `run` logs a failed or spoilt stream before it exits. An `attach` that is already waiting for a job in the foreground may still return before that. See [Closing a job](../closing-a-job.md).

@@ -1,6 +1,6 @@
 # A segment that waits with `--wait --name` starts before the last has written its restart file
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/endings/the-next-segment-starts-before-the-last-has-written-its-restart`
 - Rank: 1 (model-labelled)
 - Group: closing
@@ -12,3 +12,7 @@
 - The tester's cause: console/src/start.rs:306 asks only for `Life::Running`, and the name is free once a job is ending. That is from `MPI_Finalize` on, while ranks, wrappers and commands still write.
 - The tester's remedy: Keep a name taken until its job is closed, at least for `--wait`.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+## The fix
+
+The tester's cause held. `--wait` waits until the job is closed, and looks again just before it creates its own. A command that the job itself runs waits only until it is ending, or neither could finish. See [Closing a job](../closing-a-job.md).

@@ -1,6 +1,6 @@
 # Under `timeout`, one SIGTERM can cancel a job that is saving its checkpoint
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/endings/timeout-cancels-a-job-that-is-saving`
 - Rank: 1 (model-labelled)
 - Group: signals
@@ -12,3 +12,7 @@
 - The tester's cause: `timeout` signals its child, and microseconds later its process group. console/src/supervise.rs:129 counts both, since supervise/signals.rs merges repeats only under Slurm.
 - The tester's remedy: Everywhere, count like signals within a second as one.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+The tester's cause held. Like interrupts within a second count as one. See [Passing signals on](../passing-signals-on.md).

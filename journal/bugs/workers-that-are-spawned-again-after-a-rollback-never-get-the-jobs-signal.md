@@ -1,6 +1,6 @@
 # Workers that are spawned again after a rollback never get the job's SIGTERM, so the job runs on
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/endings/workers-that-are-spawned-again-after-a-rollback-never-get-the-jobs-signal`
 - Rank: 2 (model-labelled)
 - Group: signals
@@ -12,3 +12,7 @@
 - The tester's cause: agent/src/job/launch.rs:77 starts every later process past all of the job's signals, also those that the rollback has taken back.
 - The tester's remedy: Give a process that starts in a replay the signals since the snapshot, once it has its handlers.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+## The fix
+
+The tester's cause held. The log knows which members each signal was for, and a replay numbers its workers alike. See [Passing signals on](../passing-signals-on.md).

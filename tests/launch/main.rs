@@ -1,5 +1,7 @@
 //! `causeway run` as a launcher: what ranks inherit, their standard streams, and how a job ends.
 
+mod sweeps;
+
 use causeway_harness::{Lab, Process, Signal, compile, eventually};
 
 const LAB: &str = "--domain home:2 --domain east:1 --rtt-ms 10";
@@ -121,6 +123,8 @@ fn no_process_outlives_an_interrupted_job_or_a_closed_pipe() {
     let stubborn = start("trap \"echo no\" TERM");
     stubborn.signal(Signal::TERM);
     stubborn.wait_for_lines("no", 2);
+    // Within a second it would count as the same.
+    std::thread::sleep(std::time::Duration::from_secs(1));
     stubborn.signal(Signal::TERM);
     stubborn.wait().failed().said("cancelled");
 

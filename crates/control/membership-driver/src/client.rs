@@ -20,7 +20,7 @@ use crate::{COMMAND_SERVICE, Clock, Links};
 type Answer = Result<Reply, Unanswered>;
 
 enum Call {
-    Request(Request, oneshot::Sender<Answer>),
+    Request(Token, Request, oneshot::Sender<Answer>),
     Watch(watch::Sender<Arc<Job>>),
 }
 
@@ -197,7 +197,15 @@ impl Client {
 
     /// Sends a signal to every rank, once.
     pub async fn signal(&self, job: JobId, signal: i32) -> anyhow::Result<()> {
-        self.ask(Request::Signal(job, signal)).await.map(drop)
+        // It is repeated until a leader answers, and its token keeps it from being logged twice.
+        let token = Token(rand::random());
+        loop {
+            match self.call_as(token, Request::Signal(job, signal)).await {
+                Ok(Reply::Error(reason)) => bail!(reason),
+                Ok(_) => return Ok(()),
+                Err(_) => tokio::time::sleep(TICK).await,
+            }
+        }
     }
 
     /// Keeps nodes, with their names, from taking ranks. It moves none.
@@ -305,8 +313,12 @@ impl Client {
     }
 
     async fn call(&self, request: Request) -> Answer {
+        self.call_as(Token(rand::random()), request).await
+    }
+
+    async fn call_as(&self, token: Token, request: Request) -> Answer {
         let (sender, answer) = oneshot::channel();
-        self.calls.send(Call::Request(request, sender)).ok();
+        self.calls.send(Call::Request(token, request, sender)).ok();
         answer.await.unwrap_or(Err(Unanswered { was_sent: true }))
     }
 }
@@ -329,8 +341,7 @@ async fn serve(mesh: Mesh, mut calls: mpsc::UnboundedReceiver<Call>) {
         tokio::select! {
             (registrar, link) = registrars.next() => requester.handle(registrar, link, clock.now()),
             Some(call) = calls.recv() => match call {
-                Call::Request(request, answer) => {
-                    let token = Token(rand::random());
+                Call::Request(token, request, answer) => {
                     waiting.insert(token, answer);
                     requester.request(token, request, clock.now());
                 }

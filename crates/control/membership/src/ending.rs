@@ -160,13 +160,23 @@ impl Job {
             Some(Ending::ConsoleLost) if is_kept => KEPT_STATUS,
             _ if is_kept && !is_signalled => KEPT_STATUS,
             Some(Ending::ConsoleLost) => 1,
-            _ if self.recovery_failure().is_some() => 1,
+            _ if self.recovery_failure().is_some() || self.has_lost_work() => 1,
             _ => code.unwrap_or(self.fault.is_some().into()),
         }
     }
 
     /// Why the job failed, for its user. A job that has not failed has nothing to say.
     pub fn failure(&self) -> Option<String> {
+        let cause = self.first_failure()?;
+        Some(match self.incomplete_nodes() {
+            Some(nodes) => {
+                format!("{cause}; what ranks last wrote or printed on {nodes} may be missing")
+            }
+            None => cause,
+        })
+    }
+
+    fn first_failure(&self) -> Option<String> {
         match self.ending() {
             Some(Ending::Cancelled) => return Some("it was cancelled".into()),
             Some(Ending::ConsoleLost) => return Some("its `run` command stopped answering".into()),

@@ -73,9 +73,9 @@ pub enum Event {
     PruneHosts,
     /// Whatever its ranks exit with, the job has failed, for this reason. One that can be kept ends at once.
     Fail(String),
-    /// As `Lost`, for nodes of a finished job whose ranks had all exited, and so do not die.
+    /// As `Lost`, for nodes of an ending job whose ranks had all exited, and so do not die.
     LostFinished(Vec<NodeId>),
-    /// The job has finished, and needs nothing more of these nodes unless it rolls back.
+    /// The job is ending, and needs nothing more of these nodes unless it rolls back.
     Finished(Vec<NodeId>),
     /// Adds to the job's allowances.
     Allow(Allowances),
@@ -84,6 +84,10 @@ pub enum Event {
     /// Gives such a move a spare in place of each of these targets.
     Redirect(Vec<(NodeId, NodeEntry)>),
     Batch(crate::Batch),
+    /// Some of what dead ranks wrote or printed on these nodes will never be home.
+    Incomplete(Vec<NodeId>),
+    /// All of this world's ranks have called `MPI_Finalize`, and some stay in the job for their sessions.
+    Finalized(WorldId),
 }
 
 impl Event {
@@ -193,10 +197,13 @@ impl Job {
             (Event::PruneHosts, None) => self.prune_hosts(),
             (Event::SetSends(mode), _) => Arc::make_mut(&mut self.spec).settings.sends = *mode,
             (Event::Protect(event), _) => self.protect(event)?,
-            (Event::Signal(token, signal), _) => self.signals.push((*token, *signal)),
+            (Event::Signal(token, signal), _) => self.add_signal(*token, *signal),
+            (Event::Incomplete(nodes), _) => self.closing.incomplete.extend(nodes),
+            (&Event::Finalized(world), _) if running => _ = self.closing.finalized.insert(world),
             (&Event::End(ending @ Ending::ConsoleLost), _) if !self.is_doomed() => {
                 self.shelve(ending)
             }
+            (Event::End(Ending::ConsoleLost), _) => self.closing.is_console_lost = true,
             (Event::End(ending), _) if !self.is_doomed() => self.end(*ending),
             (Event::Close, _) if !running => self.close(),
             _ => return Err(Misfit::Step),
@@ -399,6 +406,9 @@ impl Job {
             let seats = members.iter().filter_map(|&member| before.seat(member));
             Arc::make_mut(&mut self.leavers)
                 .extend(seats.map(|&seat| (seat.member, Leaver { seat, epoch: map.epoch() })));
+        } else if let Change::Rollback { .. } = change {
+            self.closing = Default::default();
+            self.repeat_signals();
         }
         self.kept_bytes += codec::encode(&change).len();
         self.changes.push(Arc::new(change));
@@ -443,7 +453,7 @@ impl Job {
     /// Whether a death has left a host with nothing of the job's.
     pub(crate) fn has_idle_hosts(&self) -> bool {
         self.attempt.is_none()
-            && self.changes.last().is_some_and(|change| matches!(**change, Change::Failure(_)))
+            && self.is_in_failure_epoch()
             && self.needed_hosts().len() < self.hosts.len()
     }
 
@@ -457,6 +467,7 @@ impl Job {
     }
 
     pub(crate) fn lose(&mut self, nodes: &BTreeSet<NodeId>) -> Result<(), Misfit> {
+        self.note_unsettled_ranks(nodes);
         let seats = self.map().seats().iter().chain(self.leavers().map(|leaver| &leaver.seat));
         let lost = seats.filter(|seat| nodes.contains(&seat.node));
         self.bury(lost.map(|seat| (seat.member, Cause::NodeLost)).collect())?;

@@ -10,17 +10,22 @@ use causeway_wire::{
 use serde::{Deserialize, Serialize};
 
 use crate::chain::Chain;
+use crate::closing::Closing;
 use crate::forgetting::SpawnAnswer;
 use crate::history::replay;
 use crate::numbered::Numbered;
 use crate::planted::{Bug, planted};
 use crate::protection::Protection;
+use crate::signals::SignalScope;
 use crate::{
     Attempt, ConsoleSite, Death, Ending, Incarnation, Mark, Misfit, NodeEntry, Token, Verdict,
 };
 
 /// The most members that a job holds at once.
 pub const MEMBERS_MAX: usize = 1 << 18;
+
+/// The member that gets the job's standard input.
+pub const READER: MemberId = MemberId(0);
 
 pub(crate) const UNKNOWN_NODE: &str = "an unknown node";
 
@@ -93,6 +98,10 @@ pub struct Job {
     /// See [`Creation::format`](crate::Creation::format).
     #[serde(deserialize_with = "stored::since_8")]
     pub(crate) format: u32,
+    #[serde(deserialize_with = "stored::since_8")]
+    pub(crate) closing: Closing,
+    #[serde(deserialize_with = "stored::since_8")]
+    pub(crate) signal_scope: SignalScope,
 }
 
 impl Job {
@@ -154,6 +163,8 @@ impl Job {
             batch: None,
             finished: Arc::default(),
             format: stored::FORMAT,
+            closing: Closing::default(),
+            signal_scope: SignalScope::default(),
         };
         job.arm();
         Ok(job)
@@ -207,6 +218,11 @@ impl Job {
     pub fn changes_since(&self, epoch: Epoch) -> impl Iterator<Item = &Change> {
         let known = epoch.index().checked_sub(self.first.epoch().index());
         self.changes.iter().skip(known.unwrap_or(usize::MAX)).map(|change| &**change)
+    }
+
+    /// Whether a death has made the current epoch.
+    pub(crate) fn is_in_failure_epoch(&self) -> bool {
+        self.changes.last().is_some_and(|change| matches!(**change, Change::Failure(_)))
     }
 
     /// Every epoch that is not forgotten.
@@ -301,7 +317,7 @@ impl Job {
         WorldId(self.greetings.count() as u32 + 1)
     }
 
-    /// Every signal that was sent to the job. An agent passes on those that come while it watches.
+    /// Every signal that was sent to the job.
     pub fn signals(&self) -> impl ExactSizeIterator<Item = i32> {
         self.signals.iter().map(|&(_, signal)| signal)
     }

@@ -60,6 +60,9 @@ impl Job {
             decided: self.decided(),
             drained: self.drained,
             dismissed,
+            is_world_finalized: self
+                .seat(member)
+                .is_some_and(|seat| self.closing.finalized.contains(&seat.world)),
         }
     }
 

@@ -9,13 +9,13 @@ mod transit;
 use std::collections::{BTreeMap, BTreeSet};
 
 use causeway_wire::local::{RankState, SpawnRequest, Stage};
-use causeway_wire::{AttemptId, Change, MemberId, NodeId, Seat, WorldId};
+use causeway_wire::{AttemptId, Change, Epoch, MemberId, NodeId, Seat, WorldId};
 use serde::{Deserialize, Serialize};
 
 use self::images::is_settled;
 pub use self::images::{Blame, CaptureStep, ImageAction, ImageFacts, Progress, Setback};
 use crate::planted::{Bug, planted};
-use crate::{Attempt, Cause, Ending, Exit, Finding, Incarnation, Job, Life, Phase, Report};
+use crate::{Attempt, Cause, Exit, Finding, Incarnation, Job, Life, Phase, Report};
 
 /// The exit status of a new copy that could not be finished.
 const ABANDONED_STATUS: i32 = 125;
@@ -40,6 +40,8 @@ pub struct Process {
     pub exit: Option<Exit>,
     /// It has been given some of the job's standard input.
     pub has_input: bool,
+    /// The epoch in which it finished with MPI, if it has.
+    pub finalized_in: Option<Epoch>,
     /// Its requests that [`Job::spawned`] has no answer to. Answered ones are ignored.
     pub spawns: Vec<SpawnRequest>,
 }
@@ -198,7 +200,7 @@ impl Reviewer<'_> {
                 let stage = process.and_then(|process| process.state).map(|state| state.stage);
                 if process.is_some_and(|process| open_spawn(job, process).is_some()) {
                     self.refuse(Attempt::GAVE_WAY);
-                } else if stage == Some(Stage::Finalizing) {
+                } else if matches!(stage, Some(Stage::Finalizing | Stage::Resting)) {
                     self.refuse(
                         "the program reached MPI_Finalize before a barrier that could resize it",
                     );
@@ -250,7 +252,7 @@ impl Reviewer<'_> {
         let cause = match (process.state.map(|state| state.stage), &process.exit) {
             (Some(Stage::Aborted(code)), _) => Cause::Aborted(code),
             (_, Some(exit)) => Cause::Exited(exit.clone()),
-            (Some(Stage::Finalizing), _) => {
+            (Some(Stage::Finalizing | Stage::Resting), _) => {
                 return self.refuse("a new rank reached MPI_Finalize without calling MPI_Barrier");
             }
             (Some(Stage::Waiting(site)), _) => return self.find(Finding::Site(site), true),
@@ -341,11 +343,13 @@ impl Reviewer<'_> {
     fn review_member(&mut self, seat: &Seat, process: &Process) {
         let (job, member) = (self.job, seat.member);
         let stage = process.state.map(|state| state.stage);
-        let finished = matches!(stage, Some(Stage::Finalizing | Stage::Drained));
+        let finished = stage.is_some_and(Stage::may_exit);
         let alive = process.exit.is_none();
         self.find(Finding::Occupied, alive);
         self.find(Finding::Unsettled, job.can_freeze() && !is_settled(job, process));
         self.find(Finding::UsesMpi, stage.is_some());
+        let went_on = process.finalized_in.is_none_or(|epoch| epoch >= job.epoch());
+        self.find(Finding::WentOn, went_on && job.is_in_failure_epoch());
         match (stage, &process.exit) {
             (Some(Stage::Aborted(code)), _) => self.report_death(member, Cause::Aborted(code)),
             (_, None) => {}
@@ -380,6 +384,7 @@ impl Reviewer<'_> {
             return;
         }
         self.find(Finding::Active(seat.world), !finished);
+        self.find(Finding::Resting(seat.world), stage == Some(Stage::Resting));
         // A founder that has not called `MPI_Init` will get every epoch when it does.
         let is_awaited = process.state.is_some() || process.copy.made_by != AttemptId(0);
         let behind = if is_awaited { Finding::Adopting } else { Finding::Lagging };
@@ -420,8 +425,7 @@ impl Reviewer<'_> {
 
     fn review_end(&mut self) {
         let is_open = |finding: &Finding| matches!(finding, Finding::Occupied | Finding::Death(..));
-        let has_finished =
-            self.job.life() == Life::Ending(Ending::Finished) && !self.findings.iter().any(is_open);
+        let has_finished = self.job.life() != Life::Running && !self.findings.iter().any(is_open);
         self.find(Finding::Finished(self.job.epoch()), has_finished);
     }
 }

@@ -74,11 +74,17 @@ pub enum Finding {
     },
     /// A rank stands still until the console has taken its output. It only explains a wait.
     Unread,
-    /// The job has finished in this epoch, and needs nothing more of the node. Unlike the others this stays
+    /// The job is ending in this epoch, and needs nothing more of the node. Unlike the others this stays
     /// true of later versions. The leader hears of it apart from the domain's report.
     Finished(Epoch),
     /// A node's largest image has about two to the power of this many bytes. It only guides the choice of a code.
     ImageSize(u8),
+    /// Some of what a dead rank wrote or printed on this node will never be home.
+    Incomplete(NodeId),
+    /// A rank of this world has called `MPI_Finalize`, and may yet open a session.
+    Resting(WorldId),
+    /// A rank has outlived the deaths of this epoch before it finished.
+    WentOn,
 }
 
 impl Finding {

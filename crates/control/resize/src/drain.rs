@@ -81,9 +81,9 @@ async fn heed_warning(client: &Client, id: JobId) -> anyhow::Result<Heeded> {
     client.await_warning(id).await?;
     let nodes = gather(client, id).await?;
     let job = client.job_by_id(id).await?;
-    if job.life() != Life::Running {
+    if job.is_doomed() {
         return Ok(Heeded::JobEnded);
-    } else if nodes.is_empty() {
+    } else if nodes.is_empty() || job.life() != Life::Running {
         sleep(GATHER_POLL).await;
         return Ok(Heeded::Done);
     }

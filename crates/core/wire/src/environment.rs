@@ -20,6 +20,9 @@ pub const PMI_DESCRIPTOR_TEXT: &str = "0250";
 /// Launchers that speak PMI set one of these in each process that they start.
 pub const LAUNCHER_VARIABLES: [&str; 3] = [PMI_VARIABLE, "PMI_PORT", "PMIX_RANK"];
 
+/// Set in an allocation, where a signal may go to every process.
+pub const SLURM_VARIABLE: &str = "SLURM_JOB_ID";
+
 /// Gives ranks the N of `--elastic=N`.
 pub const STEP_BARRIERS_VARIABLE: &str = "CAUSEWAY_BARRIERS_PER_STEP";
 

@@ -141,6 +141,12 @@ pub enum ToAgent {
         copy: u64,
         shared: Shared,
     },
+    /// In the same way: the rank enters or leaves its handler for `SIGTERM`. The agent hangs up once it has noted that.
+    Sigterm {
+        job: JobId,
+        copy: u64,
+        is_in_handler: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -168,6 +174,15 @@ pub enum Stage {
     Aborted(i32),
     /// Every rank of the world stays in a barrier, for a join or leave that has yet to be offered.
     Held,
+    /// As `Finalizing`, or past that call, in a process that stays in its job since it may open another session.
+    Resting,
+}
+
+impl Stage {
+    /// Whether the rank has finished with MPI.
+    pub fn may_exit(self) -> bool {
+        matches!(self, Self::Finalizing | Self::Drained | Self::Resting)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -306,6 +321,8 @@ pub struct Notice {
     pub drained: Epoch,
     /// Nobody needs this rank any more: `MPI_Finalize` may return, and a leaver may exit.
     pub dismissed: bool,
+    /// Every rank of its world has called `MPI_Finalize`, so one that is [`Stage::Resting`] may return from it.
+    pub is_world_finalized: bool,
     /// Replaces the mode that the rank was welcomed with.
     pub sends: Option<SendMode>,
 }

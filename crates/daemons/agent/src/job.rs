@@ -39,7 +39,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_keeper::ToKeeper;
-use causeway_membership::{Action, Ending, Facts, Finding, ImageAction, Job, review};
+use causeway_membership::{Action, Facts, Finding, ImageAction, Job, review};
 use causeway_wire::JobId;
 
 use self::copying::Copier;
@@ -62,10 +62,10 @@ use self::terminal::Terminal;
 pub use self::turns::SERVICE as TURN_SERVICE;
 use crate::node::Node;
 
-/// How often to repeat what nothing confirms at once: a release, or a look at a silent console.
+/// How often to repeat what nothing confirms at once: a release, or a look at a rank that has signals to come.
 const REPEAT_DELAY: Duration = Duration::from_millis(100);
 
-/// How long the console of a job that is over here may be silent before its output and writes are dropped.
+/// How long the console of a job that has left this node may be silent before a failed joiner's last words are dropped.
 const CONSOLE_SILENCE_MAX: Duration = Duration::from_secs(10);
 
 /// It lasts for one of the job's timelines, so that nothing of an older one can be left in it.
@@ -152,12 +152,11 @@ impl LocalJob {
             let recovered = self.processes.table().values().all(|process| !process.unknown);
             if let Some(job) = replica.filter(|_| recovered) {
                 repeat = self.reconcile(&job);
-                if job.is_doomed() && self.console_is_gone(&job) {
+                if job.has_lost_console() {
                     // A process that waits for a file cannot die until its mount does.
                     self.mount.stop();
                     self.processes.tell_keepers(ToKeeper::Quit);
                 }
-                repeat |= job.is_doomed();
             }
             tokio::select! {
                 () = self.scope.review_wanted() => {}
@@ -204,10 +203,6 @@ impl LocalJob {
         self.processes.tell_keepers(ToKeeper::Quit);
     }
 
-    fn console_is_gone(&self, job: &Job) -> bool {
-        self.is_console_silent() || job.ending() == Some(Ending::ConsoleLost)
-    }
-
     fn is_console_silent(&self) -> bool {
         self.terminal.silence() > CONSOLE_SILENCE_MAX
     }
@@ -218,6 +213,7 @@ impl LocalJob {
         self.launcher.caches.follow(job);
         self.mount.doubt_files(self.moves.step().is_some());
         let delivers = self.temporary.deliver(job);
+        self.processes.review_sigterms(job);
         let mut processes = self.processes.table_mut();
         for (copy, process) in
             processes.extract_if(.., |_, process| process.forgotten && process.finished)
@@ -250,11 +246,11 @@ impl LocalJob {
             job.attempt().is_some() && self.processes.table().values().any(Process::is_flushing);
         review.report.findings.extend(is_unread.then_some(Finding::Unread));
         review.report.findings.extend(self.scope.node.images.size(self.scope.id));
-        let finished = Finding::Finished(job.epoch());
-        review
-            .report
-            .findings
-            .retain(|it| *it != finished || !delivers && !self.temporary.leaves_files());
+        let (finished, loss) = (Finding::Finished(job.epoch()), self.processes.late_loss(job));
+        review.report.findings.extend(loss.clone());
+        review.report.findings.retain(|it| {
+            *it != finished || loss.is_none() && !delivers && !self.temporary.leaves_files()
+        });
         self.scope.node.follower.report(self.scope.id, review.report);
         for action in review.image_actions {
             match action {
@@ -268,6 +264,7 @@ impl LocalJob {
         for action in review.actions {
             repeat |= self.act(job, action);
         }
+        self.processes.resume_found();
         repeat |= self.processes.pass_signals(job);
         self.ranks.inform(job);
         repeat

@@ -35,6 +35,10 @@ pub async fn rank(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> {
             };
             Ok(writer.write_all(&codec::encode(&answer)).await?)
         }
+        ToAgent::Sigterm { job, copy, is_in_handler } => {
+            agent.find(job).inspect(|job| job.processes.note_handler(copy, is_in_handler));
+            Ok(())
+        }
         ToAgent::Hello { .. } | ToAgent::FenceWanted(_) => {
             Ok(writer.write_all(&codec::frame(&ToRank::Orphaned)).await?)
         }

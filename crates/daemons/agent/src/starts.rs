@@ -36,8 +36,10 @@ impl Starts {
 
     /// Call this before a job's first ranks start.
     pub fn note(&self, job: JobId) {
-        self.lives.borrow_mut().iter_mut().for_each(|(_, at)| *at = Some(job).max(*at));
-        self.store();
+        if self.lives.borrow().iter().any(|&(_, highest)| highest < Some(job)) {
+            self.lives.borrow_mut().iter_mut().for_each(|(_, at)| *at = Some(job).max(*at));
+            self.store();
+        }
     }
 
     /// If the write fails, the next agent knows nothing, and starts nothing that was due earlier.

@@ -6,11 +6,10 @@
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock};
-use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -36,6 +35,7 @@ use super::kept::Resumption;
 use super::protection::has_lost_files;
 use super::scope::Served;
 use super::spool::{self, Reader, Writer};
+use super::supervise::Scribe;
 use super::tenure::Tenure;
 use super::transcript::{Entry, Transcript};
 
@@ -128,7 +128,7 @@ pub struct Daemon {
     spool: File,
     served: OnceLock<Served>,
     /// Copies what this process says into the transcript.
-    scribe: Mutex<Option<JoinHandle<()>>>,
+    scribe: Mutex<Option<Scribe>>,
 }
 
 impl Daemon {
@@ -320,14 +320,7 @@ impl Daemon {
 
     /// From now on, what this process writes to its standard error goes to whoever attaches.
     fn keep_own_words(&self, book: &Arc<Book>) -> io::Result<()> {
-        let ((reader, writer), book) = (io::pipe()?, book.clone());
-        rustix::stdio::dup2_stderr(writer)?;
-        let copy = move || {
-            for line in BufReader::new(reader).split(b'\n').map_while(Result::ok) {
-                book.say(String::from_utf8_lossy(&line).trim_start_matches("causeway: ").into());
-            }
-        };
-        *self.scribe.lock().unwrap() = Some(causeway_process::thread::spawn(copy));
+        *self.scribe.lock().unwrap() = Some(Scribe::start(book)?);
         Ok(())
     }
 
@@ -335,8 +328,7 @@ impl Daemon {
     pub fn leave(&self, book: &Book, outcome: anyhow::Result<u8>) -> anyhow::Result<u8> {
         let Some(scribe) = self.scribe.lock().unwrap().take() else { return outcome };
         outcome.as_ref().err().inspect(|error| eprintln!("causeway: {error:#}"));
-        rustix::stdio::dup2_stderr(File::create("/dev/null")?)?;
-        let _ = scribe.join();
+        drop(scribe);
         if book.open().is_closed {
             let status = outcome.unwrap_or(1);
             book.enter(Entry::Exit(status));

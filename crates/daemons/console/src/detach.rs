@@ -22,14 +22,14 @@ use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
 use super::daemon::{Duty, home_nodes};
-use super::hosts::Host;
 use super::kept::{KeptJob, Resumption};
+use super::options::Placement;
 use super::{sponsor, spool, tenure};
 
 /// If this many nodes do not see the job's directory, home has no shared storage for it.
 const NODES_TRIED_MAX: usize = 3;
 
-/// How long to wait for a node that has fallen silent since it was listed. It covers `--wait`'s last look too.
+/// How long to wait for a node that has fallen silent since it was listed.
 const CONSOLE_START_TIME_MAX: Duration = Duration::from_secs(120);
 
 /// A program that has neither failed to start nor reached `MPI_Init` by then is taken to run.
@@ -67,7 +67,7 @@ pub async fn start(
     client: &Client,
     arguments: Vec<OsString>,
     (spool, resumption): (TempDir, Option<Resumption>),
-    hosts: &[Host],
+    placement: &Placement,
     allocation: &BTreeSet<NodeId>,
     limits: Limits,
     json: bool,
@@ -78,7 +78,7 @@ pub async fn start(
         Credentials::load(&cluster, cluster.home(), Role::Operator)?.delegate(delegation)?;
     let duty = Duty {
         arguments,
-        hosts: hosts.into(),
+        hosts: placement.hosts.clone(),
         limits,
         credentials,
         sponsor: client.mesh().id(),
@@ -90,7 +90,7 @@ pub async fn start(
     };
     let listener = client.mesh().listen(sponsor::SERVICE);
     let started = tokio::select! {
-        started = start_console(client, &duty, allocation) => started,
+        started = start_console(client, &duty, allocation, placement.wait) => started,
         never = sponsor::serve(client, listener, delegation) => match never {},
     };
     let id = started?;
@@ -127,11 +127,14 @@ async fn start_console(
     client: &Client,
     duty: &Duty,
     allocation: &BTreeSet<NodeId>,
+    wait: Option<Duration>,
 ) -> anyhow::Result<JobId> {
+    // A console that loses the race for the name waits for it again.
+    let limit = CONSOLE_START_TIME_MAX.saturating_add(wait.unwrap_or_default());
     let spool = Path::new(&duty.spool);
     let mut refusal = "home has no node".to_owned();
     for node in home_nodes(client, None, allocation).await?.iter().rev().take(NODES_TRIED_MAX) {
-        let outcome = timeout(CONSOLE_START_TIME_MAX, duty.assign(client, node)).await;
+        let outcome = timeout(limit, duty.assign(client, node)).await;
         let outcome = outcome.map_err(io::Error::from).flatten();
         let outcome = outcome.with_context(|| {
             format!("{} did not say whether it has started the job; see `causeway status`", node.1)

@@ -5,19 +5,45 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
-use causeway_membership::{ConsoleSite, Job, Origin};
+use anyhow::{Context, anyhow, bail};
+use causeway_membership::{ConsoleSite, Job, Origin, name_taken};
 use causeway_membership_driver::Client;
 use causeway_mesh::{Listener, Stream};
 use causeway_wire::{Delegation, HostId, JobSpec, Lane, Seat};
+use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
+
+use crate::waiting::check_name;
 
 pub const SERVICE: &str = "create-job";
 
 /// The registrars answer far sooner, so `run` has gone.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(120);
 
-type Creation = (JobSpec, Vec<Seat>, ConsoleSite, Option<Arc<Origin>>);
+#[derive(Serialize, Deserialize)]
+pub struct Creation {
+    pub spec: JobSpec,
+    pub seats: Vec<Seat>,
+    pub site: Option<ConsoleSite>,
+    pub origin: Option<Arc<Origin>>,
+    /// Whether it is to follow the last job with its name.
+    pub is_queued: bool,
+}
+
+impl Creation {
+    /// It takes the operator's rights.
+    pub async fn submit(self, client: &Client) -> anyhow::Result<Arc<Job>> {
+        let Self { spec, seats, site, origin, is_queued } = self;
+        // While no registrar answers, the name may be taken.
+        if is_queued && check_name(client, &spec.name).await.is_err() {
+            bail!(name_taken(&spec.name));
+        }
+        match origin {
+            Some(origin) => client.resume(spec, seats, origin).await,
+            None => client.create(spec, seats, site).await,
+        }
+    }
+}
 
 pub async fn ask(client: &Client, sponsor: HostId, creation: Creation) -> anyhow::Result<Arc<Job>> {
     let (mut reader, mut writer) =
@@ -45,10 +71,6 @@ pub async fn serve(client: &Client, mut listener: Listener, delegation: Delegati
 
 async fn create(client: &Client, stream: Stream) -> std::io::Result<()> {
     let (mut reader, mut writer) = stream.messages();
-    let (spec, seats, site, origin): Creation = reader.expect().await?;
-    let created = match origin {
-        Some(origin) => client.resume(spec, seats, origin).await,
-        None => client.create(spec, seats, Some(site)).await,
-    };
+    let created = Creation::submit(reader.expect().await?, client).await;
     writer.send(&created.map_err(|error| format!("{error:#}"))).await
 }

@@ -10,7 +10,7 @@ use causeway_agent::console::{Context, Scratch};
 use causeway_files::{MountTable, Server, Trouble};
 use causeway_history::command::Run;
 use causeway_keeper::{Limits, Places, RANKS_SIGNALS};
-use causeway_membership::{Job, Life, Origin, name_taken};
+use causeway_membership::{Job, Origin, name_taken};
 use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
 use causeway_undo::Journal;
@@ -23,10 +23,11 @@ use crate::options::{Options, Part, Placement};
 use crate::output::OutputMode;
 use crate::protection::Protector;
 use crate::scope::Served;
-use crate::supervise::Signals;
+use crate::sponsor::Creation;
+use crate::supervise::{Scribe, Signals};
 use crate::tenure::Tenure;
 use crate::transcript::Entry;
-use crate::waiting::Waiting;
+use crate::waiting::{Waiting, check_name};
 use crate::{advice, attendant, detach, hosts, programs, scratch, sponsor, supervise};
 
 /// A job that is ready to start, or a detached one whose console this process may become.
@@ -91,12 +92,12 @@ impl<'a> Launch<'a> {
                 let spool = detach::make_spool(&self.programs[0], self.resumed.as_ref())?;
                 let allocation = places.1.clone();
                 let resumption = self.resumed.map(|it| it.pass_on(&cluster.file, options, places));
-                let (hosts, basis) = (&options.placement.hosts, (spool, resumption));
+                let (placement, basis) = (&options.placement, (spool, resumption));
                 return detach::start(
                     client,
                     arguments,
                     basis,
-                    hosts,
+                    placement,
                     &allocation,
                     self.limits,
                     json,
@@ -238,13 +239,21 @@ async fn run(
     };
     let (custodian, calls) = Custodian::new(client, tenure, invocation, resumed);
     // A daemon that is told to end does so, and a standby takes over.
-    let signals = tenure.daemon.is_none().then(|| Signals::catch(&RANKS_SIGNALS)).transpose()?;
+    let mut signals =
+        tenure.daemon.is_none().then(|| Signals::catch(&RANKS_SIGNALS)).transpose()?;
     let job = match &tenure.inherited {
         None => {
             let founder = (tenure.daemon.as_deref(), origin);
-            create(client, spec, seats, founder, options.name.is_none(), waiting).await?
+            match create(client, (spec, seats), founder, options, waiting, &mut signals).await? {
+                Created::Job(job) => job,
+                Created::Interrupted(status) => return Ok(status),
+            }
         }
         Some(job) => job.clone(),
+    };
+    let _scribe = match &tenure.daemon {
+        None => Scribe::start_if_in_file(&tenure.book)?,
+        Some(_) => None,
     };
     let attendant = attendant::Attendant::start(client, &job, console.parted.clone())?;
     tokio::spawn(advice::watch(client.mesh().clone(), client.watch(job.clone()), files));
@@ -259,7 +268,7 @@ async fn run(
         }
     };
     let status = tokio::select! {
-        status = supervise::until_closed(client, job.clone(), &console, &protector, &custodian) => status,
+        status = supervise::until_closed(client, job.clone(), (&console, tenure), &protector, &custodian) => status,
         status = interrupted => status,
     };
     tenure.book.print_held_output().await;
@@ -288,24 +297,19 @@ async fn place(
     let wanted: Vec<_> = named.map(|domain| domain.id).chain([DomainId::HOME]).collect();
     let attempt = async || {
         // A job keeps its name for a while after its `run` was killed.
-        let taken = match wait.and(options.name.as_ref()) {
-            Some(name) => is_running(client, name).await.then(|| name_taken(name)),
-            None => None,
-        };
+        if let Some(name) = wait.and(options.name.as_ref())
+            && let Err(obstacle) = check_name(client, name).await
+        {
+            return Ok(Err(obstacle));
+        }
         let pool = causeway_fleet::pool(&client.domains(&wanted).await?, None);
         let seats = match hosts.is_empty() && ppn.is_none() {
             true => pool.first_seats(on, sizes).map_err(Into::into),
             false => hosts::deal(&pool, hosts, *ppn, sizes),
         };
-        let seats = taken.map_or(seats, |taken| Err(anyhow::anyhow!(taken)));
         Ok(seats.map(|seats| (seats, hosts::allocation(&pool, hosts))))
     };
     waiting.retry(attempt).await
-}
-
-/// If the registrars do not say, [`create`] finds out.
-async fn is_running(client: &Client, name: &str) -> bool {
-    client.job(name).await.is_ok_and(|job| job.spec().name == name && job.life() == Life::Running)
 }
 
 fn default_name(program: &Program) -> String {
@@ -316,25 +320,36 @@ fn default_name(program: &Program) -> String {
         .collect()
 }
 
+enum Created {
+    Job(Arc<Job>),
+    /// A signal came first, and this is the status with which to leave.
+    Interrupted(u8),
+}
+
 /// A name that the user did not choose gives way to a live job that has it.
 async fn create(
     client: &Client,
-    spec: JobSpec,
-    seats: Vec<Seat>,
+    (spec, seats): (JobSpec, Vec<Seat>),
     (daemon, origin): (Option<&Daemon>, Option<Arc<Origin>>),
-    may_rename: bool,
+    options: &Options,
     waiting: &mut Waiting,
-) -> anyhow::Result<Arc<Job>> {
-    let mut name = spec.name.clone();
+    signals: &mut Option<Signals>,
+) -> anyhow::Result<Created> {
+    let (mut name, may_rename) = (spec.name.clone(), options.name.is_none());
     let attempt = async || loop {
-        let named = JobSpec { name: name.clone(), ..spec.clone() };
-        let created = match (daemon, &origin) {
-            (None, Some(origin)) => client.resume(named, seats.clone(), origin.clone()).await,
-            (Some(daemon), _) => {
-                let creation = (named, seats.clone(), daemon.site(), origin.clone());
-                sponsor::ask(client, daemon.sponsor(), creation).await
-            }
-            (None, None) => client.create(named, seats.clone(), None).await,
+        if let Some(status) = signals.as_mut().and_then(Signals::interruption) {
+            return Ok(Ok(Created::Interrupted(status)));
+        }
+        let creation = Creation {
+            spec: JobSpec { name: name.clone(), ..spec.clone() },
+            seats: seats.clone(),
+            site: daemon.map(Daemon::site),
+            origin: origin.clone(),
+            is_queued: !may_rename && options.placement.wait.is_some(),
+        };
+        let created = match daemon {
+            Some(daemon) => sponsor::ask(client, daemon.sponsor(), creation).await,
+            None => creation.submit(client).await,
         };
         match created {
             Err(error) if may_rename && error.to_string() == name_taken(&name) => {
@@ -342,7 +357,7 @@ async fn create(
             }
             // Another job that waited for the name has got it first.
             Err(error) if error.to_string() == name_taken(&name) => return Ok(Err(error)),
-            created => return created.map(Ok),
+            created => return created.map(|job| Ok(Created::Job(job))),
         }
     };
     waiting.retry(attempt).await

@@ -1,25 +1,32 @@
 //! Watching a job to its end: passing signals on, and saying what went wrong.
 
+mod scribe;
 mod signals;
+mod warnings;
 
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use causeway_membership::{Job, KEPT_STATUS};
-use causeway_membership_driver::{Client, JOB_FORGOTTEN};
-use causeway_wire::JobId;
+use causeway_membership::messages::ConsoleRequest;
+use causeway_membership::{Job, KEPT_STATUS, READER};
+use causeway_membership_driver::{Client, JOB_FORGOTTEN, NoLeader};
 
 use super::book::describe_break;
 use super::console::Console;
 use super::kept::Custodian;
 use super::protection::Protector;
+use super::tenure::Tenure;
 use super::transcript::Entry;
-pub use signals::Signals;
+pub use scribe::Scribe;
+pub use signals::{Signals, pass_signals};
 
 /// After this long, a job that is ending is said to be held up.
 const ENDING_TIME_USUAL: Duration = Duration::from_secs(10);
+
+/// How long a console that has nothing else to do waits for a leader.
+const LAST_LOGGING_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// The exit status when the reader of the output has left.
 pub const BROKEN_PIPE: u8 = 128 | libc::SIGPIPE as u8;
@@ -28,16 +35,21 @@ pub const BROKEN_PIPE: u8 = 128 | libc::SIGPIPE as u8;
 pub async fn until_closed(
     client: &Client,
     job: Arc<Job>,
-    console: &Console,
+    (console, tenure): (&Console, &Tenure),
     protector: &Arc<Protector>,
     custodian: &Arc<Custodian>,
 ) -> anyhow::Result<u8> {
-    let (mut deaths_told, mut delay_told) = (job.death_count(), false);
+    tokio::spawn(warnings::warn_if_unprotected(client.watch(job.clone())));
+    let (mut deaths_told, mut delay_told, mut has_reader) = (job.death_count(), false, true);
     let mut versions = client.watch(job);
     tokio::spawn(protector.clone().follow(client.clone(), custodian.clone(), versions.clone()));
     let job = loop {
         let job = versions.borrow_and_update().clone();
         console.follow(&job);
+        if has_reader && job.deaths().any(|death| death.member == READER && death.forgiven) {
+            has_reader = false;
+            warnings::fail_at_any_input(tenure);
+        }
         for death in job.deaths_since(deaths_told).filter(|death| death.forgiven) {
             eprintln!("causeway: {}; the job goes on without it", job.describe(death));
         }
@@ -71,6 +83,7 @@ pub async fn until_closed(
     }
     let have_files_failed = console.book.open().have_files_failed;
     protector.close(|| custodian.finish(&job));
+    log_last_failure(client, &job, console).await;
     match console.book.broken.borrow().as_ref() {
         _ if job.keeping_advice().is_some() => {}
         Some(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(BROKEN_PIPE),
@@ -83,6 +96,18 @@ pub async fn until_closed(
         return Err(returned.into());
     }
     Ok(conclude(&job).max((have_files_failed || is_spoilt).into()))
+}
+
+/// Held and unfinished lines are printed once the job is closed. If that fails, `status` and `attach` must say so too.
+async fn log_last_failure(client: &Client, job: &Job, console: &Console) {
+    let broken = console.book.broken.borrow().as_ref().map(describe_break);
+    let is_spoilt = console.book.open().printer.is_spoilt();
+    let spoilt = is_spoilt.then(|| "its output has lines that a rollback took back".to_owned());
+    if let Some(cause) = broken.or(spoilt).filter(|_| job.keeping_advice().is_none()) {
+        let request = || client.console(job.id(), ConsoleRequest::Fail(cause.clone()));
+        let logged = async { while request().await.is_err_and(|error| error.is::<NoLeader>()) {} };
+        tokio::time::timeout(LAST_LOGGING_TIME_MAX, logged).await.ok();
+    }
 }
 
 async fn keep_forgotten(
@@ -119,34 +144,4 @@ pub fn conclude(job: &Job) -> u8 {
         let _ = writeln!(io::stderr(), "causeway: job {name} is {advice}");
     }
     job.exit_code()
-}
-
-/// The first interrupt goes to the ranks, which may want to save their state. The second cancels
-/// the job, and the third returns, with the status with which to leave without waiting for that.
-pub async fn pass_signals(client: &Client, job: JobId, mut signals: Signals) -> u8 {
-    let mut interrupts = 0;
-    loop {
-        let number = signals.next().await;
-        let interrupted = signals.is_interrupt(number);
-        interrupts += u32::from(interrupted);
-        match interrupts {
-            2 if interrupted => order(client, job, None),
-            3 => return 128 | number as u8,
-            _ => order(client, job, Some(number)),
-        }
-    }
-}
-
-/// Sends the ranks a signal, or with none cancels the job, without holding up the console.
-fn order(client: &Client, job: JobId, signal: Option<i32>) {
-    let client = client.clone();
-    tokio::spawn(async move {
-        let sent = match signal {
-            Some(signal) => client.signal(job, signal).await,
-            None => client.cancel(job).await,
-        };
-        if let Err(error) = sent {
-            eprintln!("causeway: cannot reach the job's ranks: {error:#}");
-        }
-    });
 }

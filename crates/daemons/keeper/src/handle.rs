@@ -57,9 +57,22 @@ impl Keeper {
 
     /// Connects to a keeper that runs already. The first report is its hello, or that it is gone.
     pub fn find(socket: PathBuf, report: impl Fn(Report) + 'static) -> Self {
+        Self::find_after(std::future::ready(()), socket, report)
+    }
+
+    /// As [`Self::find`], but it reports nothing before `wait` has ended.
+    pub fn find_after(
+        wait: impl Future<Output = ()> + 'static,
+        socket: PathBuf,
+        report: impl Fn(Report) + 'static,
+    ) -> Self {
         let runs =
             |socket: &Path| running_keepers().is_ok_and(|all| all.iter().any(|at| at == socket));
-        Self::over(async move { connect(&socket, runs).await }, report)
+        let connection = async move {
+            wait.await;
+            connect(&socket, runs).await
+        };
+        Self::over(connection, report)
     }
 
     fn over(

@@ -9,6 +9,7 @@
 
 mod address;
 mod child;
+mod descendants;
 mod handle;
 mod pids;
 mod pipes;
@@ -22,6 +23,7 @@ mod witness;
 pub use address::running_keepers;
 pub use causeway_undo::{OpenFile, Places, Replaced, forget_undone, note_open_on_own_disk};
 pub use causeway_watch::{PERMIT_LIFETIME, Watched};
+pub use descendants::{kill_session, session_of};
 pub use handle::{Keeper, Report, living_tag};
 pub use pids::PidRule;
 pub use process::keep;
@@ -29,7 +31,7 @@ pub use protocol::{
     Channel, Chunk, Ending, FromKeeper, Haste, INPUT_BYTES_IN_FLIGHT_MAX, Input, Launch, Limits,
     ToKeeper,
 };
-pub use signals::{RANKS_SIGNALS, block_ranks_signals, is_ignored};
+pub use signals::{ECHO_DELAY_MAX, RANKS_SIGNALS, block_ranks_signals, is_ignored};
 pub use witness::WatchPlan;
 
 /// The descriptor under which a kept process finds the one that [`Keeper::start`] was given.

@@ -24,6 +24,7 @@ pub struct Outputs {
     added: Vec<(Channel, Vec<u8>)>,
     kept: VecDeque<Chunk>,
     kept_bytes: usize,
+    confirmed_bytes: usize,
     next: u64,
 }
 
@@ -38,7 +39,26 @@ impl Outputs {
 
     /// The pipes worth waiting for.
     pub fn readable(&self) -> impl Iterator<Item = &OwnedFd> {
-        self.pipes.iter().map(|(_, pipe)| pipe).filter(|_| self.kept_bytes < OUTPUT_BYTES_MAX)
+        self.pipes.iter().map(|(_, pipe)| pipe).filter(|_| !self.is_full())
+    }
+
+    /// Whether writers are being held back.
+    pub fn is_full(&self) -> bool {
+        self.kept_bytes >= OUTPUT_BYTES_MAX
+    }
+
+    pub fn confirmed_bytes(&self) -> usize {
+        self.confirmed_bytes
+    }
+
+    /// Takes what the pipes hold, and closes them. A stranger, such as a shared ssh connection, may keep one open for ever.
+    pub fn close(&mut self) -> io::Result<()> {
+        for (channel, pipe) in std::mem::take(&mut self.pipes) {
+            let mut bytes = vec![0; rustix::io::ioctl_fionread(&pipe)? as usize];
+            let length = rustix::io::read(&pipe, &mut bytes)?;
+            bytes[..length].chunks(CHUNK_BYTES_MAX).for_each(|it| self.add(channel, it.into()));
+        }
+        Ok(())
     }
 
     /// Puts in a chunk that came through no pipe. The next [`Self::read`] returns it.
@@ -73,6 +93,7 @@ impl Outputs {
     pub fn confirm(&mut self, before: u64) {
         while let Some(chunk) = self.kept.pop_front_if(|chunk| chunk.number < before) {
             self.kept_bytes -= chunk.bytes.len();
+            self.confirmed_bytes += chunk.bytes.len();
         }
     }
 

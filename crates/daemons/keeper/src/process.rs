@@ -16,11 +16,15 @@ use self::commands::{Commands, Fate};
 use crate::EXTRA_DESCRIPTOR;
 use crate::address::{Address, PROCESS_NAME};
 use crate::child::{self, Child};
+use crate::descendants::{Stopped, signal_descendant};
 use crate::pipes::{InputPipe, Outputs};
 use crate::pmi::{self, Pmi};
 use crate::protocol::{Channel, Ending, FromKeeper, Launch, ToKeeper};
-use crate::signals::{Signals, is_in_handler};
+use crate::signals::Signals;
 use crate::witness::Witness;
+
+/// With no agent for this long, the job is about to give the node up, and then no rank here may write.
+const ORPHAN_RUN_TIME_MAX: Duration = Duration::from_secs(9);
 
 /// With no agent for this long, the job has given the node up, and nobody else would end the rank.
 const ORPHAN_TIME_MAX: Duration = Duration::from_secs(120);
@@ -60,8 +64,12 @@ struct Keeper {
     agent: Option<UnixStream>,
     received: Vec<u8>,
     orphan_since: Option<Instant>,
+    /// Present if the process needs an agent.
+    stopped: Option<Stopped>,
+    is_under_slurm: bool,
     has_had_sigterm: bool,
-    is_terminated: bool,
+    /// Those that came while the process or its commands ran.
+    sigterms: u32,
     has_killed_leftovers: bool,
     is_killed: bool,
     tag: Vec<u8>,
@@ -79,7 +87,7 @@ struct Keeper {
 /// What the present agent has heard.
 #[derive(Default)]
 struct Told {
-    terminated: bool,
+    sigterms: u32,
     ending: bool,
     finished: bool,
     input_wanted: Option<u64>,
@@ -120,7 +128,9 @@ impl Keeper {
             received: Vec::new(),
             orphan_since: None,
             has_had_sigterm: false,
-            is_terminated: false,
+            sigterms: 0,
+            stopped: launch.needs_agent.then(Stopped::default),
+            is_under_slurm: launch.is_under_slurm,
             has_killed_leftovers: false,
             is_killed: false,
             tag: launch.tag,
@@ -144,6 +154,10 @@ impl Keeper {
                 if since.elapsed() > limit {
                     return Ok(());
                 }
+                // A shutdown may have ended the agent while the rank saves its work.
+                if since.elapsed() > ORPHAN_RUN_TIME_MAX && !self.has_had_sigterm {
+                    self.stopped.iter_mut().for_each(Stopped::extend);
+                }
                 let _ = self.address.renew();
             }
             let [connecting, speaking, ended, signalled, called] = self.wait()?;
@@ -156,10 +170,7 @@ impl Keeper {
             }
             if ended {
                 self.commands.iter().try_for_each(|it| child::hear_deaths(&it.deaths))?;
-                let pid = self.child.as_ref().map(|child| child.pid.as_raw_pid() as u32);
-                let is_handling = pid.is_some_and(|pid| is_in_handler(pid, libc::SIGTERM));
                 self.end_child(Child::collect)?;
-                self.is_terminated |= is_handling && self.child.is_none();
             }
             if speaking {
                 self.receive();
@@ -180,8 +191,8 @@ impl Keeper {
     fn hear_signals(&mut self) {
         while let Some(signal) = self.signals.receive() {
             self.has_had_sigterm |= signal == libc::SIGTERM;
-            self.is_terminated |=
-                signal == libc::SIGTERM && (self.child.is_some() || self.commands.is_some());
+            let runs = self.child.is_some() || self.commands.is_some();
+            self.sigterms += u32::from(signal == libc::SIGTERM && runs);
             self.tell(&FromKeeper::Signalled);
         }
     }
@@ -261,14 +272,13 @@ impl Keeper {
         let pid = self.child.as_ref().map(|child| child.pid.as_raw_pid());
         match message {
             ToKeeper::Tag(tag) => self.tag = tag,
-            ToKeeper::Signal(signal) | ToKeeper::SignalGroup(signal)
-                if self.signals.is_echo(signal) => {}
-            ToKeeper::Signal(signal) => {
-                pid.into_iter().for_each(|pid| child::send_signal(pid, signal))
+            ToKeeper::Signal { number, .. }
+                if self.is_under_slurm && self.signals.is_echo(number) => {}
+            ToKeeper::Signal { number, to_group, also } => {
+                pid.inspect(|&pid| child::send_signal(if to_group { -pid } else { pid }, number));
+                also.inspect(|&pid| signal_descendant(pid, number));
             }
-            ToKeeper::SignalGroup(signal) => {
-                pid.into_iter().for_each(|pid| child::send_signal(-pid, signal))
-            }
+            ToKeeper::Resume => self.stopped.iter_mut().for_each(Stopped::resume),
             ToKeeper::Kill => {
                 self.is_killed = true;
                 self.end_child(|child| child.kill().map(Some))?;
@@ -341,11 +351,12 @@ impl Keeper {
             if let Some(fate) = commands.review(&mut self.outputs) {
                 (self.commands, self.has_killed_leftovers) = (None, fate == Fate::Killed);
                 self.witness.check_reads();
+                self.outputs.close()?;
             }
             news.extend(self.outputs.read().cloned().map(FromKeeper::Output));
         }
-        if self.is_terminated && !std::mem::replace(&mut self.told.terminated, true) {
-            news.push(FromKeeper::Terminated);
+        if std::mem::replace(&mut self.told.sigterms, self.sigterms) < self.sigterms {
+            news.push(FromKeeper::Terminated(self.sigterms));
         }
         let reads = self.witness.were_reads_current();
         // Only a success waits for the check, and one that is cut short is none.

@@ -28,6 +28,10 @@ pub struct Launch {
     pub reads_input: bool,
     /// Whether to end it if it loads stock MPICH.
     pub watches_pmi: bool,
+    /// Whether it stands still while the keeper has had no agent for as long as a node may be silent.
+    pub needs_agent: bool,
+    /// Whether a signal that reaches the keeper has reached the process too.
+    pub is_under_slurm: bool,
     /// Without one, any pid will do.
     pub pids: Option<Box<crate::PidRule>>,
     pub watch: Option<Box<WatchPlan>>,
@@ -122,10 +126,13 @@ pub enum ToKeeper {
     /// The first message to a new keeper.
     Launch(Launch),
     Tag(Vec<u8>),
-    /// Signals the process that was launched.
-    Signal(i32),
-    /// Signals its whole process group, as a terminal would.
-    SignalGroup(i32),
+    /// Signals the process that was launched, and its whole process group if `to_group`, as a terminal would.
+    Signal {
+        number: i32,
+        to_group: bool,
+        /// A descendant that gets it too.
+        also: Option<u32>,
+    },
     /// Kills it and all its descendants. Their output is still delivered.
     Kill,
     /// The console has all output before this chunk.
@@ -141,6 +148,8 @@ pub enum ToKeeper {
     Quit,
     /// The job cannot wait long for the commands that the ended process has left running.
     Hurry(Haste),
+    /// A new agent has found that the job still wants the process. See [`Launch::needs_agent`].
+    Resume,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -168,8 +177,8 @@ pub enum FromKeeper {
     },
     /// The keeper itself has had one of the signals that are meant for ranks.
     Signalled,
-    /// It has had a `SIGTERM` while the process or its commands ran, or the process has ended in its handler for one.
-    Terminated,
+    /// It has had this many `SIGTERM`s while the process or its commands ran.
+    Terminated(u32),
     /// The commands that the process left running have been killed. This comes before [`Self::Finished`].
     KilledLeftovers,
     /// The launched process has ended. Output may follow.

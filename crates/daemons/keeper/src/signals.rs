@@ -5,14 +5,12 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::time::{Duration, Instant};
 
-use causeway_watch::ProcessStatus;
-
 /// Those that `causeway run` passes on.
 pub const RANKS_SIGNALS: [i32; 6] =
     [libc::SIGHUP, libc::SIGINT, libc::SIGQUIT, libc::SIGTERM, libc::SIGUSR1, libc::SIGUSR2];
 
 /// How long the same signal may take by way of `run` and the log: a change of leader, with room to spare.
-const ECHO_DELAY_MAX: Duration = Duration::from_secs(10);
+pub const ECHO_DELAY_MAX: Duration = Duration::from_secs(10);
 
 /// Keeps them from this thread, and from the threads that it starts.
 #[allow(unsafe_code)]
@@ -38,16 +36,7 @@ pub fn is_ignored(signal: i32) -> bool {
     }
 }
 
-/// The kernel blocks a signal while its handler runs. A process that blocks a fault or `SIGCHLD` too may be
-/// in any handler, or be a wrapper such as `timeout`.
-pub fn is_in_handler(pid: u32, signal: i32) -> bool {
-    ProcessStatus::read(pid).is_ok_and(|status| {
-        ["SigCgt", "SigBlk"].iter().all(|set| status.has_signal(set, signal))
-            && ![libc::SIGSEGV, libc::SIGCHLD].iter().any(|&it| status.has_signal("SigBlk", it))
-    })
-}
-
-/// The signals that the keeper has had, and so its process too.
+/// The signals that the keeper has had. Under Slurm, its process has had them too.
 pub struct Signals {
     descriptor: OwnedFd,
     heard: BTreeMap<i32, Instant>,

@@ -18,6 +18,7 @@ mod membership;
 mod moving;
 mod paths;
 mod runtime;
+mod sigterm;
 mod turn;
 mod waiting;
 
@@ -31,6 +32,7 @@ pub use endpoint::Endpoint;
 pub use membership::Adopted;
 pub use moving::{keep_together, node_name, with_passing_sockets};
 pub use runtime::{Guard, Layer, Locked, Runtime, StartError};
+pub use sigterm::tell_of_sigterm;
 
 fn random<const N: usize>() -> std::io::Result<[u8; N]> {
     let mut bytes = [0; N];

@@ -27,7 +27,8 @@ pub(crate) struct Membership {
     /// The state that the agent was last told, or will be in the next hello.
     pub state: RankState,
     notice: Notice,
-    finalizing: bool,
+    /// The stage to tell once all that was sent is confirmed.
+    once_flushed: Option<Stage>,
     leaving: bool,
     spawns: u32,
     unanswered: BTreeMap<u32, SpawnRequest>,
@@ -43,7 +44,7 @@ impl Membership {
             epochs: VecDeque::new(),
             state: RankState::default(),
             notice: Notice::default(),
-            finalizing: false,
+            once_flushed: None,
             leaving: false,
             spawns: 0,
             unanswered: BTreeMap::new(),
@@ -107,9 +108,29 @@ impl<B: Buffer> Endpoint<B> {
     /// Says `Finalizing` once all that was sent is confirmed, and leaves if an epoch then names this
     /// rank. Wait for `notice().dismissed`.
     pub fn finalize(&mut self) {
-        self.membership.finalizing = true;
+        self.membership.once_flushed = Some(Stage::Finalizing);
         self.membership.notice.dismissed |= self.membership.alone;
         self.leave();
+    }
+
+    /// As [`Self::finalize`], but says `Resting`. Wait for [`Self::has_rested`].
+    pub fn rest(&mut self) {
+        self.membership.once_flushed = Some(Stage::Resting);
+        self.leave();
+    }
+
+    pub fn has_rested(&self) -> bool {
+        let Membership { alone, notice, state, .. } = &self.membership;
+        *alone || notice.dismissed || notice.is_world_finalized && state.stage == Stage::Resting
+    }
+
+    /// Ends any rest.
+    pub fn wake(&mut self) {
+        if self.membership.once_flushed.take_if(|stage| *stage == Stage::Resting).is_some()
+            && self.membership.state.stage == Stage::Resting
+        {
+            self.set_stage(Stage::Running);
+        }
     }
 
     /// For a leaver: seals, returns unmatched messages, and says `Drained` once all is confirmed.
@@ -152,11 +173,13 @@ impl<B: Buffer> Endpoint<B> {
     /// Moves the stage on, if a rank that is ending has got further.
     #[inline]
     pub(crate) fn advance_stage(&mut self) {
-        let Membership { leaving: true, finalizing, state, .. } = self.membership else { return };
+        let Membership { leaving: true, once_flushed, state, .. } = self.membership else { return };
         match state.stage {
             Stage::Drained | Stage::Aborted(_) => {}
             _ if self.delivery.is_drained() => self.set_stage(Stage::Drained),
-            _ if finalizing && self.delivery.is_flushed() => self.set_stage(Stage::Finalizing),
+            _ if let Some(stage) = once_flushed.filter(|_| self.delivery.is_flushed()) => {
+                self.set_stage(stage)
+            }
             _ => {}
         }
     }

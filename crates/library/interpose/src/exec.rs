@@ -74,7 +74,7 @@ unsafe fn with_environment(given: Strings, start: impl FnOnce(Strings) -> c_int)
     let find = |name: &str| entries().find_map(|entry| value_of(entry, name));
     let look_up = |name: &str| find(name).map(|value| OsStr::from_bytes(value).to_owned());
     // Whoever drops the ticket alone wants a job of one rank. `env -i` drops all, and means no such thing.
-    let is_cleared = [TICKET_VARIABLE, "LD_PRELOAD"].iter().all(|name| find(name).is_none());
+    let is_cleared = [TICKET_VARIABLE, HOST_VARIABLE].iter().all(|name| find(name).is_none());
     let is_used = IS_TICKET_USED.load(Ordering::Relaxed);
     let lost = TICKET.get().filter(|_| is_cleared && !is_used);
     let is_own = TICKET.get().is_some_and(|own| find(TICKET_VARIABLE) == Some(own.as_bytes()));

@@ -28,6 +28,7 @@ mod ties;
 pub use causeway_checkpoint::Fork;
 pub use exec::note_ticket_used;
 pub use host::card as host_card;
+pub use restarts::observe_sigterm;
 
 #[used]
 #[unsafe(link_section = ".init_array")]

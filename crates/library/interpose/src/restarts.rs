@@ -3,8 +3,11 @@
 //! A call on a disk's file never ends in `EINTR`, and the C library drops its buffer when a write does.
 //! A watched call could, under a handler without `SA_RESTART`. So in a watched process every handler has
 //! that flag, and a wrapper takes the restart back for the calls that the program meant to interrupt.
+//!
+//! A handler for `SIGTERM` always has the wrapper, which shows whether the process ends in it.
 
 use std::ffi::{c_int, c_long, c_void};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize, Ordering};
 
 use libc::{
@@ -59,6 +62,25 @@ static FLAGS: [AtomicI32; SIGNALS] = [const { AtomicI32::new(0) }; SIGNALS];
 /// The signals for which `siginterrupt` has told `signal` to leave `SA_RESTART` out.
 static INTERRUPTS: [AtomicBool; SIGNALS] = [const { AtomicBool::new(false) }; SIGNALS];
 
+static SIGTERM_OBSERVER: OnceLock<fn(bool)> = OnceLock::new();
+
+/// Has `observer` called with `true` before each run of the handler for `SIGTERM`, and with `false` after.
+pub fn observe_sigterm(observer: fn(bool)) {
+    SIGTERM_OBSERVER.get_or_init(|| observer);
+}
+
+#[inline(never)]
+fn note_handler(signal: c_int, is_running: bool) {
+    if let Some(observer) = SIGTERM_OBSERVER.get().filter(|_| signal == libc::SIGTERM) {
+        // SAFETY: `errno` is the thread's own.
+        unsafe {
+            let errno = *libc::__errno_location();
+            observer(is_running);
+            *libc::__errno_location() = errno;
+        }
+    }
+}
+
 /// A rank that is watched from its start, or a command that it runs, has the filter already.
 pub fn prepare() {
     next::sigaction();
@@ -75,21 +97,23 @@ unsafe extern "C" fn sigaction(
     old: *mut libc::sigaction,
 ) -> c_int {
     let (place, ours) = (signal as usize, wrapper as Handler as usize);
-    if !causeway_watch::is_shielded() || place >= SIGNALS || FAULTS.contains(&signal) {
+    let is_shielded = causeway_watch::is_shielded();
+    if !is_shielded && signal != libc::SIGTERM || place >= SIGNALS || FAULTS.contains(&signal) {
         // SAFETY: these are the caller's arguments.
         return unsafe { next::sigaction()(signal, new, old) };
     }
     let earlier = (HANDLERS[place].load(Ordering::Relaxed), FLAGS[place].load(Ordering::Relaxed));
     // SAFETY: the caller gives an action or null.
     let mut new = unsafe { new.as_ref() }.copied();
-    let interrupts = |action: &&mut libc::sigaction| {
-        action.sa_flags & SA_RESTART == 0
+    let needs_wrapper = |action: &&mut libc::sigaction| {
+        (action.sa_flags & SA_RESTART == 0 || signal == libc::SIGTERM)
             && ![libc::SIG_DFL, libc::SIG_IGN, ours].contains(&action.sa_sigaction)
     };
-    if let Some(action) = new.as_mut().filter(interrupts) {
+    if let Some(action) = new.as_mut().filter(needs_wrapper) {
         HANDLERS[place].store(action.sa_sigaction, Ordering::Relaxed);
         FLAGS[place].store(action.sa_flags, Ordering::Relaxed);
-        (action.sa_sigaction, action.sa_flags) = (ours, action.sa_flags | SA_RESTART | SA_SIGINFO);
+        let restart = if is_shielded { SA_RESTART } else { 0 };
+        (action.sa_sigaction, action.sa_flags) = (ours, action.sa_flags | restart | SA_SIGINFO);
     }
     // SAFETY: `new` is a copy of the caller's, and `old` is the caller's to fill or null.
     unsafe {
@@ -188,7 +212,7 @@ unsafe extern "C-unwind" fn wrapper(
     // SAFETY: the kernel's context is this handler's to change. The table holds a handler for each
     // signal that has the wrapper, and one that takes fewer arguments ignores the rest.
     unsafe {
-        if is_from_kernel {
+        if is_from_kernel && FLAGS[signal as usize].load(Ordering::Relaxed) & SA_RESTART == 0 {
             let registers = &mut (*context.cast::<libc::ucontext_t>()).uc_mcontext.gregs;
             // The instruction has left its return address in rcx, and the kernel has stepped back before it.
             let is_restarting =
@@ -201,7 +225,9 @@ unsafe extern "C-unwind" fn wrapper(
             }
         }
         let handler = HANDLERS[signal as usize].load(Ordering::Relaxed);
-        std::mem::transmute::<usize, Handler>(handler)(signal, information, context)
+        note_handler(signal, true);
+        std::mem::transmute::<usize, Handler>(handler)(signal, information, context);
+        note_handler(signal, false);
     }
 }
 

@@ -29,17 +29,25 @@ pub fn start<T>(call: impl FnOnce() -> Result<T>) -> Result<T> {
         crate::conversion::publish_markers();
         crate::forking::prepare();
         crate::launcher::release();
+        crate::launcher::unbuffer_output();
+        causeway_interpose::observe_sigterm(causeway_endpoint::tell_of_sigterm);
     });
     Ok(started)
 }
 
+/// A rank may be copied while it waits for the others, so by then it must have let go of its launcher.
+fn initialise(level: i32) -> Result<i32> {
+    let provided = start(|| lifecycle::initialise(level))?;
+    lifecycle::meet_founders().map(|()| provided)
+}
+
 calls! {
     fn MPI_Init(_count: OnlyC<usize>, _arguments: OnlyC<usize>) {
-        start(|| lifecycle::initialise(lifecycle::THREAD_SINGLE)).map(drop)
+        initialise(lifecycle::THREAD_SINGLE).map(drop)
     }
 
     fn MPI_Init_thread(_count: OnlyC<usize>, _arguments: OnlyC<usize>, required: ThreadLevel, provided: Out<ThreadLevel>) {
-        let level = start(|| lifecycle::initialise(required))?;
+        let level = initialise(required)?;
         provided.checked().map_or(Ok(()), |provided| provided.set(level))
     }
 

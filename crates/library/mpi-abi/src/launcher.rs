@@ -37,3 +37,17 @@ pub fn release() {
         }
     }
 }
+
+/// As MPICH does, so that what C has printed outlives a crash. A program that has chosen whole lines keeps them.
+pub fn unbuffer_output() {
+    unsafe extern "C" {
+        static stdout: *mut libc::FILE;
+        fn __flbf(stream: *mut libc::FILE) -> i32;
+    }
+    // SAFETY: the C library keeps its standard streams, even closed, and writes out what this one holds.
+    unsafe {
+        if __flbf(stdout) == 0 {
+            libc::setbuf(stdout, std::ptr::null_mut());
+        }
+    }
+}

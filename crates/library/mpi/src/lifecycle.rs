@@ -1,19 +1,22 @@
 //! `MPI_Init`, `MPI_Finalize` and sessions, and the attributes that describe the environment.
 //!
 //! A process joins its job once and finishes once. A session may follow another, so a process that
-//! has used sessions finishes only as it exits.
+//! has used sessions finishes only as it exits. Between `MPI_Finalize` and its next session it *rests*, and may end in any way.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock};
 
+use causeway_wire::local::Origin;
+
 use crate::attribute::{Form, Value};
+use crate::communicator::Context;
 use crate::handle::Table;
 use crate::handler::{self, Kind};
 use crate::info::Info;
 use crate::{
-    ANY_SOURCE, Class, Group, PROC_NULL, Result, TAG_MAX, communicator, dynamic, ending, returned,
-    runtime,
+    ANY_SOURCE, Class, Group, PROC_NULL, Result, TAG_MAX, collective, communicator, dynamic,
+    ending, returned, runtime,
 };
 
 static INITIALISED: AtomicBool = AtomicBool::new(false);
@@ -44,6 +47,20 @@ pub fn initialise(level: i32) -> Result<i32> {
     Ok(thread_level())
 }
 
+/// As in MPICH, `MPI_Init` returns only once every rank has called it. Scripts prepare input before that.
+pub fn meet_founders() -> Result<()> {
+    let world = communicator::get(communicator::WORLD)?;
+    if runtime::lock()?.endpoint().welcome().origin != Origin::Founder || world.size() == 1 {
+        return Ok(());
+    }
+    let founders = world.child(Context::of(&(world.context, "founders")), world.local.clone());
+    match founders.open().and_then(|founders| collective::barrier(&founders)) {
+        // No handler can be set yet. An elastic program learns of the death in its own first call.
+        Err(error) if matches!(error.class(), Class::ProcFailed | Class::ProcAborted) => Ok(()),
+        outcome => outcome,
+    }
+}
+
 pub fn finalise() -> Result<()> {
     ensure!(is_initialised(), Other, "MPI_Init has not been called");
     if runtime::has_ended() && !FINALISED.swap(true, SeqCst) {
@@ -56,8 +73,20 @@ pub fn finalise() -> Result<()> {
     }
     if !USED_SESSIONS.load(SeqCst) {
         ending::finish()?;
+    } else if OPEN_SESSIONS.load(SeqCst) == 0 {
+        rest()?;
     }
     FINALISED.store(true, SeqCst);
+    Ok(())
+}
+
+/// Returns once all that this process sent is confirmed, and every rank of its world has called `MPI_Finalize`.
+fn rest() -> Result<()> {
+    let mut library = runtime::lock()?;
+    if !ending::is_leaver() {
+        library.endpoint().rest();
+        library.wait_on_membership(|_, engine| engine.endpoint.has_rested().then_some(()));
+    }
     Ok(())
 }
 
@@ -151,6 +180,7 @@ pub fn open_session(hints: i32, handler: i32) -> Result<i32> {
     }
     let started = crate::info::hints(hints).and_then(|_| join_job());
     started.map_err(|error| error.on(session.handler.scope(SESSION_NULL as isize)))?;
+    runtime::lock()?.endpoint().wake();
     USED_SESSIONS.store(true, SeqCst);
     OPEN_SESSIONS.fetch_add(1, SeqCst);
     Ok(SESSIONS.insert(Arc::new(session)))
@@ -163,7 +193,9 @@ pub fn session(handle: i32) -> Result<Arc<Session>> {
 pub fn close_session(handle: i32) -> Result<()> {
     SESSIONS.get(handle).and_then(|_| crate::buffered::detach(handle))?;
     SESSIONS.release(handle)?;
-    OPEN_SESSIONS.fetch_sub(1, SeqCst);
+    if OPEN_SESSIONS.fetch_sub(1, SeqCst) == 1 && FINALISED.load(SeqCst) && !runtime::has_ended() {
+        rest()?;
+    }
     Ok(())
 }
 

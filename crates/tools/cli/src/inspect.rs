@@ -150,12 +150,17 @@ async fn cancel(
         closed = tokio::time::timeout(CANCEL_WAIT, watch.wait_for(|job| job.is_closed())) => closed,
         never = abandon => never,
     };
+    let silent = closed.iter().flatten().find_map(|job| job.incomplete_nodes());
+    let unconfirmed = silent.map(|nodes| {
+        format!("is cancelled, but {nodes} stopped answering first, and may still have its ranks")
+    });
     let (outcome, code, text) = match closed {
         Ok(Ok(_)) if let Some(kept) = &kept => ("done", 0, kept.as_str()),
         _ if had_ended => ("done", 0, "had already ended"),
         Ok(Ok(_)) if force => {
             ("done", 0, "is cancelled, and its ranks are gone from every domain that answers")
         }
+        Ok(Ok(_)) if let Some(text) = &unconfirmed => ("done", 0, text.as_str()),
         Ok(Ok(_)) => ("done", 0, "is cancelled, and its ranks are gone"),
         _ => (
             "pending",

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use causeway_wire::{AttemptId, Change, DomainId, Epoch, NodeId, WorldId};
 
-use super::Coordinator;
 use super::ballot::Ballot;
 use super::domains::Cut;
 use super::rollbacks::{self, next_of_rollback};
 use super::snapshots::{Schedule, is_needed_by_resize, why_not_frozen};
 use super::stranding::Stranding;
 use super::transit::{Notices, wants_snapshot};
+use super::{Coordinator, closing};
 use crate::planted::{Bug, planted};
 use crate::timing::{BEAT, SHUTDOWN_TIME_MAX};
 use crate::{Attempt, Cause, Ending, Event, Exit, Finding, Job, Life, Phase, Protect};
@@ -86,7 +86,7 @@ impl Timers {
     }
 
     fn batch_of_finished(&mut self, job: &Job, now: Duration) -> Option<Event> {
-        if job.life() != Life::Ending(Ending::Finished) || now < self.next_batch {
+        if job.life() == Life::Running || now < self.next_batch {
             return None;
         }
         let nodes = Vec::from_iter(self.newly_finished(job));
@@ -128,7 +128,7 @@ impl Coordinator {
     pub(super) fn decide(&mut self, job: &Job) -> Option<Event> {
         let now = self.vigil.now();
         let mut timers = self.timers.remove(&job.id())?;
-        let domains = job.domains();
+        let domains = self.voters(job);
         let cut = self.domains.cut(&domains, &self.vigil);
         let ballot = self.ballot(job, &domains);
         timers.observe(job, &ballot, now);
@@ -231,6 +231,9 @@ impl Coordinator {
     }
 
     fn after_faults(&self, job: &Job, ballot: &Ballot, timers: &mut Timers) -> Option<Event> {
+        if let Some(incomplete) = closing::incomplete(job, ballot) {
+            return Some(incomplete);
+        }
         let mut lost: Vec<_> =
             self.domains.lost(&self.vigil).filter(|at| job.hosts().contains(at)).collect();
         if let Some(redirect) = self.redirect(job, &lost) {
@@ -270,7 +273,8 @@ impl Coordinator {
         recovery
             .or(deaths.filter(|_| !is_awaited))
             .or((!lost.is_empty()).then_some(Event::Lost(lost)))
-            .or((console_lost && !job.is_doomed()).then_some(Event::End(Ending::ConsoleLost)))
+            .or((console_lost && !job.has_lost_console())
+                .then_some(Event::End(Ending::ConsoleLost)))
     }
 
     fn step(
@@ -384,8 +388,11 @@ pub(super) fn next_of_life(job: &Job, ballot: &Ballot) -> Option<Event> {
     } else if job.drained < job.epoch() {
         let is_drained = is_clear(Finding::Draining) || planted(Bug::DismissUndrained);
         return is_drained.then_some(Event::Drained);
-    } else if ballot.is_clear(|finding| matches!(finding, Finding::Active(_))) {
-        return Some(Event::End(Ending::Finished));
+    } else if ballot.is_clear(|finding| matches!(finding, Finding::Active(_) | Finding::Resting(_)))
+    {
+        return Some(closing::finish(job, ballot));
+    } else if let Some(finalized) = closing::finalized(job, ballot) {
+        return Some(finalized);
     } else if is_clear(Finding::Residue) && job.has_idle_hosts() {
         return Some(Event::PruneHosts);
     } else if job.greetings.count() == 0 {
@@ -396,6 +403,7 @@ pub(super) fn next_of_life(job: &Job, ballot: &Ballot) -> Option<Event> {
     let departed = epochs.into_iter().find(has_departed);
     let worlds: BTreeSet<_> = job.map().seats().iter().map(|seat| seat.world).collect();
     let mut free = worlds.iter().filter(|&&world| worlds.len() > 1 && job.can_retire(world));
-    let finished = free.find(|&&world| is_clear(Finding::Active(world)));
+    let finished =
+        free.find(|&&world| is_clear(Finding::Active(world)) && is_clear(Finding::Resting(world)));
     departed.map(Event::Departed).or(finished.map(|&world| Event::Retire(world)))
 }

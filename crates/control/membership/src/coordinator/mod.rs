@@ -3,6 +3,7 @@
 //! A coordinator lives for one term. All that it knows beyond the log is restated to the next one.
 
 mod ballot;
+mod closing;
 mod consoles;
 mod decide;
 mod domains;

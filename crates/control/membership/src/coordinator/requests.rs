@@ -105,7 +105,9 @@ impl Coordinator {
             }
             Request::EndSwitching(token, switched) => self.end_switching(*token, switched),
             Request::AwaitWarning(id) => self.with_job(*id, |this, job| {
-                (job.life() != Life::Running || this.is_warned(job)).then_some(Reply::Logged)
+                // One that has finished may still roll back, and run again.
+                let is_warned = job.life() == Life::Running && this.is_warned(job);
+                (job.is_doomed() || is_warned).then_some(Reply::Logged)
             }),
             Request::Create { spec, seats, site } => {
                 self.create(held, spec, seats, site.as_deref(), None)

@@ -221,6 +221,7 @@ impl Bench {
             stopped_for: None,
             exit: exit.clone(),
             has_input: false,
+            finalized_in: None,
             spawns: if domain == 0 { self.spawns.clone() } else { Vec::new() },
         };
         let NodeInfo { id: node, incarnation, .. } = node(domain);

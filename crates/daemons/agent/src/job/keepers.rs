@@ -79,7 +79,7 @@ impl Keepers {
                     codec::encode(&name).into_iter().take(16).map(|byte| format!("{byte:02x}"));
                 launch.ipc_namespace = Some(format!("causeway-ipc-{}", String::from_iter(digits)));
             }
-            launch.tag = codec::encode(process.tag());
+            (launch.tag, launch.needs_agent) = (codec::encode(process.tag()), true);
             match Keeper::start(&socket, launch, extra, self.listener(copy)) {
                 Ok(keeper) => {
                     process.set_keeper(keeper);
@@ -94,7 +94,10 @@ impl Keepers {
 
     /// Takes over a process from an earlier life of the agent.
     pub fn recover(self: &Rc<Self>, copy: CopyId) {
-        let keeper = Keeper::find(
+        let mount = self.mount.clone();
+        // All that a rank says or prints, and its end, waits for its writes.
+        let keeper = Keeper::find_after(
+            async move { mount.until_fence_is_known().await },
             self.scope.node.state.keeper_socket(self.scope.id, Kept::Rank(copy)),
             self.listener(copy),
         );
@@ -113,6 +116,9 @@ impl Keepers {
         let (job, changes) = (self.clone(), self.mount.changes_so_far());
         self.scope.spawn(async move {
             let are_home = changes.settled().await;
+            if !are_home {
+                job.processes.note_unsettled(copy);
+            }
             job.processes.with(copy, |process| process.finish_writing(are_home));
         });
     }
@@ -131,6 +137,10 @@ impl Keepers {
             Some(FromKeeper::Signalled) => {
                 return self.scope.node.keeper_signalled.set(Some(tokio::time::Instant::now()));
             }
+            Some(FromKeeper::Terminated(count)) => {
+                return self.processes.hear_sigterms(copy, count);
+            }
+            None => self.processes.lose_keeper(copy),
             _ => {}
         }
         let greets = matches!(report, Some(FromKeeper::Hello { .. }));

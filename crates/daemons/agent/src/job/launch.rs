@@ -11,10 +11,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use causeway_keeper::Launch;
-use causeway_membership::{CopyId, Exit, Job};
-use causeway_wire::environment::{LAUNCHER_VARIABLES, PMI_DESCRIPTOR_TEXT, PMI_VARIABLE};
+use causeway_membership::{CopyId, Exit, Job, READER};
+use causeway_wire::environment::{
+    LAUNCHER_VARIABLES, PMI_DESCRIPTOR_TEXT, PMI_VARIABLE, SLURM_VARIABLE,
+};
 use causeway_wire::local::{TICKET_VARIABLE, Ticket};
-use causeway_wire::{DomainId, MemberId, Seat};
+use causeway_wire::{DomainId, Seat};
 
 use self::pids::TakenPids;
 use crate::job::caches::Caches;
@@ -25,9 +27,6 @@ use crate::job::processes::{Process, Processes, Tag};
 use crate::job::scope::Scope;
 use crate::job::setup::{Setting, Setup};
 use crate::job::temporary::Temporary;
-
-/// The member that gets the `run` command's standard input.
-const READER: MemberId = MemberId(0);
 
 /// Whether a cloud's rank has asked for this one at home, where the job has no other.
 fn is_spawned_into_home(job: &Job, copy: CopyId, seat: Seat) -> bool {
@@ -73,17 +72,16 @@ impl Launcher {
     }
 
     pub fn start(self: &Rc<Self>, job: &Arc<Job>, copy: CopyId, seat: Seat) {
-        if self.processes.table().is_empty() {
-            self.scope.node.starts.note(self.scope.id);
-        }
-        let secret = rand::random();
-        let signals = if copy.made_by.0 == 0 { 0 } else { job.signals().len() };
-        let tag = Tag { secret, signals, ..Tag::default() };
+        let tag = Tag { secret: rand::random(), ..Tag::default() };
         self.processes.table_mut().insert(copy, Process::new(tag.clone()));
         let (local, job) = (self.clone(), job.clone());
         self.scope.spawn(async move {
             match local.describe(&job, copy, seat, &tag).await {
-                Ok(launch) => local.keepers.start(copy, launch, None, Some(0)),
+                Ok(launch) => {
+                    // The agent's next life can repeat all that came before.
+                    local.scope.node.starts.note(local.scope.id);
+                    local.keepers.start(copy, launch, None, Some(0))
+                }
                 Err(error) => drop(
                     local
                         .processes
@@ -105,6 +103,8 @@ impl Launcher {
             limits: setting.context.limits.clone(),
             namespaces_of: setting.mounted_by,
             reads_input: member == READER,
+            is_under_slurm: std::env::var_os(SLURM_VARIABLE).is_some()
+                || setting.context.environment.iter().any(|(name, _)| name == SLURM_VARIABLE),
             watch: self.watch_plan(setting, copy, tag).map(Box::new),
             ..Launch::default()
         }

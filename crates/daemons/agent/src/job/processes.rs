@@ -2,6 +2,7 @@
 
 mod link;
 mod process;
+mod settling;
 pub mod sharing;
 mod shutdown;
 mod signals;
@@ -9,8 +10,8 @@ mod stand_in;
 mod ties;
 mod wrapped;
 
-use std::cell::{Ref, RefCell, RefMut};
-use std::collections::BTreeMap;
+use std::cell::{Cell, Ref, RefCell, RefMut};
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use causeway_keeper::ToKeeper;
@@ -18,7 +19,7 @@ use causeway_membership::CopyId;
 use causeway_mover::{Baggage, children};
 use causeway_temporary::Instances;
 use causeway_wire::local::Question;
-use causeway_wire::{Digest, codec};
+use causeway_wire::{Digest, MemberId, codec};
 use futures::future::try_join_all;
 
 pub use self::link::{Link, Outgoing};
@@ -36,11 +37,18 @@ pub fn watcher_name(secret: u64) -> u64 {
 pub struct Processes {
     scope: Rc<Scope>,
     table: RefCell<BTreeMap<CopyId, Process>>,
+    unsettled: RefCell<BTreeSet<MemberId>>,
+    jobs_sigterms: Cell<shutdown::JobsSigterms>,
 }
 
 impl Processes {
     pub fn new(scope: &Rc<Scope>) -> Rc<Self> {
-        Rc::new(Self { scope: scope.clone(), table: Default::default() })
+        Rc::new(Self {
+            scope: scope.clone(),
+            table: Default::default(),
+            unsettled: Default::default(),
+            jobs_sigterms: Default::default(),
+        })
     }
 
     pub fn table(&self) -> Ref<'_, BTreeMap<CopyId, Process>> {
@@ -59,6 +67,15 @@ impl Processes {
     pub fn with<T>(&self, copy: CopyId, change: impl FnOnce(&mut Process) -> T) -> Option<T> {
         self.scope.touch();
         self.table_mut().get_mut(&copy).map(change)
+    }
+
+    /// Lets those run on that have waited for an agent. Call it once a review has killed what the job does not want.
+    pub fn resume_found(&self) {
+        for process in self.table_mut().values_mut() {
+            if std::mem::take(&mut process.may_be_stopped) {
+                process.send(ToKeeper::Resume);
+            }
+        }
     }
 
     pub fn have_finished(&self) -> bool {

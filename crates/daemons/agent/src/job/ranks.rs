@@ -173,7 +173,7 @@ impl Ranks {
             link.send(ToRank::Address(address), None);
         }
         self.processes.with(copy, |process| {
-            process.retag(|tag| tag.state = Some(state));
+            process.note_state(state);
             process.link = Some(link);
             process.ask_again();
         });
@@ -210,9 +210,7 @@ impl Ranks {
 fn lets_others_go_on(message: &ToAgent) -> bool {
     match message {
         ToAgent::Spawn(_) => true,
-        ToAgent::State(state) => {
-            matches!(state.stage, Stage::Waiting(_) | Stage::Finalizing | Stage::Drained)
-        }
+        ToAgent::State(state) => matches!(state.stage, Stage::Waiting(_)) || state.stage.may_exit(),
         _ => false,
     }
 }

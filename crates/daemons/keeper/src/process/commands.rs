@@ -18,6 +18,8 @@ const FLUSH_TIME: Duration = Duration::from_secs(2);
 /// What they get in a hurry. The user hears of a longer wait.
 const SHORT_WAIT: Duration = Duration::from_secs(20);
 const LONG_WAIT: Duration = Duration::from_secs(600);
+/// More than a chain of pipes and filters holds. One that prints on after this is no filter, and may never stop.
+const BACKLOG_BYTES_MAX: usize = 16 << 20;
 
 #[derive(PartialEq, Eq)]
 pub enum Fate {
@@ -28,7 +30,12 @@ pub enum Fate {
 pub struct Commands {
     /// Readable once one has ended.
     pub deaths: OwnedFd,
-    since: Instant,
+    /// How long they have run, apart from the time in which their output was held back.
+    age: Duration,
+    /// Since when that has not been brought up to date. Nothing, while they are held back.
+    running_since: Option<Instant>,
+    /// How much output the console had at the first review.
+    confirmed_before: Option<usize>,
     /// Whether the rank's success depends on them.
     matter: bool,
     limit: Duration,
@@ -38,7 +45,15 @@ pub struct Commands {
 impl Commands {
     pub fn after(ending: &Ending, deaths: OwnedFd) -> Self {
         let matter = *ending == Ending::Exited(0);
-        Self { deaths, since: Instant::now(), matter, limit: LONG_WAIT, are_announced: false }
+        Self {
+            deaths,
+            age: Duration::ZERO,
+            running_since: None,
+            confirmed_before: None,
+            matter,
+            limit: LONG_WAIT,
+            are_announced: false,
+        }
     }
 
     pub fn hurry(&mut self, haste: Haste) {
@@ -52,13 +67,21 @@ impl Commands {
         self.limit = Duration::ZERO;
     }
 
+    fn age(&mut self, outputs: &Outputs) -> Duration {
+        let confirmed = outputs.confirmed_bytes();
+        let printed = confirmed - *self.confirmed_before.get_or_insert(confirmed);
+        self.age += self.running_since.map_or(Duration::ZERO, |since| since.elapsed());
+        self.running_since = (!outputs.is_full() || printed > BACKLOG_BYTES_MAX).then(Instant::now);
+        self.age
+    }
+
     /// Kills them if their time is up. Says nothing while they run on.
     pub fn review(&mut self, outputs: &mut Outputs) -> Option<Fate> {
         while let Ok(Some(_)) = wait(WaitOptions::NOHANG) {}
         if children(None).is_empty() {
             return Some(Fate::Ended);
         }
-        let age = self.since.elapsed();
+        let age = self.age(outputs);
         let is_flushed = outputs.is_closed() || age >= FLUSH_TIME;
         let mut say = |fate: &str| {
             let names = Vec::from_iter(names()).join(", ");

@@ -70,6 +70,7 @@ impl Local {
             stopped_for,
             exit: None,
             has_input: false,
+            finalized_in: None,
             spawns: Vec::new(),
         };
         Self {

@@ -137,6 +137,7 @@ impl Node {
             stopped_for,
             exit: None,
             has_input: false,
+            finalized_in: None,
             spawns: vec![],
         });
         self.processes.sort_by_key(|process| process.copy);

@@ -31,6 +31,19 @@ impl Changes {
 }
 
 impl Mount {
+    /// After the agent's restart, [`Self::changes_so_far`] means nothing until this has returned.
+    pub async fn until_fence_is_known(&self) {
+        let Some(mut status) = self.server.borrow().as_ref().map(|it| it.status.subscribe()) else {
+            return;
+        };
+        let answer = status.wait_for(|status| status.ended || status.pid.is_some()).await;
+        let has_ended = answer.is_ok_and(|status| status.ended);
+        if has_ended && !self.scope.node.state.fence(self.scope.id).exists() {
+            // Nothing is left to say what was home.
+            self.fence().inspect(|fence| fence.raise());
+        }
+    }
+
     pub fn changes_so_far(&self) -> Changes {
         Changes(self.fence().map(|fence| (fence.clone(), fence.raised())))
     }

@@ -17,10 +17,28 @@ impl Mount {
     pub async fn serve(
         &self,
         request: MountRequest,
+        stream: UnixStream,
+        early: &[u8],
+    ) -> io::Result<()> {
+        let console = self.scope.replica().await.console();
+        let needs_console = matches!(
+            request,
+            MountRequest::Session(_) | MountRequest::Block(..) | MountRequest::Code(..)
+        );
+        // A console that stands still ends no stream. The mount asks again.
+        tokio::select! {
+            served = self.serve_from(console, request, stream, early) => served,
+            _ = self.scope.replica_when(|job| job.console() != console), if needs_console => Ok(()),
+        }
+    }
+
+    async fn serve_from(
+        &self,
+        console: causeway_wire::HostId,
+        request: MountRequest,
         mut stream: UnixStream,
         early: &[u8],
-    ) -> std::io::Result<()> {
-        let console = self.scope.replica().await.console();
+    ) -> io::Result<()> {
         match request {
             MountRequest::Session(_) => {
                 let mut home = self.scope.node.mesh.connect(console, SESSION_SERVICE, Lane::Bulk);

@@ -2,17 +2,18 @@
 
 use std::collections::VecDeque;
 use std::ffi::OsString;
-use std::time::Instant;
 
 use causeway_keeper::{Ending, FromKeeper, Haste, Keeper, Report, ToKeeper};
 use causeway_membership::{Bookmark, CopyId, Exit, Job};
 use causeway_wire::local::{Question, RankState, SpawnRequest, Stage, ToAgent};
-use causeway_wire::{AttemptId, Change, MemberId, WorldId, codec};
+use causeway_wire::{AttemptId, Change, Epoch, MemberId, WorldId, codec};
+use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use super::link::Link;
 use super::shutdown::Shutdown;
+use super::signals::Backlog;
 
 /// What the agent's next life must know. The keeper holds a copy.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -35,8 +36,14 @@ pub struct Tag {
     pub sharing: super::sharing::Sharing,
     /// How many of the job's signals are behind it.
     pub signals: usize,
-    /// Whether it has had a `SIGTERM`, here or before it came.
+    /// Whether it has had a stray `SIGTERM`, here or before it came.
     pub is_terminated: bool,
+    /// How many of its keeper's `SIGTERM`s have been judged.
+    pub sigterms: u32,
+    /// The epoch in which it had nothing left to do in `MPI_Finalize` but wait.
+    pub finalized_in: Option<Epoch>,
+    /// The rank has ended inside its wrapper before `MPI_Finalize` could return.
+    pub has_ended_early: bool,
     /// How much of the log the agent had seen when it started the process.
     pub bookmark: Bookmark,
 }
@@ -47,6 +54,8 @@ pub struct Process {
     /// Absent until it is launched.
     keeper: Option<Keeper>,
     pub pid: Option<u32>,
+    /// Its keeper's.
+    pub session: Option<Pid>,
     ending: Option<Exit>,
     killed: bool,
     has_killed_leftovers: bool,
@@ -60,6 +69,8 @@ pub struct Process {
     pub forgotten: bool,
     /// Its keeper was found after a restart, and has not answered yet.
     pub unknown: bool,
+    /// Its keeper has been without an agent.
+    pub may_be_stopped: bool,
     pub link: Option<Link>,
     pub demand: Option<causeway_wire::cores::Demand>,
     /// Its keeper is known to see all of its file calls.
@@ -69,8 +80,7 @@ pub struct Process {
     pub spawns: Vec<SpawnRequest>,
     pub questions: Vec<(Question, oneshot::Sender<Vec<u8>>)>,
     pub unasked: Vec<Question>,
-    /// The last signal that it was sent and when, if more were due then.
-    pub last_of_backlog: Option<(i32, Instant)>,
+    pub backlog: Backlog,
     flushes: VecDeque<oneshot::Sender<u64>>,
 }
 
@@ -81,7 +91,7 @@ impl Process {
 
     /// One that an earlier life of the agent started.
     pub fn found(keeper: Keeper) -> Self {
-        Self { keeper: Some(keeper), unknown: true, ..Self::default() }
+        Self { keeper: Some(keeper), unknown: true, may_be_stopped: true, ..Self::default() }
     }
 
     pub fn set_keeper(&mut self, keeper: Keeper) {
@@ -91,17 +101,13 @@ impl Process {
     pub fn hear_keeper(&mut self, report: Report) {
         match report {
             Some(FromKeeper::Hello { tag, pid }) => {
-                self.pid = pid;
+                (self.pid, self.session) = (pid, pid.and_then(causeway_keeper::session_of));
                 if std::mem::take(&mut self.unknown) {
                     self.tag = codec::decode(&tag).unwrap_or_default();
                 }
                 if !self.tag.restored {
                     self.tag.own_pid = pid;
                 }
-            }
-            Some(FromKeeper::Terminated) => {
-                self.shutdown.signalled_at = Some(Instant::now());
-                self.retag(|tag| tag.is_terminated = true);
             }
             Some(FromKeeper::Reraised) => self.shutdown.has_reraised = true,
             Some(FromKeeper::KilledLeftovers) => self.has_killed_leftovers = true,
@@ -118,11 +124,12 @@ impl Process {
                     Ending::NotStarted(cause) => Exit::NotStarted(cause),
                 });
             }
+            None if !self.finished => self.finish_writing(false),
             _ => self.end(Exit::Vanished),
         }
     }
 
-    /// Ends a process whose last writes are home, or never will be.
+    /// Ends a process whose last writes and output are home, or never will be.
     pub fn finish_writing(&mut self, are_home: bool) {
         self.ending.take_if(|exit| *exit == Exit::Code(0) && !are_home);
         self.end(Exit::Vanished);
@@ -171,9 +178,13 @@ impl Process {
     }
 
     pub fn facts(&self, job: &Job, copy: CopyId) -> causeway_membership::Process {
-        let Tag { mut state, stopped_for, .. } = self.tag;
+        let Tag { mut state, stopped_for, finalized_in, has_ended_early, .. } = self.tag;
         let is_held = self.shutdown.holds_failure;
-        state.iter_mut().filter(|_| is_held).for_each(|state| state.stage = Stage::Running);
+        if let Some(state) = &mut state
+            && (is_held || has_ended_early && state.stage.may_exit())
+        {
+            state.stage = Stage::Running;
+        }
         // Only the wrapper knows the status.
         let exit = self.is_outlived.then_some(Exit::Code(0)).or(self.exit());
         causeway_membership::Process {
@@ -182,6 +193,7 @@ impl Process {
             stopped_for,
             exit: exit.filter(|_| !is_held).map(|exit| self.judge(job, exit)),
             has_input: self.has_input,
+            finalized_in,
             spawns: self.spawns.clone(),
         }
     }
@@ -189,7 +201,7 @@ impl Process {
     /// A status of 0 is no success if the rank's work may have been cut short.
     fn judge(&self, job: &Job, exit: Exit) -> Exit {
         match exit {
-            Exit::Code(0) if self.tag.is_terminated && !job.was_sent_sigterm() => Exit::Terminated,
+            Exit::Code(0) if self.tag.is_terminated => Exit::Terminated,
             Exit::Code(0) if self.has_killed_leftovers && !job.spec().allowances.kill_leftovers => {
                 Exit::KilledLeftovers
             }
@@ -229,7 +241,7 @@ impl Process {
     /// Shortens the wait for the commands that it has left, if anything but the job's end waits too.
     pub fn hurry_commands(&self, job: &Job, member: MemberId) {
         let stage = self.tag.state.map(|state| state.stage);
-        let has_failed = !matches!(stage, None | Some(Stage::Finalizing | Stage::Drained));
+        let has_failed = stage.is_some_and(|stage| !stage.may_exit());
         let change = job.attempt().map(|attempt| &attempt.resize.change);
         let is_leaving = matches!(change, Some(Change::Leave(all)) if all.contains(&member));
         let is_interrupted = job.signals().any(|it| [libc::SIGINT, libc::SIGTERM].contains(&it));
@@ -278,17 +290,22 @@ impl Process {
         }
     }
 
+    pub fn note_state(&mut self, state: RankState) {
+        self.retag(|tag| {
+            tag.state = Some(state);
+            tag.finalized_in = tag.finalized_in.or(state.epoch).filter(|_| state.stage.may_exit());
+        })
+    }
+
     pub fn hear(&mut self, message: ToAgent) {
         match message {
-            ToAgent::Hello { state, .. } | ToAgent::State(state) => {
-                self.retag(|tag| tag.state = Some(state))
-            }
+            ToAgent::Hello { state, .. } | ToAgent::State(state) => self.note_state(state),
             ToAgent::Cores(demand) => self.demand = Some(demand),
             ToAgent::Spawn(request) => {
                 self.spawns.retain(|known| known.serial != request.serial);
                 self.spawns.push(request);
             }
-            ToAgent::FenceWanted(_) | ToAgent::Tie { .. } => {}
+            ToAgent::FenceWanted(_) | ToAgent::Tie { .. } | ToAgent::Sigterm { .. } => {}
             ToAgent::Key(_) | ToAgent::Parted => {
                 unreachable!("it concerns the job, and no process")
             }

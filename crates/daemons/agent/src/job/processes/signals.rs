@@ -1,10 +1,15 @@
 //! Passes the job's signals on to its ranks, each once.
+//!
+//! A signal that is older than a process would find it without its handlers. So it waits until the rank catches it,
+//! or has reached `MPI_Init`. One that a rollback repeats came later than that, and waits for the handler alone.
+//! Both waits have a limit, since a program with no handler must still die.
 
 use std::time::{Duration, Instant};
 
 use causeway_keeper::ToKeeper;
-use causeway_membership::Job;
+use causeway_membership::{DueSignal, Job};
 use causeway_watch::ProcessStatus;
+use causeway_wire::MemberId;
 
 use super::{Process, Processes};
 
@@ -14,43 +19,86 @@ const GAP: Duration = Duration::from_millis(250);
 /// A rank that leaves a signal pending for this long has blocked it, and would have merged the others anyway.
 const PENDING_TIME_MAX: Duration = Duration::from_secs(3);
 
+const START_TIME_MAX: Duration = Duration::from_secs(10);
+const REPLAY_TIME_MAX: Duration = Duration::from_secs(600);
+
+/// A rank that has a signal blocked for this long takes it by `sigwait`. The library blocks all for shorter times.
+const BLOCKED_TIME_MIN: Duration = Duration::from_secs(2);
+
+/// The signals that a process has yet to be sent.
+#[derive(Default)]
+pub struct Backlog {
+    /// How many the job had when this agent first saw the process run, and when that was.
+    older: Option<(usize, Instant)>,
+    blocked_since: Option<Instant>,
+    /// The last that it was sent and when, if more were due then.
+    last: Option<(i32, Instant)>,
+}
+
 impl Processes {
     /// A stopped copy gets its signals when it runs again, and only the copy that lives ever does.
     /// Says whether some are left for later.
     pub fn pass_signals(&self, job: &Job) -> bool {
         let mut processes = self.table_mut();
-        processes.values_mut().map(|process| process.pass_signals(job)).filter(|&it| it).count() > 0
+        let passes = processes.iter_mut().map(|(copy, it)| it.pass_signals(job, copy.member));
+        passes.filter(|&has_more| has_more).count() > 0
     }
 }
 
 impl Process {
     /// The kernel merges like signals that are pending, so each waits until the one before is taken.
-    fn pass_signals(&mut self, job: &Job) -> bool {
-        let (tag, count) = (self.tag(), job.signals().len());
-        let (mut passed, is_restored) = (tag.signals, tag.restored);
-        let Some(pid) = self.pid.filter(|_| passed < count) else { return false };
-        if tag.stopped_for.is_some() {
-            self.last_of_backlog.iter_mut().for_each(|(_, since)| *since = Instant::now());
+    fn pass_signals(&mut self, job: &Job, member: MemberId) -> bool {
+        let (passed, count) = (self.tag().signals, job.signals().len());
+        let Some(pid) = self.pid else { return false };
+        if self.tag().stopped_for.is_some() {
+            self.backlog.last.iter_mut().for_each(|(_, since)| *since = Instant::now());
+            self.backlog.blocked_since = None;
             return false;
         }
-        let rank = tag.holder.map_or(pid, |holder| holder as u32);
+        let (older, since) = *self.backlog.older.get_or_insert((count, Instant::now()));
+        if passed >= count {
+            return false;
+        }
+        let rank = self.tag().holder.map_or(pid, |holder| holder as u32);
+        let status = ProcessStatus::read(rank).ok();
         let mut batch = 1;
-        if let Some((signal, since)) = self.last_of_backlog {
-            let is_pending =
-                ProcessStatus::read(rank).is_ok_and(|status| status.has_signal("ShdPnd", signal));
+        if let Some((signal, since)) = self.backlog.last {
+            let is_pending = status.as_ref().is_some_and(|it| it.has_signal("ShdPnd", signal));
             match (since.elapsed(), is_pending) {
                 (waited, true) if waited > PENDING_TIME_MAX => batch = count - passed,
                 (waited, false) if waited > GAP => {}
                 _ => return true,
             }
         }
-        let message = if is_restored { ToKeeper::Signal } else { ToKeeper::SignalGroup };
-        for signal in job.signals().skip(passed).take(batch) {
-            self.send(message(signal));
-            passed += 1;
-            self.last_of_backlog = (passed < count).then(|| (signal, Instant::now()));
+        // `timeout`, `setsid` and job control take a rank out of its wrapper's group.
+        let group = status.as_ref().and_then(|status| status.inner_id("NSpgid"));
+        let also = group.filter(|_| group != self.tag().own_pid).map(|_| rank);
+        let mut due = job.signals_for(member, passed).peekable();
+        for _ in 0..batch {
+            let Some(signal) = due.next_if(|signal| {
+                let limit = if signal.is_repeat { REPLAY_TIME_MAX } else { START_TIME_MAX };
+                signal.position >= older
+                    || since.elapsed() > limit
+                    || status.as_ref().is_none_or(|status| self.is_ready_for(signal, status))
+            }) else {
+                break;
+            };
+            let (number, to_group) = (signal.number, !self.tag().restored);
+            self.send(ToKeeper::Signal { number, to_group, also });
+            self.backlog.last = due.peek().map(|_| (number, Instant::now()));
         }
-        self.retag(|tag| tag.signals = passed);
+        let passed = due.peek().map_or(count, |signal| signal.position);
+        if passed != self.tag().signals {
+            self.retag(|tag| tag.signals = passed);
+        }
         passed < count
+    }
+
+    fn is_ready_for(&mut self, signal: &DueSignal, rank: &ProcessStatus) -> bool {
+        let since = self.backlog.blocked_since.unwrap_or_else(Instant::now);
+        self.backlog.blocked_since = rank.has_signal("SigBlk", signal.number).then_some(since);
+        let takes_it = ["SigCgt", "SigIgn"].iter().any(|set| rank.has_signal(set, signal.number))
+            || self.backlog.blocked_since.is_some_and(|at| at.elapsed() > BLOCKED_TIME_MIN);
+        self.tag().holder.is_some() && (takes_it || !signal.is_repeat && !self.tag().restored)
     }
 }

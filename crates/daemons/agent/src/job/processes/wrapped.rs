@@ -6,7 +6,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use causeway_membership::CopyId;
-use causeway_wire::local::Stage;
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use tokio::io::Interest;
@@ -39,10 +38,15 @@ impl Processes {
                 Err(Errno::SRCH) => {}
                 _ => return tracing::warn!("cannot watch {} inside its wrapper", copy.member),
             }
+            let notice = job.scope.replica().await.notice(copy.member);
+            if !notice.dismissed && !notice.is_world_finalized {
+                job.with(copy, |process| process.retag(|tag| tag.has_ended_early = true));
+            }
             tokio::time::sleep(WRAPPER_GRACE).await;
             job.with(copy, |process| {
-                let stage = process.tag().state.map(|state| state.stage);
-                let has_finished = matches!(stage, Some(Stage::Finalizing | Stage::Drained));
+                let tag = process.tag();
+                let has_finished =
+                    tag.state.is_some_and(|it| it.stage.may_exit()) && !tag.has_ended_early;
                 if !has_finished && !process.has_ended() {
                     process.is_outlived = true;
                     process.kill();

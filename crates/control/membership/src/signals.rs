@@ -1,0 +1,47 @@
+//! Which of a job's signals each member is due.
+
+use causeway_wire::MemberId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Job, Token};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct SignalScope {
+    /// For each signal, the first member that came too late for it. A replay numbers its spawned ranks alike.
+    ends: Vec<MemberId>,
+    /// How many came before the last rollback.
+    repeats: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DueSignal {
+    /// Its place among all of the job's.
+    pub position: usize,
+    pub number: i32,
+    /// A rollback has taken back its first delivery.
+    pub is_repeat: bool,
+}
+
+impl Job {
+    /// The signals for a member, from this position on.
+    pub fn signals_for(&self, member: MemberId, from: usize) -> impl Iterator<Item = DueSignal> {
+        let SignalScope { ends, repeats } = &self.signal_scope;
+        let all = self.signals().zip(ends).enumerate().skip(from);
+        all.filter(move |&(_, (_, &end))| member < end).map(|(position, (number, _))| DueSignal {
+            position,
+            number,
+            is_repeat: position < *repeats,
+        })
+    }
+
+    pub(crate) fn add_signal(&mut self, token: Token, number: i32) {
+        self.signals.push((token, number));
+        self.signal_scope.ends.resize(self.signals.len(), self.next_member);
+    }
+
+    /// For a rollback. It also gives a scope to the signals of a job that an older release has kept.
+    pub(crate) fn repeat_signals(&mut self) {
+        self.signal_scope.ends.resize(self.signals.len(), self.next_member);
+        self.signal_scope.repeats = self.signals.len();
+    }
+}
