@@ -113,8 +113,19 @@ pub fn place(path: fmt::Arguments) -> Result<PathText, Errno> {
     let (mut buffer, here) = ([0; PAGE], Text::<64>::format(path));
     match rustix::fs::getxattr(here.as_c_str(), causeway_watch::mounted::PATH, &mut buffer[..]) {
         Ok(length) => Ok(Text::from_bytes(&buffer[..length])),
-        Err(_) => link(path),
+        Err(_) => link(path).map(|shown| lasting_name(here.as_c_str(), &shown).unwrap_or(shown)),
     }
+}
+
+/// When two processes create a served file at once, the kernel may drop its entry for the name, and from then on
+/// show the file as deleted.
+fn lasting_name(link: &CStr, shown: &PathText) -> Option<PathText> {
+    let name = PathText::from_bytes(shown.bytes().strip_suffix(DELETED)?);
+    rustix::fs::statfs(link).ok().filter(|system| system.f_type == libc::FUSE_SUPER_MAGIC)?;
+    let file = rustix::fs::stat(link).ok().filter(|file| file.st_nlink > 0)?;
+    let named = rustix::fs::lstat(name.as_c_str()).ok()?;
+    let is_regular = file.st_mode & libc::S_IFMT == libc::S_IFREG;
+    (is_regular && (named.st_dev, named.st_ino) == (file.st_dev, file.st_ino)).then_some(name)
 }
 
 /// The working directory's [`place`].
