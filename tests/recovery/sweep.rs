@@ -20,5 +20,10 @@ fn a_snapshot_a_suspension_a_gathering_and_a_resumption_outlast_a_fault_at_each_
         compile_with("tests/recovery/programs/stumble.c", &["-shared", "-fPIC", "-Wl,--as-needed"]);
     let driver = repository().join("tests/recovery/programs/sweep.py");
     let line = format!("/usr/bin/python3 {} {causeway} {play} {stumble}", driver.display());
-    println!("{}", lab.exec("home-login", &line).succeeded().stdout);
+    let sweep = lab.spawn("home-login", &line);
+    while sweep.is_running() {
+        let told = sweep.stdout();
+        sweep.wait_until("another job is right", || sweep.stdout() != told || !sweep.is_running());
+    }
+    sweep.wait().succeeded();
 }

@@ -94,6 +94,7 @@ class Job:
         self.wait_until(self.has_finished)
         found = (self.top / "out").read_text(), (self.place / "result").read_text()
         assert found == ("first\nday 2\nday 3\nlast\n", "1\n2\n3\n"), f"{self.what}: {found}\n{self.said()[-1500:]}"
+        print(f"{self.what}: right", flush=True)
 
 
 def calls_of(step: str) -> list[str]:

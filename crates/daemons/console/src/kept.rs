@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use causeway_membership::messages::ProtectionRequest;
 use causeway_membership::{Ending, Job, Keeping, Outcome, Snapshot};
 use causeway_membership_driver::{Client, JOB_FORGOTTEN};
@@ -80,6 +80,8 @@ pub struct Custodian {
     origin: Mutex<Option<(Directory, SnapshotId)>>,
     /// Held from when a directory is written or opened until the ranks run, or this console ends.
     claim: Mutex<Option<Claim>>,
+    /// Held while a directory is written or removed. A suspension that the job's end overtakes has the gathering's.
+    writing: tokio::sync::Mutex<()>,
     /// The last version of the job that had snapshots, and the lock on its [`Handover`].
     handed_over: Mutex<Option<(Arc<Job>, Option<File>)>>,
 }
@@ -120,6 +122,7 @@ impl Custodian {
             invocation,
             origin,
             claim,
+            writing: Default::default(),
             handed_over: Mutex::default(),
             gathered: OnceLock::new(),
             has_open_input: false.into(),
@@ -185,6 +188,7 @@ impl Custodian {
     /// from which `resume` would run it, and the job as it then is.
     pub async fn gather_shelved(&self, job: Arc<Job>) -> (Option<SnapshotId>, Arc<Job>) {
         let Some(newest) = job.shelved().last().map(|it| it.id) else { return (None, job) };
+        let _writing = self.writing.lock().await;
         let last_seen = self.handed_over.lock().unwrap().as_ref().map(|(job, _)| job.clone());
         let effects = self.book.open().effects.clone();
         if let Err(error) = effects.check_reversible(newest) {
@@ -221,6 +225,7 @@ impl Custodian {
 
     /// For a job that the registrars have lost. Its nodes do not believe them, and still have its images.
     pub async fn gather_forgotten(&self, job: &Job) -> anyhow::Result<(SnapshotId, PathBuf)> {
+        let _writing = self.writing.lock().await;
         self.gather(job, Source::Holders, job.snapshots(), JOB_FORGOTTEN).await
     }
 
@@ -375,6 +380,8 @@ impl Custodian {
         let (job, journal) = (versions.borrow().clone(), self.invocation.journal()?);
         let path = place.unwrap_or_else(|| shelved::default_place(journal, &job));
         let unwritable = || format!("cannot write {}", path.display());
+        let _writing = self.writing.lock().await;
+        ensure!(versions.borrow().held_snapshot() == Some(snapshot), OVERTAKEN);
         self.book.confirm_tenure();
         let draft = Draft::create(&path, journal).with_context(unwritable)?;
         let keeping = Keeping {
@@ -389,7 +396,10 @@ impl Custodian {
             _ = later.wait_for(|job| !job.awaits(&keeping)) => Err(anyhow::anyhow!(OVERTAKEN)),
         };
         if written.is_ok() {
-            self.tell(&job, ProtectionRequest::Keep(keeping)).await;
+            tokio::select! {
+                () = self.tell(&job, ProtectionRequest::Keep(keeping)) => {}
+                _ = later.wait_for(|_| false) => bail!(JOB_FORGOTTEN),
+            }
             // In doubt the directory stays, since it may be all that is left of the job.
             if self.catch_up(versions).await?.kept().is_some() {
                 // `resume` tries again.
