@@ -21,6 +21,7 @@ use causeway_membership::timing::CONSOLE_SUSPECT;
 use causeway_membership::{ConsoleSite, Job, KEPT_STATUS, usable_nodes};
 use causeway_membership_driver::Client;
 use causeway_mesh::Delegated;
+use causeway_mover::Landmark;
 use causeway_wire::socket::Stem;
 use causeway_wire::{DomainId, HostId, JobId, Lane, NodeId, codec};
 use serde::{Deserialize, Serialize};
@@ -64,6 +65,8 @@ pub struct Duty {
     /// The `run` that creates the job for the first console.
     pub sponsor: HostId,
     pub spool: OsString,
+    /// The directories of `--files`, as `run` has found them.
+    pub named: Vec<Landmark>,
     /// The first console has none, and creates it.
     pub job: Option<JobId>,
     /// The node on which this process runs.
@@ -143,6 +146,14 @@ impl Daemon {
         let store = named.parent().filter(|_| duty.resumption.is_some()).unwrap_or(named);
         let store = store.file_name().unwrap_or_default().to_string_lossy().into_owned();
         let spool = File::open(named).context(UNSEEN)?;
+        let is_other =
+            |it: &&Landmark| if duty.job.is_none() { !it.is_here() } else { it.is_shadowed() };
+        if let Some(directory) = duty.named.iter().find(is_other) {
+            anyhow::bail!(
+                "it does not see the {} that `run` saw; put that on shared storage, or leave out --detach",
+                directory.path.display()
+            );
+        }
         let daemon =
             Arc::new(Self { duty, spool, served: OnceLock::new(), scribe: Mutex::default() });
         let spool = &daemon.spool();

@@ -14,6 +14,7 @@ use causeway_keeper::Limits;
 use causeway_membership::{Cause, Exit, Job};
 use causeway_membership_driver::{Client, JOB_FORGOTTEN};
 use causeway_mesh::Credentials;
+use causeway_mover::Landmark;
 use causeway_wire::local::Question;
 use causeway_wire::{Delegation, JobId, NodeId, Program, Role, codec};
 use futures::future::join_all;
@@ -23,7 +24,7 @@ use tokio::time::{sleep, timeout};
 
 use super::daemon::{Duty, home_nodes};
 use super::kept::{KeptJob, Resumption};
-use super::options::Placement;
+use super::options::Options;
 use super::{sponsor, spool, tenure};
 
 /// If this many nodes do not see the job's directory, home has no shared storage for it.
@@ -67,7 +68,7 @@ pub async fn start(
     client: &Client,
     arguments: Vec<OsString>,
     (spool, resumption): (TempDir, Option<Resumption>),
-    placement: &Placement,
+    options: &Options,
     allocation: &BTreeSet<NodeId>,
     limits: Limits,
     json: bool,
@@ -76,6 +77,8 @@ pub async fn start(
         (client.mesh().cluster(), Delegation(rand::random_range(0..Delegation::COUNT)));
     let credentials =
         Credentials::load(&cluster, cluster.home(), Role::Operator)?.delegate(delegation)?;
+    let placement = &options.placement;
+    let named = options.files.iter().filter(|_| resumption.is_none());
     let duty = Duty {
         arguments,
         hosts: placement.hosts.clone(),
@@ -83,6 +86,7 @@ pub async fn start(
         credentials,
         sponsor: client.mesh().id(),
         spool: spool.path().into(),
+        named: named.flat_map(|path| Landmark::at(path)).collect(),
         job: None,
         node: None,
         served: None,

@@ -92,12 +92,12 @@ impl<'a> Launch<'a> {
                 let spool = detach::make_spool(&self.programs[0], self.resumed.as_ref())?;
                 let allocation = places.1.clone();
                 let resumption = self.resumed.map(|it| it.pass_on(&cluster.file, options, places));
-                let (placement, basis) = (&options.placement, (spool, resumption));
+                let basis = (spool, resumption);
                 return detach::start(
                     client,
                     arguments,
                     basis,
-                    placement,
+                    options,
                     &allocation,
                     self.limits,
                     json,

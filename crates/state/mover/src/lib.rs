@@ -52,6 +52,7 @@ pub use company::Company;
 pub use environment::{disks_variable, launch_environment};
 pub use fetching::{Fetch, FetchError};
 pub use host::{Passage, Restorer, Source, Target};
+pub use manifest::Landmark;
 pub use platform::Platform;
 pub use protocol::{read as read_message, write as write_message};
 pub use saving::{Captured, Pause, Room};

@@ -84,6 +84,29 @@ impl Identity {
     }
 }
 
+/// A path as one host has found it, by which another can tell whether it has the same there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Landmark {
+    pub path: OsString,
+    identity: Identity,
+}
+
+impl Landmark {
+    pub fn at(path: &Path) -> io::Result<Self> {
+        Ok(Self { path: std::path::absolute(path)?.into(), identity: Identity::of(path)?.0 })
+    }
+
+    pub fn is_here(&self) -> bool {
+        Self::at(self.path.as_ref()).is_ok_and(|here| here.identity.is_same_file(&self.identity))
+    }
+
+    /// Whether this host has a disk of its own there. That holds even if the path has been made anew since.
+    pub fn is_shadowed(&self) -> bool {
+        let here = Self::at(self.path.as_ref()).ok().and_then(|here| here.identity.local);
+        here.zip(self.identity.local).is_some_and(|(here, there)| here != there)
+    }
+}
+
 /// The directories above a directory, nearest first, as far as they are in its mount.
 fn ancestors(directory: &Path) -> impl Iterator<Item = (PathBuf, Identity)> {
     let parent = |path: &PathBuf| {
