@@ -12,13 +12,12 @@ use causeway_console::{
 };
 use causeway_membership_driver::Client;
 use causeway_mesh::{Cluster, Delegated, Mesh};
+use causeway_wire::environment::SLURM_VARIABLE;
 use clap::Parser;
 pub use hydra::as_mpiexec;
 
 use crate::batch::announce_console;
 use crate::{Arguments, Globals};
-
-const SLURM_VARIABLE: &str = "SLURM_JOB_ID";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
