@@ -393,17 +393,21 @@ impl Custodian {
         let mut later = versions.clone();
         let written = tokio::select! {
             written = self.write(&draft, &job, &keeping) => written.with_context(unwritable),
-            _ = later.wait_for(|job| !job.awaits(&keeping)) => Err(anyhow::anyhow!(OVERTAKEN)),
+            _ = later.wait_for(|job| job.held_snapshot() != Some(snapshot)) => Err(anyhow::anyhow!(OVERTAKEN)),
         };
         if written.is_ok() {
-            tokio::select! {
-                () = self.tell(&job, ProtectionRequest::Keep(keeping)) => {}
-                _ = later.wait_for(|_| false) => bail!(JOB_FORGOTTEN),
-            }
+            let told = async {
+                self.tell(&job, ProtectionRequest::Keep(keeping)).await;
+                self.catch_up(versions).await
+            };
+            // No version follows that of a closed job.
+            let closed = async { Some(later.wait_for(|job| job.is_closed()).await.ok()?.clone()) };
             // In doubt the directory stays, since it may be all that is left of the job.
-            if self.catch_up(versions).await?.kept().is_some() {
+            let job =
+                tokio::select! { job = told => job?, job = closed => job.context(JOB_FORGOTTEN)? };
+            if job.keeping_advice().is_some() {
                 // `resume` tries again.
-                let _ = draft.directory.settle();
+                let _ = job.kept().map(|_| draft.directory.settle());
                 return Ok(());
             }
         }
