@@ -14,6 +14,7 @@ use anyhow::Context as _;
 use causeway_embedded_library::Installed;
 use causeway_files::{Cargo, Landed, MountTable, Share};
 use causeway_keeper::{Places, Replaced, forget_undone};
+use causeway_membership::Ending;
 use causeway_temporary::Scratch;
 use causeway_wire::{DomainId, HostId, Lane};
 use tokio::sync::OnceCell;
@@ -117,11 +118,14 @@ impl Setup {
     }
 
     pub async fn setting(self: &Rc<Self>) -> anyhow::Result<&Setting> {
-        self.setting
-            .get_or_try_init(|| {
-                self.scope.with_console(async |console| self.make_setting(console).await)
-            })
-            .await
+        let make = || self.scope.with_console(async |console| self.make_setting(console).await);
+        tokio::select! {
+            biased;
+            setting = self.setting.get_or_try_init(make) => setting,
+            _ = self.scope.replica_when(|job| job.ending() == Some(Ending::ConsoleLost)) => {
+                anyhow::bail!("the job's `run` command has been given up")
+            }
+        }
     }
 
     async fn make_setting(self: &Rc<Self>, console: HostId) -> anyhow::Result<Setting> {
