@@ -1,6 +1,6 @@
 # A job whose `run` is lost never ends, and cannot be resumed, if an agent has restarted
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/record/a-job-whose-run-is-lost-never-ends-if-an-agent-has-restarted`
 - Rank: 2 (model-labelled)
 - Group: restart
@@ -12,3 +12,5 @@
 - The tester's cause: crates/daemons/agent/src/job/temporary/deliveries.rs:135 awaits `setting()`. A restarted agent must fetch that from the console, with no time-out, and reports unwritten files meanwhile (read).
 - The tester's remedy: let every wait in `Scope::with_console` end once the log has given the console up.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause: As the tester says, by reading.
+- Fix: The wait for a job's setting ends once the log has given its console up. The script was right before that, after the rewrite of temporary files' delivery.

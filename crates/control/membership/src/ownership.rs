@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use causeway_wire::{DomainId, JobId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Job, Snapshot};
+use crate::Job;
 
 /// What the jobs and commands have on one node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +49,13 @@ impl Job {
     /// The nodes that have the images of a shelved job.
     pub(crate) fn keepers(&self) -> BTreeSet<NodeId> {
         let shelved = self.shelved().iter().filter(|_| !self.began_before_format_8());
-        shelved.flat_map(Snapshot::holders).collect()
+        // Ranks may work for long after `MPI_Finalize`. A node that is lost meanwhile need not wait for them.
+        let is_lost = |node| !self.is_doomed() && !self.hosts().contains(&node);
+        let needed = shelved.flat_map(|snapshot| {
+            let can_spare_lost = snapshot.survives(is_lost);
+            snapshot.holders().filter(move |&node| !(can_spare_lost && is_lost(node)))
+        });
+        needed.collect()
     }
 
     /// Those of `nodes` without which the safe snapshot is still whole, and home's copy still whole at home.
