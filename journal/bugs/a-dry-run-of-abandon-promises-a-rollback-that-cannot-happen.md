@@ -1,6 +1,6 @@
 # A dry run of `shrink --abandon` promises a rollback that cannot happen
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/control/a-dry-run-of-abandon-promises-a-rollback-that-cannot-happen`
 - Rank: 1 (model-labelled)
 - Group: answers
@@ -12,3 +12,5 @@
 - The tester's cause: resize/src/recovery.rs:64 takes "no snapshot survives" for "no obstacle", and line 50 returns before the leader's checks.
 - The tester's remedy: Share one check between the dry run and the leader.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+The cause was the tester's. The dry run now has the leader plan the same abandonment, and log nothing.

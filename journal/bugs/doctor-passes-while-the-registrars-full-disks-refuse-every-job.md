@@ -1,6 +1,6 @@
 # `doctor` passes while the registrars' full disks refuse every job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/control/doctor-passes-while-the-registrars-full-disks-refuse-every-job`
 - Rank: 1 (model-labelled)
 - Group: answers
@@ -12,3 +12,5 @@
 - The tester's cause: membership/src/coordinator/views.rs:28: the overview lacks `overflow()`, so cli/src/site/doctor/network.rs cannot know.
 - The tester's remedy: Put the reason that nothing may begin into the overview, for `doctor`, `status` and the consoles.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+The cause was the tester's. The overview says why nothing can begin. `doctor` fails for that, and `status` shows it.

@@ -1,6 +1,6 @@
 # `grow a,b` in a cut exits with 1 and prints no JSON
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/control/grow-of-several-jobs-fails-with-no-json-in-a-cut`
 - Rank: 2 (model-labelled)
 - Group: answers
@@ -12,3 +12,5 @@
 - The tester's cause: resize/src/sharing.rs:90 is an error, raised before `conclude` (cli/src/resize.rs:28). No leader does the same (read).
 - The tester's remedy: Divide inside the code that turns refusals into outcomes, and check for cuts first.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+The cause was the tester's. Dividing the nodes refuses a domain that is cut off, and its refusals, no leader among them, end as any other outcome.

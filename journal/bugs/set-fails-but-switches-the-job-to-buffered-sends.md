@@ -1,6 +1,6 @@
 # `set` fails, yet has switched the job to buffered sends
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/control/set-fails-but-switches-the-job-to-buffered-sends`
 - Rank: 1 (model-labelled)
 - Group: answers
@@ -12,3 +12,5 @@
 - The tester's cause: cli/src/set.rs:62 logs each option in turn, and stops at the first error.
 - The tester's remedy: Make `set` one request and one record, or say what was changed.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+The cause was the tester's. Three requests became one, which the leader checks whole before it logs any part. One record for all three was not needed: a repeated request finishes the rest, and one that gets no answer exits with 4.

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{anyhow, bail};
-use causeway_membership::messages::{ConsoleRequest, ProtectionRequest, Reply, Request};
+use causeway_membership::messages::{Changes, ConsoleRequest, ProtectionRequest, Reply, Request};
 use causeway_membership::timing::{LEADER_WAIT, TICK};
 use causeway_membership::{
     Account, ConsoleSite, DomainView, History, Job, Measure, OfferEvent, OfferView, Origin,
     Outcome, Overview, PidClaim, PidGrant, Requester, Resize, Switch, Switched, Token, Unanswered,
 };
 use causeway_mesh::{Cluster, Mesh};
-use causeway_wire::{Allowances, DomainId, Epoch, JobId, JobSpec, NodeId, Seat, SendMode};
+use causeway_wire::{DomainId, Epoch, JobId, JobSpec, NodeId, Seat};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{COMMAND_SERVICE, Clock, Links};
@@ -25,8 +25,11 @@ enum Call {
 }
 
 /// No registrar leads, or none can be reached. A resize that meets this while it plans is refused.
-#[derive(Clone, Copy, Debug)]
-pub struct NoLeader;
+#[derive(Clone, Copy, Debug, Default)]
+pub struct NoLeader {
+    /// The user's own request was sent, so it is neither done nor refused.
+    pub may_have_acted: bool,
+}
 
 impl std::fmt::Display for NoLeader {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -35,7 +38,11 @@ impl std::fmt::Display for NoLeader {
             "no leading registrar answered for {} s; check that the registrars run. After a \
              restart, one waits for a leader or for all the others",
             LEADER_WAIT.as_secs()
-        )
+        )?;
+        if self.may_have_acted {
+            write!(f, ". The request may have taken effect; see `causeway status`")?;
+        }
+        Ok(())
     }
 }
 
@@ -131,23 +138,33 @@ impl Client {
     }
 
     /// Submits a change and waits for its outcome, which comes in bounded time.
-    pub async fn resize(&self, job: JobId, resize: Resize) -> Outcome {
-        self.outcome(Request::Resize(job, resize)).await
+    pub async fn resize(&self, token: Token, job: JobId, resize: Resize) -> Outcome {
+        self.outcome(token, Request::Resize(job, resize)).await
     }
 
     /// Takes a snapshot, and waits until it is safe.
     pub async fn snapshot(&self, job: JobId) -> Outcome {
-        self.outcome(Request::Protect(job, ProtectionRequest::Snapshot)).await
+        self.snapshot_as(Token(rand::random()), job).await
+    }
+
+    /// The same, under a token by which the user can look it up.
+    pub async fn snapshot_as(&self, token: Token, job: JobId) -> Outcome {
+        self.outcome(token, Request::Protect(job, ProtectionRequest::Snapshot)).await
     }
 
     /// The same, but the ranks then stay stopped.
     pub async fn hold(&self, job: JobId) -> Outcome {
-        self.outcome(Request::Protect(job, ProtectionRequest::Hold)).await
+        self.outcome(Token(rand::random()), Request::Protect(job, ProtectionRequest::Hold)).await
     }
 
     /// Gives domains up, and waits until the job runs without them.
-    pub async fn abandon_domains(&self, job: JobId, domains: BTreeSet<DomainId>) -> Outcome {
-        self.outcome(Request::Protect(job, ProtectionRequest::Abandon(domains))).await
+    pub async fn abandon_domains(
+        &self,
+        token: Token,
+        job: JobId,
+        domains: BTreeSet<DomainId>,
+    ) -> Outcome {
+        self.outcome(token, Request::Protect(job, ProtectionRequest::Abandon(domains))).await
     }
 
     /// Returns once the log has a new policy or the console's word, or no longer needs it.
@@ -160,11 +177,13 @@ impl Client {
         self.ask(Request::Console(job, request)).await.map(drop)
     }
 
-    async fn outcome(&self, request: Request) -> Outcome {
-        match self.call(request).await {
+    async fn outcome(&self, token: Token, request: Request) -> Outcome {
+        match self.call(token, request).await {
             Ok(Reply::Outcome(outcome)) => outcome,
-            Err(Unanswered { was_sent: false }) => Outcome::Refused(NoLeader.to_string()),
-            Err(_) => Outcome::Pending { epoch: None, reason: NoLeader.to_string() },
+            Err(Unanswered { was_sent: false }) => {
+                Outcome::Refused(NoLeader::default().to_string())
+            }
+            Err(_) => Outcome::Pending { epoch: None, reason: NoLeader::default().to_string() },
             Ok(other) => Outcome::Pending { epoch: None, reason: unexpected(other).to_string() },
         }
     }
@@ -185,14 +204,9 @@ impl Client {
         self.ask(Request::Abandon(job)).await.map(drop)
     }
 
-    /// Returns once these have been added to the job's allowances.
-    pub async fn allow(&self, job: JobId, more: Allowances) -> anyhow::Result<()> {
-        self.ask(Request::Allow(job, more)).await.map(drop)
-    }
-
-    /// Returns once the mode is logged. Each rank switches as it hears.
-    pub async fn set_sends(&self, job: JobId, mode: SendMode) -> anyhow::Result<()> {
-        self.ask(Request::SetSends(job, mode)).await.map(drop)
+    /// Returns once all are logged. Each rank switches as it hears.
+    pub async fn set(&self, job: JobId, changes: Changes) -> anyhow::Result<()> {
+        self.ask(Request::Set(job, changes)).await.map(drop)
     }
 
     /// Sends a signal to every rank, once.
@@ -200,7 +214,7 @@ impl Client {
         // It is repeated until a leader answers, and its token keeps it from being logged twice.
         let token = Token(rand::random());
         loop {
-            match self.call_as(token, Request::Signal(job, signal)).await {
+            match self.call(token, Request::Signal(job, signal)).await {
                 Ok(Reply::Error(reason)) => bail!(reason),
                 Ok(_) => return Ok(()),
                 Err(_) => tokio::time::sleep(TICK).await,
@@ -305,18 +319,25 @@ impl Client {
     }
 
     async fn ask(&self, request: Request) -> anyhow::Result<Reply> {
-        match self.call(request).await {
+        use Request::*;
+        let is_act = matches!(
+            request,
+            Create { .. }
+                | Resume { .. }
+                | Cancel(_)
+                | Abandon(_)
+                | Drain(_)
+                | Undrain(_)
+                | Set(..)
+        );
+        match self.call(Token(rand::random()), request).await {
             Ok(Reply::Error(reason)) => bail!(reason),
             Ok(reply) => Ok(reply),
-            Err(_) => bail!(NoLeader),
+            Err(Unanswered { was_sent }) => bail!(NoLeader { may_have_acted: is_act && was_sent }),
         }
     }
 
-    async fn call(&self, request: Request) -> Answer {
-        self.call_as(Token(rand::random()), request).await
-    }
-
-    async fn call_as(&self, token: Token, request: Request) -> Answer {
+    async fn call(&self, token: Token, request: Request) -> Answer {
         let (sender, answer) = oneshot::channel();
         self.calls.send(Call::Request(token, request, sender)).ok();
         answer.await.unwrap_or(Err(Unanswered { was_sent: true }))
@@ -373,7 +394,9 @@ async fn serve(mesh: Mesh, mut calls: mpsc::UnboundedReceiver<Call>) {
         }
         watchers.retain(|job, _| !output.forgotten.contains(job));
         for (token, answer) in output.replies {
-            waiting.remove(&token).map(|sender| sender.send(answer));
+            if let Some(sender) = waiting.remove(&token) {
+                sender.send(answer).ok();
+            }
         }
     }
 }

@@ -17,6 +17,27 @@ use crate::transit::Transit;
 )]
 pub struct Token(pub u64);
 
+impl std::fmt::Display for Token {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl std::str::FromStr for Token {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u64::from_str_radix(text, 16).map(Self)
+    }
+}
+
+impl crate::Job {
+    /// A request's verdict, or `Some(None)` while it is under way. The job remembers only its last ones.
+    pub fn fate_of(&self, token: Token) -> Option<Option<&Verdict>> {
+        (self.knows(token) || self.protects_for(token)).then(|| self.verdict(token))
+    }
+}
+
 /// What a command asks for.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Resize {

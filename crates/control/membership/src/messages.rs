@@ -184,8 +184,8 @@ pub enum Request {
     Measure(JobId, Epoch, Measure),
     Protect(JobId, ProtectionRequest),
     Console(JobId, ConsoleRequest),
-    SetSends(JobId, SendMode),
-    Allow(JobId, Allowances),
+    /// Makes all of the changes, or is refused before the first.
+    Set(JobId, Changes),
     /// Holds the job's spawns back for a while, or until a resize has begun.
     ReserveTurn(JobId),
     /// As `Create`, for a job that was kept. It has a seat for each rank of the snapshot.
@@ -202,12 +202,21 @@ pub enum Request {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Changes {
+    pub sends: Option<SendMode>,
+    pub snapshots: Option<SnapshotPolicy>,
+    /// These are added to the job's.
+    pub allowances: Allowances,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ProtectionRequest {
-    SetPolicy(SnapshotPolicy),
     /// Takes a snapshot now. The reply is an outcome.
     Snapshot,
     /// Gives domains up, and rolls back if they have ranks. The reply is an outcome.
     Abandon(BTreeSet<DomainId>),
+    /// Does nothing. The reply is an error if `Abandon` would be refused.
+    CheckAbandon(BTreeSet<DomainId>),
     /// From the console: it has noted how far the files and streams are, or why it cannot.
     Marked(SnapshotId, Result<(), String>),
     /// From the console: it has taken them back for this timeline, or why it cannot.

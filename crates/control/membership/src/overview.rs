@@ -18,6 +18,8 @@ pub struct Overview {
     pub jobs: Vec<JobView>,
     /// Oldest first.
     pub ended: Vec<EndedJob>,
+    /// Why no job, resize or snapshot can begin.
+    pub overflow: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

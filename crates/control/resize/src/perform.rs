@@ -114,8 +114,9 @@ pub async fn submit(
         by_snapshot,
         takes_free_nodes,
     };
+    let token = report.new_request();
     let outcome = tokio::select! {
-        outcome = client.resize(scene.job.id(), request) => outcome,
+        outcome = client.resize(token, scene.job.id(), request) => outcome,
         never = async { progress::show(mesh, &scene.links().await, plan.transfer.wide_area_bytes).await } => match never {},
     };
     report.ended();

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use causeway_fleet::NodeList;
-use causeway_membership::{Job, OfferEvent, Outcome};
+use causeway_membership::messages::ProtectionRequest;
+use causeway_membership::{Job, Outcome};
 use causeway_membership_driver::Client;
 use causeway_placement::Share;
 use causeway_wire::{DomainId, Lane};
@@ -47,15 +48,13 @@ pub async fn abandon(
             "the job could not roll back, since {cause}; mend that, wait for the ranks, or use `causeway cancel --force`"
         ));
     }
-    if is_dry_run {
-        return Ok(None);
+    if !is_dry_run {
+        return Ok(Some(client.abandon_domains(report.new_request(), job.id(), domains).await));
     }
-    let outcome = client.abandon_domains(job.id(), domains.clone()).await;
-    // The log names only the nodes that were given up, and the job may have had none left there.
-    if matches!(outcome, Outcome::Done { .. }) {
-        client.offer(job.id(), Some(OfferEvent::Withdraw(domains))).await?;
+    match client.protect(job.id(), ProtectionRequest::CheckAbandon(domains)).await {
+        Ok(()) => Ok(None),
+        Err(error) => super::refuse(error.to_string()),
     }
-    Ok(Some(outcome))
 }
 
 /// A rollback that fails ends the job, whose ranks may yet be heard again.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use causeway_fleet::{NodeList, Starts, Stopped};
-use causeway_membership::Outcome;
+use causeway_membership::{Outcome, Token};
 use causeway_placement::Standing;
 use causeway_wire::{Change, JobId, NodeId, Seat};
 use serde::Serialize;
@@ -38,6 +38,9 @@ pub struct Report {
     pub wide_area_bytes: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<String>,
+    /// For `status --request`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    request: Option<String>,
     plan: Option<Summary>,
     /// The nodes that a start command was given, and those of them that did not come in time.
     pub started_nodes: NodeList,
@@ -92,6 +95,7 @@ impl Report {
             stall_seconds,
             wide_area_bytes: 0,
             reason,
+            request: None,
             plan,
             started_nodes: NodeList::default(),
             missing_nodes: NodeList::default(),
@@ -199,7 +203,8 @@ impl Report {
                 (self.outcome, self.epoch, status) =
                     ("pending", epoch.map(|epoch| epoch.0), PENDING);
                 self.reason = Some(format!(
-                    "{reason}. It will settle by itself, and `causeway status` tells how"
+                    "{reason}. It will settle by itself, and `{}` tells how",
+                    self.inquiry()
                 ));
             }
             Some(Outcome::JobEnded(cause)) => {
@@ -225,6 +230,21 @@ impl Report {
             );
         }
         Ok(status)
+    }
+
+    /// Names the request that is about to be sent.
+    pub fn new_request(&mut self) -> Token {
+        let token = Token(rand::random());
+        self.request = Some(token.to_string());
+        token
+    }
+
+    /// The command that tells what became of the request.
+    pub fn inquiry(&self) -> String {
+        match (self.job, &self.request) {
+            (Some(job), Some(request)) => format!("causeway status {job} --request {request}"),
+            _ => "causeway status".into(),
+        }
     }
 
     /// Prints the JSON, or else which nodes are stopped or free.

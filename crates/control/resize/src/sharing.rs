@@ -86,6 +86,9 @@ pub async fn divide(
         let Place::Domain(domain) = pool.place(&name)? else {
             anyhow::bail!("{name} is one node; name a domain for several jobs to share");
         };
+        if domains.iter().any(|view| view.id == domain && !view.is_reachable()) {
+            return crate::refuse(format!("{name} is cut off"));
+        }
         let free = pool.nodes().iter().filter(|node| {
             let is_open = !matches!(node.standing, Standing::Foreign | Standing::Drained);
             node.id.domain() == domain && is_open && !held.contains(&node.id)

@@ -14,12 +14,13 @@ use std::time::Duration;
 
 use anyhow::Context;
 use causeway_fleet::Fleets;
+use causeway_membership::{Token, Verdict};
 use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
-use causeway_resize::PENDING;
+use causeway_resize::{PENDING, REFUSED};
 use serde::Serialize;
 
-use self::status::Status;
+use self::status::{Fate, Status};
 use crate::Globals;
 
 /// Longer than it takes, by default, to give up on a dead node.
@@ -34,7 +35,12 @@ const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Show domains, relays, nodes, links and jobs; for one job, also what its ranks wait for
-    Status { job: Option<String> },
+    Status {
+        job: Option<String>,
+        /// Tell only what became of this resize or snapshot, and exit as its command would have
+        #[arg(long, value_name = "ID", requires = "job")]
+        request: Option<Token>,
+    },
     /// Show the status, and renew it every second
     Top {
         job: Option<String>,
@@ -71,7 +77,10 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
 
 async fn perform(command: Command, client: &Client, globals: &Globals) -> anyhow::Result<ExitCode> {
     match command {
-        Command::Status { job } => {
+        Command::Status { job: Some(job), request: Some(request) } => {
+            return look_up(client, &job, request, globals).await;
+        }
+        Command::Status { job, .. } => {
             let status = Status::gather(client, job.as_deref()).await?;
             print(globals, &status, || text::render(&status))?;
         }
@@ -101,6 +110,26 @@ async fn perform(command: Command, client: &Client, globals: &Globals) -> anyhow
         Command::Cancel { job, force } => return cancel(client, &job, force, globals).await,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+async fn look_up(
+    client: &Client,
+    job: &str,
+    request: Token,
+    globals: &Globals,
+) -> anyhow::Result<ExitCode> {
+    let job = client.job(job).await?;
+    let verdict = job.fate_of(request).with_context(|| {
+        format!("the registrars have no record of request {request}: it has not reached their log, or many others have followed it")
+    })?;
+    let fate = Fate::new(&job, request, verdict);
+    print(globals, &fate, || format!("{fate}\n"))?;
+    Ok(match verdict {
+        Some(Verdict::Done { .. }) => ExitCode::SUCCESS,
+        Some(Verdict::Refused(_)) => REFUSED.into(),
+        Some(Verdict::Overtaken(_)) => ExitCode::FAILURE,
+        None => PENDING.into(),
+    })
 }
 
 async fn top(

@@ -118,7 +118,12 @@ pub fn main() -> ExitCode {
     };
     let status = result.unwrap_or_else(|error| {
         eprintln!("causeway: {error:#}");
-        ExitCode::FAILURE
+        match error.downcast_ref() {
+            Some(causeway_membership_driver::NoLeader { may_have_acted: true }) => {
+                causeway_resize::PENDING.into()
+            }
+            _ => ExitCode::FAILURE,
+        }
     });
     let Some(error) = causeway_process::print::failure() else { return status };
     eprintln!("causeway: the command has ended, but its output could not be written: {error}");

@@ -28,9 +28,17 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
         };
         let parts = match &command {
             Command::Grow(grow) if grow.may_name_several_jobs() => {
-                divide(client, fleets, grow).await?
+                divide(client, fleets, grow).await
             }
-            _ => Vec::new(),
+            _ => Ok(Vec::new()),
+        };
+        let parts = match parts {
+            Ok(parts) => parts,
+            Err(error) => {
+                let mut report = Report::new(globals.json, Instant::now());
+                let status = report.conclude(refusal_as_outcome(Err(error))?)?;
+                return report.close(status);
+            }
         };
         if parts.is_empty() {
             let (report, status) = resize(&command).await?;
@@ -57,8 +65,10 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
 
 pub fn snapshot(job: &str, globals: &Globals) -> anyhow::Result<ExitCode> {
     fleet::as_operator(globals, async |client, fleets| {
-        let request =
-            async |_: &mut Report, _| Ok(Some(client.snapshot(client.job(job).await?.id()).await));
+        let request = async |report: &mut Report, _| {
+            let job = *report.job.insert(client.job(job).await?.id());
+            Ok(Some(client.snapshot_as(report.new_request(), job).await))
+        };
         let interruptions = &mut Interruptions::of(fleets)?;
         let (report, status) =
             conclude(client, fleets, globals, None, interruptions, request).await?;
@@ -80,7 +90,7 @@ async fn conclude(
     let performed = tokio::select! {
         performed = request(&mut report, began) => performed,
         () = interruptions.next() => {
-            Err(anyhow!("interrupted; `causeway status` tells whether the resize had begun"))
+            Err(anyhow!("interrupted; `{}` tells whether the resize had begun", report.inquiry()))
         }
     };
     report.ended();

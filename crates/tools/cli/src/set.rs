@@ -3,10 +3,10 @@
 use std::process::ExitCode;
 
 use causeway_console::{Allowed, Sends, snapshot_policy};
-use causeway_membership::messages::ProtectionRequest;
+use causeway_membership::messages;
 use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
-use causeway_wire::{Allowances, SendMode, SnapshotPolicy};
+use causeway_wire::{SendMode, SnapshotPolicy};
 
 use crate::Globals;
 
@@ -51,21 +51,8 @@ pub fn execute(options: Options, globals: &Globals) -> anyhow::Result<ExitCode> 
 /// Returns the job's id.
 async fn change(client: &Client, Options { job, changes }: Options) -> anyhow::Result<String> {
     let allowances = changes.allowed.resolve()?;
-    let job = client.job(&job).await?;
-    let (settings, job) = (&job.spec().settings, job.id());
-    if let Some(mode) = changes.sends.map(SendMode::from) {
-        let is_judged = settings.history.is_some() && mode != settings.sends;
-        anyhow::ensure!(
-            !is_judged,
-            "a job with --history keeps its --sends, by which `causeway check` judges it"
-        );
-        client.set_sends(job, mode).await?;
-    }
-    if let Some(policy) = changes.snapshots {
-        client.protect(job, ProtectionRequest::SetPolicy(policy)).await?;
-    }
-    if allowances != Allowances::default() {
-        client.allow(job, allowances).await?;
-    }
+    let (sends, snapshots) = (changes.sends.map(SendMode::from), changes.snapshots);
+    let job = client.job(&job).await?.id();
+    client.set(job, messages::Changes { sends, snapshots, allowances }).await?;
     Ok(job.to_string())
 }

@@ -99,7 +99,7 @@ impl Coordinator {
     }
 
     /// True once the log has it.
-    fn log_offer(&mut self, job: &Job, event: OfferEvent) -> bool {
+    pub(super) fn log_offer(&mut self, job: &Job, event: OfferEvent) -> bool {
         let offer = self.registry.offers().get(&job.id());
         let makes_offer = matches!(event, OfferEvent::RentAhead(_));
         offer.map_or(!makes_offer, |offer| offer.has_taken(&event, job)) || {

@@ -14,8 +14,18 @@ use crate::{
     Event, Finding, Job, Keeping, Life, Misfit, Outcome, Protect, RollbackStep, SnapshotStep,
 };
 
-const ELASTIC: &str =
+pub(super) const ELASTIC: &str =
     "an --elastic job has no snapshots: it goes on without the ranks that it loses";
+
+fn check_protectable(job: &Job) -> Result<(), String> {
+    if job.spec().settings.elastic {
+        Err(ELASTIC.into())
+    } else if job.is_doomed() {
+        Err(Misfit::Ending.to_string())
+    } else {
+        Ok(())
+    }
+}
 
 impl Coordinator {
     pub(super) fn protect(
@@ -40,18 +50,18 @@ impl Coordinator {
                 job.shelved().first().map(|_| Protect::Forfeit(clip(reason)))
             }
             ProtectionRequest::Abandon(domains) => {
-                return self
-                    .for_outcome(held, job, |this, held, job| this.abandon(held, job, domains));
+                let abandon =
+                    |this: &Self, held: &Held, job: &Job| this.abandon(held, job, domains);
+                let reply = self.for_outcome(held, job, abandon)?;
+                // The job's events name only the nodes that were given up, and it may have had none left there.
+                let is_whole = matches!(reply, Reply::Outcome(Outcome::Refused(_)))
+                    || self.log_offer(job, crate::OfferEvent::Withdraw(domains.clone()));
+                return is_whole.then_some(reply);
             }
-            ProtectionRequest::SetPolicy(_) if job.life() != Life::Running => {
-                return Some(Reply::Error(Misfit::Ending.to_string()));
-            }
-            ProtectionRequest::SetPolicy(_) if job.spec().settings.elastic => {
-                return Some(Reply::Error(ELASTIC.into()));
-            }
-            ProtectionRequest::SetPolicy(_) if job.rollback().is_some() => return None,
-            &ProtectionRequest::SetPolicy(policy) => {
-                (policy != job.snapshot_policy()).then_some(Protect::SetPolicy(policy))
+            ProtectionRequest::CheckAbandon(domains) => {
+                let plan = check_protectable(job).and_then(|()| self.abandon(held, job, domains));
+                return plan
+                    .map_or_else(|why| Some(Reply::Error(why)), |it| it.map(|_| Reply::Logged));
             }
             ProtectionRequest::Marked(id, outcome) => {
                 let is_due = job.snapshot(*id).is_some_and(|at| at.step == SnapshotStep::Marking);
@@ -108,14 +118,7 @@ impl Coordinator {
         } else if self.appending.contains(&job.id()) {
             return None;
         }
-        let begun = if job.spec().settings.elastic {
-            Err(ELASTIC.into())
-        } else if job.is_doomed() {
-            Err(Misfit::Ending.to_string())
-        } else {
-            begin(self, held, job)
-        };
-        match begun {
+        match check_protectable(job).and_then(|()| begin(self, held, job)) {
             Ok(event) => self.append(job, event?),
             Err(reason) => return self.refuse(held, job, reason).map(Reply::Outcome),
         }

@@ -10,7 +10,7 @@ use causeway_wire::{
 };
 
 use super::{Coordinator, JOBS_MAX, Order};
-use crate::messages::{Reply, Request, ToCommand};
+use crate::messages::{Changes, Reply, Request, ToCommand};
 use crate::timing::{ADOPTION_GRACE, REQUEST_HOLD};
 use crate::{
     ConsoleSite, Creation, Ending, Event, Job, Life, Misfit, NodeEntry, Origin, Outcome, Phase,
@@ -112,7 +112,9 @@ impl Coordinator {
             Request::Create { spec, seats, site } => {
                 self.create(held, spec, seats, site.as_deref(), None)
             }
-            Request::Resume { spec, seats, origin } => self.create(held, spec, seats, None, Some(origin)),
+            Request::Resume { spec, seats, origin } => {
+                self.create(held, spec, seats, None, Some(origin))
+            }
             Request::Resize(id, resize) => {
                 self.with_job(*id, |this, job| this.resize(held, job, resize).map(Reply::Outcome))
             }
@@ -134,24 +136,7 @@ impl Coordinator {
             Request::Console(id, request) => {
                 self.with_job(*id, |this, job| this.serve_console(held, job, request))
             }
-            Request::SetSends(id, mode) => self.with_job(*id, |this, job| {
-                if job.ending().is_some() {
-                    return Some(Reply::Error(Misfit::Ending.to_string()));
-                }
-                this.log_unless(job.spec().settings.sends == *mode, job, Event::SetSends(*mode))
-            }),
-            Request::Allow(id, more) => self.with_job(*id, |this, job| {
-                let known = &job.spec().allowances;
-                let all = known.and(more);
-                if job.is_closed() {
-                    return Some(Reply::Error(Misfit::Ending.to_string()));
-                } else if codec::encode(&all).len() > ALLOWANCE_BYTES_MAX {
-                    return Some(Reply::Error(format!(
-                        "a job's --feed and --may-repeat take at most {ALLOWANCE_BYTES_MAX} bytes; name a directory, or `all`"
-                    )));
-                }
-                this.log_unless(all == **known, job, Event::Allow(more.clone()))
-            }),
+            Request::Set(id, changes) => self.with_job(*id, |this, job| this.set(job, changes)),
             Request::Protect(id, request) => {
                 self.with_job(*id, |this, job| this.protect(held, job, request))
             }
@@ -169,6 +154,40 @@ impl Coordinator {
                 )
             }),
         }
+    }
+
+    fn set(&mut self, job: &Job, changes: &Changes) -> Option<Reply> {
+        let Changes { sends, snapshots, allowances } = changes;
+        let (spec, all) = (job.spec(), job.spec().allowances.and(allowances));
+        let needs_running_job = sends.is_some() || snapshots.is_some();
+        let sends = sends.filter(|&mode| mode != spec.settings.sends);
+        let refuse = |reason: &str| Some(Reply::Error(reason.into()));
+        if job.is_closed() || needs_running_job && job.life() != Life::Running {
+            return refuse(&Misfit::Ending.to_string());
+        } else if snapshots.is_some() && spec.settings.elastic {
+            return refuse(super::protecting::ELASTIC);
+        } else if sends.is_some() && spec.settings.history.is_some() {
+            return refuse(
+                "a job with --history keeps its --sends, by which `causeway check` judges it",
+            );
+        } else if codec::encode(&all).len() > ALLOWANCE_BYTES_MAX {
+            return refuse(&format!(
+                "a job's --feed and --may-repeat take at most {ALLOWANCE_BYTES_MAX} bytes; name a directory, or `all`"
+            ));
+        }
+        // A rollback may need the allowances, and the policy must wait for it.
+        if all != *spec.allowances {
+            self.append(job, Event::Allow(allowances.clone()));
+        } else if let Some(mode) = sends {
+            self.append(job, Event::SetSends(mode));
+        } else if let Some(policy) = snapshots.filter(|&it| it != job.snapshot_policy()) {
+            if job.rollback().is_none() {
+                self.append(job, Event::Protect(crate::Protect::SetPolicy(policy)));
+            }
+        } else {
+            return Some(Reply::Logged);
+        }
+        None
     }
 
     fn with_job(

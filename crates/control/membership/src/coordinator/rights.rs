@@ -14,7 +14,7 @@ impl Coordinator {
             | Request::Find(_)
             | Request::Create { .. }
             | Request::Resume { .. }
-            | Request::Allow(..)
+            | Request::Set(..)
             | Request::Drain(_)
             | Request::Undrain(_)
             | Request::BeginSwitching(..)
@@ -32,7 +32,6 @@ impl Coordinator {
             | Request::Measure(id, ..)
             | Request::Protect(id, _)
             | Request::Console(id, _)
-            | Request::SetSends(id, _)
             | Request::ReserveTurn(id) => self.may_see(command, *id),
         }
     }

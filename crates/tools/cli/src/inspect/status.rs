@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use causeway_fleet::NodeList;
 use causeway_membership::{
-    DomainView, EndedJob, Footprint, Job, JobView, Life, Overview, Phase, Verdict,
+    DomainView, EndedJob, Footprint, Job, JobView, Life, Overview, Phase, Token, Verdict,
 };
 use causeway_membership_driver::Client;
 use causeway_mesh::{Cluster, LinkStatistics};
@@ -29,6 +29,8 @@ pub struct Status {
     /// The jobs that have not ended, or the one that was named.
     pub jobs: Vec<JobStatus>,
     pub ended: Vec<EndedJob>,
+    /// Why no job, resize or snapshot can begin.
+    pub overflow: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -95,7 +97,7 @@ pub struct JobStatus {
     /// The resize in progress.
     pub pending: Option<Pending>,
     /// How the last resize that is over ended.
-    pub last_resize: Option<LastResize>,
+    pub last_resize: Option<Fate>,
     pub snapshots: Snapshots,
     pub offer: Option<OfferStatus>,
     /// What the resize in progress, or the job's end, waits for.
@@ -134,7 +136,8 @@ pub struct Pending {
 }
 
 #[derive(Serialize)]
-pub struct LastResize {
+pub struct Fate {
+    pub request: String,
     pub outcome: &'static str,
     pub epoch: Option<u32>,
     pub reason: Option<String>,
@@ -144,7 +147,7 @@ impl Status {
     pub async fn gather(client: &Client, name: Option<&str>) -> anyhow::Result<Self> {
         let (mesh, cluster) = (client.mesh(), client.mesh().cluster());
         let (overview, links) = tokio::join!(client.overview(), mesh.all_links(LINKS_WAIT));
-        let Overview { leader, registrars, domains, jobs, mut ended } = overview?;
+        let Overview { leader, registrars, domains, jobs, mut ended, overflow } = overview?;
         let mut shown: Vec<_> = jobs.iter().map(|view| JobStatus::new(view, &cluster)).collect();
         if let Some(name) = name {
             let job = client.job(name).await?;
@@ -175,6 +178,7 @@ impl Status {
             links: links.iter().map(|link| Link::new(link, &cluster)).collect(),
             jobs: shown,
             ended,
+            overflow,
         })
     }
 }
@@ -273,7 +277,7 @@ impl JobStatus {
             ranks: job.map().seats().len(),
             domains: domains.collect(),
             pending,
-            last_resize: LastResize::of(job),
+            last_resize: job.verdicts().last().map(|(token, it)| Fate::new(job, *token, Some(it))),
             snapshots: Snapshots::of(job),
             offer: None,
             waits: waits.clone(),
@@ -302,13 +306,22 @@ impl Snapshots {
     }
 }
 
-impl LastResize {
-    fn of(job: &Job) -> Option<Self> {
-        let (outcome, epoch, reason) = match &job.verdicts().last()?.1 {
-            Verdict::Done { epoch, .. } => ("done", Some(epoch.0), None),
-            Verdict::Refused(reason) => ("refused", None, Some(reason.clone())),
-            Verdict::Overtaken(epoch) => ("cut short", Some(epoch.0), job.failure()),
+impl Fate {
+    pub fn new(job: &Job, request: Token, verdict: Option<&Verdict>) -> Self {
+        let (outcome, epoch, reason) = match verdict {
+            Some(Verdict::Done { epoch, .. }) => ("done", Some(epoch.0), None),
+            Some(Verdict::Refused(reason)) => ("refused", None, Some(reason.clone())),
+            Some(Verdict::Overtaken(epoch)) => ("cut short", Some(epoch.0), job.failure()),
+            None => ("pending", None, None),
         };
-        Some(Self { outcome, epoch, reason })
+        Self { request: request.to_string(), outcome, epoch, reason }
+    }
+}
+
+impl std::fmt::Display for Fate {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "request {} is {}", self.request, self.outcome)?;
+        self.epoch.iter().try_for_each(|epoch| write!(f, ": epoch {epoch}"))?;
+        self.reason.iter().try_for_each(|reason| write!(f, ": {reason}"))
     }
 }

@@ -20,6 +20,7 @@ pub fn render(status: &Status) -> String {
     });
     let mut parts = vec![
         format!("Registrars: {}; {} leads\n", hosts(&status.registrars), status.leader),
+        status.overflow.iter().map(|why| format!("Nothing can begin: {why}\n")).collect(),
         table("DOMAIN|STATE|NODES|CORES|MEMORY|RANKS|RELAYS", status.domains.iter().map(domain)),
         status.domains.iter().map(domain_news).collect(),
         links(status),
@@ -133,10 +134,8 @@ fn news(job: &JobStatus) -> String {
             epoch(it.epoch)
         )
     });
-    let last = job.last_resize.iter().filter(|_| job.pending.is_none()).map(|last| {
-        let reason = last.reason.as_ref().map(|reason| format!(" {reason}")).unwrap_or_default();
-        format!("its last resize was {}:{}{reason}", last.outcome, epoch(last.epoch))
-    });
+    let last = job.last_resize.iter().filter(|_| job.pending.is_none());
+    let last = last.map(|last| format!("the last resize that the registrars got: {last}"));
     let waits = job.waits.iter().map(|wait| format!("it waits because {wait}"));
     let deaths = job.deaths.iter().rev().take(DEATHS_SHOWN_MAX).cloned();
     let cause = job.cause.iter().map(|cause| format!("the cause of its end: {cause}"));

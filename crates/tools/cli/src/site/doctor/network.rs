@@ -211,7 +211,7 @@ fn tuning(cluster: &Cluster, reports: &[RelayReport], findings: &mut Findings) {
 }
 
 async fn nodes(client: &Client, findings: &mut Findings) {
-    let Overview { registrars, domains, .. } = match client.overview().await {
+    let Overview { registrars, domains, overflow, .. } = match client.overview().await {
         Ok(overview) => overview,
         Err(error) => return findings.add(Verdict::Failed, "registrars", error),
     };
@@ -221,7 +221,7 @@ async fn nodes(client: &Client, findings: &mut Findings) {
         let text = format!("{name} is down; start it before any other restarts");
         findings.add(Verdict::Warning, "registrars", text);
     }
-    for objection in domains.iter().flat_map(|domain| &domain.objection) {
+    for objection in domains.iter().flat_map(|domain| &domain.objection).chain(&overflow) {
         findings.add(Verdict::Failed, "registrars", objection);
     }
     let counts: Vec<_> =
