@@ -63,6 +63,8 @@ struct Progress {
     covered: Option<SnapshotId>,
     undone: Timeline,
     kept: Vec<SnapshotId>,
+    /// The ranks still record their changes, though no snapshot needs that.
+    may_rest: bool,
     announced: Timeline,
     rolling_back_since: Option<Instant>,
     last_safe: Option<SnapshotId>,
@@ -184,12 +186,14 @@ impl Protector {
             let for_resume = needed.iter().copied().chain(custodian.unused_origin(job));
             self.book.enter(Entry::Keep(for_resume.collect()));
             if needed.is_empty() && !is_closed() {
-                // The watch over a replay ends with the recording, and that with the job.
                 self.check_replay(job);
-                // If this fails, ranks only go on saving what nobody needs.
-                let _ = self.journal.rest(job.timeline());
             }
+            progress.may_rest = needed.is_empty();
             progress.kept = needed;
+        }
+        if progress.may_rest && !is_closed() && !self.journal.is_replaying() {
+            // If this fails, ranks only go on saving what nobody needs.
+            progress.may_rest = self.journal.rest(job.timeline()).is_err();
         }
         if let Some(rollback) =
             job.rollback().filter(|rollback| rollback.step == RollbackStep::Undoing)

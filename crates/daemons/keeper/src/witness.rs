@@ -426,7 +426,8 @@ impl Observer {
     }
 
     fn with_recorder<T>(&self, work: impl FnOnce(&Recorder) -> T) -> T {
-        let new = || Recorder::new(self.plan.places.clone(), self.plan.timeline);
+        let mount = self.plan.mounts.first().map(Path::new);
+        let new = || Recorder::beside(mount, self.plan.places.clone(), self.plan.timeline);
         work(self.shared.recorder.lock().unwrap().get_or_insert_with(new))
     }
 }

@@ -107,6 +107,7 @@ unsafe fn is_shown(
     }
     // SAFETY: it is all numbers.
     let base = unsafe { base.assume_init() };
+    let answer = answer.inspect(|_| Permit::note_filled(path)).ok_or_else(|| Permit::absence(path));
     permit.has_shown((base.st_dev, base.st_ino, path, flags, answer))
 }
 

@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicPtr;
 
 use causeway_checkpoint::temporary::note_pipe_made;
 use causeway_checkpoint::{note_named, note_opened, note_renamed};
+use causeway_watch::Permit;
 use libc::{AT_FDCWD, FILE, mode_t, off_t};
 
 use crate::segments::before_opening;
@@ -52,17 +53,17 @@ macro_rules! wrap {
 }
 
 wrap! {
-    [open open64] (path: Path, flags: c_int, mode: mode_t) -> c_int { {}; note_opened }
+    [open open64] (path: Path, flags: c_int, mode: mode_t) -> c_int { filled(path); note_opened }
     [shm_open] (name: Path, flags: c_int, mode: mode_t) -> c_int { before_opening("", name, flags); note_opened }
     [sem_open] (name: Path, flags: c_int, mode: mode_t, value: c_uint) -> *mut c_void { before_opening("sem.", name, flags); ignore }
-    [openat openat64] (at: c_int, path: Path, flags: c_int, mode: mode_t) -> c_int { {}; note_opened }
-    [__open_2 __open64_2 creat creat64] (path: Path, flags: c_int) -> c_int { {}; note_opened }
-    [__openat_2 __openat64_2] (at: c_int, path: Path, flags: c_int) -> c_int { {}; note_opened }
+    [openat openat64] (at: c_int, path: Path, flags: c_int, mode: mode_t) -> c_int { filled(path); note_opened }
+    [__open_2 __open64_2 creat creat64] (path: Path, flags: c_int) -> c_int { filled(path); note_opened }
+    [__openat_2 __openat64_2] (at: c_int, path: Path, flags: c_int) -> c_int { filled(path); note_opened }
     [mkstemp mkstemp64] (template: Path) -> c_int { {}; note_opened }
     [mkostemp mkostemp64 mkstemps mkstemps64] (template: Path, how: c_int) -> c_int { {}; note_opened }
     [mkostemps mkostemps64] (template: Path, suffix: c_int, flags: c_int) -> c_int { {}; note_opened }
-    [fopen fopen64] (path: Path, mode: Path) -> *mut FILE { {}; opened_stream }
-    [freopen freopen64] (path: Path, mode: Path, old: *mut FILE) -> *mut FILE { {}; opened_stream }
+    [fopen fopen64] (path: Path, mode: Path) -> *mut FILE { filled(path); opened_stream }
+    [freopen freopen64] (path: Path, mode: Path, old: *mut FILE) -> *mut FILE { filled(path); opened_stream }
     [posix_spawn_file_actions_addopen] (actions: *mut c_void, number: c_int, path: Path, flags: c_int, mode: mode_t) -> c_int { to_be_opened(path, flags); ignore }
     [mkdtemp] (template: Path) -> Path { {}; (|made| named(AT_FDCWD, made)) }
     [mkdir] (path: Path, mode: mode_t) -> c_int { named(AT_FDCWD, path); ignore }
@@ -91,7 +92,18 @@ unsafe fn opened_stream(stream: *mut FILE) {
 
 /// # Safety
 /// `path` must be null or a C string.
+unsafe fn filled(path: Path) {
+    if !path.is_null() {
+        // SAFETY: it is a C string.
+        Permit::note_filled(unsafe { CStr::from_ptr(path) }.to_bytes());
+    }
+}
+
+/// # Safety
+/// `path` must be null or a C string.
 unsafe fn named(directory: c_int, path: Path) {
+    // SAFETY: the caller vouches for it.
+    unsafe { filled(path) };
     if !path.is_null() {
         // SAFETY: it is a C string.
         note_named(directory, unsafe { CStr::from_ptr(path) });
@@ -126,6 +138,9 @@ unsafe fn made_pipe(result: c_int, directory: c_int, path: Path) {
 unsafe fn renamed(from: c_int, old: Path, to: c_int, new: Path) {
     if !old.is_null() && !new.is_null() {
         // SAFETY: both are C strings.
-        unsafe { note_renamed((from, CStr::from_ptr(old)), to, CStr::from_ptr(new)) };
+        unsafe {
+            filled(new);
+            note_renamed((from, CStr::from_ptr(old)), to, CStr::from_ptr(new))
+        };
     }
 }

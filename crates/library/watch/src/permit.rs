@@ -38,6 +38,18 @@ static SHOWN: [AtomicU64; 4096] = [const { AtomicU64::new(0) }; 4096];
 /// Counts the snapshots and moves. It is part of each hash, so that a new one needs no pass over the table.
 static PAUSES: AtomicU64 = AtomicU64::new(0);
 
+/// By the hash of a path's last part: how often such a name may have been filled. To find it free after that is news.
+static FILLINGS: [AtomicU64; 256] = [const { AtomicU64::new(0) }; 256];
+
+fn hash(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
+}
+
+fn fillings(path: &[u8]) -> &'static AtomicU64 {
+    let last = path.rsplit(|&byte| byte == b'/').find(|part| !part.is_empty());
+    &FILLINGS[hash(last) as usize % FILLINGS.len()]
+}
+
 fn place(inode: u64) -> (usize, u64) {
     // Fibonacci hashing spreads the numbers of one directory's files, which are close together.
     let hash = (inode.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
@@ -115,9 +127,18 @@ impl Permit {
 
     /// Whether the watcher has seen this call get this answer. If not, the caller must now show it.
     pub fn has_shown(self, call_and_answer: impl Hash) -> bool {
-        let hash = BuildHasherDefault::<DefaultHasher>::new()
-            .hash_one((PAUSES.load(SeqCst), call_and_answer));
+        let hash = hash((PAUSES.load(SeqCst), call_and_answer));
         SHOWN[hash as usize % SHOWN.len()].swap(hash, SeqCst) == hash
+    }
+
+    /// For a path that has a file, or is about to get one.
+    pub fn note_filled(path: &[u8]) {
+        fillings(path).fetch_add(1, SeqCst);
+    }
+
+    /// Tells one absence of a path from the next.
+    pub fn absence(path: &[u8]) -> u64 {
+        fillings(path).load(SeqCst)
     }
 
     /// Whether what a call has just found by a path, be it nothing, is what the watcher would have let it find.

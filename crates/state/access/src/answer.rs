@@ -13,6 +13,8 @@ pub enum Question {
     Contents,
     /// What a descriptor or mapping leads to that a rank had at the snapshot.
     Open,
+    /// What a large input holds as the job renames or links it, after which its time of change says nothing.
+    Bytes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -84,16 +86,20 @@ impl Version {
 }
 
 impl Question {
+    pub const ALL: [Self; 5] = [Self::Kind, Self::Status, Self::Contents, Self::Open, Self::Bytes];
+
     /// Whether a job that asked this, and was told `then`, would learn the same from `now`.
     pub fn is_same(self, then: &Answer, now: &Answer) -> bool {
         match (self, then, now) {
             (Self::Kind, Answer::File(_), Answer::File(_)) => true,
             (Self::Status, Answer::File(then), Answer::File(now)) => then.has_stamp_of(now),
-            (Self::Contents, Answer::File(then), Answer::File(now)) => then.reads_like(now),
+            (Self::Contents | Self::Bytes, Answer::File(then), Answer::File(now)) => {
+                then.reads_like(now)
+            }
             (Self::Open, Answer::File(then), Answer::File(now)) if then.file == now.file => {
                 then.reads_like(now)
             }
-            // A descriptor does not follow the name. The image holds its file, or the rank cannot be restored.
+            // A descriptor does not follow the name. See `Replay::follow`.
             (Self::Open, ..) => true,
             (_, &Answer::Directory(then), &Answer::Directory(now)) => {
                 self == Self::Kind || agree(then, now).unwrap_or(true)

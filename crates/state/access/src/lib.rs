@@ -5,6 +5,7 @@ mod answer;
 mod claims;
 mod progress;
 mod read_set;
+mod stand_ins;
 
 pub use answer::{Answer, FileId, Question, Version};
 pub use claims::{
@@ -13,3 +14,4 @@ pub use claims::{
 };
 pub use progress::{Progress, Work};
 pub use read_set::{Edited, Listing, Original, ReadSet, Records, Replay};
+pub use stand_ins::StandIns;

@@ -26,9 +26,6 @@ impl Work {
     /// Stores through a mapping, which no replay is known to have repeated.
     pub const UNCOUNTED: Self = Self::writing(u64::MAX);
 
-    /// For a file that another process has taken away, so that nothing more can be done to it.
-    pub const COMPLETE: Self = Self::writing(u64::MAX - 1);
-
     pub const fn writing(bytes: u64) -> Self {
         Self { bytes, calls: (bytes > 0) as u64 }
     }

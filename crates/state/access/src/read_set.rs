@@ -62,6 +62,9 @@ pub trait Records {
 
     fn mark_unsteady(&mut self, name: &Path) -> Result<(), Self::Error>;
 
+    /// Says whether the job has found a name of the write set free since it last put a file there.
+    fn set_missed(&mut self, name: &Path, is_missed: bool) -> Result<(), Self::Error>;
+
     /// Whether the job's own changes may account for an answer, which must have been given before this call.
     fn is_own(&mut self, name: &Path, answer: &Answer) -> Result<bool, Self::Error> {
         let is_as_it_was = match (self.original(name)?, answer) {
@@ -104,6 +107,9 @@ pub trait Records {
         question: Question,
         answer: Answer,
     ) -> Result<(), Self::Error> {
+        if answer == Answer::Absent && self.original(name)?.is_some() {
+            self.set_missed(name, true)?;
+        }
         let Some(name) = &self.source(name, &answer)? else { return Ok(()) };
         let answer = match answer {
             Answer::Directory(_) if self.original(name)?.is_some() => Answer::Directory(None),
@@ -166,6 +172,7 @@ pub trait Records {
         }
         for (name, &original) in &later.originals {
             self.note_change(name, original)?;
+            self.set_missed(name, later.missed.contains(name))?;
         }
         take_writes(self)?;
         later.listings.iter().try_for_each(|(name, names)| self.note_listing(name, names.clone()))
@@ -178,6 +185,8 @@ pub struct ReadSet {
     pub answers: BTreeMap<(PathBuf, Question), Answer>,
     pub listings: BTreeMap<PathBuf, Listing>,
     pub unsteady: BTreeSet<PathBuf>,
+    /// Only the ledgers tell whether the job has freed these itself.
+    pub missed: BTreeSet<PathBuf>,
     pub originals: BTreeMap<PathBuf, Original>,
     pub edited: BTreeMap<FileId, Edited>,
     pub first_names: BTreeMap<FileId, PathBuf>,
@@ -186,6 +195,9 @@ pub struct ReadSet {
 /// What a replay would find at its start.
 pub trait Replay {
     fn answer(&self, name: &Path, question: Question) -> Answer;
+
+    /// The same for the file that gave the job's answer, wherever that is now. Nothing, if it cannot be found.
+    fn follow(&self, name: &Path, question: Question) -> Option<Answer>;
 
     /// The directory's names as they are now, before the rollback.
     fn listing(&self, directory: &Path) -> Listing;
@@ -216,9 +228,15 @@ impl ReadSet {
             // Its time of change may be of no use by now, and a later question may have caught that in time.
             let is_unhashed = question >= Question::Contents
                 && matches!(then, Answer::File(it) if it.hash.is_none());
-            if !question.is_same(then, &replay.answer(name, question))
-                || is_unhashed && self.answers_disagree(name)
-            {
+            let is_same = match question {
+                Question::Open => match replay.follow(name, question) {
+                    Some(now) => question.is_same(then, &now),
+                    // Whatever the job has read there, it has made nothing of it.
+                    None => self.originals.is_empty() && self.edited.is_empty(),
+                },
+                _ => question.is_same(then, &replay.answer(name, question)),
+            };
+            if !is_same || is_unhashed && self.answers_disagree(name) {
                 changed.insert(name.clone());
             }
         }
@@ -231,10 +249,16 @@ impl ReadSet {
         changed
     }
 
+    fn answers_about(
+        &self,
+        name: &Path,
+    ) -> impl Iterator<Item = (&(PathBuf, Question), &Answer)> + Clone {
+        self.answers.range((name.into(), Question::Kind)..=(name.into(), Question::Bytes))
+    }
+
     /// Whether a name has changed between two different questions, such as a read and the removal that follows it.
     fn answers_disagree(&self, name: &Path) -> bool {
-        let answers =
-            self.answers.range((name.into(), Question::Kind)..=(name.into(), Question::Open));
+        let answers = self.answers_about(name);
         answers.clone().any(|((_, one), first)| {
             answers.clone().any(|((_, other), second)| {
                 !one.is_same(first, second) && !other.is_same(first, second)
@@ -247,11 +271,11 @@ impl ReadSet {
     pub fn may_have_seen_change(&self, name: &Path, replay: &impl Replay) -> bool {
         let has_other_bytes = |question| {
             let then = self.answers.get(&(name.into(), question));
-            then.is_some_and(|then| !Question::Open.is_same(then, &replay.answer(name, question)))
+            let both = then.and_then(|then| Some((then, replay.follow(name, question)?)));
+            both.is_some_and(|(then, now)| !Question::Open.is_same(then, &now))
         };
         // A file that was taken away once the job had written it was still there for the job.
-        let mut asked =
-            self.answers.range((name.into(), Question::Kind)..=(name.into(), Question::Open));
+        let mut asked = self.answers_about(name);
         let is_archived =
             asked.any(|(&(_, question), _)| replay.answer(name, question) == Answer::Absent);
         let has_built_on = self.originals.contains_key(name)
@@ -302,6 +326,11 @@ impl Records for ReadSet {
 
     fn mark_unsteady(&mut self, name: &Path) -> Result<(), Infallible> {
         self.unsteady.insert(name.into());
+        Ok(())
+    }
+
+    fn set_missed(&mut self, name: &Path, is_missed: bool) -> Result<(), Infallible> {
+        _ = if is_missed { self.missed.insert(name.into()) } else { self.missed.remove(name) };
         Ok(())
     }
 }

@@ -303,6 +303,8 @@ pub enum Request {
         question: Question,
         seen: Seen,
     },
+    /// A rank is about to find that this path has come or gone. It fails with `EBUSY` while that should wait.
+    MayTell(OsString),
     /// Home puts this in the place of a call that must be made again.
     Postponed,
 }
@@ -333,6 +335,18 @@ impl Request {
         match self {
             Request::Anchored(_, request) | Request::Deferred(request) => request.bare(),
             request => request,
+        }
+    }
+
+    /// Where it puts a file.
+    pub fn filled_path(&self) -> Option<&OsString> {
+        match self.bare() {
+            Request::Create { path, .. }
+            | Request::MakeDirectory { path, .. }
+            | Request::MakeNode { path, .. }
+            | Request::Symlink { path, .. } => Some(path),
+            Request::Rename { to, .. } | Request::Link { to, .. } => Some(to),
+            _ => None,
         }
     }
 

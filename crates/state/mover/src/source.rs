@@ -13,8 +13,8 @@ use std::time::Duration;
 use causeway_checkpoint::carrier::{
     ACCEPTED, HOLDINGS, INVENTORY, Purpose, REFUSAL, receive_descriptor,
 };
-use causeway_checkpoint::{Files, Holding, Role, Survey};
-use causeway_program_store::Shown;
+use causeway_checkpoint::{Files, Holding, MappedFile, Role, Survey};
+use causeway_program_store::{Shown, is_library};
 use causeway_wire::codec;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, Interest};
 
@@ -231,7 +231,12 @@ impl Mover {
             unserved(&file.path) && !matches!(view.get(&file.path), Some(Shown::Code(_)))
         });
         // Code may be rebuilt while a snapshot still needs it.
-        files.mapped.retain(|file| file.is_code || unserved(&file.local_path));
+        let is_served_data = |file: &mut MappedFile| {
+            // A library may have only tables, as ICU's does.
+            file.is_code |= !file.is_shared && is_library(file.path.as_ref());
+            !file.is_code && !unserved(&file.local_path)
+        };
+        files.readable.extend(files.mapped.extract_if(.., is_served_data).map(|file| file.path));
         if !unserved(&files.directory) {
             files.directory.clear();
         }

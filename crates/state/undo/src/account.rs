@@ -1,10 +1,13 @@
 //! The sum of many ledgers.
 
+mod lives;
+
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::io;
 use std::path::PathBuf;
 
+use self::lives::Lives;
 use crate::disk::in_parallel;
 use crate::identity::{Birth, FileId};
 use crate::interval::Interval;
@@ -15,6 +18,7 @@ use crate::record::{Key, NameId, Shape, Was};
 pub struct Account {
     pub files: HashMap<FileId, Tally>,
     pub names: HashMap<NameId, History>,
+    pub lives: Lives,
     saved: HashSet<Key>,
     /// The first record of each file's shape.
     shapes: HashMap<FileId, PathBuf>,
@@ -46,6 +50,7 @@ impl Default for Account {
         Self {
             files: HashMap::new(),
             names: HashMap::new(),
+            lives: Lives::default(),
             saved: HashSet::new(),
             shapes: HashMap::new(),
             mapped: HashSet::new(),
@@ -111,7 +116,14 @@ impl Account {
     fn add(&mut self, line: Line) {
         match line {
             Line::Blank => {}
-            Line::File(id, tally) => self.files.entry(id).or_default().add(tally),
+            Line::File(id, tally) => {
+                self.files.entry(id).or_default().add(tally);
+                self.lives.add_tally(id, tally)
+            }
+            Line::Former(id, tally) => self.lives.add_tally(id, tally),
+            Line::Named(name, life) => self.lives.add_name(name, life),
+            Line::Ending(name, life, extent) => self.lives.add_ending(name, life, extent),
+            Line::Mode(life, mode) => self.lives.add_mode(life, mode),
             Line::Name(name, traffic) => self.names.entry(name).or_default().add(traffic),
             Line::Saved(key) => _ = self.saved.insert(key),
             Line::Mapped(id, writer) => _ = self.mapped.insert((id, writer)),
@@ -163,7 +175,8 @@ impl Account {
         let saved = keys.iter().filter(|key| self.saved.contains(key)).map(|&key| Line::Saved(key));
         let mapped = self.mapped.iter().map(|&(id, writer)| Line::Mapped(id, writer));
         let ended = self.ended.iter().map(|&writer| Line::Ended(writer));
-        let lines = files.chain(names).chain(saved).chain(mapped).chain(ended);
+        let lines =
+            files.chain(names).chain(saved).chain(mapped).chain(ended).chain(self.lives.lines());
         Ledger::save(interval, self.trust, lines)
     }
 }
@@ -185,6 +198,18 @@ impl History {
     /// How many files the job has put there, and how many it has taken away.
     pub fn turns(&self) -> (u64, u64) {
         (self.passed + self.arrived.len() as u64, self.passed + self.left.len() as u64)
+    }
+
+    pub fn arrivals(&self) -> impl Iterator<Item = Birth> {
+        self.arrived.keys().copied()
+    }
+
+    /// Whether the job has never taken away some file that the name has stood for, at first or by its doing.
+    pub fn has_left_a_file(&self, was: Was) -> bool {
+        let comparable = self.comparable(None);
+        let left: HashSet<_> = self.left.keys().map(comparable).collect();
+        was != Was::Absent && !self.left.keys().any(|file| was.may_be(file))
+            || self.arrived.keys().any(|file| !left.contains(&comparable(file)))
     }
 
     /// The lines that would make it again.

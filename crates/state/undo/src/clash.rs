@@ -11,7 +11,7 @@ use rustix::fs::FileType;
 use crate::checksums::{self, Story};
 use crate::disk::{Entry, explain, in_parallel};
 use crate::identity::FileId;
-use crate::ledger::{Authors, Trust, stamp_of};
+use crate::ledger::{Authors, Life, Trust, stamp_of};
 use crate::past::{OldFile, Past, Whereabouts};
 use crate::plan::Stage;
 use crate::present::{Holder, Present};
@@ -99,17 +99,15 @@ pub fn find(past: &Past, present: &Present, retrievals: &Retrievals) -> io::Resu
 /// It may have been meant to go on, and a replay would then put its records before the later ones.
 pub struct Rotation {
     name: PathBuf,
+    deed: &'static str,
     /// The job has appended to that file, and then to a new one of its name.
     pub is_certain: bool,
 }
 
 impl fmt::Display for Rotation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let name = self.name.display();
-        write!(
-            f,
-            "another process has moved or removed {name}, whose records a replay writes again"
-        )
+        let (name, deed) = (self.name.display(), self.deed);
+        write!(f, "another process has {deed} {name}, whose records a replay writes again")
     }
 }
 
@@ -119,15 +117,28 @@ pub fn find_rotations(past: &Past, present: &Present) -> Vec<Rotation> {
     let appended: HashSet<_> = appended.map(|(id, _)| id.inode).collect();
     let at_name = |name: &PathBuf| {
         let holder = present.0.get(name);
+        if holder.is_some_and(|it| is_emptied_by_another(past, it)) {
+            return Some(Rotation { name: name.clone(), deed: "emptied", is_certain: false });
+        }
         let history = past.account.names.get(&NameId::of(name))?;
         let made = history.made_and_taken(holder.map(|it| it.birth))?;
         let is_series = made.iter().all(|inode| appended.contains(inode));
         let is_file = holder.is_none_or(|it| it.found.kind() == FileType::RegularFile);
         let is_reused = made.len() > 1 && is_file;
         let is_certain = is_series && is_reused && past.account.trust > Trust::Partial;
-        (is_series || is_reused).then(|| Rotation { name: name.clone(), is_certain })
+        (is_series || is_reused).then(|| Rotation {
+            name: name.clone(),
+            deed: "moved or removed",
+            is_certain,
+        })
     };
     past.names.keys().filter_map(at_name).collect()
+}
+
+/// As by logrotate's `copytruncate`. Any other cut of a new file shows in its stamp.
+fn is_emptied_by_another(past: &Past, Holder { found, id, .. }: &Holder) -> bool {
+    let tally = past.account.lives.tally(Life::of(*id, found));
+    found.kind().is_file() && found.stat.stx_size == 0 && tally.size_max > 0 && !tally.is_emptied
 }
 
 /// Each file whose bytes a rollback would undo: its name for the user, and where it is.

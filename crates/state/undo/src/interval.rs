@@ -24,6 +24,9 @@ const DISTURBED: &str = "disturbed";
 const CANARY_FILE: &str = "canary";
 const CANARY_LINK: &str = "canary-link";
 
+/// The canary file's name once the journal has made room for the job.
+const GIVEN_WAY: &str = "spent";
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Interval {
     pub snapshot: SnapshotId,
@@ -82,6 +85,19 @@ impl Interval {
     /// When it began, as its disk stamps files.
     pub fn stamp(&self) -> io::Result<u64> {
         Ok(stamp_of(&Found::named(self.directory.join(CANARY_FILE))?))
+    }
+
+    /// Comes before its old bytes and files are given up. Its notes and ledgers stay whole.
+    pub fn give_way(&self) -> io::Result<()> {
+        let renamed =
+            std::fs::rename(self.directory.join(CANARY_FILE), self.directory.join(GIVEN_WAY));
+        renamed.or_else(|_| self.mark_damaged())
+    }
+
+    pub fn has_given_way(&self) -> bool {
+        [GIVEN_WAY, CANARY_LINK]
+            .iter()
+            .all(|name| self.directory.join(name).symlink_metadata().is_ok())
     }
 
     pub fn mark_damaged(&self) -> io::Result<()> {

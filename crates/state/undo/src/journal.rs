@@ -20,7 +20,7 @@ use crate::clash;
 use crate::disk::{self, explain, path_of, tolerate};
 use crate::durability;
 use crate::inputs::replay::{self, Course};
-use crate::inputs::{self, Noter};
+use crate::inputs::{self, Changes, Noter, hold};
 use crate::interval::Interval;
 use crate::keeping::Annexes;
 use crate::locks;
@@ -182,6 +182,7 @@ impl Journal {
             let beside = devices.iter().position(|&device| device == file.device());
             let (interval, device) =
                 (&intervals[beside.unwrap_or(0)], devices[beside.unwrap_or(0)]);
+            self.pins.add(&file.path, interval.snapshot);
             let store = interval.store();
             let mut noter = Noter::new(interval.clone(), device, is_local(&store.directory));
             let mut note = || {
@@ -202,14 +203,13 @@ impl Journal {
         Ok(notices.map(|notice| notice.timeline).max().unwrap_or_default())
     }
 
-    /// Stops the recording, until the next mark.
+    /// Stops the recording, until the next mark. No replay can be watched without that.
     pub fn rest(&self, timeline: Timeline) -> io::Result<()> {
         for store in self.existing() {
             store.intervals()?.0.last().map_or(Ok(()), durability::note_lapse)?;
             store.post(Notice { timeline, snapshot: None })?;
         }
-        // The job's own changes can no longer be told from others'.
-        self.end_replay(timeline)
+        Ok(())
     }
 
     /// Frees what only a rollback to some other snapshot would need. All of `needed` must have been
@@ -221,8 +221,14 @@ impl Journal {
             undone.iter().try_for_each(|interval| store.discard(interval))?;
             intervals.retain(|interval| Some(&interval.snapshot) <= needed.last());
             let (mut earlier, annexes) = (None, Annexes::of(store)?);
+            let mut is_watched = false;
             for interval in &intervals {
-                if needed.contains(&interval.snapshot) || replay::is_replay(interval) {
+                is_watched |= replay::is_replay(interval);
+                // A merge would drop their notes.
+                let stays_apart = is_watched
+                    && earlier.into_iter().chain([interval]).any(Interval::has_given_way);
+                if needed.contains(&interval.snapshot) || replay::is_replay(interval) || stays_apart
+                {
                     earlier = Some(interval);
                     continue;
                 }
@@ -247,8 +253,8 @@ impl Journal {
             let courses = Course::all(store)?;
             let Some((first, _)) = courses.first() else { continue };
             let find = || {
-                let since = [Rollback::survey(store, first.snapshot)?];
-                let mut names = inputs::seen_to_change(&since, &self.feeds)?;
+                let since = [Rollback::survey_notes(store, first.snapshot)?];
+                let mut names = inputs::changed(&since, &self.places, &self.feeds, Changes::Met)?;
                 names.retain(|name| courses.iter().any(|(_, course)| course.covers(name)));
                 io::Result::Ok(names)
             };
@@ -266,6 +272,18 @@ impl Journal {
     /// Whether the replay has done as much to each file as the lost courses had.
     pub fn has_caught_up(&self) -> io::Result<bool> {
         self.existing().try_fold(true, |all, store| Ok(all && Course::left(store)?.is_empty()))
+    }
+
+    /// Tells the calls that wait for a verdict that the replay is still behind.
+    pub fn note_behind(&self) -> io::Result<()> {
+        self.existing().try_for_each(|store| {
+            store
+                .intervals()?
+                .0
+                .iter()
+                .rfind(|it| replay::is_replay(it))
+                .map_or(Ok(()), hold::count_look)
+        })
     }
 
     /// The replays that began on this timeline or before have caught up.
@@ -309,7 +327,10 @@ impl Journal {
             }
             let (rollbacks, mut found) = (self.survey(snapshot)?, BTreeSet::new());
             let pasts = Vec::from_iter(rollbacks.iter().map(|rollback| &rollback.past));
-            for name in inputs::changed(&rollbacks, &self.feeds)?.iter().take(INPUTS_NAMED_MAX) {
+            for name in inputs::changed(&rollbacks, &self.places, &self.feeds, Changes::All)?
+                .iter()
+                .take(INPUTS_NAMED_MAX)
+            {
                 found.insert(Obstacle { is_input: true, ..lasting(inputs::explain(name)) });
             }
             for rollback in &rollbacks {

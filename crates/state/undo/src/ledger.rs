@@ -7,6 +7,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::time::SystemTime;
 
 use causeway_access::Work;
 use causeway_watch::Found;
@@ -14,6 +15,7 @@ use causeway_wire::codec;
 use serde::{Deserialize, Serialize};
 
 use crate::identity::{Birth, FileId};
+use crate::inputs::nanoseconds;
 use crate::interval::Interval;
 use crate::record::{Key, NameId, Shape};
 
@@ -37,6 +39,56 @@ pub enum Line {
     /// The writer can change the file with no call, until it has ended.
     Mapped(FileId, WriterId),
     Ended(WriterId),
+    /// As `File`, for one whose number a later file has got.
+    Former(FileId, Tally),
+    /// The job has worked on the file under this name, or has put it there.
+    Named(NameId, Life),
+    /// The job is about to remove or cut the file of this name, which is as given.
+    Ending(NameId, Life, Extent),
+    /// The mode that one of the job's calls has left.
+    Mode(Life, LeftMode),
+}
+
+/// A file, as apart from others that have had its number. A disk that keeps no time of birth gives zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Life {
+    pub id: FileId,
+    pub birth: u64,
+}
+
+impl Life {
+    pub fn of(id: FileId, file: &Found) -> Self {
+        Self { id, birth: birth_of(file) }
+    }
+
+    pub fn may_be(self, other: Self) -> bool {
+        self.id == other.id && (self.birth == other.birth || self.birth == 0 || other.birth == 0)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Extent {
+    pub size: u64,
+    /// Zero, if the job may yet set it back.
+    pub stamp: u64,
+}
+
+/// The latest is the greatest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LeftMode {
+    /// The file's time of change and, since that moves in steps, the writer's own clock.
+    times: [u64; 2],
+    pub mode: u16,
+}
+
+impl LeftMode {
+    /// For a call that has not returned.
+    pub const UNKNOWN: Self = Self { times: [u64::MAX; 2], mode: 0 };
+
+    pub fn of(file: &Found) -> Self {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
+        Self { times: [nanoseconds(file.stat.stx_ctime) as u64, now], mode: file.stat.stx_mode }
+    }
 }
 
 /// What a call did to a name.
@@ -73,6 +125,8 @@ pub struct Tally {
     pub saw_stranger: bool,
     /// The time of birth of the last file that has had its number, and what the job did to that one.
     pub work: (u64, Work),
+    /// A writer's last call may have left it empty.
+    pub is_emptied: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,12 +143,11 @@ pub fn stamp_of(file: &Found) -> u64 {
 }
 
 fn birth_of(file: &Found) -> u64 {
-    let time = file.stat.stx_btime;
-    (time.tv_sec as u64).wrapping_mul(1_000_000_000).wrapping_add(time.tv_nsec.into())
+    nanoseconds(file.stat.stx_btime) as u64
 }
 
 impl Tally {
-    pub fn work_on(&self, file: &Found) -> Work {
+    fn work_on(&self, file: &Found) -> Work {
         if self.work.0 == birth_of(file) { self.work.1 } else { Work::default() }
     }
 
@@ -105,7 +158,14 @@ impl Tally {
     /// Vouches for a file as it is.
     pub fn as_found(file: &Found) -> Self {
         let size = file.stat.stx_size;
-        Self { end: size, size_max: size, stamp_max: stamp_of(file), ..Self::default() }
+        Self {
+            end: size,
+            size_max: size,
+            stamp_max: stamp_of(file),
+            work: (birth_of(file), Work::default()),
+            is_emptied: size == 0,
+            ..Self::default()
+        }
     }
 
     pub fn add(&mut self, other: Self) {
@@ -117,6 +177,7 @@ impl Tally {
             true => (self.work.0, self.work.1.and(other.work.1)),
             false => self.work.max(other.work),
         };
+        self.is_emptied |= other.is_emptied;
         self.saw_other |= other.saw_other;
         self.saw_stranger |= other.saw_stranger;
         self.authors = match (self.authors, other.authors) {

@@ -57,7 +57,7 @@ mod writer;
 pub use caches::forget_undone;
 pub use causeway_access::Question;
 pub use causeway_watch::{STORE_PREFIX, is_local};
-pub use inputs::Seen;
+pub use inputs::{RelayedNote, Seen};
 pub use journal::{ChangedInput, Journal, Obstacle, Replaced, Undone};
 pub use locks::{BYTE_MAX, Bridge, Claims, LockLine, Snag, overlap};
 pub use open_files::OpenFile;

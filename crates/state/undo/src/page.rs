@@ -17,7 +17,9 @@ use crate::identity::{Birth, FileId, Volumes};
 use crate::inputs::Notes;
 use crate::interval::Interval;
 use crate::keeping;
-use crate::ledger::{Ledger, Line, Slot, Tally, Traffic, WriterId};
+use crate::ledger::{
+    Extent, Ledger, LeftMode, Life, Line, Slot, Tally, Traffic, WriterId, stamp_of,
+};
 use crate::parking::Parking;
 use crate::record::{Key, NameId, Shape, Was};
 use crate::recorder::{Caller, Ending, TICK};
@@ -69,6 +71,7 @@ enum Effect {
     Arrival(Arrival),
     Removal { name: PathBuf, slot: Slot, file: Birth },
     Edit(FileKey, PathBuf),
+    Alteration { name: PathBuf, slot: Slot, life: Life },
 }
 
 struct Arrival {
@@ -213,6 +216,40 @@ impl Page {
         Ok(())
     }
 
+    /// For a call that takes a name from a file, and gives it no other.
+    pub fn before_deletion(
+        &mut self,
+        caller: Caller,
+        name: &Path,
+        entry: &Entry,
+        found: &Found,
+    ) -> io::Result<()> {
+        let stamp = if self.is_local && found.stat.stx_nlink == 1 { stamp_of(found) } else { 0 };
+        self.note_ending(name, found, stamp)?;
+        self.before_removal(caller, name, entry, found, false)
+    }
+
+    /// This is the last sight of any bytes that another process has put there.
+    fn note_ending(&mut self, name: &Path, file: &Found, stamp: u64) -> io::Result<()> {
+        let (life, size) = (Life::of(self.volumes.identify(file, name), file), file.stat.stx_size);
+        if file.kind().is_file() && size > 0 {
+            self.ledger.add(&Line::Ending(NameId::of(name), life, Extent { size, stamp }))?;
+        }
+        Ok(())
+    }
+
+    fn note_name_of(&mut self, file: &Found, name: &Path) -> io::Result<()> {
+        let life = Life::of(self.volumes.identify(file, name), file);
+        self.ledger.add(&Line::Named(NameId::of(name), life)).map(drop)
+    }
+
+    fn expect_mode(&mut self, caller: Caller, file: &Found, name: &Path) -> io::Result<()> {
+        let life = Life::of(self.volumes.identify(file, name), file);
+        let slot = self.ledger.add(&Line::Mode(life, LeftMode::UNKNOWN))?;
+        self.expect(caller, Effect::Alteration { name: name.into(), slot, life });
+        Ok(())
+    }
+
     pub fn before_replacement(
         &mut self,
         caller: Caller,
@@ -220,7 +257,7 @@ impl Page {
         source: Source,
     ) -> io::Result<()> {
         if let Some((entry, found)) = Entry::taken(name)? {
-            self.before_removal(caller, name, &entry, &found, false)?;
+            self.before_deletion(caller, name, &entry, &found)?;
         }
         self.before_arrival(caller, name, source)
     }
@@ -233,15 +270,15 @@ impl Page {
         source: Source,
     ) -> io::Result<()> {
         self.save_name(name, Was::Absent)?;
+        self.notes.set_missed(name, false)?;
         let slot = self.note(name, Traffic::Arriving)?;
         // If this host is lost, a rollback must still tell its flags from the user's.
         if !self.is_local {
             self.ledger.sync()?;
         }
-        if let Source::Moved(file) = source
-            && let Some(touched) = self.files.get_mut(&FileKey::of(file))
-        {
-            touched.name = name.into();
+        if let Source::Moved(file) = source {
+            self.note_name_of(file, name)?;
+            self.files.entry(FileKey::of(file)).and_modify(|touched| touched.name = name.into());
         }
         let is_new = matches!(source, Source::New);
         let holder = if is_new { None } else { self.volumes.birth(name)? };
@@ -267,12 +304,12 @@ impl Page {
     }
 
     /// For a change of the attributes of anything but a regular file.
-    pub fn before_alteration(&mut self, name: &Path) -> io::Result<()> {
+    pub fn before_alteration(&mut self, caller: Caller, name: &Path) -> io::Result<()> {
         let Some((entry, found)) = Entry::taken(name)? else { return Ok(()) };
         self.save_holder(name, &entry, &found, false)?;
         let key = Key::Attributes(self.volumes.identify(&found, name));
         match found.kind() {
-            FileType::Directory => {}
+            FileType::Directory => self.expect_mode(caller, &found, name)?,
             FileType::Symlink => _ = self.interval.offer(key, Attributes::of_link(&found), name)?,
             _ => self.interval.save_attributes(key, &entry.path)?,
         }
@@ -301,7 +338,7 @@ impl Page {
             if is_new { None } else { self.save_shape(id, file, name, has_exempt_name)? };
         let touched = Touched::new(id, name, old_size, self.writer, self.ledger.reserve());
         self.files.insert(FileKey::of(file), touched);
-        Ok(())
+        self.note_name_of(file, name)
     }
 
     /// Returns the file's size when the interval began, unless it is newer. A new one must leave no record, which
@@ -348,6 +385,14 @@ impl Page {
     ) -> Result<(), (PathBuf, io::Error)> {
         let key = FileKey::of(file);
         self.settle_ended(caller, |effect| matches!(effect, Effect::Edit(it, _) if *it == key));
+        match edit {
+            Edit::Attributes => self.expect_mode(caller, file, &self.files[&key].name.clone()),
+            Edit::Resize(size) if size < file.stat.stx_size => {
+                self.note_ending(&self.files[&key].name.clone(), file, 0)
+            }
+            _ => Ok(()),
+        }
+        .map_err(|error| (self.files[&key].name.clone(), error))?;
         let touched = self.files.get_mut(&key).expect("a file is touched before it is edited");
         touched
             .before(&self.interval, &mut self.ledger, file, edit, self.is_local)
@@ -400,6 +445,12 @@ impl Page {
                 touched.summer.after(&mut self.trail, caller, found.as_ref(), ending)
             }
             Effect::Arrival(arrival) => self.settle_arrival(arrival, has_returned),
+            Effect::Alteration { name, slot, life } => {
+                let now = disk::look(&name)?.filter(|it| it.stat.stx_ino == life.id.inode);
+                now.map_or(Ok(()), |now| {
+                    self.ledger.set(slot, &Line::Mode(life, LeftMode::of(&now)))
+                })
+            }
             Effect::Removal { name, slot, file } => match self.volumes.birth(&name)? {
                 now if now != Some(file) => {
                     self.ledger.set(slot, &Line::Name(NameId::of(&name), Traffic::Left(file)))
@@ -426,6 +477,7 @@ impl Page {
             None if has_failed => return slot.map_or(Ok(()), |slot| self.ledger.erase(slot)),
             None => Traffic::Unseen(1),
         };
+        self.notes.set_missed(&name, false)?;
         if let Some(file) = now.filter(|_| is_new) {
             self.note_new_file(&name, file)?;
         }
@@ -435,10 +487,11 @@ impl Page {
 
     fn note_new_file(&mut self, name: &Path, file: Birth) -> io::Result<()> {
         self.made.insert(name.into(), file.inode);
+        let Some(found) = disk::look(name)? else { return Ok(()) };
         // A file that had its number before may have had its time of birth too.
-        let key = disk::look(name)?.map(|found| FileKey::of(&found));
-        key.and_then(|key| self.files.get_mut(&key)).into_iter().for_each(Touched::forget_stamp);
-        Ok(())
+        self.files.entry(FileKey::of(&found)).and_modify(Touched::forget_stamp);
+        let life = Life::of(self.volumes.identify(&found, name), &found);
+        self.ledger.add(&Line::Mode(life, LeftMode::of(&found))).map(drop)
     }
 
     /// A command's last call has no next one, and must not be judged by what another command has done since.

@@ -46,6 +46,12 @@ pub struct Past {
     pub plan: Option<Plan>,
     /// Whether a rollback may have changed some of the files already.
     pub is_half_undone: bool,
+    /// An interval that has given up its old bytes and files.
+    spent: Option<PathBuf>,
+}
+
+fn lack() -> io::Error {
+    io::Error::other("another process has deleted some of its records")
 }
 
 pub struct OldFile {
@@ -146,7 +152,9 @@ impl Past {
     fn add(&mut self, interval: &Interval) -> io::Result<Vec<(Was, PathBuf)>> {
         let keys = interval.keys()?;
         if !self.account.read(interval, &keys)? {
-            return Err(io::Error::other("another process has deleted some of its records"));
+            self.spent = Some(
+                interval.has_given_way().then(|| interval.directory.clone()).ok_or_else(lack)?,
+            );
         }
         self.plan = self.plan.take().or(Plan::load(interval)?);
         self.is_half_undone |= self.plan.is_some() || interval.is_disturbed();
@@ -208,6 +216,22 @@ impl Past {
         reads.originals.extend(named.iter().map(|(was, name)| (name.clone(), (*was).into())));
         self.reads.append(&reads);
         Ok(named)
+    }
+
+    /// Fails if it has only notes and ledgers for some of the time.
+    pub fn require_old_states(&self) -> io::Result<()> {
+        self.spent.as_ref().map_or(Ok(()), |interval| Err(disk::explain("read", interval)(lack())))
+    }
+
+    /// How many files the job has put under a name, and how many it has taken away.
+    pub fn turns(&self, name: &Path) -> (u64, u64) {
+        self.account.names.get(&NameId::of(name)).map_or((0, 0), |history| history.turns())
+    }
+
+    /// Whether a name would stand for a file now, had only the job changed it.
+    pub fn is_left_filled(&self, name: &Path) -> bool {
+        let known = self.names.get(name).zip(self.account.names.get(&NameId::of(name)));
+        known.is_none_or(|(&was, history)| history.has_left_a_file(was))
     }
 
     /// Whether the job has asked about a name, or listed its directory, only on other hosts' own disks.

@@ -15,9 +15,6 @@ use crate::identity::{Birth, FileId, hash};
 /// in names than it saves in bytes, and a larger one would make each rewritten header dear.
 pub const BLOCK_BYTES: u64 = 1 << 20;
 
-const QUESTIONS: [Question; 4] =
-    [Question::Kind, Question::Status, Question::Contents, Question::Open];
-
 /// The hash of a path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct NameId(u128);
@@ -59,6 +56,8 @@ pub enum Key {
     Trail(u64),
     /// A [`DirectoryTime`](crate::directory_times::DirectoryTime).
     DirectoryTime(NameId),
+    /// Says that the job has found a recorded name free, since it last put a file there.
+    Missed(NameId),
 }
 
 impl Key {
@@ -77,7 +76,14 @@ impl Key {
     }
 
     pub fn is_note(&self) -> bool {
-        matches!(self, Self::Answer(..) | Self::Unsteady(_) | Self::Listing(_) | Self::FirstName(_))
+        matches!(
+            self,
+            Self::Answer(..)
+                | Self::Unsteady(_)
+                | Self::Listing(_)
+                | Self::FirstName(_)
+                | Self::Missed(_)
+        )
     }
 
     pub fn parse(text: &str) -> Option<Self> {
@@ -91,10 +97,12 @@ impl Key {
             ("attributes", &[volume, inode]) => Self::Attributes(id(volume, inode)),
             ("attributes", &[hash]) => Self::DirectoryAttributes(NameId(hash)),
             ("name", &[hash]) => Self::Name(NameId(hash)),
-            ("answer", &[hash, question]) => {
-                Self::Answer(NameId(hash), *QUESTIONS.iter().find(|&&it| it as u128 == question)?)
-            }
+            ("answer", &[hash, question]) => Self::Answer(
+                NameId(hash),
+                *Question::ALL.iter().find(|&&it| it as u128 == question)?,
+            ),
             ("unsteady", &[hash]) => Self::Unsteady(NameId(hash)),
+            ("missed", &[hash]) => Self::Missed(NameId(hash)),
             ("listing", &[hash]) => Self::Listing(NameId(hash)),
             ("first", &[volume, inode]) => Self::FirstName(id(volume, inode)),
             ("disk", &[hash, kernel]) => Self::OnDisk(NameId(hash), kernel as u64),
@@ -119,6 +127,7 @@ impl fmt::Display for Key {
                 write!(f, "answer-{hash:x}-{:x}", *question as u8)
             }
             Self::Unsteady(NameId(hash)) => write!(f, "unsteady-{hash:x}"),
+            Self::Missed(NameId(hash)) => write!(f, "missed-{hash:x}"),
             Self::Listing(NameId(hash)) => write!(f, "listing-{hash:x}"),
             Self::FirstName(file) => write!(f, "first-{file}"),
             Self::OnDisk(NameId(hash), kernel) => write!(f, "disk-{hash:x}-{kernel:x}"),

@@ -11,7 +11,7 @@ use causeway_access::Question;
 use causeway_watch::Call;
 use causeway_wire::Timeline;
 
-use crate::inputs::Seen;
+use crate::inputs::{Relay, Seen};
 use crate::places::Places;
 use crate::writer::Writer;
 
@@ -57,13 +57,22 @@ impl Ending {
 /// Drop it only when none of its callers can change a file any more.
 pub struct Recorder {
     writer: Arc<Mutex<Writer>>,
+    /// Present on a host that has no store.
+    relay: Option<Mutex<Relay>>,
     /// Runs while some call's outcome is open.
     ticker: OnceLock<Option<Thread>>,
 }
 
 impl Recorder {
     pub fn new(places: Places, timeline: Timeline) -> Self {
+        Self::beside(None, places, timeline)
+    }
+
+    /// For a keeper, whose rank may have one of the job's directories as a `mount`.
+    pub fn beside(mount: Option<&Path>, places: Places, timeline: Timeline) -> Self {
+        let mount = mount.filter(|_| places.stores().0.is_empty());
         Self {
+            relay: mount.map(|it| Relay::new(it.into(), places.clone()).into()),
             writer: Arc::new(Mutex::new(Writer::new(places, timeline))),
             ticker: OnceLock::new(),
         }
@@ -81,6 +90,9 @@ impl Recorder {
 
     /// Saves whatever is needed to undo a call, and notes what it is about to be told.
     pub fn before(&self, caller: Caller, call: &Call) -> Result<(), Refusal> {
+        self.relay.iter().try_for_each(|it| it.lock().unwrap().before(call)).map_err(|error| {
+            Refusal::Irreversible(format!("its look at a file could not be noted: {error}"))
+        })?;
         let mut writer = self.writer();
         let verdict = writer.before(caller, call);
         if matches!(caller, Caller::Thread(_)) {
@@ -114,6 +126,12 @@ impl Recorder {
         self.writer().note_seen(name, question, seen)
     }
 
+    /// Whether a mount should wait before it tells a rank about a name, since the console may yet find that the replay
+    /// has caught up.
+    pub fn holds_back(&self, name: &Path, question: Question) -> bool {
+        self.writer().holds_back(name, question)
+    }
+
     /// Takes the place of a `mkdir` that has been shown to [`Self::before`], if a rollback has parked a directory
     /// of that name. `make` does that call at any path.
     pub fn return_directory(&self, name: &Path, make: &dyn Fn(&Path) -> io::Result<()>) -> bool {
@@ -129,6 +147,7 @@ impl Recorder {
 
     /// Ends this writer's part in the open interval. A snapshot may begin another before its next call.
     pub fn pause(&self) {
+        self.relay.iter().for_each(|it| it.lock().unwrap().forget());
         self.writer().pause();
     }
 

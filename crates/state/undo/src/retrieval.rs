@@ -90,7 +90,7 @@ impl Pins {
         self.0.lock().unwrap().retain(|_, pin| pin.snapshot >= snapshot);
     }
 
-    fn get(&self, name: &Path) -> Option<Arc<OwnedFd>> {
+    pub fn get(&self, name: &Path) -> Option<Arc<OwnedFd>> {
         self.0.lock().unwrap().get(name).map(|pin| pin.file.clone())
     }
 }

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use causeway_watch::{Found, Stores, is_local, is_unwritable};
 use causeway_wire::{SnapshotId, Timeline};
 
+use crate::account::History;
 use crate::aside::Aside;
 use crate::checksums::{self, Trail};
 use crate::clash::{self, Clash, Rotation};
@@ -17,7 +18,7 @@ use crate::identity::FileId;
 use crate::interval::Interval;
 use crate::keeping::Annexes;
 use crate::layout::{self, Layout};
-use crate::ledger::{Ledger, Line, Tally, Traffic, Trust, WriterId};
+use crate::ledger::{Ledger, LeftMode, Life, Line, Tally, Traffic, Trust, WriterId};
 use crate::parking::Parking;
 use crate::passage::Passage;
 use crate::past::{self, Past};
@@ -36,7 +37,7 @@ pub struct Rollback<'a> {
     earlier: Vec<Interval>,
     undone: Vec<Interval>,
     pub past: Past,
-    present: Present,
+    pub present: Present,
     renewals: Vec<Renewal>,
     retrievals: Retrievals,
 }
@@ -44,6 +45,12 @@ pub struct Rollback<'a> {
 impl<'a> Rollback<'a> {
     /// Changes nothing.
     pub fn survey(store: &'a Store, snapshot: SnapshotId) -> io::Result<Self> {
+        let this = Self::survey_notes(store, snapshot)?;
+        this.past.require_old_states().map(|()| this)
+    }
+
+    /// The same, for a look at what the job has done and seen. That outlasts the old states.
+    pub fn survey_notes(store: &'a Store, snapshot: SnapshotId) -> io::Result<Self> {
         let (mut earlier, _) = store.intervals()?;
         let undone = earlier.split_off(earlier.partition_point(|it| it.snapshot < snapshot));
         if undone.first().is_none_or(|first| first.snapshot != snapshot) {
@@ -61,14 +68,15 @@ impl<'a> Rollback<'a> {
         for (name, _) in Vec::from_iter(flags) {
             past.names.remove(&name);
         }
-        past.find_strays(&present, |id, name, past| {
+        let strays = past.find_strays(&present, |id, name, past| {
             let is_it = |path: &PathBuf| {
                 Found::named(path.clone()).is_ok_and(|it| it.stat.stx_ino == id.inode)
             };
             [store.transit(id), Parking::of(store).resting_place(past, name)]
                 .into_iter()
                 .find(is_it)
-        })?;
+        });
+        past.require_old_states().map_or(Ok(()), |()| strays)?;
         if past.is_half_undone {
             allow_for_undoing(&mut past, &mut present);
         }
@@ -81,6 +89,15 @@ impl<'a> Rollback<'a> {
             renewals: Vec::new(),
             retrievals: Retrievals::default(),
         })
+    }
+
+    /// Whether another process has put a file in the place of the only one that the job has had under a free name.
+    pub fn is_replaced(&self, name: &Path) -> bool {
+        let both = self.past.account.names.get(&NameId::of(name)).zip(self.present.0.get(name));
+        self.past.names.get(name) == Some(&Was::Absent)
+            && both.is_some_and(|(history, holder)| {
+                history.turns() == (1, 0) && !history.explains(Was::Absent, Some(holder.birth))
+            })
     }
 
     /// The one that began with the snapshot.
@@ -231,6 +248,7 @@ impl<'a> Rollback<'a> {
         let (past, is_local) = (&self.past, is_local(&self.store.directory));
         let (mut lines, mut trail) =
             (Vec::new(), Trail::create(earlier, WriterId(rand::random()), is_local)?);
+        let mode_of = |id, file: &Found| Line::Mode(Life::of(id, file), LeftMode::of(file));
         let filled = past.names.iter().filter(|(_, was)| **was != Was::Absent);
         let now = Present::of(filled.map(|(name, _)| name), self.store.root())?;
         let is_retrieved =
@@ -239,6 +257,7 @@ impl<'a> Rollback<'a> {
         for (name, holder) in &now.0 {
             let (was, name) = (&past.names[name], NameId::of(name));
             lines.push(Line::Name(name, Traffic::Arrived(holder.birth)));
+            lines.push(mode_of(holder.id, &holder.found));
             lines.extend(
                 is_retrieved(was).then_some(Line::Name(name, Traffic::Leaving(holder.birth))),
             );
@@ -252,6 +271,16 @@ impl<'a> Rollback<'a> {
             lines.extend(left.map(|(name, holder)| {
                 Line::Name(NameId::of(name), Traffic::Leaving(holder.birth))
             }));
+            for name in past
+                .names
+                .keys()
+                .filter(|name| !self.present.0.contains_key(*name))
+                .map(|it| NameId::of(it))
+            {
+                let archived =
+                    past.account.names.get(&name).into_iter().flat_map(History::arrivals);
+                lines.extend(archived.map(|file| Line::Name(name, Traffic::Leaving(file))));
+            }
             // The merge has brought the trails of undone calls.
             past.account.files.keys().try_for_each(|&id| trail.note_undone(id))?;
         }
@@ -259,14 +288,15 @@ impl<'a> Rollback<'a> {
             let (id, copy) =
                 (FileId { inode: copy.inode, ..id }, Found::named(copy.path().into())?);
             trail.adopt(id, &copy)?;
-            lines.push(Line::File(id, Tally::as_found(&copy)));
+            lines.extend([Line::File(id, Tally::as_found(&copy)), mode_of(id, &copy)]);
         }
         let tally = |&&id: &&FileId| {
             let found = past.locate(id)?.path().and_then(|path| Found::named(path.into()).ok());
-            Ok(found.map(|found| Line::File(id, Tally::as_found(&found))))
+            Ok(found.map(|found| [Line::File(id, Tally::as_found(&found)), mode_of(id, &found)]))
         };
         let in_place = past.files.keys().filter(|id| !plan.successors.contains_key(id));
-        lines.extend(in_parallel(&Vec::from_iter(in_place), tally)?.into_iter().flatten());
+        lines
+            .extend(in_parallel(&Vec::from_iter(in_place), tally)?.into_iter().flatten().flatten());
         Ledger::save(earlier, Trust::of_complete(is_local), lines.into_iter())
     }
 }

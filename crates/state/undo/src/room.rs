@@ -94,7 +94,7 @@ fn held_bytes(stores: &Stores, device: u64) -> u64 {
 pub fn give_up(store: &Store) -> io::Result<()> {
     let ((counted, undone), annexes) = (store.intervals()?, Annexes::of(store)?);
     let free = |interval: &Interval| {
-        interval.mark_damaged()?;
+        interval.give_way()?;
         let copies =
             interval.keys()?.into_iter().filter(Key::has_bytes).map(|key| interval.path(key));
         let remove = |path| tolerate(io::ErrorKind::NotFound, std::fs::remove_file(path));

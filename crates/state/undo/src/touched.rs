@@ -165,6 +165,7 @@ impl Touched {
         });
         tally.end = tally.end.max(end);
         tally.appended = tally.appended.saturating_add(appended);
+        tally.is_emptied = true;
         tally.size_max = u64::MAX;
         tally.stamp_max = tally.stamp_max.max(latest.unwrap_or(u64::MAX));
         self.has_stamp = true;
@@ -197,6 +198,7 @@ impl Touched {
         if !self.may_grow {
             self.tally.size_max = found.stat.stx_size;
         }
+        self.tally.is_emptied = found.stat.stx_size == 0;
         if !self.is_mapped {
             self.tally.stamp_max = stamp_of(found);
             self.posting.iter().try_for_each(|posting| posting.set(stamp_of(found)))?;

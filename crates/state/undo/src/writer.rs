@@ -138,6 +138,14 @@ impl Writer {
         if !matches!(call, Call::Name(_) | Call::Look(_) | Call::List(_) | Call::Carry(_)) {
             self.pages().for_each(|page| page.settle_ended_namings(caller));
         }
+        if let Call::Create(name) | Call::Rename { to: name, .. } | Call::Link { to: name, .. } =
+            call
+        {
+            self.shelves
+                .iter_mut()
+                .flat_map(|shelf| &mut shelf.noter)
+                .for_each(|it| it.forget(name));
+        }
         self.in_open_interval(|this| this.record(caller, call))
     }
 
@@ -176,9 +184,7 @@ impl Writer {
                     if let Some(inner) = inner.flatten() {
                         self.note_seen(&inner.path(), Question::Kind, Seen::Unknown)?;
                     }
-                    self.with_page(name, |page| {
-                        page.before_removal(caller, name, &entry, &found, false)
-                    })
+                    self.with_page(name, |page| page.before_deletion(caller, name, &entry, &found))
                 }
                 Holding::Nothing | Holding::Barred => Ok(()),
             },
@@ -328,6 +334,24 @@ impl Writer {
         })
     }
 
+    /// For a call that moves a file's time of change, and leaves its bytes.
+    fn before_handling(&mut self, file: &Found, name: &Path) -> Result<(), Refusal> {
+        if !(inputs::is_large(file) && self.notes_answers()?) {
+            return Ok(());
+        }
+        self.with_noter(name, Some(file), |noter| noter.before_handling(name))
+    }
+
+    /// Whether a rank should wait before it gets this answer.
+    pub fn holds_back(&mut self, name: &Path, question: Question) -> bool {
+        self.notes_answers() == Ok(true)
+            && self
+                .shelves
+                .iter_mut()
+                .filter_map(Shelf::noter)
+                .any(|it| it.holds_back(name, question))
+    }
+
     pub fn note_seen(
         &mut self,
         name: &Path,
@@ -386,6 +410,7 @@ impl Writer {
         let Some((entry, moved)) = Entry::taken(from).map_err(irreversible(from))? else {
             return Ok(false);
         };
+        self.before_handling(&moved, from)?;
         let (source, target) = (self.shelf(from, false)?, self.shelf(to, false)?);
         self.with_page(from, |page| {
             page.before_removal(caller, from, &entry, &moved, source == target)
@@ -426,9 +451,11 @@ impl Writer {
         };
         if goes_by_name {
             let name = name()?;
-            return self.with_page(&name, |page| page.before_alteration(&name));
+            return self.with_page(&name, |page| page.before_alteration(caller, &name));
         } else if file.kind() != FileType::RegularFile {
             return Ok(());
+        } else if is_about_attributes {
+            self.before_handling(file, &name()?)?;
         }
         self.read_notices()?;
         let knows = |shelf: &Shelf| shelf.page.as_ref().is_some_and(|page| page.knows(file));

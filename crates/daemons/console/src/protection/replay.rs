@@ -1,5 +1,6 @@
 //! Stops a job whose replay may have had other answers from the file system than the course that it repeats.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -10,13 +11,20 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use super::{PERIOD_PER_AUDIT, Protector, RETRY_DELAY};
+use super::{Protector, RETRY_DELAY};
+
+/// The watch takes at most one part in this many of the time. Ranks may be waiting for its verdict.
+const PERIOD_PER_LOOK: u32 = 4;
+
+/// The job's own calls can upset one look at the journal.
+const FAILED_LOOKS_MAX: u32 = 15;
 
 pub(super) enum Replay {
     Behind,
     CaughtUp,
     /// It may have seen a change too soon, as these words say.
     Departed(String),
+    Unreadable(io::Error),
 }
 
 impl Protector {
@@ -32,6 +40,7 @@ impl Protector {
                 return;
             };
             watched = timeline;
+            let mut failures = 0;
             loop {
                 let (this, job, began) = (self.clone(), versions.borrow().clone(), Instant::now());
                 if job.timeline() != timeline || job.is_doomed() {
@@ -39,21 +48,27 @@ impl Protector {
                 }
                 let id = job.id();
                 let replay = spawn_blocking(move || this.follow_replay(&job)).await;
-                let delay = RETRY_DELAY.max(began.elapsed() * PERIOD_PER_AUDIT);
-                match replay {
-                    Ok(Replay::Behind) => {}
-                    // The journal will refuse that rollback, and so the job is kept.
-                    Ok(Replay::Departed(cause)) => {
-                        _ = client.console(id, ConsoleRequest::LeaveTimeline(timeline, cause)).await
+                let delay = RETRY_DELAY.max(began.elapsed() * PERIOD_PER_LOOK);
+                failures =
+                    if matches!(replay, Ok(Replay::Unreadable(_))) { failures + 1 } else { 0 };
+                let cause = match replay {
+                    Ok(Replay::Behind) => None,
+                    Ok(Replay::Departed(cause)) => Some(cause),
+                    Ok(Replay::Unreadable(error)) => {
+                        (failures > FAILED_LOOKS_MAX).then(|| describe_failure(&error))
                     }
                     Ok(Replay::CaughtUp) | Err(_) => break,
+                };
+                if let Some(cause) = cause {
+                    // The journal will refuse that rollback, and so the job is kept.
+                    _ = client.console(id, ConsoleRequest::LeaveTimeline(timeline, cause)).await
                 }
                 sleep(delay).await;
             }
         }
     }
 
-    /// Ends the watch over a replay that has caught up. A journal that cannot be read is the audit's to report.
+    /// Ends the watch over a replay that has caught up.
     pub(super) fn follow_replay(&self, job: &Job) -> Replay {
         let is_closed = self.is_closed.lock().unwrap();
         let journal = self.journal_of(job);
@@ -68,7 +83,12 @@ impl Protector {
             Ok(None) if has_caught_up && journal.end_replay(job.timeline()).is_ok() => {
                 Replay::CaughtUp
             }
-            _ => Replay::Behind,
+            Ok(None) => {
+                // Without this, a rank is only held for longer, or not at all.
+                let _ = journal.note_behind();
+                Replay::Behind
+            }
+            Err(error) => Replay::Unreadable(error),
         }
     }
 
@@ -79,13 +99,23 @@ impl Protector {
         if is_judged || self.book.open().have_files_failed {
             return;
         }
-        if let Ok(Some(name)) = self.journal_of(job).departure() {
-            self.book.fail_files(format!(
+        let journal = self.journal_of(job);
+        match journal.departure().or_else(|_| journal.departure()) {
+            Ok(None) => {}
+            Err(error) => self.book.fail_files(describe_failure(&error)),
+            Ok(Some(name)) => self.book.fail_files(format!(
                 "{}; if the result may depend on when the job sees that, give it or its directory to --feed",
                 describe(&name)
-            ));
+            )),
         }
     }
+}
+
+fn describe_failure(error: &io::Error) -> String {
+    format!(
+        "the job's results since its rollback are right only if no input has changed since, which its journal can no \
+         longer show: {error}"
+    )
 }
 
 fn describe(name: &std::path::Path) -> String {

@@ -172,6 +172,10 @@ impl Replay for Rollback<'_> {
         self.restored.answer(name)
     }
 
+    fn follow(&self, name: &Path, question: Question) -> Option<Answer> {
+        Some(self.answer(name, question))
+    }
+
     fn listing(&self, _: &Path) -> Listing {
         self.now.names()
     }

@@ -239,7 +239,10 @@ impl Session {
             Request::Seen { path, question, seen } => {
                 admission.note_seen(home, path.as_ref(), question, seen)
             }
-            Request::Return(_) => {}
+            Request::MayTell(path) if admission.holds_back(path.as_ref()) => {
+                return Err(Errno::BUSY.into());
+            }
+            Request::MayTell(_) | Request::Return(_) => {}
             // These are taken apart in `caching`, and none may lie inside another.
             Request::Anchored(..)
             | Request::Hold { .. }

@@ -159,6 +159,10 @@ impl Admission<'_> {
         self.recorders.each.get(self.session as usize % RECORDERS)
     }
 
+    pub fn holds_back(&self, path: &Path) -> bool {
+        self.recorder().is_some_and(|it| it.holds_back(path, Question::Status))
+    }
+
     pub fn note_seen(&self, home: &Home, path: &Path, question: Question, seen: Seen) {
         let recorder = self.recorder().filter(|_| path.is_absolute());
         if let Some(Err(Refusal::Irreversible(cause))) =

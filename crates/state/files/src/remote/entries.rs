@@ -104,6 +104,15 @@ impl Volume {
             })),
             _ => volume.enter(thread, parent, path, found, reply),
         };
+        let (volume, path) = (self.clone(), own_path.clone());
+        let answer =
+            move |found: Found| match volume.session.has_turned(thread, &path, found.is_ok()) {
+                true => drop(volume.runtime.clone().spawn(async move {
+                    volume.session.await_verdict(&path).await;
+                    volume.look_up(thread, parent, path, answer)
+                })),
+                false => answer(found),
+            };
         self.look_up(thread, parent, own_path, self.timed(thread, answer));
     }
 

@@ -129,6 +129,12 @@ impl fuser::Filesystem for Filesystem {
         _: bool,
         reply: ReplyEmpty,
     ) {
+        if name == causeway_undo::RelayedNote::ATTRIBUTE {
+            return match self.0.tell_relayed(caller.pid(), value) {
+                Ok(()) => reply.ok(),
+                Err(_) => reply.error(Errno::EINVAL),
+            };
+        }
         if is_forwarded(name) {
             self.0.session.fence.share(self.0.horizon(caller.pid()));
             let (thread, name, value) = (caller.pid(), name.to_owned(), value.to_owned());

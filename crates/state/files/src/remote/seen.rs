@@ -1,13 +1,14 @@
 //! Tells home which answers the ranks have had, for the rule on inputs. Home's own traffic would not show that: a
 //! mount answers from its caches, and asks about names that no rank wants. Nothing waits for these calls.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use causeway_fence::Stamp;
-use causeway_undo::{Question, Seen};
+use causeway_undo::{Question, RelayedNote, Seen};
 use fuser::INodeNo;
 
 use super::agent::Agent;
@@ -19,16 +20,32 @@ use crate::protocol::{Request, Stat};
 /// Past this many answers a mount forgets what it has told, and tells it again.
 const REMEMBERED_MAX: usize = 1 << 18;
 
+const VERDICT_POLL: Duration = Duration::from_millis(50);
+
 /// What home has been told since the last snapshot.
 pub struct Told {
     agent: Arc<Agent>,
     hasher: RandomState,
-    answers: Mutex<HashSet<u64>>,
+    /// The hash of the last answer, by that of its path and question.
+    answers: Mutex<HashMap<u64, u64>>,
+    /// Whether a path was taken at its last lookup, by its hash. There are none before a rollback.
+    were_taken: Mutex<HashMap<u64, bool>>,
 }
 
 impl Told {
     pub fn new(agent: Arc<Agent>) -> Self {
-        Self { agent, hasher: RandomState::new(), answers: Mutex::default() }
+        Self {
+            agent,
+            hasher: RandomState::new(),
+            answers: Mutex::default(),
+            were_taken: Mutex::default(),
+        }
+    }
+
+    /// For a path that this node is about to fill. To find it free again would be news.
+    pub fn forget(&self, path: &Path) {
+        self.answers.lock().unwrap().remove(&self.hasher.hash_one((path, Question::Status)));
+        self.were_taken.lock().unwrap().remove(&self.hasher.hash_one(path));
     }
 
     /// The agent reads a rank's files for its image, and the mount has errands of its own.
@@ -62,6 +79,13 @@ impl Volume {
         }
     }
 
+    /// A keeper with no store says what its rank has asked about, outside the mounts.
+    pub fn tell_relayed(&self, thread: u32, note: &[u8]) -> std::io::Result<()> {
+        let RelayedNote { name, question, seen, detail } = causeway_wire::codec::decode(note)?;
+        self.session.tell_seen(thread, (name.as_ref(), question), seen, detail);
+        Ok(())
+    }
+
     /// A thread has a file's description, perhaps by `fstat` and with no lookup.
     pub fn tell_described(&self, thread: u32, number: INodeNo, stat: &Stat) {
         let mut state = self.state();
@@ -88,16 +112,37 @@ impl Session {
         seen: Seen,
         detail: impl std::hash::Hash,
     ) {
-        let key = self.told.hasher.hash_one((path, question, seen, detail));
+        let hasher = &self.told.hasher;
+        let (key, answer) = (hasher.hash_one((path, question)), hasher.hash_one((seen, detail)));
         let mut answers = self.told.answers.lock().unwrap();
-        if answers.contains(&key) || !self.told.is_from_rank(thread) {
+        if answers.get(&key) == Some(&answer) || !self.told.is_from_rank(thread) {
             return;
         }
         if answers.len() >= REMEMBERED_MAX {
             answers.clear();
         }
-        answers.insert(key);
+        answers.insert(key, answer);
         self.call(Request::Seen { path: path.into(), question, seen }, drop);
+    }
+
+    /// Whether a lookup finds that a file has come or gone, in a job that has rolled back.
+    pub fn has_turned(&self, thread: u32, path: &Path, is_taken: bool) -> bool {
+        let key = self.told.hasher.hash_one(path);
+        let mut known = self.told.were_taken.lock().unwrap();
+        if known.len() >= REMEMBERED_MAX {
+            known.clear();
+        }
+        self.timeline.0 > 0
+            && known.get(&key) != Some(&is_taken)
+            && self.told.is_from_rank(thread)
+            && known.insert(key, is_taken).is_some()
+    }
+
+    /// Gives home the time to find that a replay has caught up, before that sees a change.
+    pub async fn await_verdict(&self, path: &Path) {
+        while matches!(self.ask(Request::MayTell(path.into())).await, Err(libc::EBUSY)) {
+            tokio::time::sleep(VERDICT_POLL).await;
+        }
     }
 
     /// For when a rank stands still for a snapshot. An answer from before would hide the job's own changes too.

@@ -33,7 +33,7 @@ type SystemObserver = Box<dyn Fn(&[OsString]) + Send + Sync>;
 
 pub struct Session {
     id: u64,
-    timeline: Timeline,
+    pub timeline: Timeline,
     handles: AtomicU64,
     calls: Mutex<Calls>,
     called: Notify,
@@ -102,6 +102,7 @@ impl Session {
         request: Request,
         then: impl FnOnce(Asked, Outcome) + Send + 'static,
     ) {
+        request.filled_path().into_iter().for_each(|path| self.told.forget(path.as_ref()));
         let mut calls = self.calls.lock().unwrap();
         calls.bytes += cost(&request);
         calls.opens += u64::from(request.opens());

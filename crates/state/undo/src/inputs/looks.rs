@@ -30,6 +30,8 @@ pub enum Seen {
     },
     /// Whatever home finds.
     Unknown,
+    /// The same, and the names in it.
+    Listed,
 }
 
 impl Seen {
@@ -90,12 +92,22 @@ pub fn time_of_change(file: &Found, store: &Store) -> Option<i128> {
 /// A hash shows what times miss: two writes in one step of the disk's clock, a store through another process's
 /// mapping, and, with no time of change, a time that was set back.
 pub fn needs_hash(version: &Version, question: Question) -> bool {
-    matches!(question, Question::Contents | Question::Open)
-        && (version.size <= HASHED_BYTES_MAX || version.changed.is_none())
+    match question {
+        Question::Kind | Question::Status => false,
+        Question::Contents | Question::Open => {
+            version.size <= HASHED_BYTES_MAX || version.changed.is_none()
+        }
+        Question::Bytes => true,
+    }
 }
 
-pub fn hash(file: &Found) -> Option<u128> {
-    let mut rest = File::open(&file.path).ok()?.take(file.stat.stx_size + 1);
+pub fn is_large(file: &Found) -> bool {
+    file.kind().is_file() && file.stat.stx_size > HASHED_BYTES_MAX
+}
+
+/// Of a file's first `size` bytes.
+pub fn hash(file: &Path, size: u64) -> Option<u128> {
+    let mut rest = File::open(file).ok()?.take(size);
     let mut sum = 0u128;
     loop {
         let mut piece = sum.to_le_bytes().to_vec();

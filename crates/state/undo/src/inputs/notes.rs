@@ -1,6 +1,6 @@
 //! Keeps a read set among an interval's records.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -8,17 +8,17 @@ use causeway_access::{
     Answer, Edited, FileId, Listing, Original, Question, ReadSet, Records, Version,
 };
 use causeway_watch::Found;
-use rustix::fs::FileType;
 use serde::de::DeserializeOwned;
 
+use super::hold::Hold;
 use super::looks::{self, Seen, nanoseconds};
-use crate::disk::in_parallel;
+use crate::disk::{in_parallel, tolerate};
 use crate::identity::{Volumes, own_kernel};
 use crate::interval::Interval;
 use crate::record::{Key, NameId, Shape, Was};
 
 /// Past this many answers a writer forgets what it has noted, and asks the store again.
-const REMEMBERED_MAX: usize = 1 << 16;
+pub const REMEMBERED_MAX: usize = 1 << 16;
 
 pub struct Notes {
     interval: Interval,
@@ -29,6 +29,14 @@ pub struct Notes {
 impl Notes {
     pub fn new(interval: Interval) -> Self {
         Self { interval, listings: HashMap::new() }
+    }
+
+    pub(super) fn first_answer(
+        &self,
+        name: &Path,
+        question: Question,
+    ) -> io::Result<Option<Answer>> {
+        Ok(self.find(Key::Answer(NameId::of(name), question))?.map(|(answer, _)| answer))
     }
 
     fn find<T: DeserializeOwned>(&self, key: Key) -> io::Result<Option<(T, PathBuf)>> {
@@ -86,6 +94,16 @@ impl Records for Notes {
     fn mark_unsteady(&mut self, name: &Path) -> io::Result<()> {
         self.interval.offer(Key::Unsteady(NameId::of(name)), (), name)
     }
+
+    fn set_missed(&mut self, name: &Path, is_missed: bool) -> io::Result<()> {
+        let key = Key::Missed(NameId::of(name));
+        match is_missed {
+            true => self.interval.offer(key, (), name),
+            false => {
+                tolerate(io::ErrorKind::NotFound, std::fs::remove_file(self.interval.path(key)))
+            }
+        }
+    }
 }
 
 /// The notes among these keys of an interval, without its write set.
@@ -100,22 +118,29 @@ pub fn read(interval: &Interval, keys: &[Key]) -> io::Result<ReadSet> {
     let listings = in_parallel(&those(|key| matches!(key, Key::Listing(_))), |&&key| {
         interval.read(key).map(|(names, directory)| (directory, names))
     })?;
-    let unsteady = in_parallel(&those(|key| matches!(key, Key::Unsteady(_))), |&&key| {
-        interval.read(key).map(|((), name)| name)
-    })?;
+    let names = |keys: Vec<&Key>| {
+        let names = in_parallel(&keys, |&&key| Notes::new(interval.clone()).find(key))?;
+        io::Result::Ok(BTreeSet::from_iter(names.into_iter().flatten().map(|((), name)| name)))
+    };
     Ok(ReadSet {
         answers: answers.into_iter().collect(),
         listings: listings.into_iter().collect(),
-        unsteady: unsteady.into_iter().collect(),
+        unsteady: names(those(|key| matches!(key, Key::Unsteady(_))))?,
+        missed: names(those(|key| matches!(key, Key::Missed(_))))?,
         ..ReadSet::default()
     })
 }
 
 /// Tells a name's answers apart with no further call: its inode, size and time of change.
-type Glance = Option<(u64, u64, i128)>;
+pub type Glance = Option<(u64, u64, i128)>;
 
-fn glance(found: &Found) -> (u64, u64, i128) {
+pub fn glance(found: &Found) -> (u64, u64, i128) {
     (found.stat.stx_ino, found.stat.stx_size, nanoseconds(found.stat.stx_ctime))
+}
+
+/// What a directory holds is no part of the answer.
+pub fn glance_at_name(found: Option<&Found>) -> Glance {
+    found.map(|it| if it.kind().is_dir() { Default::default() } else { glance(it) })
 }
 
 /// One writer's part in an interval's read set. It needs no ledger, so the loss of a writer that only reads
@@ -124,16 +149,18 @@ pub struct Noter {
     notes: Notes,
     volumes: Volumes,
     is_local: bool,
-    /// A listing has no question.
-    noted: HashSet<(NameId, Option<Question>, Glance)>,
+    /// The last answer to each question. A listing has none.
+    noted: HashMap<(NameId, Option<Question>), Glance>,
+    hold: Hold,
     on_disk: HashSet<NameId>,
 }
 
 impl Noter {
     /// `device` is the store's.
     pub fn new(interval: Interval, device: u64, is_local: bool) -> Self {
+        let hold = Hold::new(interval.clone());
         let (notes, volumes) = (Notes::new(interval), Volumes::new(device));
-        Self { notes, volumes, is_local, noted: HashSet::new(), on_disk: HashSet::new() }
+        Self { notes, volumes, is_local, noted: HashMap::new(), hold, on_disk: HashSet::new() }
     }
 
     /// Comes before the notes about a name that only this host can reach.
@@ -148,18 +175,24 @@ impl Noter {
 
     fn once(
         &mut self,
-        key: (NameId, Option<Question>, Glance),
+        (name, question, glance): (NameId, Option<Question>, Glance),
         note: impl FnOnce(&mut Self) -> io::Result<()>,
     ) -> io::Result<()> {
-        if self.noted.contains(&key) {
+        if self.noted.get(&(name, question)) == Some(&glance) {
             return Ok(());
         }
         note(self)?;
         if self.noted.len() >= REMEMBERED_MAX {
             self.noted.clear();
         }
-        self.noted.insert(key);
+        self.noted.insert((name, question), glance);
         Ok(())
+    }
+
+    /// For a name that the job is about to fill. To find it free again would be news.
+    pub fn forget(&mut self, name: &Path) {
+        let name = NameId::of(name);
+        Question::ALL.into_iter().for_each(|it| _ = self.noted.remove(&(name, Some(it))));
     }
 
     /// A host may remember that a record was absent, until it sees that the interval has changed.
@@ -178,12 +211,31 @@ impl Noter {
         question: Question,
         cached: Option<&Found>,
     ) -> io::Result<()> {
-        let is_directory = |found: &Found| found.kind() == FileType::Directory;
-        let glance = cached
-            .map(|found| if is_directory(found) { Default::default() } else { glance(found) });
-        self.once((NameId::of(name), Some(question), glance), |this| {
+        self.once((NameId::of(name), Some(question), glance_at_name(cached)), |this| {
+            Hold::wait_while(|| this.holds_back(name, question));
             this.note(name, question, Seen::Unknown)
         })
+    }
+
+    /// Whether a call that asks this should be [held](Hold).
+    pub fn holds_back(&mut self, name: &Path, question: Question) -> bool {
+        let Some(then) = self.hold.lost_answer(name, question) else { return false };
+        let Ok(found) = looks::look(name) else { return false };
+        let now = found.map_or(Answer::Absent, |found| self.answer(&found, name));
+        !question.is_same(&then, &now) && !self.hold.is_own(name, &now) && self.hold.lasts()
+    }
+
+    /// For a large file whose time of change is about to stop showing another process's writes.
+    pub fn before_handling(&mut self, name: &Path) -> io::Result<()> {
+        for notes in self.notes.interval.store().intervals()?.0.into_iter().map(Notes::new) {
+            for question in [Question::Contents, Question::Open] {
+                if matches!(notes.first_answer(name, question)?, Some(Answer::File(it)) if it.hash.is_none())
+                {
+                    return self.note(name, Question::Bytes, Seen::Unknown);
+                }
+            }
+        }
+        Ok(())
     }
 
     fn answer(&mut self, found: &Found, name: &Path) -> Answer {
@@ -197,8 +249,8 @@ impl Noter {
     }
 
     fn first_version(&self, name: &Path, question: Question) -> io::Result<Option<Version>> {
-        Ok(match self.notes.find(Key::Answer(NameId::of(name), question))? {
-            Some((Answer::File(first), _)) => Some(first),
+        Ok(match self.notes.first_answer(name, question)? {
+            Some(Answer::File(first)) => Some(first),
             _ => None,
         })
     }
@@ -211,6 +263,9 @@ impl Noter {
         if !seen.describes(found.as_ref()) {
             return self.notes.note_outdated(name, &answer);
         }
+        if let (Seen::Listed, Some(directory)) = (seen, &found) {
+            return self.note_listing(directory, name);
+        }
         let (Answer::File(version), Some(found)) = (answer, found) else {
             return self.notes.note_answer(name, question, answer);
         };
@@ -220,7 +275,9 @@ impl Noter {
         if self.first_version(&source, question)?.is_some_and(is_known) {
             return Ok(());
         }
-        let hash = looks::needs_hash(&version, question).then(|| looks::hash(&found)).flatten();
+        let hash = looks::needs_hash(&version, question)
+            .then(|| looks::hash(&found.path, version.size))
+            .flatten();
         self.notes.note_answer(name, question, Answer::File(Version { hash, ..version }))
     }
 
@@ -240,9 +297,14 @@ impl Noter {
     /// For a call that is about to list a directory, which has this `name`.
     pub fn before_listing(&mut self, directory: &Found, name: &Path) -> io::Result<()> {
         self.once((NameId::of(name), None, Some(glance(&directory.afresh()?))), |this| {
-            let Some(names) = looks::listing(&directory.path)? else { return Ok(()) };
-            this.refresh()?;
-            this.notes.note_listing(name, names)
+            Hold::wait_while(|| this.hold.has_other_names(directory, name) && this.hold.lasts());
+            this.note_listing(directory, name)
         })
+    }
+
+    fn note_listing(&mut self, directory: &Found, name: &Path) -> io::Result<()> {
+        let Some(names) = looks::listing(&directory.path)? else { return Ok(()) };
+        self.refresh()?;
+        self.notes.note_listing(name, names)
     }
 }

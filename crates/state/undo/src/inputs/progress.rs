@@ -4,31 +4,53 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use causeway_access::{Progress, Work};
+use causeway_access::{Progress, StandIns, Work};
 use causeway_watch::Found;
 
 use super::looks;
 use crate::disk::in_parallel;
 use crate::identity::Volumes;
+use crate::ledger::Life;
 use crate::record::{NameId, Was};
 use crate::rollback::Rollback;
 
 /// By name. The store's own name has the sum over all.
 pub type Goals = BTreeMap<PathBuf, Progress>;
 
-/// How often the job has filled and emptied a name, and its work on the file that is there, if any is.
-fn measure(since: &Rollback, name: &Path) -> io::Result<((u64, u64), Option<Work>)> {
-    let account = &since.past.account;
-    let turns = account.names.get(&NameId::of(name)).map_or((0, 0), |history| history.turns());
-    let Some(file) = looks::look(name)? else { return Ok((turns, None)) };
-    let mut volumes = Volumes::new(Found::at(since.store.root().into())?.device());
-    let tally = account.files.get(&volumes.identify(&file, name));
-    // A call's outcome enters the ledger only after others can see it.
-    let is_new = since.past.names.get(name) == Some(&Was::Absent);
-    Ok((
-        (turns.0.max(is_new.into()), turns.1),
-        Some(tally.map_or(Work::default(), |it| it.work_on(&file))),
-    ))
+/// What another process has done to the job's last file there makes no difference.
+fn measure(since: &Rollback, name: &Path) -> io::Result<Progress> {
+    let (past, lives) = (&since.past, &since.past.account.lives);
+    let ((mut arrivals, removals), mut work) = (past.turns(name), Work::default());
+    if let Some(file) = looks::look(name)?.filter(|_| !since.is_replaced(name)) {
+        let mut volumes = Volumes::new(Found::at(since.store.root().into())?.device());
+        work = lives.tally(Life::of(volumes.identify(&file, name), &file)).work.1;
+        // A call's outcome enters the ledger only after others can see it.
+        arrivals = arrivals.max((past.names.get(name) == Some(&Was::Absent)).into());
+    } else if past.is_left_filled(name) {
+        work = lives.last_work_at(NameId::of(name));
+    }
+    Ok(Progress { turns: arrivals + removals, work })
+}
+
+/// Drops the names that the replay has passed under [others](StandIns).
+fn excuse_drawn_names(since: &Rollback, goals: &Goals, left: &mut Goals) {
+    let past = &since.past;
+    let has_passed = |(name, was): &(&PathBuf, &Was)| {
+        **was == Was::Absent && !goals.contains_key(*name) && past.turns(name).1 > 0
+    };
+    let stand_ins =
+        StandIns(past.names.iter().filter(has_passed).map(|it| it.0.as_path()).collect());
+    if stand_ins.0.is_empty() {
+        return;
+    }
+    let is_unused = |name: &PathBuf, _: &mut _| {
+        !past.names.contains_key(name) && matches!(looks::look(name), Ok(None))
+    };
+    let unused = Goals::from_iter(left.extract_if(.., is_unused));
+    let (mut passing, mut lasting) =
+        unused.keys().map(PathBuf::as_path).partition(|name| unused[*name].turns.is_multiple_of(2));
+    stand_ins.excuse(&mut passing, &mut lasting);
+    left.extend(passing.union(&lasting).map(|&name| (name.into(), unused[name])));
 }
 
 fn sum(since: &Rollback, start: Progress) -> Progress {
@@ -47,19 +69,10 @@ pub fn goals(rollback: &Rollback, left: &Goals) -> io::Result<Goals> {
     let edited = past.files.values().filter(|old| !old.shape.has_exempt_name).map(|old| &old.name);
     let names = BTreeSet::from_iter(past.names.keys().chain(edited).chain(left.keys()));
     let goals = in_parallel(&Vec::from_iter(names), |&name| {
-        let ((arrivals, removals), work) = measure(rollback, name)?;
-        let done = Progress { turns: arrivals + removals, work: work.unwrap_or_default() };
-        // A replay gives its scratch files other names.
-        let is_scratch =
-            work.is_none() && arrivals <= removals && past.names.get(name) == Some(&Was::Absent);
-        let goal = match left.get(name) {
-            Some(&rest) => Some(done.followed_by(rest)),
-            None => (!is_scratch).then_some(done),
-        };
-        Ok(goal.map(|goal| (name.clone(), goal)))
+        let rest = left.get(name).copied().unwrap_or_default();
+        Ok((name.clone(), measure(rollback, name)?.followed_by(rest)))
     })?;
-    let (mut goals, all) =
-        (Goals::from_iter(goals.into_iter().flatten()), &rollback.store.directory);
+    let (mut goals, all) = (Goals::from_iter(goals), &rollback.store.directory);
     goals.insert(all.clone(), sum(rollback, left.get(all).copied().unwrap_or_default()));
     Ok(goals)
 }
@@ -71,14 +84,13 @@ pub fn left(since: &Rollback, goals: &Goals) -> io::Result<Goals> {
     let rest_of_sum = sum(since, Progress::default()).short_of_sum(goal);
     let left =
         in_parallel(&Vec::from_iter(goals.iter().filter(|it| it.0 != all)), |&(name, &goal)| {
-            let ((arrivals, removals), work) = measure(since, name)?;
-            let done =
-                Progress { turns: arrivals + removals, work: work.unwrap_or(Work::COMPLETE) };
+            let done = measure(since, name)?;
             // A timing line may be a digit shorter. But a mount joins and splits writes, so their count alone proves little.
             let is_only_shorter = rest_of_sum.is_none() && done.has_written_as_often(goal);
             Ok(done.short_of(goal).filter(|_| !is_only_shorter).map(|rest| (name.clone(), rest)))
         })?;
     let mut left = Goals::from_iter(left.into_iter().flatten());
+    excuse_drawn_names(since, goals, &mut left);
     if !left.is_empty() {
         left.insert(all.clone(), rest_of_sum.unwrap_or_default());
     }

@@ -11,7 +11,7 @@ use causeway_watch::Found;
 use serde::{Deserialize, Serialize};
 
 use super::progress::{self, Goals};
-use super::{Noter, Notes, Seen, looks};
+use super::{Noter, Notes, Seen, hold, looks};
 use crate::disk::{in_parallel, tolerate};
 use crate::identity::own_kernel;
 use crate::interval::Interval;
@@ -48,7 +48,7 @@ impl Course {
     pub fn left(store: &Store) -> io::Result<Goals> {
         let Some((interval, course)) = Self::all(store)?.pop() else { return Ok(Goals::new()) };
         let goals = course.goals.into_iter().map(|(name, goal)| (name.into(), goal)).collect();
-        progress::left(&Rollback::survey(store, interval.snapshot)?, &goals)
+        progress::left(&Rollback::survey_notes(store, interval.snapshot)?, &goals)
     }
 
     pub fn covers(&self, name: &Path) -> bool {
@@ -58,11 +58,14 @@ impl Course {
 }
 
 pub fn is_replay(interval: &Interval) -> bool {
-    place(interval).symlink_metadata().is_ok()
+    // A user who removes broken links may have taken its record.
+    [place(interval), hold::counter(interval)].iter().any(|it| it.symlink_metadata().is_ok())
 }
 
 pub fn end(interval: &Interval) -> io::Result<()> {
-    tolerate(io::ErrorKind::NotFound, std::fs::remove_file(place(interval)))
+    [hold::counter(interval), place(interval)]
+        .iter()
+        .try_for_each(|it| tolerate(io::ErrorKind::NotFound, std::fs::remove_file(it)))
 }
 
 /// What a rollback hands on to its replay.
@@ -110,6 +113,10 @@ impl Legacy {
         let answers = self.reads.answers.iter().filter(|((name, _), _)| counts(name));
         let mut names =
             in_parallel(&Vec::from_iter(answers), |&(&(ref name, question), &answer)| {
+                // What the restored ranks have open has been noted anew.
+                if question == Question::Open {
+                    return Ok(NameId::of(name));
+                }
                 // The rollback may have moved a file's time of change.
                 let answer = match answer {
                     Answer::File(version) if version.host.is_none_or(|host| host == here) => {

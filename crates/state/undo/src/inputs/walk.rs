@@ -71,6 +71,23 @@ fn start(path: &Path) -> Option<(PathBuf, &Path)> {
     Some((base, path.strip_prefix(link).ok()?))
 }
 
+/// The job learns its directory's mode, and that a name is out of its reach. The second shows a new group or access
+/// list too, but would not hold in a directory that the job may have closed itself.
+fn refusal(name: PathBuf) -> impl Iterator<Item = Step> {
+    let directory = Found::at(crate::disk::parent(&name).into()).ok();
+    let is_others = directory.as_ref().is_some_and(|it| !it.is_own());
+    let mode = directory.map(|it| Step {
+        name: it.path.clone(),
+        found: Some(it),
+        question: Question::Status,
+    });
+    mode.into_iter().chain(is_others.then_some(Step {
+        name,
+        found: None,
+        question: Question::Kind,
+    }))
+}
+
 fn follow(
     path: &Path,
     follows: bool,
@@ -95,6 +112,7 @@ fn follow(
         let found = match rustix::fs::statx(CWD, &name, flags, StatxFlags::BASIC_STATS) {
             Ok(stat) => Some(Found { path: name.clone(), stat }),
             Err(Errno::NOENT) => None,
+            Err(Errno::ACCESS) => return steps.extend(refusal(name)),
             Err(_) => return,
         };
         let (kind, is_last) = (found.as_ref().map(Found::kind), left.is_empty());

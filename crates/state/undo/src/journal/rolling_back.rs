@@ -15,6 +15,7 @@ use causeway_wire::{SnapshotId, Timeline};
 
 use super::{ChangedInput, Journal, Undone};
 use crate::disk::{self, explain};
+use crate::inputs::Changes;
 use crate::inputs::replay::Legacy;
 use crate::ledger::Trust;
 use crate::locks::Bridge;
@@ -164,9 +165,14 @@ impl Journal {
     fn check_inputs(&self, rollbacks: &[Rollback]) -> io::Result<()> {
         let stays_changed = |name: &PathBuf| !rollbacks.iter().any(|it| it.retrieves(name));
         // The snapshot itself may hold what a replay has seen too soon.
-        if let Some(name) = self
-            .departure()?
-            .or(inputs::changed(rollbacks, &self.feeds)?.into_iter().find(stays_changed))
+        if let Some(name) = self.departure()?.or(inputs::changed(
+            rollbacks,
+            &self.places,
+            &self.feeds,
+            Changes::All,
+        )?
+        .into_iter()
+        .find(stays_changed))
         {
             return Err(io::Error::other(ChangedInput(name)));
         }

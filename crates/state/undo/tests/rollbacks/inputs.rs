@@ -1,7 +1,7 @@
 //! A rollback runs only if every answer that the job has had since the snapshot is still the answer.
 
 use causeway_undo::{Question, Recorder, Seen};
-use causeway_wire::SnapshotId;
+use causeway_wire::{SnapshotId, Timeline};
 
 use crate::job::Job;
 
@@ -109,7 +109,45 @@ fn a_changed_answer_stops_a_rollback_unless_it_is_a_feeds() {
         ("echo 1/* | !mv 1/f archived | echo 3 > 1/f", "1/f", "1"),
         ("cat day | !echo tuesday > day | : > day", "day", "day"),
     ];
-    for (story, name, feed) in cases {
+    assert_each_stops_unless_fed(&cases);
+}
+
+#[test]
+fn the_jobs_own_changes_hide_none_of_another_process() {
+    let cases = [
+        // The job's own call has spoilt the time of change.
+        ("cat day; ln day 2 | !cp -p day old; echo friday > day; touch -r old day", "day", "."),
+        ("cat day | !cp -p day old; echo friday > day; touch -r old day | : > day", "day", "day"),
+        (
+            "head -1 large | ln large 2 | !cp -p large old; echo 9 1<> large; touch -r old large",
+            "large",
+            ".",
+        ),
+        (
+            "head -1 large | mv large l | !cp -p l old; echo 9 1<> l; touch -r old l",
+            "large",
+            "large",
+        ),
+        // The job's own names.
+        (": > RUNNING | !rm RUNNING | test -e RUNNING", "RUNNING", "RUNNING"),
+        (
+            "rm -f RUNNING; mkdir RUNNING; rmdir RUNNING | : > RUNNING | !rm RUNNING | cat RUNNING",
+            "RUNNING",
+            "RUNNING",
+        ),
+        (": > box | !echo 1 >> box | cat box; rm box; seq 99 > next", "box", "box"),
+        (": > box | !echo 1 >> box | cat box; mv flag box", "box", "box"),
+        (": > box | !echo 1 >> box | cat box; : > box", "box", "box"),
+        ("umask 22; echo 1 > out | !chmod o= out", "out", "out"),
+        ("umask 77; echo 1 > new; chmod 644 new | mv new out | !chmod 600 out", "out", "out"),
+        ("mkdir -m 755 out | !chmod 700 out", "out", "out"),
+        ("chmod 755 day | !chmod 700 day", "day", "day"),
+    ];
+    assert_each_stops_unless_fed(&cases);
+}
+
+fn assert_each_stops_unless_fed(cases: &[(&str, &str, &str)]) {
+    for &(story, name, feed) in cases {
         in_each_layout(story, |mut job| {
             assert_stops(&mut job, name, story);
             job.journal = job.journal.with_feeds([job.at("elsewhere")]);
@@ -129,6 +167,9 @@ fn an_input_that_changes_during_the_replay_shows() {
         ("test -e flag", "!rm flag | test -e flag", Some("flag")),
         ("echo 1/*; touch 1/h", "!touch 1/g | echo 1/*", Some("1/g")),
         ("cat day", "cat day | !gzip day", None),
+        ("cat day", "cat day | !mv day 2; chmod a-w 2/day", None),
+        ("cat day", "cat day | !mv day 2; echo friday > 2/day", Some("day")),
+        (": > RUNNING; touch done", ": > RUNNING | !rm RUNNING | test -e RUNNING", Some("RUNNING")),
         ("echo 1 1<> day", "echo 1 1<> day | !gzip day", None),
         ("cat day; echo 1 > day", "cat day; echo 1 > day | cat day | echo 2 > day | cat day", None),
         ("echo 1/*; touch 1/h; echo 1/*", "echo 1/*; touch 1/h | rm 1/f | echo 1/*", None),
@@ -165,6 +206,8 @@ fn a_replay_has_caught_up_with_its_last_step_and_no_sooner() {
         "echo 1 > $$; mv $$ restart | echo 2 > $$; mv $$ restart | echo 3 > $$; mv $$ restart",
         "seq 999 > $$; rm $$; echo 1 > out | touch done",
         "touch flag | touch flag",
+        ": > BUSY | rm BUSY",
+        "rm $(mktemp -p .) | rm $(mktemp -p .)",
         "mkdir 3 | mv 1 3 | rm flag",
     ];
     for course in courses {
@@ -207,6 +250,41 @@ fn a_replay_that_has_done_more_has_caught_up_with_a_shorter_file_but_not_with_an
 }
 
 #[test]
+fn neither_archiving_nor_a_drawn_name_moves_the_end_of_a_replay() {
+    // The lost course, all of the replay but its last step, and that.
+    for (lost, replay, last) in [
+        ("echo 1 > out | !mv out 2", ": > out", "echo 1 >> out"),
+        ("echo 1 > out | !rm out | echo 1 > next", ": > out; echo 1 > next", "echo 1 >> out"),
+        ("echo 1 > out; touch done", "echo 1 > out | !gzip out", "touch done"),
+        (": > BUSY; rm BUSY", "rm $(mktemp -p .) $(mktemp -p .)", ": > BUSY; rm BUSY"),
+        ("echo 1 > $(mktemp -p .)", "echo 1 > $(mktemp -p .)", "mv tmp.* restart"),
+        (
+            "echo 1 > result.1",
+            "echo 1 > result.2; rm result.2 $(mktemp XXXXXXXX)",
+            "echo 1 > result.1",
+        ),
+    ] {
+        in_each_layout(lost, |mut job| {
+            job.roll_back(1).unwrap();
+            play(&mut job, replay, false);
+            assert!(!job.journal.has_caught_up().unwrap(), "{lost}");
+            play(&mut job, last, false);
+            assert!(job.journal.has_caught_up().unwrap(), "{lost}");
+        });
+    }
+}
+
+#[test]
+fn a_new_log_that_another_process_has_emptied_is_named() {
+    for (story, warnings) in [("echo 1 >> log | !: > log", 1), ("echo 1 >> log | : > log", 0)] {
+        in_each_layout(story, |job| {
+            let undone = job.journal.roll_back(Timeline(1), SnapshotId(1)).unwrap();
+            assert_eq!(undone.warnings.len(), warnings, "{story}");
+        });
+    }
+}
+
+#[test]
 fn the_ordinary_day_of_a_model_stops_nothing() {
     let stories = [
         "cat day large; test -e STOP | !echo note > notes; cp day large 2",
@@ -216,6 +294,9 @@ fn the_ordinary_day_of_a_model_stops_nothing() {
         "read it < day | !echo tuesday > day; echo monday > day",
         "!echo friday > day; touch -d yesterday 3 | cat day 3 | ls",
         "exec 3>>day | !gzip day",
+        "umask 22; echo 1 > out; mkdir 3 | !chmod a-w out | chmod go= out 3",
+        "rm -f out; echo 1 > out | rm out; test -e out | echo 2 > out | !mv out 2",
+        "echo 1 > out | echo 2 >> out | cat out | : > out | seq 9 > out | rm out",
         "test -e out; echo 1 > out; cat out | !gzip out",
         "mkdir -p 1; echo 1 > 1/out | !mv 1/out 1/f 2",
         "cat day; echo 1 >> day | cat day large | rm large | test -e large",
@@ -274,6 +355,9 @@ fn a_file_that_was_open_at_the_snapshot_counts_if_another_process_changes_it_in_
     let cases = [
         ("!echo wednesday > day", "day", true),
         ("!echo tuesday >> day", "day", true),
+        ("!echo tuesday >> day; mv day done", "day", true),
+        ("!echo tuesday >> day; rm day | touch out", "day", true),
+        ("!mv day done | touch out", "day", false),
         ("!truncate -s 3 day", "day", true),
         ("!seq 9 >> large", "large", true),
         ("!echo x 1<> large", "large", true),

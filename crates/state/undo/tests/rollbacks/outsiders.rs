@@ -70,22 +70,23 @@ fn a_replay_ends_as_an_undisturbed_run_does_whatever_an_outsider_has_done() {
         }
         let meddling = MEDDLING.choose(&mut random).filter(|_| seed % 4 == 0);
         meddling.inspect(|deed| job.outside(&format!("set {}; {deed}", steps[0].1)));
-        let mut undisturbed = job.tree();
+        let undisturbed = job.tree();
 
         if let Err(cause) = job.roll_back(1) {
             assert!(meddling.is_some(), "{story}\n{cause}");
             assert_eq!(job.tree(), undisturbed, "{story}");
             continue;
         }
-        writers.iter().for_each(|script| assert_eq!(job.run(script), [], "{story}"));
+        for script in &writers {
+            assert!(!job.journal.has_caught_up().unwrap(), "{story}");
+            assert_eq!(job.run(script), [], "{story}");
+        }
+        assert!(job.journal.has_caught_up().unwrap(), "{story}");
         let mut replayed = job.tree();
-        // The replay makes again what was archived, and a new file has the mode that the job gives it.
+        // The replay makes again what was archived.
         replayed.retain(|path, _| {
             undisturbed.contains_key(path) || steps.iter().all(|it| job.at(it.1) != *path)
         });
-        if meddling.is_some_and(|deed| deed.starts_with("chmod")) && steps[0].0.contains("field") {
-            undisturbed.get_mut(&job.at(steps[0].1)).unwrap().0 = replayed[&job.at(steps[0].1)].0;
-        }
         assert_eq!(replayed, undisturbed, "{story}\n{meddling:?}");
         for (mut file, wanted) in readers {
             let mut bytes = Vec::new();
