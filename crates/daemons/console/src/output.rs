@@ -173,8 +173,8 @@ impl<W: Write> Printer<W> {
     }
 
     /// Whether each rank has printed as many lines as it had before any rollback.
-    pub fn has_caught_up(&self) -> bool {
-        self.arrears.is_empty()
+    pub fn has_caught_up(&mut self, newest: causeway_wire::MemberId) -> bool {
+        self.arrears.settle(newest)
     }
 
     pub fn awaited_input(&self) -> Option<u64> {

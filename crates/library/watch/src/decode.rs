@@ -12,8 +12,10 @@ use crate::call::contact::{Connection, Peer, read_address, socket_path};
 use crate::call::payload::Payload;
 use crate::call::signalling::{Signal, sends_signal};
 use crate::call::{Call, Edit, Found, is_unwritable, locking, sending};
+use crate::container;
 use crate::filter::{
-    ARCHITECTURE, COMMANDS, DESCRIBING, FOREIGN_CALLS, SYS_REMOVEXATTRAT, SYS_SETXATTRAT, Watched,
+    ARCHITECTURE, COMMANDS, DESCRIBING, FOREIGN_CALLS, QUEUES, SYS_REMOVEXATTRAT, SYS_SETXATTRAT,
+    Watched,
 };
 use crate::naming::{Intent, Naming, may_store, open_flags};
 use crate::status::is_fstat;
@@ -49,6 +51,8 @@ impl Decoder {
         if sends_signal(number) {
             let signal = Signal::of(thread, number, data.args);
             return Vec::from_iter(signal.map(|it| Call::Contact(Peer::Process(it))));
+        } else if QUEUES.contains(&number) {
+            return vec![Call::Contact(Peer::Queue)];
         }
         // This is shown only for the sake of the rank's mounts.
         if self.watched == Watched::Names && (is_fstat(data) || DESCRIBING.contains(&number)) {
@@ -64,10 +68,17 @@ impl Decoder {
         let input = naming.as_ref().filter(|_| looks_at_files);
         let opens = flags.filter(|flags| !flags.intersects(OFlags::PATH | OFlags::DIRECTORY));
         // If this fails, so does the call or the search for its other effects.
-        let pipe = opens.and(input).and_then(|naming| Peer::named_pipe(&naming.path).ok()?);
+        let pipe = opens.and(input).and_then(|naming| Peer::special_file(&naming.path).ok()?);
+        let unseen = input.and_then(container::unseen_change);
         let mut calls =
             Vec::from_iter(naming.map(Call::Name).into_iter().chain(pipe.map(Call::Contact)));
-        if let Some(path) = look {
+        if let Some(name) = unseen {
+            calls.push(Call::Hidden(format!(
+                "it changed {} in a container; bind that directory under its own path there",
+                name.display()
+            )));
+            return calls;
+        } else if let Some(path) = look {
             calls.push(Call::Look(path));
             return calls;
         } else if !looks_at_files
@@ -173,11 +184,13 @@ impl Decoder {
             libc::SYS_sendmsg => contacts(sending::peers(thread, first, second, 1)?),
             libc::SYS_sendmmsg => contacts(sending::peers(thread, first, second, third as u32)?),
             libc::SYS_creat => {
-                open(thread.path(HERE, first)?, (libc::O_CREAT | libc::O_TRUNC) as u64)
+                open(thread, thread.path(HERE, first)?, (libc::O_CREAT | libc::O_TRUNC) as u64)
             }
-            libc::SYS_open => open(thread.path(HERE, first)?, second),
-            libc::SYS_openat => open(thread.path(first, second)?, third),
-            libc::SYS_openat2 => open(thread.path(first, second)?, thread.words(third, 1)?[0]),
+            libc::SYS_open => open(thread, thread.path(HERE, first)?, second),
+            libc::SYS_openat => open(thread, thread.path(first, second)?, third),
+            libc::SYS_openat2 => {
+                open(thread, thread.path(first, second)?, thread.words(third, 1)?[0])
+            }
             libc::SYS_mkdir | libc::SYS_mknod => Ok(vec![Call::Create(named(HERE, first)?)]),
             libc::SYS_mkdirat | libc::SYS_mknodat => Ok(vec![Call::Create(named(first, second)?)]),
             libc::SYS_symlink => Ok(vec![Call::Create(named(HERE, second)?)]),
@@ -349,7 +362,7 @@ fn protect(thread: Thread, addresses: Range<u64>) -> Calls {
     Ok(maps.split(|&byte| byte == b'\n').filter_map(effect).collect())
 }
 
-fn open(path: PathBuf, flags: u64) -> Calls {
+fn open(thread: Thread, path: PathBuf, flags: u64) -> Calls {
     let flags = OFlags::from_bits_retain(flags as u32);
     if flags.contains(OFlags::CREATE | OFlags::EXCL) {
         return Ok(vec![Call::Create(name(&path)?)]);
@@ -357,6 +370,7 @@ fn open(path: PathBuf, flags: u64) -> Calls {
     if !flags.intersects(OFlags::CREATE | OFlags::TRUNC) {
         return Ok(vec![Call::Look(path)]);
     }
+    let path = thread.own_target(&path).unwrap_or(path);
     let file = match Found::at(path.clone()).map_err(Unread::from) {
         Err(Unread::Futile) if flags.contains(OFlags::CREATE) => {
             return Ok(vec![Call::Create(name_to_create(&path)?)]);

@@ -39,6 +39,9 @@ pub const COMMANDS: [c_long; 2] = [libc::SYS_execve, libc::SYS_execveat];
 
 pub const CONNECTIONS: [c_long; 3] = [libc::SYS_connect, libc::SYS_accept, libc::SYS_accept4];
 
+pub const QUEUES: [c_long; 4] =
+    [libc::SYS_msgsnd, libc::SYS_msgrcv, libc::SYS_mq_timedsend, libc::SYS_mq_timedreceive];
+
 /// Each has its flags in the argument at this place.
 pub const SENDS: [(c_long, u32); 3] =
     [(libc::SYS_sendto, 3), (libc::SYS_sendmsg, 2), (libc::SYS_sendmmsg, 3)];
@@ -186,6 +189,7 @@ fn program(watched: Watched, Disks { has_mounts, has_nfs }: Disks) -> Vec<sock_f
     program.extend(each(&COMMANDS, show));
     program.extend(each(BY_NAME, show));
     program.extend(each(&CONNECTIONS, show));
+    program.extend(each(&QUEUES, show));
     let by_flag = |call: c_long, place: u32, bits: i32, [with, without]: [sock_filter; 2]| {
         let flags = load(ARGUMENTS_AT + 8 * place);
         [unless(BPF_JEQ, call as u32, 4), flags, unless(BPF_JSET, bits as u32, 1), with, without]

@@ -9,6 +9,7 @@
 mod call;
 mod caller;
 mod conceal;
+mod container;
 mod decode;
 mod disk;
 mod filter;

@@ -175,11 +175,23 @@ impl Thread {
     /// A path that means to this process what a call's directory and path mean to the thread.
     pub fn path(self, directory: u64, address: u64) -> Result<PathBuf, Unread> {
         let given = if address == 0 { PathBuf::new() } else { self.text(address)?.into() };
-        let own = OWN_NAMES.iter().find_map(|(name, meaning)| {
+        Ok(self.own_path(&given).unwrap_or_else(|| join(self.descriptor(directory), &given)))
+    }
+
+    /// What a path that begins with one of the [`OWN_NAMES`] means to the thread.
+    fn own_path(self, given: &Path) -> Option<PathBuf> {
+        OWN_NAMES.iter().find_map(|(name, meaning)| {
             let rest = given.strip_prefix(name).ok()?;
             Some(join(Path::new(&format!("/proc/{}", self.0)).join(meaning), rest))
-        });
-        Ok(own.unwrap_or_else(|| join(self.descriptor(directory), &given)))
+        })
+    }
+
+    /// The same for links that lead to such a path.
+    pub fn own_target(self, link: &Path) -> Option<PathBuf> {
+        let next = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
+        std::iter::successors(next(&link.into()), next)
+            .take(LINKS_MAX)
+            .find_map(|it| self.own_path(&it))
     }
 
     /// As [`Self::path`], for a call with `AT_` flags, which it gives too. Nothing, if the call names no file.

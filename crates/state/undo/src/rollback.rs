@@ -177,6 +177,14 @@ impl<'a> Rollback<'a> {
             unproved.insert(name);
         }
         clashes.extend(self.changed_successor());
+        for clash in clashes.iter_mut().filter(|it| self.is_replaced(&it.name)) {
+            if clash.is_certain && !is_fed(&clash.name) {
+                return Err(io::Error::other(format!(
+                    "{clash}; if the replay may write it anew, give it to --feed, and that file is set aside"
+                )));
+            }
+            clash.is_certain = false;
+        }
         if let Some(clash) = clashes.iter().find(|clash| clash.is_certain) {
             return Err(io::Error::other(clash.to_string()));
         }

@@ -11,21 +11,29 @@ type Counts = HashMap<MemberId, usize>;
 pub struct Arrears {
     printed: Counts,
     marks: BTreeMap<SnapshotId, Counts>,
-    /// How far a lost course came, for each rank that is still short of that.
+    /// How far the lost courses came.
     goals: Counts,
 }
 
 impl Arrears {
-    pub fn is_empty(&self) -> bool {
+    /// Forgets the goals if all are met, and says so. Members after the `newest` of the snapshot may have swapped numbers.
+    pub fn settle(&mut self, newest: MemberId) -> bool {
+        let ranked = |counts: &Counts| {
+            let count =
+                |member| (Some(member).filter(|&it| it <= newest), counts.get(&member).copied());
+            let mut all = Vec::from_iter(self.goals.keys().copied().map(count));
+            all.sort();
+            all
+        };
+        if ranked(&self.goals).iter().zip(&ranked(&self.printed)).all(|(goal, done)| goal <= done) {
+            self.goals.clear();
+        }
         self.goals.is_empty()
     }
 
     pub fn count(&mut self, member: MemberId, bytes: &[u8]) {
         let printed = self.printed.entry(member).or_default();
         *printed += bytes.iter().filter(|&&byte| byte == b'\n').count();
-        if self.goals.get(&member).is_some_and(|goal| goal <= printed) {
-            self.goals.remove(&member);
-        }
     }
 
     pub fn mark(&mut self, snapshot: SnapshotId) {
@@ -40,7 +48,7 @@ impl Arrears {
         let Some(then) = self.marks.get(&snapshot) else { return };
         for (member, lost) in std::mem::replace(&mut self.printed, then.clone()) {
             if lost > then.get(&member).copied().unwrap_or(0) {
-                self.goals.entry(member).or_insert(lost);
+                self.goals.entry(member).and_modify(|goal| *goal = lost.max(*goal)).or_insert(lost);
             }
         }
     }
@@ -61,8 +69,21 @@ mod tests {
         arrears.roll_back(SnapshotId(1));
         arrears.count(one, b"day 1\n");
         arrears.count(other, b"a\nb\n");
-        assert!(!arrears.is_empty());
+        assert!(!arrears.settle(other));
         arrears.count(one, b"day 2, later\n");
-        assert!(arrears.is_empty());
+        assert!(arrears.settle(other));
+    }
+
+    #[test]
+    fn only_members_that_came_after_the_snapshot_may_swap() {
+        let (mut arrears, [parent, one, other]) = (Arrears::default(), [0, 1, 2].map(MemberId));
+        arrears.mark(SnapshotId(1));
+        arrears.count(one, b"a\nb\n");
+        arrears.count(other, b"c\n");
+        arrears.roll_back(SnapshotId(1));
+        arrears.count(other, b"a\nb\n");
+        assert!(!arrears.settle(parent));
+        arrears.count(one, b"c\n");
+        assert!(!arrears.settle(other) && arrears.settle(parent));
     }
 }

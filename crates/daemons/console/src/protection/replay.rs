@@ -7,6 +7,7 @@ use std::time::Instant;
 use causeway_membership::Job;
 use causeway_membership::messages::ConsoleRequest;
 use causeway_membership_driver::Client;
+use causeway_wire::{MemberId, Timeline};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -33,21 +34,21 @@ impl Protector {
         client: Client,
         mut versions: watch::Receiver<Arc<Job>>,
     ) {
-        let mut watched = causeway_wire::Timeline::default();
+        let mut watched = Timeline::default();
         loop {
             let is_replay = |job: &Arc<Job>| job.rollback().is_none() && job.timeline() > watched;
             let Ok(timeline) = versions.wait_for(is_replay).await.map(|job| job.timeline()) else {
                 return;
             };
             watched = timeline;
-            let mut failures = 0;
+            let (newest, mut failures) = (newest_member(&versions.borrow()), 0);
             loop {
                 let (this, job, began) = (self.clone(), versions.borrow().clone(), Instant::now());
                 if job.timeline() != timeline || job.is_doomed() {
                     break;
                 }
                 let id = job.id();
-                let replay = spawn_blocking(move || this.follow_replay(&job)).await;
+                let replay = spawn_blocking(move || this.follow_replay(&job, newest)).await;
                 let delay = RETRY_DELAY.max(began.elapsed() * PERIOD_PER_LOOK);
                 failures =
                     if matches!(replay, Ok(Replay::Unreadable(_))) { failures + 1 } else { 0 };
@@ -68,15 +69,15 @@ impl Protector {
         }
     }
 
-    /// Ends the watch over a replay that has caught up.
-    pub(super) fn follow_replay(&self, job: &Job) -> Replay {
+    /// Ends the watch over a replay that has caught up. It began with no member after the `newest`.
+    pub(super) fn follow_replay(&self, job: &Job, newest: MemberId) -> Replay {
         let is_closed = self.is_closed.lock().unwrap();
         let journal = self.journal_of(job);
         if *is_closed || !journal.is_replaying() {
             return Replay::CaughtUp;
         }
         // This is asked first, so that no answer from before it came true is missed.
-        let has_reprinted = self.book.open().printer.has_caught_up();
+        let has_reprinted = self.book.open().printer.has_caught_up(newest);
         let has_caught_up = has_reprinted && journal.has_caught_up().unwrap_or(false);
         match journal.departure() {
             Ok(Some(name)) => Replay::Departed(describe(&name)),
@@ -109,6 +110,10 @@ impl Protector {
             )),
         }
     }
+}
+
+pub(super) fn newest_member(job: &Job) -> MemberId {
+    job.map().seats().iter().map(|seat| seat.member).max().unwrap_or(MemberId(0))
 }
 
 fn describe_failure(error: &io::Error) -> String {

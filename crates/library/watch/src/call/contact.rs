@@ -35,6 +35,35 @@ const LOOKUP_PLACES: [&str; 9] = [
     "/var/lib/sss",
 ];
 
+/// The major numbers of `null`, `random` and their like, and of the process's own terminal and a new one.
+const HARMLESS_DRIVERS: [u32; 2] = [1, 5];
+
+/// How the names of fabrics, accelerators, copying engines and counters begin, in `/dev`.
+const HARMLESS_DEVICES: [&str; 16] = [
+    "accel",
+    "cpu",
+    "cxi",
+    "dri",
+    "fuse",
+    "gdrdrv",
+    "hfi",
+    "hpet",
+    "hwrng",
+    "infiniband",
+    "ipath",
+    "kfd",
+    "knem",
+    "nvidia",
+    "ptp",
+    "xpmem",
+];
+
+fn is_harmless_device(file: &Found, name: &Path) -> bool {
+    let rest = name.strip_prefix("/dev").unwrap_or(name).as_os_str().as_bytes();
+    HARMLESS_DRIVERS.contains(&file.stat.stx_rdev_major)
+        || HARMLESS_DEVICES.iter().any(|it| rest.starts_with(it.as_bytes()))
+}
+
 /// How long a caller is held to see whether its connection is refused. A later refusal counts as a contact.
 const REFUSAL_TIME_MAX: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
 
@@ -46,6 +75,8 @@ pub enum Peer {
     Local(PathBuf),
     /// A socket with an abstract name, as `ss` shows it.
     Abstract(String),
+    /// Any message queue, since no image holds one.
+    Queue,
     /// The receiver of a signal.
     Process(Signal),
 }
@@ -127,10 +158,13 @@ impl Peer {
         }
     }
 
-    /// The named pipe that a call opens. Nothing shows who else has it open, so the rank's own count too.
-    pub(crate) fn named_pipe(path: &Path) -> Result<Option<Self>, Unread> {
+    /// The named pipe or device that a call opens. Nothing shows who else has it open, so the rank's own count too.
+    pub(crate) fn special_file(path: &Path) -> Result<Option<Self>, Unread> {
         let file = Found::at(path.into())?;
-        if file.kind() != FileType::Fifo {
+        if matches!(file.kind(), FileType::CharacterDevice | FileType::BlockDevice) {
+            let name = file.name()?;
+            return Ok((!is_harmless_device(&file, &name)).then_some(Self::Local(name)));
+        } else if file.kind() != FileType::Fifo {
             return Ok(None);
         }
         // A mount may lead whoever opens a pipe to another than it describes.
@@ -184,6 +218,7 @@ impl std::fmt::Display for Peer {
             Self::Host(address) => address.fmt(f),
             Self::Local(path) => path.display().fmt(f),
             Self::Abstract(name) => name.fmt(f),
+            Self::Queue => f.write_str("@message-queues"),
             Self::Process(signal) => write!(f, "the receiver of signal {}", signal.number),
         }
     }
@@ -272,10 +307,11 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().canonicalize().unwrap().join("pipe");
         rustix::fs::mknodat(rustix::fs::CWD, &path, FileType::Fifo, 0o600.into(), 0).unwrap();
-        assert_eq!(Peer::named_pipe(&path).ok(), Some(Some(Peer::Local(path))));
+        assert_eq!(Peer::special_file(&path).ok(), Some(Some(Peer::Local(path))));
         let (_reader, writer) = std::io::pipe().unwrap();
         let nameless = own().descriptor(writer.as_raw_fd() as u64);
-        assert_eq!(Peer::named_pipe(&nameless).ok(), Some(None));
+        assert_eq!(Peer::special_file(&nameless).ok(), Some(None));
+        assert_eq!(Peer::special_file("/dev/null".as_ref()).ok(), Some(None));
     }
 
     #[test]
