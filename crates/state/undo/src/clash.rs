@@ -24,6 +24,7 @@ pub struct Clash {
     evidence: &'static str,
     /// False if a lost node's unwritten ledger could explain it.
     pub is_certain: bool,
+    pub is_replacement: bool,
     /// The inode, size and stamp of the file, if the evidence lies in those.
     pub state: [u64; 3],
 }
@@ -31,7 +32,7 @@ pub struct Clash {
 impl Clash {
     pub fn of_lost_file(name: &Path) -> Self {
         let evidence = "has been moved, removed or replaced";
-        Self { name: name.into(), evidence, is_certain: true, state: [0; 3] }
+        Self { name: name.into(), evidence, is_certain: true, is_replacement: false, state: [0; 3] }
     }
 
     pub fn of_stranger(name: &Path) -> Self {
@@ -55,7 +56,17 @@ impl Clash {
 
 impl fmt::Display for Clash {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} {}, so another process writes there too", self.name.display(), self.evidence)
+        write!(
+            f,
+            "{} {}, so another process writes there too",
+            self.name.display(),
+            self.evidence
+        )?;
+        f.write_str(if self.is_replacement {
+            "; to have it set aside and written anew, give it to --feed"
+        } else {
+            ""
+        })
     }
 }
 
@@ -71,6 +82,7 @@ fn clash(past: &Past, name: &Path, evidence: &'static str, needs: Trust) -> Opti
         name: name.into(),
         evidence,
         is_certain: past.account.trust >= needs,
+        is_replacement: false,
         state: [0; 3],
     })
 }

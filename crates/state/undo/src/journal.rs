@@ -274,8 +274,8 @@ impl Journal {
         self.existing().try_fold(true, |all, store| Ok(all && Course::left(store)?.is_empty()))
     }
 
-    /// Tells the calls that wait for a verdict that the replay is still behind.
-    pub fn note_behind(&self) -> io::Result<()> {
+    /// Tells the calls that wait for a verdict on the replay that another look begins. None waits before the first.
+    pub fn note_look(&self) -> io::Result<()> {
         self.existing().try_for_each(|store| {
             store
                 .intervals()?
@@ -335,7 +335,9 @@ impl Journal {
             }
             for rollback in &rollbacks {
                 self.pins.add_changed(&rollback.past, snapshot);
-                let certain = rollback.clashes()?.into_iter().filter(|clash| clash.is_certain);
+                let mut clashes = rollback.clashes()?;
+                rollback.judge_replacements(&mut clashes, |name| self.is_fed(name));
+                let certain = clashes.into_iter().filter(|clash| clash.is_certain);
                 found.extend(
                     certain.map(|it| Obstacle { state: it.state, ..lasting(it.to_string()) }),
                 );

@@ -15,9 +15,13 @@ const KERNELS: [&str; 2] = ["/proc", "/sys"];
 const MACHINES: [&str; 8] =
     ["/dev", "/etc", "/run", "/tmp", "/var/cache", "/var/db", "/var/lib/sss", "/var/tmp"];
 
+/// No distribution puts anything there.
+const SITES_DATA: &str = "/usr/local/share";
+
 /// Whether a name is part of a machine's system, which may differ on the next. Only the console's is an input.
 pub(crate) fn is_software(name: &Path) -> bool {
     ["/usr", "/bin", "/sbin", "/lib", "/lib64"].iter().any(|top| name.starts_with(top))
+        && !name.starts_with(SITES_DATA)
 }
 
 /// All paths are canonical.

@@ -110,6 +110,14 @@ impl<'a> Rollback<'a> {
         clash::find(&self.past, &self.present, &self.retrievals)
     }
 
+    /// Only the user knows whether a [replaced](Self::is_replaced) file was compressed, or edited.
+    pub fn judge_replacements(&self, clashes: &mut [Clash], is_fed: impl Fn(&Path) -> bool) {
+        for clash in clashes.iter_mut().filter(|it| self.is_replaced(&it.name)) {
+            clash.is_replacement = true;
+            clash.is_certain &= !is_fed(&clash.name);
+        }
+    }
+
     pub fn mapped(&self) -> io::Result<Vec<PathBuf>> {
         clash::find_mapped(&self.past, &self.present)
     }
@@ -177,14 +185,7 @@ impl<'a> Rollback<'a> {
             unproved.insert(name);
         }
         clashes.extend(self.changed_successor());
-        for clash in clashes.iter_mut().filter(|it| self.is_replaced(&it.name)) {
-            if clash.is_certain && !is_fed(&clash.name) {
-                return Err(io::Error::other(format!(
-                    "{clash}; if the replay may write it anew, give it to --feed, and that file is set aside"
-                )));
-            }
-            clash.is_certain = false;
-        }
+        self.judge_replacements(&mut clashes, &is_fed);
         if let Some(clash) = clashes.iter().find(|clash| clash.is_certain) {
             return Err(io::Error::other(clash.to_string()));
         }

@@ -48,7 +48,12 @@ impl Protector {
                     break;
                 }
                 let id = job.id();
-                let replay = spawn_blocking(move || this.follow_replay(&job, newest)).await;
+                let replay = spawn_blocking(move || {
+                    // Without this, a rank is only held for longer, or not at all.
+                    let _ = this.journal.note_look();
+                    this.follow_replay(&job, newest)
+                })
+                .await;
                 let delay = RETRY_DELAY.max(began.elapsed() * PERIOD_PER_LOOK);
                 failures =
                     if matches!(replay, Ok(Replay::Unreadable(_))) { failures + 1 } else { 0 };
@@ -84,11 +89,7 @@ impl Protector {
             Ok(None) if has_caught_up && journal.end_replay(job.timeline()).is_ok() => {
                 Replay::CaughtUp
             }
-            Ok(None) => {
-                // Without this, a rank is only held for longer, or not at all.
-                let _ = journal.note_behind();
-                Replay::Behind
-            }
+            Ok(None) => Replay::Behind,
             Err(error) => Replay::Unreadable(error),
         }
     }

@@ -16,7 +16,7 @@ use crate::interval::Interval;
 /// Lines and writes may still be on their way to the console.
 const ARRIVAL_TIME: Duration = Duration::from_secs(2);
 
-/// The first may have begun too soon.
+/// One is over when the next begins.
 const LOOKS_AWAITED: u64 = 2;
 
 /// For a console that has gone.
