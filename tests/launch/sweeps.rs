@@ -1,5 +1,8 @@
 //! A fault at each step of a job's start and end, and a signal at each stage.
 
+use std::thread::sleep;
+use std::time::Duration;
+
 use causeway_harness::{Lab, Signal, compile};
 
 const RESTART_BYTES: u64 = 2_000_000;
@@ -91,5 +94,33 @@ fn a_signal_at_each_stage_reaches_each_rank_once_behind_any_wrapper_and_after_a_
         job.wait_for_lines("counted", 2);
         job.signal(Signal::USR2);
         job.wait().succeeded();
+    }
+}
+
+#[test]
+fn after_a_pause_an_elastic_rank_writes_only_if_the_job_still_has_its_node() {
+    let lab = Lab::up("--domain home:2 --relays 1 --registrars 1").with_defaults();
+    let signal_keeper = |signal| assert!(lab.signal_named("home-1", "causeway-keeper", signal));
+    for (part, is_given_up) in [("kept", false), ("late", true)] {
+        let script = format!(
+            "echo up; [ $PMI_RANK = 0 ] && exit; until [ -e {part}.due ]; do :; done; echo >{part}"
+        );
+        let job = lab.run(&format!("--elastic --hosts home-0,home-1 -n 2 nice sh -c '{script}'"));
+        job.wait_for_lines("up", 2);
+        signal_keeper("STOP");
+        if is_given_up {
+            lab.pause_daemon("home-1");
+            job.wait_for("goes on without it");
+        } else {
+            sleep(Duration::from_millis(2100));
+        }
+        lab.write(&format!("{part}.due"), "");
+        signal_keeper("CONT");
+        // The rank gets a start on its agent, which would kill it.
+        sleep(Duration::from_millis(500));
+        lab.resume("home-1");
+        job.wait().succeeded();
+        lab.wait_until_nodes_are_empty();
+        assert_eq!(lab.path(part).exists(), !is_given_up);
     }
 }

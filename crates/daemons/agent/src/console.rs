@@ -28,6 +28,9 @@ pub const TARGETS_SERVICE: &str = "targets";
 /// The agent sends `()` and gets a [`PidGrant`](causeway_membership::PidGrant) for the ranks that it starts.
 pub const PIDS_SERVICE: &str = "pids";
 
+/// The console answers only a node that the job still has.
+pub const STANDING_SERVICE: &str = "standing";
+
 /// The agent sends `()` and gets the inode numbers of the files whose names rollbacks have given to copies.
 pub const REPLACED_SERVICE: &str = "replaced";
 

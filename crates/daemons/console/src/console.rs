@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use causeway_agent::console::{
     CLAIMS_SERVICE, CONTEXT_SERVICE, Context, FromConsole, OPEN_FILES_SERVICE, OpenFiles,
-    PIDS_SERVICE, REPLACED_SERVICE, TARGETS_SERVICE, TERMINAL_SERVICE, ToConsole,
+    PIDS_SERVICE, REPLACED_SERVICE, STANDING_SERVICE, TARGETS_SERVICE, TERMINAL_SERVICE, ToConsole,
 };
 use causeway_files::{LEASE_SERVICE, Marker, SESSION_SERVICE, Server, Share};
 use causeway_fleet::reach;
@@ -97,6 +97,7 @@ impl Console {
         console.offer(mesh, CONTEXT_SERVICE, |nodes| &nodes.hosts, Self::serve_context);
         console.offer(mesh, TARGETS_SERVICE, |nodes| &nodes.hosts, Self::serve_targets);
         console.offer(mesh, PIDS_SERVICE, |nodes| &nodes.hosts, Self::serve_pids);
+        console.offer(mesh, STANDING_SERVICE, |nodes| &nodes.hosts, |_, stream| answer(stream, ()));
         console.offer(mesh, CLAIMS_SERVICE, |nodes| &nodes.hosts, Self::serve_claims);
         console.offer(mesh, REPLACED_SERVICE, |nodes| &nodes.hosts, Self::serve_replaced);
         console.offer(mesh, OPEN_FILES_SERVICE, |nodes| &nodes.hosts, Self::serve_open_files);
@@ -231,10 +232,7 @@ impl Console {
     }
 
     async fn serve_pids(self: Arc<Self>, stream: Stream) -> io::Result<()> {
-        let (mut reader, mut writer) = stream.messages::<(), _>();
-        writer.send(&self.pids.taken().await).await?;
-        while reader.receive().await?.is_some() {}
-        Ok(())
+        answer(stream, self.pids.taken().await).await
     }
 
     /// The markers lie in the job's directories only while some node is looking for them.
@@ -295,4 +293,12 @@ impl Console {
             }
         }
     }
+}
+
+/// Sends one message, and waits for the node to hang up.
+async fn answer(stream: Stream, message: impl serde::Serialize) -> io::Result<()> {
+    let (mut reader, mut writer) = stream.messages::<(), _>();
+    writer.send(&message).await?;
+    while reader.receive().await?.is_some() {}
+    Ok(())
 }

@@ -17,6 +17,7 @@ mod pmi;
 mod process;
 mod protocol;
 mod signals;
+mod standing;
 mod system_v;
 mod witness;
 

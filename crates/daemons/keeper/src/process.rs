@@ -88,6 +88,7 @@ struct Keeper {
 #[derive(Default)]
 struct Told {
     sigterms: u32,
+    pause: Option<u32>,
     ending: bool,
     finished: bool,
     input_wanted: Option<u64>,
@@ -219,8 +220,10 @@ impl Keeper {
                 .map(|fd| PollFd::new(fd, PollFlags::OUT)),
         );
         let may_await_input = self.input.as_ref().is_some_and(|input| input.wanted().is_some());
-        let has_deadline =
-            self.orphan_since.is_some() || self.commands.is_some() || may_await_input;
+        let has_deadline = self.orphan_since.is_some()
+            || self.commands.is_some()
+            || may_await_input
+            || self.witness.standing().is_some();
         match poll(
             &mut polled,
             has_deadline.then_some(&Timespec { tv_sec: 0, tv_nsec: 250_000_000 }),
@@ -277,6 +280,9 @@ impl Keeper {
             ToKeeper::Signal { number, to_group, also } => {
                 pid.inspect(|&pid| child::send_signal(if to_group { -pid } else { pid }, number));
                 also.inspect(|&pid| signal_descendant(pid, number));
+            }
+            ToKeeper::Confirm(pause) => {
+                self.witness.standing().iter().for_each(|it| it.confirm(pause))
             }
             ToKeeper::Resume => self.stopped.iter_mut().for_each(Stopped::resume),
             ToKeeper::Kill => {
@@ -357,6 +363,10 @@ impl Keeper {
         }
         if std::mem::replace(&mut self.told.sigterms, self.sigterms) < self.sigterms {
             news.push(FromKeeper::Terminated(self.sigterms));
+        }
+        let pause = self.witness.standing().and_then(|standing| standing.doubt());
+        if std::mem::replace(&mut self.told.pause, pause) != pause {
+            news.extend(pause.map(FromKeeper::Paused));
         }
         let reads = self.witness.were_reads_current();
         // Only a success waits for the check, and one that is cut short is none.

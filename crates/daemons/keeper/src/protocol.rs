@@ -150,6 +150,8 @@ pub enum ToKeeper {
     Hurry(Haste),
     /// A new agent has found that the job still wants the process. See [`Launch::needs_agent`].
     Resume,
+    /// The job still had this node after that [`FromKeeper::Paused`].
+    Confirm(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -187,4 +189,6 @@ pub enum FromKeeper {
     Finished,
     /// The `SIGTERM` that has ended the process was raised by a handler. This comes before [`Self::Ended`].
     Reraised,
+    /// The keeper has stood still this many times, and holds changes to files until [`ToKeeper::Confirm`].
+    Paused(u32),
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, Mutex, OnceLock, mpsc};
 
 use causeway_checkpoint::temporary::RELEASED;
 use causeway_files::{GuardPlan, LeaseGuard, TrustMark, UNCOVERED};
@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::pipes::Outputs;
 use crate::protocol::Channel;
+use crate::standing::Standing;
 
 /// Of each kind, the console hears of this many effects between two snapshots. They are for people to read.
 const EFFECTS_TOLD_MAX: usize = 4;
@@ -47,6 +48,8 @@ pub struct WatchPlan {
     pub timeline: Timeline,
     /// Whether to watch from the first instruction.
     pub at_once: bool,
+    /// Whether the job may go on without this rank, which could still change its files. See [`Standing`].
+    pub may_be_left_behind: bool,
 }
 
 /// The main thread's end.
@@ -70,6 +73,7 @@ struct Shared {
     has_raised_sigterm: AtomicBool,
     open_copies: Arc<OpenCopies>,
     has_outdated_copy: AtomicBool,
+    standing: OnceLock<Standing>,
     /// Readable while some effects are untold, and after a check of the open copies.
     bell: OwnedFd,
 }
@@ -95,6 +99,7 @@ impl Witness {
             has_raised_sigterm,
             open_copies: Arc::default(),
             has_outdated_copy: false.into(),
+            standing: OnceLock::new(),
             bell,
         };
         Ok(Self { shared: Arc::new(shared), waiting: Vec::new() })
@@ -102,6 +107,9 @@ impl Witness {
 
     /// Starts a thread, which must come after the keeper has entered namespaces and blocked signals.
     pub fn start(&self, plan: WatchPlan, covered: Covered) -> io::Result<()> {
+        if plan.may_be_left_behind {
+            self.shared.standing.get_or_init(Standing::default).doubt();
+        }
         let mut hidden = plan.places.stores();
         hidden.0.extend(plan.temporary.directories.stores());
         let mounts = Mounts::new(&plan.mounts);
@@ -131,6 +139,10 @@ impl Witness {
             let cause = "its node cannot watch its file calls, for want of seccomp or of the right to trace";
             self.shared.note(Channel::Irreversible, cause);
         }
+    }
+
+    pub fn standing(&self) -> Option<&Standing> {
+        self.shared.standing.get()
     }
 
     pub fn bell(&self) -> BorrowedFd<'_> {
@@ -329,11 +341,14 @@ impl causeway_watch::Observer for Observer {
             }
             return;
         }
+        if !matches!(call, Call::Look(_) | Call::List(_) | Call::Contact(_)) {
+            self.shared.standing.get().into_iter().for_each(Standing::await_certainty);
+        }
         self.guard.iter_mut().for_each(|guard| guard.before(call));
         match call {
             Call::Disarm(program) => self.stop(&format!(
                 "a rank is stopped: it ran {}, which would lack the rights of its owner or group, since the \
-                 job has had a snapshot or a move; run that before or after the job",
+                 job is elastic, or has had a snapshot or a move; run that before or after the job",
                 program.display()
             )),
             Call::Execute { line, .. } => {

@@ -1,9 +1,9 @@
 //! Starts ranks' keepers, and hears what they say.
 
-use crate::console::ToConsole;
+use crate::console::{STANDING_SERVICE, ToConsole};
 use crate::job::mount::Mount;
 use crate::job::processes::{Process, Processes, Tag};
-use crate::job::scope::Scope;
+use crate::job::scope::{RECONNECT_DELAY, Scope};
 use crate::job::terminal::Terminal;
 use crate::state::{Kept, State};
 use causeway_keeper::{FromKeeper, Keeper, Launch, Report, ToKeeper};
@@ -123,6 +123,18 @@ impl Keepers {
         });
     }
 
+    /// This node's own copy of the log may be as old as the pause.
+    fn confirm_standing(self: &Rc<Self>, copy: CopyId, pause: u32) {
+        let job = self.clone();
+        self.scope.spawn(async move {
+            let ask = async |console| job.scope.ask_console::<()>(console, STANDING_SERVICE).await;
+            while job.scope.with_console(ask).await.is_err() {
+                tokio::time::sleep(RECONNECT_DELAY).await;
+            }
+            job.processes.with(copy, |process| process.send(ToKeeper::Confirm(pause)));
+        });
+    }
+
     fn hear_keeper(self: &Rc<Self>, copy: CopyId, report: Report) {
         match report {
             Some(FromKeeper::Output(chunk)) => {
@@ -140,6 +152,7 @@ impl Keepers {
             Some(FromKeeper::Terminated(count)) => {
                 return self.processes.hear_sigterms(copy, count);
             }
+            Some(FromKeeper::Paused(pause)) => return self.confirm_standing(copy, pause),
             None => self.processes.lose_keeper(copy),
             _ => {}
         }

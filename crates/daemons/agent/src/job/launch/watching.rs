@@ -36,6 +36,7 @@ impl Launcher {
         let seats = job.map().seats().iter().chain(job.joiners());
         let view = setting.view.as_ref().map(|_| OsString::from("/"));
         places.exempt.extend(view.clone());
+        let may_be_left_behind = writes_directly && job.spec().settings.elastic;
         Some(WatchPlan {
             name: watcher_name(tag.secret),
             watched: if writes_directly { Watched::Lookups } else { Watched::Names },
@@ -59,7 +60,9 @@ impl Launcher {
                     .any(|seat| seat.member == copy.member && seat.host.is_small),
             },
             timeline: job.timeline(),
+            may_be_left_behind,
             at_once: tag.restored
+                || may_be_left_behind
                 // Its user namespace hides the user's other groups, unless its keeper answers for them.
                 || !tag.instances.is_empty() && !rustix::process::geteuid().is_root()
                 || self.temporary.is_parted(&tag.instances)
