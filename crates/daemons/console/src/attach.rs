@@ -21,7 +21,7 @@ use super::{spool, supervise, tenure};
 /// How often to look for new output. No shared file system tells of it.
 const POLL_PERIOD: Duration = Duration::from_millis(50);
 
-/// By then a standby has finished the transcript of a closed job, if there is one left.
+/// By then a standby has finished the transcript of a closed job, or added to it, if there is one left.
 const FINISH_TIME_MAX: Duration = Duration::from_secs(15);
 
 pub async fn attach(
@@ -35,7 +35,7 @@ pub async fn attach(
         // The registrars forget old jobs, whose output stays.
         Err(error) => {
             let spool = spool::find(name).filter(|_| !error.is::<NoLeader>()).ok_or(error)?;
-            let status = spawn_blocking(move || print(&spool, label, mode, || true)).await??;
+            let status = spawn_blocking(move || print(&spool, label, mode, |_| true)).await??;
             return status.context("the job's output is cut short, and its status is not known");
         }
     };
@@ -48,7 +48,8 @@ pub async fn attach(
         if let Some(spool) = job.console_site().and_then(|site| site.spool.clone()) {
             let (versions, spool) = (versions.clone(), PathBuf::from(spool));
             let (mut closed_since, read) = (None, spool.clone());
-            let is_abandoned = move || {
+            let is_abandoned = move |has_grown: bool| {
+                closed_since.take_if(|_| has_grown);
                 (versions.borrow().is_closed() || versions.has_changed().is_err())
                     && closed_since.get_or_insert_with(Instant::now).elapsed() > FINISH_TIME_MAX
             };
@@ -101,7 +102,7 @@ fn print(
     spool: &Path,
     label: bool,
     mode: Option<OutputMode>,
-    mut is_abandoned: impl FnMut() -> bool,
+    mut is_abandoned: impl FnMut(bool) -> bool,
 ) -> anyhow::Result<Option<u8>> {
     let (mut transcript, mut reader) =
         (tenure::printing_transcript(label)?, spool::Reader::of_whole_job(spool));
@@ -127,9 +128,11 @@ fn print(
         }
         transcript.apply(&entry)
     };
+    let mut has_grown = false;
     let printed = loop {
-        let (is_last, mut printed) = (is_abandoned(), Ok(()));
+        let (is_last, mut printed) = (is_abandoned(std::mem::take(&mut has_grown)), Ok(()));
         let read = reader.read(|entry| {
+            has_grown = true;
             printed = apply(&mut transcript, entry);
             printed.as_ref().copied().map_err(|error| error.kind().into())
         });

@@ -6,17 +6,17 @@ use std::fs::{File, Permissions};
 use std::io::{self, IsTerminal, Seek, SeekFrom};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use causeway_keeper::Limits;
 use causeway_membership::{Cause, Exit, Job};
 use causeway_membership_driver::{Client, JOB_FORGOTTEN};
 use causeway_mesh::Credentials;
 use causeway_mover::Landmark;
 use causeway_wire::local::Question;
-use causeway_wire::{Delegation, JobId, NodeId, Program, Role, codec};
+use causeway_wire::{Delegation, NodeId, Program, Role};
 use futures::future::join_all;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tempfile::TempDir;
@@ -92,15 +92,22 @@ pub async fn start(
         served: None,
         resumption,
     };
-    let listener = client.mesh().listen(sponsor::SERVICE);
+    let (listener, created) = (client.mesh().listen(sponsor::SERVICE), OnceLock::new());
     let started = tokio::select! {
         started = start_console(client, &duty, allocation, placement.wait) => started,
-        never = sponsor::serve(client, listener, delegation) => match never {},
+        never = sponsor::serve(client, listener, delegation, &created) => match never {},
     };
-    let id = started?;
+    let Some(job) = created.into_inner() else {
+        return Err(started.err().unwrap_or_else(|| anyhow!("its console has created no job")));
+    };
+    // From here on the job may run, and a script that took an error for a refusal would start it twice.
     let _ = spool.keep();
-
-    let mut versions = client.watch(client.job_by_id(id).await?);
+    if let Err(error) = started {
+        eprintln!("causeway: job {} is created, and may be running: {error:#}", job.spec().name);
+        print_name(&job, json);
+        return Ok(causeway_resize::PENDING);
+    }
+    let mut versions = client.watch(job);
     let is_settled = |job: &Arc<Job>| job.is_past_resuming() || job.is_closed();
     let job = versions.wait_for(is_settled).await.ok().context(JOB_FORGOTTEN)?.clone();
     if !job.is_past_resuming() {
@@ -120,11 +127,16 @@ pub async fn start(
         eprintln!("causeway: job {name} failed: {}", job.failure().unwrap_or_default());
         return Ok(job.exit_code());
     }
+    print_name(&job, json);
+    Ok(0)
+}
+
+fn print_name(job: &Job, json: bool) {
+    let name = &job.spec().name;
     match json {
-        true => println!("{}", serde_json::json!({ "job": name, "id": id.to_string() })),
+        true => println!("{}", serde_json::json!({ "job": name, "id": job.id().to_string() })),
         false => println!("{name}"),
     }
-    Ok(0)
 }
 
 async fn start_console(
@@ -132,7 +144,7 @@ async fn start_console(
     duty: &Duty,
     allocation: &BTreeSet<NodeId>,
     wait: Option<Duration>,
-) -> anyhow::Result<JobId> {
+) -> anyhow::Result<()> {
     // A console that loses the race for the name waits for it again.
     let limit = CONSOLE_START_TIME_MAX.saturating_add(wait.unwrap_or_default());
     let spool = Path::new(&duty.spool);
@@ -145,7 +157,7 @@ async fn start_console(
         })?;
         if !outcome.answer.is_empty() {
             eprint!("{}", outcome.complaint);
-            return Ok(codec::decode(&outcome.answer)?);
+            return Ok(());
         }
         let cause = outcome.complaint.trim().trim_start_matches("causeway: ");
         if spool::is_begun(spool) {

@@ -2,7 +2,7 @@
 //! rights, creates it for the first of them.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
@@ -57,20 +57,27 @@ pub async fn ask(client: &Client, sponsor: HostId, creation: Creation) -> anyhow
     answer.context("`run --detach` has gone")?.map_err(|cause| anyhow!(cause))
 }
 
-pub async fn serve(client: &Client, mut listener: Listener, delegation: Delegation) -> Infallible {
+/// Fills `job` before the console can start any rank.
+pub async fn serve(
+    client: &Client,
+    mut listener: Listener,
+    delegation: Delegation,
+    job: &OnceLock<Arc<Job>>,
+) -> Infallible {
     loop {
         let stream = listener.accept().await;
         if stream.peer().delegation() != Some(delegation) {
             stream.abort();
         } else {
             // A console that hears nothing says so itself.
-            create(client, stream).await.ok();
+            create(client, stream, job).await.ok();
         }
     }
 }
 
-async fn create(client: &Client, stream: Stream) -> std::io::Result<()> {
+async fn create(client: &Client, stream: Stream, job: &OnceLock<Arc<Job>>) -> std::io::Result<()> {
     let (mut reader, mut writer) = stream.messages();
     let created = Creation::submit(reader.expect().await?, client).await;
+    created.iter().for_each(|created| _ = job.set(created.clone()));
     writer.send(&created.map_err(|error| format!("{error:#}"))).await
 }

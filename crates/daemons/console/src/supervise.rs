@@ -28,6 +28,8 @@ const ENDING_TIME_USUAL: Duration = Duration::from_secs(10);
 /// How long a console that has nothing else to do waits for a leader.
 const LAST_LOGGING_TIME_MAX: Duration = Duration::from_secs(60);
 
+const SIGN_OF_LIFE_PERIOD: Duration = Duration::from_secs(8);
+
 /// The exit status when the reader of the output has left.
 pub const BROKEN_PIPE: u8 = 128 | libc::SIGPIPE as u8;
 
@@ -118,7 +120,20 @@ async fn keep_forgotten(
 ) -> anyhow::Result<u8> {
     anyhow::ensure!(job.safe_snapshot().is_some(), JOB_FORGOTTEN);
     let name = &job.spec().name;
-    let (snapshot, directory) = custodian.gather_forgotten(job).await.with_context(|| {
+    // With no log to ask, only these lines tell `attach` that the console lives.
+    let signs_of_life = async {
+        loop {
+            tokio::time::sleep(SIGN_OF_LIFE_PERIOD).await;
+            eprintln!(
+                "causeway: the registrars have lost job {name}; its snapshot is being copied"
+            );
+        }
+    };
+    let gathered = tokio::select! {
+        gathered = custodian.gather_forgotten(job) => gathered,
+        never = signs_of_life => never,
+    };
+    let (snapshot, directory) = gathered.with_context(|| {
         format!("{JOB_FORGOTTEN}. Once its agents have restarted, try `causeway resume {name}`. It cannot be copied now")
     })?;
     console.book.stop_printing();
