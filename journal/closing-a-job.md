@@ -14,6 +14,7 @@ A rank is *settled* when its processes are gone and its writes and output are ho
 | When a node may drop them | When the log has given the console up | The agent's own 10 s of silence, which took a cut for that |
 | Which lost nodes count | Those that had not reported `Finished`, which doomed jobs now log too | All. Switching a cleared cloud off would turn 99 into 1 |
 | A rank with no agent | Its keeper stops it after 9 s, and a new agent lets it go on | To kill it, which would end jobs that a longer `--node-timeout` saves |
+| An elastic job's paused node | Its keepers notice the pause, and ask the console before the next change | A lease that is renewed all the time. It would cover a cut too, but home's ranks could not write while their relays or `run` were away |
 | `--wait` | The command looks twice, the second time just before it creates its job | A refusal by the registrar, which cannot tell a segment that queues its own successor |
 
 ## What the sweep found
@@ -31,5 +32,6 @@ The likely cause, not traced, is the kernel's: of two processes that create one 
 
 - A failed job whose `run` has gone keeps its nodes for 30 s, where it kept them for 10. That and the extra event of a failed job were not timed.
 - An elastic job that loses its first rank fails if it had any standard input, even one that was wholly used.
+- An elastic job's ranks at home are [watched](../docs/undo.md#how-changes-are-seen), as those of a job with snapshots are. They pay for that, and lose `io_uring` and set-user-id programs.
 - A keeper does not know the node time-out. With one under 9 s, a rank without an agent runs on for the difference.
 - A node that is cut off from its relays, and still reaches a shared disk, runs on until it hears of its loss. `run` and `cancel` name it.

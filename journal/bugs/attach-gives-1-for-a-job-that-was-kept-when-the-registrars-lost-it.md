@@ -1,6 +1,6 @@
 # `attach` exits with 1 for a job that was kept when the registrars lost it
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/control/attach-gives-1-for-a-job-that-was-kept-when-the-registrars-lost-it`
 - Rank: 1 (model-labelled)
 - Group: answers
@@ -12,3 +12,7 @@
 - The tester's cause: console/src/supervise.rs:54 returns from `keep_forgotten` without `Entry::Closed`, so `Daemon::leave` writes no status (read).
 - The tester's remedy: End the transcript in one place, for every way out.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+## The fix
+
+Keeping a job now ends its transcript. `attach` would still have given up after 15 s of a large job's copying, so the console says every 8 s that it is at work, and `attach` counts from the last entry. No test has a copy that slow.
