@@ -19,7 +19,7 @@
 #include <unistd.h>
 
 enum { FOLDERS = 3, FOLDER_NAMES = 4, NAMES = FOLDERS * FOLDER_NAMES, RANKS = 8, FILES = NAMES + RANKS + 2 };
-enum { BYTES_MAX = 20000, PHASE_STEPS = 60, HABIT_LOOKS = 20, HISTORY = 40 };
+enum { BYTES_MAX = 20000, PHASE_STEPS = 60, HABIT_LOOKS = 20, HISTORY = 20 };
 
 /* The first is no file. */
 static struct file { char bytes[BYTES_MAX]; long size; int links, opens, names_lost; } files[FILES];

@@ -31,6 +31,9 @@ const UNRECORDED: &str = "cannot write the console's record in the job's undo jo
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
+/// NFS 4 frees a dead client's locks within two minutes. NFS 3 keeps them until it has booted again.
+const NFS_LOCK_WAIT_MAX: Duration = Duration::from_secs(135);
+
 /// If the job has an older snapshot, and has not moved since, this many may fail in a row without a warning.
 const FAILURES_UNTOLD_MAX: u32 = 3;
 
@@ -550,13 +553,19 @@ impl Protector {
         versions: &watch::Receiver<Arc<Job>>,
     ) -> Result<(), String> {
         let is_due = |job: Arc<Job>| job.timeline() == timeline && !job.is_doomed();
-        let mut told = BTreeSet::new();
+        let (mut told, began) = (BTreeSet::new(), Instant::now());
         loop {
             let journal = self.journal.clone();
             let look = async { spawn_blocking(move || journal.locks_in_the_way(timeline)).await? };
             let locks = look.await.map_err(|error| format!("its locks cannot be read: {error}"))?;
             if locks.is_empty() || !is_due(versions.borrow().clone()) {
                 return Ok(());
+            }
+            if began.elapsed() > NFS_LOCK_WAIT_MAX && self.files.is_on_nfs() {
+                return Err(format!(
+                    "the file server does not free {}. NFS 3 keeps a dead node's locks until it has booted again",
+                    locks[0]
+                ));
             }
             for lock in locks.into_iter().filter(|lock| told.insert(lock.clone())) {
                 self.warn(format!("the rollback waits for {lock}")).await;

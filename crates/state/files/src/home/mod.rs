@@ -152,6 +152,11 @@ impl Server {
         self.home.tree.roots()
     }
 
+    /// Whether any of the directories is.
+    pub fn is_on_nfs(&self) -> bool {
+        self.roots().any(|root| causeway_watch::nfs::holds_path(root).unwrap_or(false))
+    }
+
     /// Whether nodes can reach this canonical path.
     pub fn serves(&self, path: &Path) -> bool {
         self.home.tree.open(path.as_os_str(), OFlags::PATH, Mode::empty()).is_ok()
