@@ -199,17 +199,17 @@ impl Session {
             Request::MakeDirectory { path, mode } => {
                 let (parent, name) = files.parent(home, &path)?;
                 calls::make(mode, |mode| Ok(rustix::fs::mkdirat(parent, name, mode)?))?;
-                return files.stat(home, &path).map(Answer::Stat);
+                return files.stat_of_made(home, &path, libc::S_IFDIR).map(Answer::Stat);
             }
             Request::MakeNode { path, kind, mode } => {
                 let (parent, name) = files.parent(home, &path)?;
                 calls::make(mode, |mode| calls::make_node(&parent, name, kind, mode))?;
-                return files.stat(home, &path).map(Answer::Stat);
+                return files.stat_of_made(home, &path, kind).map(Answer::Stat);
             }
             Request::Symlink { path, contents } => {
                 let (parent, name) = files.parent(home, &path)?;
                 links::make_marked(&home.text_for_link(path.as_ref(), &contents), &parent, name)?;
-                return files.stat(home, &path).map(Answer::Stat);
+                return files.stat_of_made(home, &path, libc::S_IFLNK).map(Answer::Stat);
             }
             Request::Link { from, to } => {
                 let (file, (parent, name)) = (files.find(home, &from)?, files.parent(home, &to)?);

@@ -8,6 +8,7 @@ use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use causeway_checkpoint::carrier::provisional_number;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
@@ -58,6 +59,21 @@ impl Files {
 
     pub fn stat(&self, home: &Home, path: &OsStr) -> io::Result<Stat> {
         calls::stat(&*self.find(home, &Target::Path(path.into()))?)
+    }
+
+    /// Describes what a call has just made, whose mode has the type bits `kind`. If another process has taken that
+    /// away already, the call has still succeeded, and the description is of a file that nothing leads to.
+    pub fn stat_of_made(&self, home: &Home, path: &OsStr, kind: u32) -> io::Result<Stat> {
+        match self.stat(home, path) {
+            Ok(stat) if stat.mode & libc::S_IFMT == kind => return Ok(stat),
+            Err(error) if !matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ESTALE)) => {
+                return Err(error);
+            }
+            _ => {}
+        }
+        let directory = calls::stat(&self.parent(home, path)?.0.into())?;
+        let inode = inode_number(directory.device, provisional_number(rand::random()));
+        Ok(Stat { inode, mode: kind | directory.mode & 0o777, links: 1, size: 0, ..directory })
     }
 
     fn anchored_at(&self, path: &Path) -> Option<&Arc<File>> {
