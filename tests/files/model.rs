@@ -33,7 +33,8 @@ fn so_do_those_of_another_seed() {
 fn so_do_calls_beside_an_outsider_that_signals_by_each_channel() {
     let (lab, job) = start("env OUTSIDER=0 ./model 4 15");
     let outsider = lab.spawn("home-login", "env OUTSIDER=4 ./model 4 15");
-    assert_eq!(job.wait().succeeded().stdout, "900 steps agree\n");
+    (1..=15).for_each(|visits| _ = job.wait_for_lines("visit", visits));
+    job.wait().succeeded().said("900 steps agree");
     outsider.wait().succeeded();
 }
 

@@ -347,8 +347,14 @@ fn code_that_is_opened_or_spawned_after_a_move_is_homes() {
         assert_eq!(["lib.so", "both.so"].map(load), ["answer 1", "answer 2"]);
     }
     assert!(!rank.0.stderr().contains("fails"));
-    assert_eq!(["closed/lib.so", "own.so"].map(load), ["answer -1"; 2]);
-    rank.end().exited(1).said("closed/lib.so").said("own.so");
+    let is_stopped_by = |rank: Shell, name: &str, answer: &str| {
+        rank.0.write_input(&format!("load ../outside/{name}\n"));
+        assert!(!rank.0.wait().exited(75).said(name).stdout.contains(answer));
+    };
+    is_stopped_by(rank, "closed/lib.so", "answer 3");
+    let rank = Shell::start(&lab, "");
+    lab.resize("move j 0:east-0").done();
+    is_stopped_by(rank, "own.so", "answer 4");
 }
 
 #[test]

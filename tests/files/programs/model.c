@@ -294,6 +294,7 @@ static void visit_outsider(int name, int other) {
     actor = learner, is_actor = rank == actor;
     while (is_actor && !has_learnt(channel, visit, index)) usleep(1000);
     pass_turn(reader), read_open(&uses[reader], name, other), read_whole(NULL, name, other);
+    CHECK(printf("visit %ld agrees\n", visit) > 0 && fflush(stdout) == 0);
     visit++;
 }
 
