@@ -304,7 +304,8 @@ pub enum Origin {
     },
 }
 
-/// Where the epoch protocol stands, as far as a rank must know.
+/// Where the epoch protocol stands, as far as a rank must know. New fields go last, where the ranks of a job that the
+/// last release kept pass them over.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Notice {
     /// A join or leave that waits for the ranks to gather.
@@ -321,10 +322,10 @@ pub struct Notice {
     pub drained: Epoch,
     /// Nobody needs this rank any more: `MPI_Finalize` may return, and a leaver may exit.
     pub dismissed: bool,
-    /// Every rank of its world has called `MPI_Finalize`, so one that is [`Stage::Resting`] may return from it.
-    pub is_world_finalized: bool,
     /// Replaces the mode that the rank was welcomed with.
     pub sends: Option<SendMode>,
+    /// Every rank of its world has called `MPI_Finalize`, so one that is [`Stage::Resting`] may return from it.
+    pub is_world_finalized: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -20,6 +20,7 @@ pub struct Directories {
     /// What lies in one of these is not temporary, unless a temporary directory lies deeper.
     pub lasting: Vec<OsString>,
     /// A rank that comes from an image sees the first of each pair in place of the second.
+    #[serde(deserialize_with = "causeway_wire::stored::since_8")]
     pub stand_ins: Vec<(OsString, OsString)>,
     /// The name of the job's hidden directory.
     pub store: String,

@@ -57,7 +57,10 @@ pub struct Note {
 impl Note {
     /// The error is the source's reason for having none.
     pub fn decode(bytes: &[u8]) -> Result<Self, String> {
-        codec::decode(bytes).map_err(|error| error.to_string())?
+        // A kept job's may be the last release's, so every field that is added to it needs `stored::since_8`.
+        let earlier =
+            |_| codec::decode(&causeway_wire::stored::upgrade::<Result<Self, String>>(7, bytes)?);
+        codec::decode(bytes).or_else(earlier).map_err(|error| error.to_string())?
     }
 }
 
