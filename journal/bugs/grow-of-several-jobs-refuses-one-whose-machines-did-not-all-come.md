@@ -13,4 +13,4 @@
 - The tester's remedy: Use one definition of the nodes that a job may take, for counting, starting and planning.
 - Repeats at 953f10fe: 2 of 2; control right 1 of 1
 - Cause: As the tester says.
-- Fix: One function gives the nodes with which `grow` counts, starts and plans. It leaves out other jobs' nodes if enough are free.
+- Fix: One function gives the nodes with which `grow` counts, starts and plans. It leaves out other jobs' nodes if enough run idle.

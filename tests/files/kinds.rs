@@ -86,7 +86,11 @@ fn opening_another_hosts_pipe_fails_the_job_with_the_cause() {
     lab.exec("home-login", "mkfifo control").succeeded();
     let run = |script| lab.run(&format!("--on east:1 -n 1 sh -c '{script}'")).wait();
     run("test -p control && ls -l").succeeded();
-    run("cat control; true").exited(1).said("control").said("a pipe, socket or device");
+    run("cat control; true")
+        .exited(75)
+        .said("control")
+        .said("a pipe, socket or device")
+        .said("causeway resume");
 }
 
 #[test]

@@ -36,12 +36,13 @@ pub async fn plan_apart(scene: &Scene<'_>, grow: &Grow) -> anyhow::Result<Plan> 
 }
 
 /// The nodes that a `grow` may count, start and plan with. Those of other jobs are among them only for a
-/// job that grows alone, and asks for a whole domain, for them by name, or for more than are free.
+/// job that grows alone, and asks for a whole domain, for them by name, or for more than run idle.
 pub fn takeable(pool: Pool, domains: &[DomainView], job: &Job, grow: &Grow) -> Pool {
     let others = held_by_others(domains, Some(job.id()));
     let free = pool.clone().only(|node| !others.contains(&node.id));
     let is_counted = grow.nodes.iter().all(|share| share.count.is_some());
-    if grow.is_part || is_counted && free.offered(job.map(), &grow.nodes).is_ok() {
+    let idle = free.clone().only(|node| node.standing != Standing::Stopped);
+    if grow.is_part || is_counted && idle.offered(job.map(), &grow.nodes).is_ok() {
         free
     } else {
         pool
