@@ -53,11 +53,19 @@ def the_exit_status_is_true(facts: Facts) -> Iterator[str]:
     # A write that home did not serve fails a job that would have succeeded. Its record may have been lost or taken back.
     if allowed == {0} and (has_trespassed or (is_reported and "trespass" in facts.plan["features"])):
         allowed = {1} if is_reported else set()
+    # No rank can take over the input of one that has died.
+    has_lost_input = is_elastic and facts.record.stdin and "m0" in facts.departures and facts.departure("m0") != "leave"
+    if allowed == {0} and has_lost_input:
+        is_reported = any("standard input is dead" in line for line in facts.record.stderr)
+        allowed = {1} if is_reported else set()
     is_named = any(node in line for node in struck for line in facts.record.stderr if " failed: " in line)
     # An elastic job outlives a node unless all its ranks were there.
     last_nodes = {seat["node"] for seats in facts.seats[-1:] for seat in seats}
     if is_named and (not is_elastic or last_nodes <= struck):
         allowed |= {1, 137}
+    # A lost node outranks the program's own status.
+    if is_named and order and 0 not in allowed:
+        allowed |= {1}
     if status not in allowed and not facts.account["hang"]:
         yield f"run exited with {status}, not {allowed}: {facts.record.stderr[-3:]}"
     has_finished = status == 0 or (status == 1 and is_reported and allowed == {1} and not order)
