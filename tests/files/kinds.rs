@@ -86,11 +86,7 @@ fn opening_another_hosts_pipe_fails_the_job_with_the_cause() {
     lab.exec("home-login", "mkfifo control").succeeded();
     let run = |script| lab.run(&format!("--on east:1 -n 1 sh -c '{script}'")).wait();
     run("test -p control && ls -l").succeeded();
-    run("cat control; true")
-        .exited(75)
-        .said("control")
-        .said("a pipe, socket or device")
-        .said("causeway resume");
+    run("cat control; true").exited(1).said("control").said("a pipe, socket or device");
 }
 
 #[test]
@@ -104,5 +100,5 @@ fn a_pipe_that_a_rank_has_made_for_others_fails_the_job_after_a_move() {
     lab.resize("move j 0:east").done();
     job.write_input(poll);
     job.close_input();
-    job.wait().exited(1).said("control").said("a pipe, socket or device");
+    job.wait().exited(75).said("control").said("a pipe, socket or device").said("causeway resume");
 }
