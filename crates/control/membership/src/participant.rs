@@ -360,6 +360,9 @@ impl Reviewer<'_> {
             (None, Some(Exit::Code(0))) => self.find(Finding::SkippedInit(member), true),
             (_, Some(exit)) => self.report_death(member, Cause::Exited(exit.clone())),
         }
+        if let Some(leaver) = job.leavers.get(&member) {
+            self.find(Finding::Departing(leaver.epoch), alive || self.facts.unwritten);
+        }
         if !alive {
             return;
         }
@@ -376,7 +379,6 @@ impl Reviewer<'_> {
         if let Some(leaver) = job.leavers.get(&member) {
             // Once it is dismissed, its library listens no more.
             self.find(Finding::Lagging, is_adopting && !is_current && !job.is_dismissed(member));
-            self.find(Finding::Departing(leaver.epoch), true);
             self.find(
                 Finding::Draining,
                 leaver.epoch == job.drained.next() && stage != Some(Stage::Drained),

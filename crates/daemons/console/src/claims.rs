@@ -30,6 +30,7 @@ pub struct ClaimsService {
     book: Arc<Book>,
     table: Mutex<Table>,
     job: watch::Sender<Option<Arc<Job>>>,
+    held_seats: watch::Sender<Vec<Seat>>,
     /// Set once the table has all that earlier consoles have granted.
     rebuilt: OnceCell<()>,
     leavers_file: Option<PathBuf>,
@@ -51,23 +52,30 @@ pub async fn ask_node<T: DeserializeOwned>(
     codec::decode(&answer)
 }
 
-/// A leaver's node is held until it has delivered the leaver's files.
-fn held_seats(job: &Option<Arc<Job>>) -> Vec<Seat> {
-    let Some(job) = job else { return Vec::new() };
+/// A rank that has died or left has files to deliver from its last seat, for as long as the job holds that node.
+fn held_seats(job: &Job, earlier: &[Seat]) -> Vec<Seat> {
+    let mut routes = BTreeSet::new();
+    let is_last =
+        |it: &&Seat| job.seat(it.member).is_none() && routes.insert((it.node, it.host.node));
     let seats = job.map().seats().iter().chain(job.leavers().map(|leaver| &leaver.seat));
-    seats.filter(|seat| job.hosts().contains(&seat.node)).copied().collect()
+    seats
+        .chain(earlier.iter().filter(is_last))
+        .filter(|seat| job.hosts().contains(&seat.node))
+        .copied()
+        .collect()
 }
 
 impl ClaimsService {
     pub fn new(mesh: &Mesh, tenure: &Tenure) -> Self {
         let spool = tenure.daemon.as_ref().and_then(|daemon| daemon.site().spool);
-        let job = watch::Sender::default();
-        vouch_for_deliveries(mesh, tenure.store.clone(), job.subscribe(), held_seats);
+        let held_seats = watch::Sender::default();
+        vouch_for_deliveries(mesh, tenure.store.clone(), held_seats.subscribe());
         Self {
             mesh: mesh.clone(),
             book: tenure.book.clone(),
             table: Mutex::default(),
-            job,
+            job: watch::Sender::default(),
+            held_seats,
             rebuilt: OnceCell::new_with(tenure.inherited.is_none().then_some(())),
             leavers_file: spool.map(|spool| PathBuf::from(spool).join(LEAVERS_FILE)),
             saved: Mutex::default(),
@@ -76,6 +84,7 @@ impl ClaimsService {
     }
 
     pub fn follow(&self, job: &Job) -> io::Result<()> {
+        self.held_seats.send_modify(|seats| *seats = held_seats(job, seats));
         self.job.send_replace(Some(Arc::new(job.clone())));
         self.save_leavers(job)
     }

@@ -30,28 +30,23 @@ pub(crate) async fn is_vouched_for(
     reader.expect().await
 }
 
-/// The console's part, for as long as the process lives. `seats` gives those of a job on the nodes that it still holds.
-pub fn vouch_for_deliveries<J: Send + Sync + 'static>(
-    mesh: &Mesh,
-    store: String,
-    job: watch::Receiver<J>,
-    seats: fn(&J) -> Vec<Seat>,
-) {
-    let answer = move |stream: Stream, store: String, mut job: watch::Receiver<J>| async move {
+/// The console's part, for as long as the process lives. `seats` has those of a job on the nodes that it still holds.
+pub fn vouch_for_deliveries(mesh: &Mesh, store: String, seats: watch::Receiver<Vec<Seat>>) {
+    let answer = move |stream: Stream, store: String, mut seats: watch::Receiver<Vec<Seat>>| async move {
         let first = NodeId(stream.peer());
         let (mut reader, mut writer) = stream.messages();
         let (wanted, sender): (String, NodeId) = reader.expect().await?;
         let has_rank =
-            |job: &J| seats(job).iter().any(|it| it.node == sender && it.host.node == first);
+            |seats: &Vec<Seat>| seats.iter().any(|it| it.node == sender && it.host.node == first);
         let heard =
-            tokio::time::timeout(LOG_DELAY_MAX, async { job.wait_for(has_rank).await.is_ok() });
+            tokio::time::timeout(LOG_DELAY_MAX, async { seats.wait_for(has_rank).await.is_ok() });
         writer.send(&(wanted == store && heard.await == Ok(true))).await?;
         reader.receive().await.map(drop)
     };
     let mut listener = mesh.listen(SERVICE);
     tokio::spawn(async move {
         loop {
-            tokio::spawn(answer(listener.accept().await, store.clone(), job.clone()));
+            tokio::spawn(answer(listener.accept().await, store.clone(), seats.clone()));
         }
     });
 }
@@ -75,7 +70,7 @@ mod tests {
         let moved = Seat { node: NodeId(cloud.id()), ..at_home };
         let seats = watch::Sender::new(vec![moved]);
         for mesh in [&console, &cloud] {
-            vouch_for_deliveries(mesh, "store".into(), seats.subscribe(), Vec::clone);
+            vouch_for_deliveries(mesh, "store".into(), seats.subscribe());
         }
         let takes = async |receiver: &Mesh, voucher: &Mesh, store| {
             is_vouched_for(receiver, voucher.id(), store, moved.node).await.unwrap()
