@@ -43,6 +43,8 @@ pub struct History {
     passed: u64,
     /// The files that were taken away, and whether that is sure.
     left: HashMap<Birth, bool>,
+    /// Two calls have set out to take one file away, so one of them may have taken the next.
+    is_raced: bool,
 }
 
 impl Default for Account {
@@ -189,7 +191,7 @@ impl History {
             Traffic::Arrived(file) => *self.arrived.entry(file).or_default() += 1,
             Traffic::Unseen(count) => self.unseen += count,
             Traffic::Leaving(file) => _ = self.left.entry(file).or_insert(false),
-            Traffic::Left(file) => _ = self.left.insert(file, true),
+            Traffic::Left(file) => self.is_raced |= self.left.insert(file, true) == Some(true),
             Traffic::Changed => {}
             Traffic::Passed(count) => self.passed += count,
         }
@@ -209,7 +211,7 @@ impl History {
         let comparable = self.comparable(None);
         let left: HashSet<_> = self.left.keys().map(comparable).collect();
         was != Was::Absent && !self.left.keys().any(|file| was.may_be(file))
-            || self.arrived.keys().any(|file| !left.contains(&comparable(file)))
+            || !self.is_raced && self.arrived.keys().any(|file| !left.contains(&comparable(file)))
     }
 
     /// The lines that would make it again.
@@ -221,6 +223,8 @@ impl History {
             true => Traffic::Left(file),
             false => Traffic::Leaving(file),
         });
+        let again = left.clone().find(|it| self.is_raced && matches!(it, Traffic::Left(_)));
+        let left = left.chain(again);
         let is_bare = self.is_changed && self.arrived.is_empty() && self.left.is_empty();
         let more = self.arrived.values().map(|&times| u64::from(times.saturating_sub(2)));
         let unseen =

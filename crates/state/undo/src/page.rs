@@ -74,6 +74,12 @@ enum Effect {
     Alteration { name: PathBuf, slot: Slot, life: Life },
 }
 
+impl Effect {
+    fn is_edit_of(&self, file: &Found) -> bool {
+        matches!(self, Self::Edit(key, _) if *key == FileKey::of(file))
+    }
+}
+
 struct Arrival {
     name: PathBuf,
     /// What had the name before the call.
@@ -209,6 +215,8 @@ impl Page {
         found: &Found,
         stays_in_sight: bool,
     ) -> io::Result<()> {
+        // While the file is between two names, a write that has ended could not be looked at.
+        self.settle_ended(caller, |effect| effect.is_edit_of(found));
         self.save_holder(name, entry, found, stays_in_sight)?;
         let Some(file) = self.volumes.birth(&entry.path)? else { return Ok(()) };
         let slot = self.note(name, Traffic::Leaving(file))?;
@@ -384,7 +392,7 @@ impl Page {
         edit: Edit,
     ) -> Result<(), (PathBuf, io::Error)> {
         let key = FileKey::of(file);
-        self.settle_ended(caller, |effect| matches!(effect, Effect::Edit(it, _) if *it == key));
+        self.settle_ended(caller, |effect| effect.is_edit_of(file));
         match edit {
             Edit::Attributes => self.expect_mode(caller, file, &self.files[&key].name.clone()),
             Edit::Resize(size) if size < file.stat.stx_size => {
