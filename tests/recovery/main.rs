@@ -3,6 +3,7 @@
 mod chain;
 mod clocks;
 mod clouds;
+mod defaults;
 mod keeping;
 mod kernels;
 mod losses;
