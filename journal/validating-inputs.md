@@ -60,7 +60,7 @@ may hold the early answer, which is what `resume --feed` accepts. A job that has
 | **It has done as much to each name, and each rank has printed as many lines** | Chosen. Others knew of the lost course by nothing else, so from then on the job is one that was paused |
 
 "As much" is `causeway_access::Progress`: the files put under the name and taken away, and then the bytes written to the last. Both ride in ledger lines that were written anyway. A replay that is lost too hands on what it had left.
-Names that the job made and removed again are left out, since `mkstemp` gives others.
+Names that the job made and removed again were first left out, since `mkstemp` gives others. That was [one of several gaps](gaps-in-the-rule-on-inputs.md).
 
 The price is a stop for a `STOP` file that the job sees while it is still behind: no check can tell it from a flag that changes the physics.
 

@@ -1,6 +1,6 @@
 # Making or removing another conda environment ends a job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-link-to-a-data-library-ends-the-job`
 - Rank: 2 (model-labelled)
 - Group: doubt
@@ -8,4 +8,8 @@
 - Promise: the ordinary day of a real model needs no option.
 - Shows: conda links its files among environments, which changes their times. For ICU's `libicudata.so`, which conda's netCDF loads, that stopped a rollback.
 
-It shows at 953f10fe too. [2b934b00](../work-set-aside.md) has a fix, and its cause on this page.
+It shows at 953f10fe too.
+
+## The fix
+
+A mapped file counted as an input unless some of it was executable, and that library has only tables. A private mapping of a file with a library's name now counts as code. See [the design](../gaps-in-the-rule-on-inputs.md#doubt).

@@ -1,6 +1,6 @@
 # A rollback runs though a directory that was closed to the job has been opened
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/undo/a-replay-reads-a-file-that-the-lost-course-was-not-allowed-to-see`
 - Rank: 1 (model-labelled)
 - Group: doubt
@@ -12,3 +12,7 @@
 - The tester's cause: crates/state/undo/src/inputs/walk.rs:96 notes nothing for `EACCES`, and for a directory on a path only its kind is compared
 - The tester's remedy: note a refusal as an answer
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+`EACCES` was not noted. It now counts as a look at the directory's mode and, in another user's directory, as finding the name absent. See [the design](../gaps-in-the-rule-on-inputs.md#doubt).

@@ -1,6 +1,6 @@
 # A rollback misses the rewriting of a large input that the job has read and renamed
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/undo/a-replay-reads-a-large-input-that-was-swapped-with-its-time-kept`
 - Rank: 2 (model-labelled)
 - Group: doubt
@@ -12,3 +12,7 @@
 - The tester's cause: crates/state/undo/src/inputs.rs:167 drops the time of change of a file that the journal has linked, and crates/state/access/src/answer.rs:68 counts "cannot tell" as equal
 - The tester's remedy: note the time of change just after the journal's link; where nothing can be compared, refuse
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+The job's rename spoilt the time of change, by which a large input is known. Such a file is now hashed before the job renames or links it. See [the design](../gaps-in-the-rule-on-inputs.md#doubt).

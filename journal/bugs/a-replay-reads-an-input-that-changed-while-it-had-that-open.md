@@ -1,6 +1,6 @@
 # A replay succeeds with an input that was renamed and changed while it had that open
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/undo/a-replay-reads-an-input-that-changed-while-it-had-that-open`
 - Rank: 2 (model-labelled)
 - Group: doubt
@@ -12,3 +12,7 @@
 - The tester's cause: crates/state/access/src/read_set.rs:250 asks `Question::Open`, by which a file that has left its name is unchanged (answer.rs:96)
 - The tester's remedy: follow an opened input by descriptor or handle; in doubt the replay has departed
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+The watch looked only under the input's name. It now seeks a file that has left its name in the job's directories. See [the design](../gaps-in-the-rule-on-inputs.md#doubt).

@@ -1,6 +1,6 @@
 # A replay silently repeats records that the user had archived by copy and cut
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/undo/a-replay-silently-repeats-records-that-copytruncate-has-archived`
 - Rank: 1 (model-labelled)
 - Group: own-names
@@ -12,3 +12,7 @@
 - The tester's cause: crates/state/undo/src/clash.rs:253 looks for no clash in an empty new file, and :91 knows only rotation by name
 - The tester's remedy: hold a new file's size against what the job's calls left
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+An empty new file was never examined. One that the job's last call had left with bytes now counts as rotated: a snapshot follows, and a rollback before that names it. See [the design](../gaps-in-the-rule-on-inputs.md#the-jobs-own-names).

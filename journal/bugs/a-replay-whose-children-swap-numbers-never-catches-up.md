@@ -1,6 +1,6 @@
 # A replay whose spawned children swap member numbers never catches up, so a later STOP file fails the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/record/a-replay-whose-children-swap-numbers-never-catches-up`
 - Rank: 2 (model-labelled)
 - Group: catch-up
@@ -12,3 +12,7 @@
 - The tester's cause: crates/daemons/console/src/output/arrears.rs:38 keeps goals by member number. A finished child's goal is never met by the terser one that gets its number (read).
 - The tester's remedy: count children's lines by parent and spawn, and drop a finished member's goal.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+Lines were owed by member number. Among the members that came after the snapshot, the counts are now matched in any order. See [the design](../gaps-in-the-rule-on-inputs.md#catching-up).

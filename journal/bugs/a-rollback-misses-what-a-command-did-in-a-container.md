@@ -1,6 +1,6 @@
 # A rollback misses the renames of a command in a container, and the replay destroys a restart file
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/undo/a-rollback-misses-what-a-command-did-in-a-container`
 - Rank: 2 (model-labelled)
 - Group: unseen
@@ -12,3 +12,7 @@
 - The tester's cause: crates/library/watch/src/thread.rs:176 resolves an absolute path among the keeper's mounts, where the container's leads nowhere, so the call counts as futile
 - The tester's remedy: resolve paths through the caller's root; count a caller with other mounts or another root as hidden
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+The keeper resolved the container's paths among its own mounts. A change whose path leads the two to different files now rules a rollback out until the next snapshot, and `run` says so at once. See [the design](../gaps-in-the-rule-on-inputs.md#what-was-not-seen).

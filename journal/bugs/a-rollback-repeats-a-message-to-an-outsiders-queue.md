@@ -1,6 +1,6 @@
 # A rollback silently repeats a message to another process's System V queue
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/undo/a-rollback-repeats-a-message-to-an-outsiders-queue`
 - Rank: 2 (model-labelled)
 - Group: unseen
@@ -12,3 +12,7 @@
 - The tester's cause: crates/library/watch/src/filter.rs shows no `msgsnd`, `msgrcv`, `semop` or `mq_*` call
 - The tester's remedy: count the use of a queue or semaphore that the job has not made as a contact
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+The filter showed no call on a queue. Each send and receive, System V or POSIX, is now a contact. See [the design](../gaps-in-the-rule-on-inputs.md#what-was-not-seen).

@@ -1,6 +1,6 @@
 # A replay counts as caught up when it opens a result that the user had archived
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/undo/an-archived-result-ends-the-watch-over-a-replay-too-soon`
 - Rank: 1 (model-labelled)
 - Group: catch-up
@@ -12,3 +12,7 @@
 - The tester's cause: crates/state/undo/src/inputs/progress.rs:23 measures work by the file that has the name now, and :51 takes a missing one for no work
 - The tester's remedy: take goals from the ledgers alone
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+Work was measured on the file that had the name at the rollback. The ledgers now say which file the job had there, and keep its work even when its inode number is used again. See [the design](../gaps-in-the-rule-on-inputs.md#catching-up).

@@ -1,6 +1,6 @@
 # Compressing a finished file under its own name, just before a loss, stops the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/user/compressing-finished-output-in-place-ends-the-job-at-a-loss`
 - Rank: 2 (model-labelled)
 - Group: own-names
@@ -12,3 +12,7 @@
 - The tester's cause: crates/state/undo/src/clash.rs:287 counts any other file under a name that the job made as a clash (read).
 - The tester's remedy: set a replacement of finished output aside, as `undone-N` does, and say so.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+The clash could not be lifted, so the kept job was lost. `--feed` now has the file set aside, and the message says so. A loss in the seconds before the next snapshot still stops the job once, since nothing tells a compressed file from an edited one. See [the design](../gaps-in-the-rule-on-inputs.md#the-jobs-own-names).

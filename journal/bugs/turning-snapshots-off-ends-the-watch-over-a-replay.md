@@ -1,6 +1,6 @@
 # Turning snapshots off silently ends the watch over a replay
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/undo/turning-snapshots-off-ends-the-watch-over-a-replay`
 - Rank: 2 (model-labelled)
 - Group: catch-up
@@ -12,3 +12,7 @@
 - The tester's cause: crates/state/undo/src/journal.rs:162: `rest` ends the replay, however far behind it is
 - The tester's remedy: go on recording until the replay has caught up, and fail the job if it departs
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+The recording stopped with the last snapshot, and the watch with it. It now goes on until the replay has caught up. See [the design](../gaps-in-the-rule-on-inputs.md#catching-up).

@@ -1,6 +1,6 @@
 # Under packaged agents, a replay silently reads a changed input
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/accounts/under-a-service-account-a-replay-reads-a-changed-input-with-no-word`
 - Rank: 1 (model-labelled)
 - Group: unseen
@@ -12,3 +12,7 @@
 - The tester's cause: crates/daemons/agent/src/job/setup.rs:51 leaves a node that mounts the job's directory no store, so crates/state/undo/src/writer.rs:299 drops each note (read)
 - The tester's remedy: send such a node's notes to the console
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+A keeper with no store dropped its notes. It now sends them to the console through its mount. See [the design](../gaps-in-the-rule-on-inputs.md#what-was-not-seen).
