@@ -7,6 +7,7 @@ use causeway_membership::messages::{FromAgent, Link};
 use causeway_membership::timing::TICK;
 use causeway_mesh::Mesh;
 use causeway_wire::{HostId, NodeId, Role};
+use tokio::sync::watch;
 
 use crate::{AGGREGATOR_SERVICE, Clock, FEED_SERVICE, Links};
 
@@ -14,9 +15,13 @@ use crate::{AGGREGATOR_SERVICE, Clock, FEED_SERVICE, Links};
 const BATCH_MAX: usize = 1024;
 
 /// Carries epoch traffic between the registrars and this relay's domain. It never returns.
-pub async fn run_aggregator(mesh: Mesh) {
+///
+/// `acquaintances` are the nodes that have ever found the relay at its address. It adds to them.
+pub async fn run_aggregator(mesh: Mesh, acquaintances: watch::Sender<BTreeSet<NodeId>>) {
     let mut clock = Clock::new(TICK);
-    let mut aggregator = Aggregator::new(mesh.id().domain(), clock.now());
+    let mut aggregator = Aggregator::new(mesh.id().domain(), clock.now())
+        .with_acquaintances(acquaintances.borrow().clone());
+    let mut has_strangers = false;
     let admits =
         |own: HostId, peer: HostId| peer.role() == Role::Agent && peer.domain() == own.domain();
     let mut agents = Links::listen(&mesh, FEED_SERVICE, admits);
@@ -53,10 +58,26 @@ pub async fn run_aggregator(mesh: Mesh) {
                     aggregator.hear_connection(NodeId(host.id), now.saturating_sub(host.silence));
                 }
                 aggregator.tick(now);
+                let strangers = Vec::from_iter(aggregator.strangers());
+                if !std::mem::replace(&mut has_strangers, !strangers.is_empty()) && has_strangers {
+                    complain(&mesh, &strangers);
+                }
             }
+        }
+        if aggregator.acquaintances().len() != acquaintances.borrow().len() {
+            acquaintances.send_replace(aggregator.acquaintances().clone());
         }
         let output = aggregator.poll();
         agents.post(output.to_agents);
         registrars.post(output.to_registrars);
     }
+}
+
+fn complain(mesh: &Mesh, strangers: &[&str]) {
+    tracing::warn!(
+        "{} has never heard {}, which jobs count on. Unless another relay has, the domain counts as cut off. \
+         Give those nodes the current cluster file; if they are gone, use `causeway abandon`",
+        mesh.name(),
+        strangers.join(", ")
+    );
 }

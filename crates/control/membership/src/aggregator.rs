@@ -1,6 +1,6 @@
 //! A relay's part: fan the log out to its domain's nodes, fold their reports, and watch that they live.
 //!
-//! All of it is rebuilt from the leader and the agents, so a crash loses nothing.
+//! All but its acquaintances is rebuilt from the leader and the agents, so a crash loses nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,6 +19,9 @@ use crate::{Fanout, Feed, Item, Job, NodeInfo, Position, Rejection, Report};
 
 /// The most jobs on which one node may have a report.
 const REPORTS_MAX: usize = 2 * crate::coordinator::JOBS_MAX;
+
+/// Past this many, it remembers only the nodes that are connected or that a job counts on.
+const ACQUAINTANCES_MAX: usize = 1 << 17;
 
 #[derive(Debug, Default)]
 pub struct AggregatorOutput {
@@ -44,7 +47,11 @@ pub struct Aggregator {
     /// Agents that have said hello and wait for a feed, with what each has seen.
     waiting: BTreeMap<NodeId, Option<Position>>,
     folds: BTreeMap<JobId, Fold>,
+    /// The nodes that have ever spoken to this relay. Another may be well, and not know its address.
+    acquaintances: BTreeSet<NodeId>,
     silent: BTreeSet<NodeId>,
+    /// The nodes that would be silent, if they were acquaintances.
+    strangers: BTreeSet<NodeId>,
     untold_finished: BTreeMap<(JobId, Epoch), BTreeSet<NodeId>>,
     /// The node that the leader has been told of, which does not believe the log.
     objector: Option<(NodeId, String, Rejection)>,
@@ -86,7 +93,9 @@ impl Aggregator {
             agents: BTreeMap::new(),
             waiting: BTreeMap::new(),
             folds: BTreeMap::new(),
+            acquaintances: BTreeSet::new(),
             silent: BTreeSet::new(),
+            strangers: BTreeSet::new(),
             untold_finished: BTreeMap::new(),
             objector: None,
             unreachable: BTreeSet::new(),
@@ -100,6 +109,24 @@ impl Aggregator {
         Self { fanout, ..self }
     }
 
+    /// Takes over the [`Self::acquaintances`] of an earlier life at the same address.
+    pub fn with_acquaintances(self, acquaintances: BTreeSet<NodeId>) -> Self {
+        Self { acquaintances, ..self }
+    }
+
+    /// The only nodes that it may call silent.
+    pub fn acquaintances(&self) -> &BTreeSet<NodeId> {
+        &self.acquaintances
+    }
+
+    /// The names of the nodes that jobs count on, and that it has long waited to hear for the first time.
+    pub fn strangers(&self) -> impl Iterator<Item = &str> {
+        self.strangers.iter().filter_map(|&node| {
+            let job = self.replica.jobs()?.values().find(|job| job.hosts().contains(&node))?;
+            Some(job.node_name(node))
+        })
+    }
+
     /// Sets the domains to which this relay has no path.
     pub fn set_unreachable(&mut self, domains: BTreeSet<DomainId>) {
         self.unreachable = domains;
@@ -107,6 +134,10 @@ impl Aggregator {
 
     pub fn handle_agent(&mut self, node: NodeId, link: Link<FromAgent>, now: Duration) {
         let Link::Message(message) = link else { return self.disconnect(node) };
+        if self.acquaintances.len() >= ACQUAINTANCES_MAX {
+            self.acquaintances.retain(|node| self.agents.contains_key(node));
+        }
+        self.acquaintances.insert(node);
         let agent = self.agents.entry(node).or_default();
         (agent.heard, agent.spoke, agent.has_spoken) = (now, now, true);
         match message {
@@ -215,9 +246,6 @@ impl Aggregator {
     pub fn tick(&mut self, now: Duration) {
         self.vigil.observe(now);
         self.check_witness(now);
-        let jobs = self.replica.jobs();
-        let is_host =
-            |node| jobs.is_some_and(|all| all.values().any(|at| at.hosts().contains(node)));
         let (mut suspect, mut silent, mut gone) = (Vec::new(), BTreeSet::new(), Vec::new());
         for (node, agent) in &self.agents {
             let silence = self.vigil.watched(agent.heard);
@@ -225,9 +253,9 @@ impl Aggregator {
                 suspect.push(*node);
             }
             let witnessed = self.vigil.watched(agent.heard.max(self.witness_since));
-            if witnessed > node_silence(self.node_timeout) && is_host(node) {
+            if witnessed > node_silence(self.node_timeout) && self.is_host(node) {
                 silent.insert(*node);
-            } else if silence > self.node_timeout.max(NODE_SUSPECT) && !is_host(node) {
+            } else if silence > self.node_timeout.max(NODE_SUSPECT) && !self.is_host(node) {
                 gone.push(*node);
             }
         }
@@ -239,6 +267,15 @@ impl Aggregator {
         }
         self.report_objector();
         self.report_finished();
+        let (silent, strangers): (BTreeSet<_>, _) =
+            silent.into_iter().partition(|node| self.acquaintances.contains(node));
+        // A break in the leader's pings starts no new wait for these.
+        let still = self.strangers.iter().filter(|node| self.is_awaited(node));
+        let strangers = still.copied().chain(strangers).collect();
+        if strangers != self.strangers {
+            self.strangers = strangers;
+            self.report_strangers();
+        }
         if silent != self.silent {
             self.silent = silent;
             self.report_silent();
@@ -250,6 +287,18 @@ impl Aggregator {
         self.open_feeds();
         self.flush();
         std::mem::take(&mut self.output)
+    }
+
+    fn is_awaited(&self, node: &NodeId) -> bool {
+        self.is_host(node) && !self.acquaintances.contains(node)
+    }
+
+    fn is_host(&self, node: &NodeId) -> bool {
+        self.replica.jobs().is_some_and(|all| all.values().any(|job| job.hosts().contains(node)))
+    }
+
+    fn report_strangers(&mut self) {
+        self.tell_leader(FromAggregator::Strangers(self.strangers.clone()));
     }
 
     fn report_silent(&mut self) {
@@ -310,6 +359,9 @@ impl Aggregator {
         let unheard = BTreeSet::from_iter(unheard.map(|(&node, _)| node));
         if !unheard.is_empty() {
             self.tell_leader(FromAggregator::Unheard(unheard));
+        }
+        if !self.strangers.is_empty() {
+            self.report_strangers();
         }
         for (&node, agent) in &self.agents {
             let reports = agent.reports.iter();

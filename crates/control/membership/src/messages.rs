@@ -88,6 +88,8 @@ pub enum FromAggregator {
     Silent(BTreeSet<NodeId>),
     /// The jobs' nodes that this relay has not heard since it started. It is no witness for those.
     Unheard(BTreeSet<NodeId>),
+    /// All the hosts of jobs that it waits for in vain, and that have spoken to none of its lives.
+    Strangers(BTreeSet<NodeId>),
     Report(JobId, Report),
     /// Echoes a ping. Its age bounds the age of all that came before it, and proves both directions.
     Pong {

@@ -78,7 +78,15 @@ pub async fn serve(
                     registrar.handle_peer(peer, message, clock.now());
                 }
             }
-            (aggregator, link) = aggregators.next() => registrar.handle_aggregator(aggregator, link, clock.now()),
+            (aggregator, link) = aggregators.next() => {
+                // Nodes leave a relay that is not listed, so their silence there means nothing.
+                if is_listed(&mesh, aggregator) {
+                    registrar.handle_aggregator(aggregator, link, clock.now());
+                } else {
+                    registrar.handle_aggregator(aggregator, Link::Down, clock.now());
+                    aggregators.post([Post::Close(aggregator)]);
+                }
+            }
             (command, link) = commands.next() => registrar.handle_command(command, link, clock.now()),
             Ok(()) = clusters.changed() => registrar.set_domain_names(domain_names(&mesh)),
             now = clock.tick() => {
@@ -116,6 +124,10 @@ pub async fn serve(
 
 fn is_at_home(host: HostId, role: Role) -> bool {
     host.role() == role && host.domain() == DomainId::HOME
+}
+
+fn is_listed(mesh: &Mesh, relay: HostId) -> bool {
+    mesh.cluster().domain(relay.domain()).is_some_and(|domain| domain.relay(relay).is_some())
 }
 
 fn domain_names(mesh: &Mesh) -> BTreeMap<DomainId, String> {

@@ -41,7 +41,9 @@ impl Site {
     async fn start() -> Self {
         let loopback = Loopback::new(&["home", "east"], 1, 3);
         let relays = loopback.start_relays().await;
-        relays.iter().for_each(|relay| drop(tokio::spawn(run_aggregator(relay.clone()))));
+        relays.iter().for_each(|relay| {
+            drop(tokio::spawn(run_aggregator(relay.clone(), Default::default())))
+        });
         let mut site =
             Self { loopback, state: TempDir::new().unwrap(), registrars: vec![], relays };
         site.start_registrars().await;

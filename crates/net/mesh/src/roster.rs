@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_forward::Relation;
-use causeway_wire::{HostId, Role, codec};
+use causeway_wire::{DomainId, HostId, Role, codec};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::hop_io::HopIo;
 use crate::host::Host;
@@ -21,6 +21,8 @@ use causeway_transport::handshake::check_grant;
 /// News is gathered for this long, since each piece goes to every member.
 const ADDRESS_INTERVAL: Duration = Duration::from_millis(200);
 const FILE_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a host tries one of two lists of relays that cannot both be right.
+const RIVAL_TURN: Duration = Duration::from_secs(1);
 const ADDRESSES_A_NOTICE: usize = 1000;
 const ADDRESSES_MAX: usize = 1 << 16;
 
@@ -141,10 +143,13 @@ pub async fn follow_file(host: Arc<Host>) {
     let mut reach = host.reach.subscribe();
     let mut last = Ok(Cluster::clone(&host.cluster()));
     let file = host.cluster().file.clone();
+    // The file and the last relay's word, until a relay answers. Nothing tells which is the newer.
+    let mut rivals: Option<[Vec<Domain>; 2]> = None;
     loop {
         let _ = reach.wait_for(|reach| host.is_relay() || reach.relays.is_empty()).await;
         sleep(FILE_INTERVAL).await;
         if !host.is_relay() && !reach.borrow().relays.is_empty() {
+            rivals = None;
             continue;
         }
         let file = file.clone();
@@ -154,12 +159,37 @@ pub async fn follow_file(host: Arc<Host>) {
         let loaded = loaded.map_err(|error| format!("{error:#}"));
         if loaded != last {
             match &loaded {
-                Ok(cluster) => host.learn_domains(cluster.domains.clone(), true),
+                Ok(cluster) if host.is_relay() => host.learn_domains(cluster.domains.clone(), true),
+                Ok(cluster) => {
+                    rivals = Some([cluster.domains.clone(), host.cluster().domains.clone()])
+                }
                 Err(cause) => tracing::warn!("keeping the cluster as it was: {cause}"),
             }
             last = loaded;
         }
+        if let Some([first, second]) = rivals.take() {
+            let both = with_relays_of(&first, &second, host.id.domain());
+            host.learn_domains(both.clone().unwrap_or_else(|| first.clone()), true);
+            let answer = async { drop(reach.wait_for(|reach| !reach.relays.is_empty()).await) };
+            if both.is_none() && timeout(RIVAL_TURN, answer).await.is_err() {
+                rivals = Some([second, first]);
+            }
+        }
     }
+}
+
+/// Adds the relays that `other` gives one domain, unless the two lists contradict each other.
+fn with_relays_of(domains: &[Domain], other: &[Domain], id: DomainId) -> Option<Vec<Domain>> {
+    let mut both = domains.to_vec();
+    let relays = &mut both.iter_mut().find(|domain| domain.id == id)?.relays;
+    for relay in &other.iter().find(|domain| domain.id == id)?.relays {
+        match relays.iter().find(|known| known.name == relay.name) {
+            Some(known) if known.address != relay.address => return None,
+            Some(_) => {}
+            None => relays.push(relay.clone()),
+        }
+    }
+    causeway_cluster::check(&both).is_ok().then_some(both)
 }
 
 /// No generation goes back, so an old file cannot undo a revocation.

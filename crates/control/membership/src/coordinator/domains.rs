@@ -52,6 +52,7 @@ struct AggregatorView {
     drained: BTreeMap<NodeId, bool>,
     silent: BTreeSet<NodeId>,
     unheard: BTreeSet<NodeId>,
+    strangers: BTreeSet<NodeId>,
     objector: Option<(NodeId, String, Rejection)>,
     /// Only reports on each job's current version.
     reports: BTreeMap<JobId, Report>,
@@ -110,11 +111,15 @@ impl Domains {
                     !own.contains(node)
                         || nodes.contains(node)
                         || view.unheard.contains(node)
+                        || view.strangers.contains(node)
                         || planted(Bug::OneWitness)
                 });
                 view.silent = nodes.range(own).copied().collect();
             }
             FromAggregator::Unheard(nodes) => view.unheard = nodes.range(own).copied().collect(),
+            FromAggregator::Strangers(nodes) => {
+                view.strangers = nodes.range(own).copied().collect()
+            }
             FromAggregator::Pong { stamp, unreachable } => {
                 let stamp = stamp.min(now);
                 if view.answered.is_none_or(|last| now > last + WITNESS_SILENCE) {
@@ -122,8 +127,10 @@ impl Domains {
                 }
                 (view.answered, view.unreachable) = (Some(stamp), unreachable);
                 view.pings_open = view.pings_open.saturating_sub(1);
-                let newest = self.answered.entry(aggregator.domain()).or_default();
-                *newest = stamp.max(*newest);
+                if !self.lacks_witness(aggregator.domain(), now) {
+                    let newest = self.answered.entry(aggregator.domain()).or_default();
+                    *newest = stamp.max(*newest);
+                }
                 self.objections.remove(&aggregator.domain());
             }
             FromAggregator::Objection(rejection) => {
@@ -170,8 +177,10 @@ impl Domains {
         self.drained_at.retain(|_, since| now < *since + NOTICE_TIME_MAX);
         let suspects = self.aggregators.values().flat_map(|view| &view.silent).filter(|node| {
             // Otherwise a relay that keeps restarting would start the time-out afresh for all.
-            let is_witness =
-                |view: &AggregatorView| view.silent.contains(node) || !view.unheard.contains(node);
+            let is_witness = |view: &AggregatorView| {
+                view.silent.contains(node)
+                    || !view.unheard.contains(node) && !view.strangers.contains(node)
+            };
             let mut witnesses =
                 self.live(node.domain(), now).filter(|(_, view)| is_witness(view)).peekable();
             witnesses.peek().is_some()
@@ -343,14 +352,34 @@ impl Domains {
             .map(|(&aggregator, view)| (aggregator, view))
     }
 
+    /// Whether a job counts on a node that none of the answering relays has ever heard. That node has no
+    /// relay, dead or alive, so its domain counts as cut off.
+    fn lacks_witness(&self, domain: DomainId, now: Duration) -> bool {
+        let views = || self.answering(domain, now).map(|(_, view)| view);
+        let mut strangers = views().take(1).flat_map(|view| &view.strangers);
+        strangers.any(|node| views().all(|view| view.strangers.contains(node)))
+    }
+
     fn live(
         &self,
         domain: DomainId,
         now: Duration,
     ) -> impl Iterator<Item = (HostId, &AggregatorView)> {
-        let is_fresh = move |stamp| now.saturating_sub(stamp) <= DOMAIN_SILENCE;
-        self.of(domain).filter(move |(_, view)| view.answered.is_some_and(is_fresh))
+        let counts = is_fresh(self.answered.get(&domain).copied(), now);
+        self.answering(domain, now).filter(move |_| counts)
     }
+
+    fn answering(
+        &self,
+        domain: DomainId,
+        now: Duration,
+    ) -> impl Iterator<Item = (HostId, &AggregatorView)> {
+        self.of(domain).filter(move |(_, view)| is_fresh(view.answered, now))
+    }
+}
+
+fn is_fresh(answered: Option<Duration>, now: Duration) -> bool {
+    answered.is_some_and(|stamp| now.saturating_sub(stamp) <= DOMAIN_SILENCE)
 }
 
 fn remember(

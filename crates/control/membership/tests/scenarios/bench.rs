@@ -128,7 +128,10 @@ impl Bench {
     /// Only the log is left.
     pub fn restart_leader_and_relays(&mut self) {
         self.coordinator = leader(2, &self.registry, self.now);
-        self.aggregators = [0, 1].map(|domain| Aggregator::new(DomainId(domain), self.now));
+        self.aggregators = [0, 1].map(|domain| {
+            let known = self.aggregators[usize::from(domain)].acquaintances().clone();
+            Aggregator::new(DomainId(domain), self.now).with_acquaintances(known)
+        });
         self.connect();
     }
 

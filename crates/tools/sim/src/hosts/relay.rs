@@ -37,8 +37,9 @@ impl Host for Relay {
     }
 
     fn start(&mut self, context: &mut Context, now: Duration) -> Vec<HostId> {
-        self.aggregator =
-            Aggregator::new(self.id.domain(), now).with_fanout(context.scenario.fanout);
+        self.aggregator = Aggregator::new(self.id.domain(), now)
+            .with_fanout(context.scenario.fanout)
+            .with_acquaintances(self.aggregator.acquaintances().clone());
         context.scenario.registrar_ids()
     }
 
