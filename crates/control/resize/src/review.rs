@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use causeway_membership::{Job, Life, Outcome};
 use causeway_membership_driver::Client;
-use causeway_mesh::{Listener, Mesh};
+use causeway_mesh::{Listener, Mesh, Reach};
 use causeway_placement::{Expectation, Observation, Profile, Speed, Standing};
 use causeway_wire::{DomainId, Epoch, Lane};
 use serde::{Deserialize, Serialize};
@@ -60,8 +60,32 @@ impl Review {
         }
     }
 
-    /// Ends early if the job's epoch changes, or a rank gives no profile.
-    async fn conduct(&self, client: &Client, mut watch: watch::Receiver<Arc<Job>>) -> Option<()> {
+    /// Starts afresh after each cut, in which the job's speed says nothing about the `grow`.
+    async fn conduct_between_cuts(
+        &self,
+        client: &Client,
+        job: watch::Receiver<Arc<Job>>,
+    ) -> Option<()> {
+        let mut reach = client.mesh().reach();
+        let is_cut = |reach: &Reach| job.borrow().domains().iter().any(|&it| reach.is_cut_from(it));
+        loop {
+            reach.wait_for(|reach| !is_cut(reach)).await.ok()?;
+            tokio::select! {
+                harmed = self.conduct(client, job.clone()) => {
+                    break self.go_back(client, harmed?).await;
+                }
+                is_open = async { reach.wait_for(is_cut).await.is_ok() } => is_open.then_some(())?,
+            }
+        }
+        Some(())
+    }
+
+    /// Gives the job if it should go back. Ends early if the job's epoch changes, or a rank gives no profile.
+    async fn conduct(
+        &self,
+        client: &Client,
+        mut watch: watch::Receiver<Arc<Job>>,
+    ) -> Option<Arc<Job>> {
         let expectation = &self.expectation;
         sleep(SETTLING).await;
         let job = watch.wait_for(|job| job.epoch() >= self.epoch).await.ok()?.clone();
@@ -91,11 +115,10 @@ impl Review {
             let may_go_back =
                 !self.way_back.is_empty() && elapsed >= expectation.stall * STALLS_WATCHED_MIN;
             if may_go_back && expectation.is_worth_undoing(elapsed, whole, lately) {
-                self.go_back(client, job.clone()).await;
-                break;
+                return Some(job.clone());
             }
         }
-        Some(())
+        None
     }
 
     async fn go_back(&self, client: &Client, job: Arc<Job>) {
@@ -156,7 +179,7 @@ pub async fn review_grows(client: &Client, mut listener: Listener, job: watch::R
     let mut review = next_review(&mut listener).await;
     loop {
         let conducted = async {
-            review.conduct(client, job.clone()).await;
+            review.conduct_between_cuts(client, job.clone()).await;
             std::future::pending().await
         };
         review = tokio::select! {

@@ -40,7 +40,7 @@ use std::time::Duration;
 
 use causeway_keeper::ToKeeper;
 use causeway_membership::{Action, Facts, Finding, ImageAction, Job, review};
-use causeway_wire::JobId;
+use causeway_wire::{DomainId, JobId};
 
 use self::copying::Copier;
 pub use self::copying::ended;
@@ -220,7 +220,9 @@ impl LocalJob {
         {
             self.keepers.dismiss(copy, &process);
         }
+        let is_cut_off = self.scope.node.mesh.reach().borrow().is_cut_from(DomainId::HOME);
         for (copy, process) in processes.iter().filter(|(_, process)| process.lingers()) {
+            process.send(ToKeeper::Cut(is_cut_off));
             process.hurry_commands(job, copy.member);
         }
         let holds = processes.values_mut().map(|process| process.holds_failure(job));

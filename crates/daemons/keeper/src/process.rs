@@ -292,6 +292,7 @@ impl Keeper {
             }
             ToKeeper::Taken(before) => self.outputs.confirm(before),
             ToKeeper::Hurry(haste) => self.commands.iter_mut().for_each(|it| it.hurry(haste)),
+            ToKeeper::Cut(is_cut) => self.commands.iter_mut().for_each(|it| it.is_cut_off = is_cut),
             ToKeeper::Repeat => self.repeat(),
             ToKeeper::InputFrom(offset) => {
                 self.input.iter_mut().for_each(|input| input.start_at(offset))

@@ -148,6 +148,8 @@ pub enum ToKeeper {
     Quit,
     /// The job cannot wait long for the commands that the ended process has left running.
     Hurry(Haste),
+    /// Whether the node is cut off from home, whose files those commands may be waiting for.
+    Cut(bool),
     /// A new agent has found that the job still wants the process. See [`Launch::needs_agent`].
     Resume,
     /// The job still had this node after that [`FromKeeper::Paused`].

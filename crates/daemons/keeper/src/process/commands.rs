@@ -30,7 +30,8 @@ pub enum Fate {
 pub struct Commands {
     /// Readable once one has ended.
     pub deaths: OwnedFd,
-    /// How long they have run, apart from the time in which their output was held back.
+    pub is_cut_off: bool,
+    /// How long they have run, apart from the time in which a cut or their output held them back.
     age: Duration,
     /// Since when that has not been brought up to date. Nothing, while they are held back.
     running_since: Option<Instant>,
@@ -47,6 +48,7 @@ impl Commands {
         let matter = *ending == Ending::Exited(0);
         Self {
             deaths,
+            is_cut_off: false,
             age: Duration::ZERO,
             running_since: None,
             confirmed_before: None,
@@ -71,7 +73,9 @@ impl Commands {
         let confirmed = outputs.confirmed_bytes();
         let printed = confirmed - *self.confirmed_before.get_or_insert(confirmed);
         self.age += self.running_since.map_or(Duration::ZERO, |since| since.elapsed());
-        self.running_since = (!outputs.is_full() || printed > BACKLOG_BYTES_MAX).then(Instant::now);
+        let is_held =
+            self.is_cut_off && self.matter || outputs.is_full() && printed <= BACKLOG_BYTES_MAX;
+        self.running_since = (!is_held).then(Instant::now);
         self.age
     }
 

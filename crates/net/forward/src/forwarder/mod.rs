@@ -65,6 +65,13 @@ pub struct Reach {
     pub disruptions: u64,
 }
 
+impl Reach {
+    /// No limit on a wait for a host of `domain` may count the time in which this holds.
+    pub fn is_cut_from(&self, domain: DomainId) -> bool {
+        self.relays.is_empty() || self.unreachable.contains(&domain)
+    }
+}
+
 /// What a host holds and has dropped.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counters {

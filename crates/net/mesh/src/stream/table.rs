@@ -234,7 +234,7 @@ async fn drive(host: Arc<Host>, shared: Arc<Shared>) {
         let (reachable, disrupted) = {
             let reach = reach.borrow_and_update();
             let before = std::mem::replace(&mut disruptions, reach.disruptions);
-            let reachable = !reach.relays.is_empty() && !reach.unreachable.contains(&peer.domain());
+            let reachable = !reach.is_cut_from(peer.domain());
             (reachable, before != disruptions)
         };
         let mut blocked = false;
