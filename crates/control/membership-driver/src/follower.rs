@@ -81,6 +81,7 @@ impl Follower {
             codec::read(&mut file).unwrap_or_default();
         // A job's hashes change with the log's format, and no rank outlives an upgrade.
         let bookmark = if format == stored::FORMAT { bookmark } else { Bookmark::default() };
+        let has_processes = !recalled.is_empty();
         let bookmark = recalled.into_iter().fold(bookmark, Bookmark::or_later);
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let incarnation = Incarnation(wall.max(former.0.saturating_add(1)));
@@ -105,7 +106,10 @@ impl Follower {
         };
         let (publisher, jobs) = watch::channel(None);
         let (reports, queue) = mpsc::unbounded_channel();
-        let core = membership::Follower::new(info, bookmark.clone());
+        let mut core = membership::Follower::new(info, bookmark.clone());
+        if !has_processes {
+            core.note_no_process();
+        }
         let (marker, trail) = watch::channel(Trail { bookmark, released_by: Vec::new() });
         tokio::spawn(follow(
             mesh.clone(),

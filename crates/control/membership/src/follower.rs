@@ -89,6 +89,11 @@ impl Follower {
         self.output.is_changed |= self.replica.recall(jobs);
     }
 
+    /// Says that no process of its last life is left. It may then follow a log that has begun anew.
+    pub fn note_no_process(&mut self) {
+        self.replica.note_no_process();
+    }
+
     /// Store this before acting on [`Self::jobs`].
     pub fn bookmark(&self) -> Bookmark {
         self.replica.bookmark()

@@ -96,7 +96,7 @@ pub struct Job {
     #[serde(deserialize_with = "stored::since_8")]
     pub(crate) batch: Option<crate::Batch>,
     /// See [`Creation::format`](crate::Creation::format).
-    #[serde(deserialize_with = "stored::since_8")]
+    #[serde(deserialize_with = "stored::format")]
     pub(crate) format: u32,
     #[serde(deserialize_with = "stored::since_8")]
     pub(crate) closing: Closing,

@@ -11,7 +11,7 @@
 //! new one that begins in a rollback. It has the old one's epochs, since the ranks in the images know those.
 //! See `journal/keeping-a-job.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::sync::Arc;
 
@@ -94,9 +94,11 @@ impl Job {
         ))
     }
 
-    /// Ends the job in a way that has shelved it in every format of the log.
+    /// Ends the job in a way that has shelved it since format 7 of the log, which brought shelves.
     pub(crate) fn shelve(&mut self, ending: Ending) {
-        self.fill_shelf();
+        if self.format >= 7 {
+            self.fill_shelf();
+        }
         self.end(ending);
     }
 
@@ -155,6 +157,20 @@ impl Job {
         let mut job = self.clone();
         job.protection.snapshots.iter_mut().find(|it| it.id == snapshot.id)?.clone_from(snapshot);
         Some(job)
+    }
+
+    /// Whether a node with images of these snapshots has seen more of the job than this log: one that the log
+    /// has not begun, or one that has replaced its safe one.
+    pub fn has_missed(&self, held: &BTreeSet<SnapshotId>) -> bool {
+        let safe = self.safe_snapshot().map(|it| it.id);
+        let mut unknown = held.iter().filter(|&&id| self.snapshot(id).is_none());
+        unknown.any(|id| id.attempt() > self.attempts || held.first().copied() > safe)
+    }
+
+    /// Whether this is of a log that was set back to before the safe snapshot of `seen`.
+    pub fn was_set_back_from(&self, seen: &Self) -> bool {
+        let own = self.shelved().last().map(|it| it.id).or(self.kept().map(|it| it.snapshot));
+        !self.extends(seen.mark()) && own < seen.safe_snapshot().map(|it| it.id)
     }
 
     /// A rollback sends again those that followed its snapshot.

@@ -72,8 +72,8 @@ pub struct Creation {
     pub nodes: Vec<NodeEntry>,
     #[serde(deserialize_with = "stored::since_4")]
     pub time: WallTime,
-    /// The log's format at the time, or zero before 8. The job's events keep the meaning that they had in it.
-    #[serde(deserialize_with = "stored::since_8")]
+    /// The log's format at the time. The job's events keep the meaning that they had in it.
+    #[serde(deserialize_with = "stored::format")]
     pub format: u32,
 }
 
@@ -347,6 +347,16 @@ impl Registry {
         (bytes > LIVE_BYTES_MAX).then(|| {
             format!("the running jobs fill the registrars' {limit} MiB; {name:?} has the most")
         })
+    }
+
+    /// Whether its jobs can have come of those of `earlier`, as far as it remembers them.
+    pub fn may_follow(&self, earlier: &Self) -> bool {
+        let own = BTreeMap::from_iter(self.all().map(|job| (job.id(), job)));
+        self.last_job >= earlier.last_job
+            && earlier.all().all(|then| {
+                own.get(&then.id())
+                    .is_none_or(|now| now.token == then.token && now.version() >= then.version())
+            })
     }
 
     pub fn is_founded(&self) -> bool {

@@ -71,7 +71,10 @@ impl Item {
     pub(crate) fn apply(&self, jobs: &mut Jobs) -> Result<(), Rejection> {
         match self {
             Self::Whole(job) => {
-                if jobs.get(&job.id()).is_some_and(|known| !job.extends(known.mark())) {
+                // A log that was set back gives the id to another job, which may have forgotten its hashes.
+                let is_other =
+                    |known: &Arc<Job>| known.token != job.token || !job.extends(known.mark());
+                if jobs.get(&job.id()).is_some_and(is_other) {
                     return Err(Rejection::Forked(job.id()));
                 }
                 jobs.insert(job.id(), job.clone());
@@ -123,6 +126,8 @@ pub(crate) struct Replica {
     position: Option<Position>,
     /// From the life before. It stands in for `jobs` until they come.
     inherited: Vec<(JobId, Mark)>,
+    /// No process of those jobs is left, so they do not bind it to their lineage.
+    has_no_process: bool,
     /// The latest jobs to have released it, oldest first.
     released_by: Vec<JobId>,
 }
@@ -134,6 +139,10 @@ fn marks_of(jobs: &Jobs) -> Vec<(JobId, Mark)> {
 impl Replica {
     pub fn resume(bookmark: Bookmark) -> Self {
         Self { position: bookmark.position, inherited: bookmark.marks, ..Self::default() }
+    }
+
+    pub fn note_no_process(&mut self) {
+        self.has_no_process = true;
     }
 
     /// Goes on with the jobs of the life before, if no feed has opened and they are just those that it last held.
@@ -188,6 +197,10 @@ impl Replica {
     /// Takes the opening of a feed.
     pub fn replace(&mut self, position: Position, jobs: Vec<Arc<Job>>) -> Result<(), Rejection> {
         let jobs: Jobs = jobs.into_iter().map(|job| (job.id(), job)).collect();
+        let is_anew = self.position.is_some_and(|own| own.lineage != position.lineage);
+        if is_anew && self.has_no_process {
+            self.inherited.clear();
+        }
         let marks = self.marks();
         if let Some(own) = self.position {
             if own.lineage != position.lineage && !marks.is_empty() {

@@ -12,6 +12,9 @@ use crate::messages::{FromCommand, Link, Post, Reply, Request, ToCommand};
 use crate::timing::{BEAT, LEADER_WAIT, Vigil};
 use crate::{Item, Job, Jobs, Token};
 
+/// A deposed leader finds that out in fewer rounds. One that leads on has a log that was set back.
+const REBUFFS_MAX: u32 = 20;
+
 /// No registrar has led for [`LEADER_WAIT`], and the request is given up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Unanswered {
@@ -43,6 +46,8 @@ pub struct Requester {
     /// The lineage and term of the newest leader that it has followed.
     newest: Option<(u64, u64)>,
     heard: Duration,
+    /// Since when only leaders of earlier terms have spoken, and how many of their links it has closed.
+    rebuffs: Option<(Duration, u32)>,
     next_beat: Duration,
     open: BTreeMap<Token, Open>,
     watched: BTreeSet<JobId>,
@@ -57,6 +62,7 @@ impl Requester {
             leader: None,
             newest: None,
             heard: now,
+            rebuffs: None,
             next_beat: now,
             open: BTreeMap::new(),
             watched: BTreeSet::new(),
@@ -98,12 +104,11 @@ impl Requester {
             }
         };
         match message {
-            ToCommand::Lead { lineage, term }
-                if self.newest.is_some_and(|newest| lineage == newest.0 && term < newest.1) =>
-            {
-                return self.output.posts.push(Post::Close(registrar));
-            }
             ToCommand::Lead { lineage, term } => {
+                let is_earlier = self.newest.is_some_and(|it| lineage == it.0 && term < it.1);
+                if is_earlier && self.rebuff(now) {
+                    return self.output.posts.push(Post::Close(registrar));
+                }
                 if self.newest.replace((lineage, term)).is_some_and(|newest| newest.0 != lineage) {
                     self.watched.clone().into_iter().for_each(|job| self.forget(job));
                 }
@@ -124,7 +129,14 @@ impl Requester {
             }
             ToCommand::Watched(item) => self.update(&item),
         }
-        self.heard = now;
+        (self.heard, self.rebuffs) = (now, None);
+    }
+
+    /// Whether a leader of an earlier term may still be one that was deposed.
+    fn rebuff(&mut self, now: Duration) -> bool {
+        let (since, count) = self.rebuffs.get_or_insert((now, 0));
+        *count += 1;
+        *count <= REBUFFS_MAX || now <= *since + LEADER_WAIT
     }
 
     pub fn tick(&mut self, now: Duration) {

@@ -34,6 +34,20 @@ impl Seat {
     pub fn new(member: MemberId, node: NodeId, world: WorldId, program: ProgramId) -> Self {
         Self { member, node, world, program, host: Host::whole(member, node) }
     }
+
+    pub(crate) fn predates_hosts(&self) -> bool {
+        self.host == Host::default()
+    }
+}
+
+/// Hashes `head`, and then the seats as they were logged, so that an upgrade changes no epoch's hash.
+fn chain_seats(previous: Digest, head: impl Serialize, seats: &[Seat]) -> Digest {
+    if seats.iter().all(Seat::predates_hosts) {
+        let seats = seats.iter().map(|it| (it.member, it.node, it.world, it.program));
+        previous.chain(&(head, Vec::from_iter(seats)))
+    } else {
+        previous.chain(&(head, seats))
+    }
 }
 
 /// The difference between an epoch and the next. Only changes travel, so the cost of a resize
@@ -55,6 +69,17 @@ pub enum Change {
         /// The members that have another node, or had finished since and return.
         seats: Vec<Seat>,
     },
+}
+
+impl Change {
+    fn digest_after(&self, previous: Digest) -> Digest {
+        // A variant is encoded as its position.
+        match self {
+            Self::Join(seats) => chain_seats(previous, 1u32, seats),
+            Self::Rollback { gone, seats } => chain_seats(previous, (4u32, gone), seats),
+            Self::Move(_) | Self::Leave(_) | Self::Failure(_) => previous.chain(self),
+        }
+    }
 }
 
 /// Why a change does not fit a rank map.
@@ -83,7 +108,7 @@ impl RankMap {
     pub fn first(seats: Vec<Seat>) -> Result<Self, ChangeError> {
         check_ascending(&seats)?;
         let previous = Digest::default();
-        Ok(Self { epoch: Epoch(0), previous, digest: previous.chain(&seats), seats })
+        Ok(Self { epoch: Epoch(0), previous, digest: chain_seats(previous, (), &seats), seats })
     }
 
     /// The epoch that follows this one.
@@ -119,7 +144,7 @@ impl RankMap {
         Ok(Self {
             epoch: self.epoch.next(),
             previous: self.digest,
-            digest: self.digest.chain(change),
+            digest: change.digest_after(self.digest),
             seats,
         })
     }
@@ -213,6 +238,14 @@ mod tests {
         let change = third.rollback_to(first.seats());
         assert_eq!(change, Change::Rollback { gone: vec![MemberId(3)], seats: vec![seat(1)] });
         assert_eq!(third.apply(&change).unwrap().seats(), first.seats());
+    }
+
+    #[test]
+    fn a_change_with_seats_is_hashed_as_it_is_encoded() {
+        let rollback = Change::Rollback { gone: vec![MemberId(3)], seats: vec![seat(1)] };
+        for change in [Change::Join(vec![seat(3)]), rollback] {
+            assert_eq!(change.digest_after(Digest::default()), Digest::default().chain(&change));
+        }
     }
 
     #[test]

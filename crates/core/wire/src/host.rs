@@ -38,8 +38,11 @@ impl Host {
     /// Gives hosts to the ranks that `start` together, in a job that has the `seated` ones.
     ///
     /// Ranks that start on one node have one host, whenever they start. With `ranks_per_host` they get new
-    /// hosts of that size instead, in the order of their ranks.
+    /// hosts of that size instead, in the order of their ranks. Seats that were logged without hosts get none.
     pub fn assign(seated: &[Seat], start: &mut [Seat], ranks_per_host: Option<NonZeroU32>) {
+        if start.iter().all(Seat::predates_hosts) {
+            return;
+        }
         if let Some(size) = ranks_per_host {
             let mut filling = BTreeMap::new();
             for seat in start {

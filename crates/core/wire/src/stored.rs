@@ -70,6 +70,11 @@ pub fn since_8<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     since(8, input)
 }
 
+/// For a field that names a format. Before 8 there was none, so it is the one that is being read.
+pub fn format<'de, D: Deserializer<'de>>(input: D) -> Result<u32, D::Error> {
+    if is_before(8) { Ok(READING.get()) } else { u32::deserialize(input) }
+}
+
 fn since<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     format: u32,
     input: D,

@@ -127,15 +127,19 @@ impl Recovery {
 fn choose(mut logs: Vec<&Log>) -> Option<&Log> {
     // An upgrade hashes the jobs anew from the base on, so all must take the same base.
     logs.sort_by_key(|log| Reverse((log.recency(), log.base.index)));
-    let lineage = |log: &Log| {
-        let committed = Member::replay_to(log, log.ballot.commit).ok().filter(Registry::is_founded);
-        committed.map(|registry| registry.position().lineage)
-    };
-    let lineages = Vec::from_iter(logs.iter().map(|log| lineage(log)));
-    let logs = || logs.iter().copied().zip(&lineages);
-    let chosen = logs().find(|&(log, lineage)| {
-        let agrees = |(other, its): &(&Log, &Option<u64>)| {
-            log.extends(other) && lineage.zip(**its).is_none_or(|(own, its)| own == its)
+    let committed =
+        |log: &Log| Member::replay_to(log, log.ballot.commit).ok().filter(Registry::is_founded);
+    let registries = Vec::from_iter(logs.iter().map(|log| committed(log)));
+    let logs = || logs.iter().copied().zip(registries.iter().map(Option::as_ref));
+    let chosen = logs().find(|&(log, registry)| {
+        let agrees = |&(other, its): &(&Log, Option<&Registry>)| {
+            // With no entry left to compare, only what the entries add up to can show a fork.
+            let shares_entries = log.base.index < other.ballot.commit;
+            log.extends(other)
+                && registry.zip(its).is_none_or(|(own, its)| {
+                    own.position().lineage == its.position().lineage
+                        && (shares_entries || own.may_follow(its))
+                })
         };
         let (pro, contra): (Vec<_>, Vec<_>) =
             logs().filter(|(other, _)| other.ballot.commit > 0).partition(agrees);

@@ -132,8 +132,15 @@ impl Archive {
     pub fn link_into(&self, images: impl Iterator<Item = Passage>, other: &Self) -> io::Result<()> {
         fs::create_dir_all(&other.directory)?;
         for (image, kind) in images.flat_map(|image| [(image, "image"), (image, "label")]) {
-            if !other.path(image, kind).exists() {
-                fs::hard_link(self.path(image, kind), other.path(image, kind))?;
+            let (own, link) = (self.path(image, kind), other.path(image, kind));
+            // A log that was set back uses its snapshots' numbers again.
+            if let (Ok(new), Ok(old)) = (own.metadata(), link.metadata())
+                && new.ino() != old.ino()
+            {
+                fs::remove_file(&link)?;
+            }
+            if !link.exists() {
+                fs::hard_link(own, link)?;
             }
         }
         other.sync_names()

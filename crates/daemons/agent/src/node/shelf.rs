@@ -119,9 +119,10 @@ impl Node {
     /// Discards the images of the jobs that have gone, once those that may be wanted are on the shelf.
     pub fn tend_shelf(&self, jobs: &Jobs, earlier_jobs: impl IntoIterator<Item = JobId>) {
         let mut outcome = Ok(());
+        let earlier_jobs = BTreeSet::from_iter(earlier_jobs);
         for (&id, job) in jobs {
             outcome = outcome.and(self.shelf.reserve(job));
-            if !job.shelved().is_empty() {
+            if !job.shelved().is_empty() || !earlier_jobs.contains(&id) && self.is_ahead_of(job) {
                 outcome = outcome.and(self.shelve_images(id));
             }
         }
@@ -143,6 +144,11 @@ impl Node {
                 self.shelf.directory.display()
             );
         }
+    }
+
+    /// Whether the images of this node's last life show that the job's log was set back.
+    fn is_ahead_of(&self, job: &Job) -> bool {
+        job.has_missed(&self.images.of(job.id()).keys().map(|image| image.snapshot).collect())
     }
 
     /// The images also stay where they are.

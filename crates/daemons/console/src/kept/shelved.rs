@@ -118,6 +118,9 @@ async fn snapshots_left(client: &Client, last_seen: &mut Job) -> anyhow::Result<
         _ => return Ok(last_seen.snapshots().into()),
     };
     ensure!(job.is_closed(), "the job has not ended; see `causeway status {}`", job.id());
+    if job.was_set_back_from(last_seen) {
+        return Ok(last_seen.snapshots().into());
+    }
     if let Some(kept) = job.kept() {
         bail!("the job was kept in {}; name that directory", kept.directory.display());
     }
