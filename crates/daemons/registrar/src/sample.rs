@@ -58,6 +58,10 @@ fn open(version: u32, file: &[u8]) {
         let sizes: Vec<_> =
             registry.history(job).epochs().map(|(map, _)| map.seats().len()).collect();
         assert_eq!(sizes, [3, 3, 4, 5, 4, 3, 2]);
+        // All have the same epochs, and the first one's hash is as its release stored it.
+        let last = registry.history(job).epochs().last().unwrap().0;
+        let stored = registry.find("first").unwrap().map().digest();
+        assert_eq!([job.map().digest(), last.digest()], [stored; 2], "{name} in format {version}");
         assert_eq!((job.life(), job.exit_code()), (Life::Closed(Ending::Finished), 139));
         assert_eq!(job.failure().unwrap(), "rank 0 (m1) on home-0 was killed by signal 11");
         assert_eq!((job.verdicts().len(), job.signals().collect()), (5, vec![10]));

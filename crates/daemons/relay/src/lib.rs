@@ -72,7 +72,7 @@ impl Relay {
             }
         });
         let address = address_in(&cluster, &mesh).context("the relay is not in the file")?;
-        let acquaintances = acquaintances::keep(state, mesh.id(), &address);
+        let acquaintances = acquaintances::keep(state, &mesh, &cluster);
         Ok(Relay { mesh, address, acquaintances })
     }
 

@@ -76,9 +76,9 @@ fn only_success_cancel_and_the_programs_own_failure_drop_a_snapshot() {
 
 #[test]
 fn the_endings_in_an_old_log_keep_their_meaning() {
-    let faulted = after(protected_job(0), [Event::Fail("a write has failed".into())]);
+    let faulted = after(protected_job(7), [Event::Fail("a write has failed".into())]);
     assert_eq!(faulted.ending(), None);
-    assert!(after(protected_job(0), [died(Exit::Signal(9))]).shelved().is_empty());
+    assert!(after(protected_job(7), [died(Exit::Signal(9))]).shelved().is_empty());
 }
 
 #[test]
@@ -107,4 +107,11 @@ fn an_agent_that_a_rollback_does_not_name_restores_nothing() {
         rebooted,
         vec![NodeEntry { incarnation: rebooted, ..NodeEntry::from(&node(1)) }]
     ));
+}
+
+#[test]
+fn a_lost_console_keeps_no_job_from_before_there_were_shelves() {
+    let status =
+        |format| after(protected_job(format), [Event::End(Ending::ConsoleLost)]).exit_code();
+    assert_eq!([6, 7, stored::FORMAT].map(status), [1, KEPT_STATUS, KEPT_STATUS]);
 }

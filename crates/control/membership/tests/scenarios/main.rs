@@ -10,3 +10,4 @@ mod nodes;
 mod requests;
 mod spawns;
 mod switching;
+mod witnesses;

@@ -119,10 +119,10 @@ impl Node {
     /// Discards the images of the jobs that have gone, once those that may be wanted are on the shelf.
     pub fn tend_shelf(&self, jobs: &Jobs, earlier_jobs: impl IntoIterator<Item = JobId>) {
         let mut outcome = Ok(());
-        let earlier_jobs = BTreeSet::from_iter(earlier_jobs);
         for (&id, job) in jobs {
+            let is_first_sight = !self.shelf.names.borrow().contains_key(&id);
             outcome = outcome.and(self.shelf.reserve(job));
-            if !job.shelved().is_empty() || !earlier_jobs.contains(&id) && self.is_ahead_of(job) {
+            if !job.shelved().is_empty() || is_first_sight && self.is_ahead_of(job) {
                 outcome = outcome.and(self.shelve_images(id));
             }
         }
