@@ -9,7 +9,9 @@ use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use causeway_wire::environment::{PMI_VARIABLE, SONAME, has_other_launcher, substitute, withdraw};
+use causeway_wire::environment::{
+    PMI_VARIABLE, SONAME, STEP_BARRIERS_VARIABLE, has_other_launcher, substitute, withdraw,
+};
 use causeway_wire::local::{HOST_VARIABLE, TICKET_VARIABLE};
 use libc::pid_t;
 use smallvec::SmallVec;
@@ -26,6 +28,8 @@ unsafe extern "C" {
 static LIBRARY: OnceLock<&'static Path> = OnceLock::new();
 /// The one that this process began with.
 static TICKET: OnceLock<OsString> = OnceLock::new();
+/// The N of `--elastic=N`, which goes wherever the ticket does.
+static STEP_BARRIERS: OnceLock<OsString> = OnceLock::new();
 static IS_TICKET_USED: AtomicBool = AtomicBool::new(false);
 
 /// This process is the rank, so no program that it starts may be.
@@ -47,6 +51,7 @@ pub fn prepare() {
     if path.ends_with(SONAME) {
         LIBRARY.get_or_init(|| path);
         std::env::var_os(TICKET_VARIABLE).map(|ticket| TICKET.set(ticket));
+        std::env::var_os(STEP_BARRIERS_VARIABLE).map(|count| STEP_BARRIERS.set(count));
     }
 }
 
@@ -87,9 +92,11 @@ unsafe fn with_environment(given: Strings, start: impl FnOnce(Strings) -> c_int)
         Some(library) if find(TICKET_VARIABLE).is_some() || lost.is_some() => {
             let ticket = Vec::from_iter(lost.map(|ticket| (TICKET_VARIABLE, ticket.clone())));
             let host = Vec::from_iter(host::card().map(|it| (HOST_VARIABLE, it.to_text().into())));
+            let steps =
+                Vec::from_iter(STEP_BARRIERS.get().map(|it| (STEP_BARRIERS_VARIABLE, it.clone())));
             // A wrapper is also where sites set OpenMP's variables.
             let cores = causeway_cores::environment(look_up);
-            [substitute(library, look_up).into(), cores, ticket, host].concat()
+            [substitute(library, look_up).into(), cores, ticket, steps, host].concat()
         }
         _ => return start(given),
     };

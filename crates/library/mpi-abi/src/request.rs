@@ -40,11 +40,13 @@ struct Statuses {
     array: StatusOut,
     stored: usize,
     failure: Option<Error>,
+    /// A request is still open.
+    is_pending: bool,
 }
 
 impl Statuses {
     fn new(array: StatusOut) -> Self {
-        Self { array, stored: 0, failure: None }
+        Self { array, stored: 0, failure: None, is_pending: false }
     }
 
     #[inline]
@@ -56,6 +58,11 @@ impl Statuses {
 
     #[cold]
     fn fail(&mut self, position: usize, cause: Error) -> i32 {
+        // Programs compare with this very code.
+        if cause.class() == Class::Pending {
+            self.is_pending = true;
+            return Class::Pending as i32;
+        }
         if self.failure.is_none() {
             let error = Error::new(Class::InStatus, format!("request {position}: {cause}"));
             self.failure = Some(cause.scope().cloned().into_iter().fold(error, Error::on));
@@ -79,7 +86,7 @@ fn all(
     let mut statuses = Statuses::new(statuses);
     let count =
         request::complete(handles, Choice::All, manner, |at, outcome| statuses.push(at, outcome))?;
-    flag.map_or(Ok(()), |flag| flag.set(count.is_some().into()))?;
+    flag.map_or(Ok(()), |flag| flag.set((count.is_some() && !statuses.is_pending).into()))?;
     statuses.finish()
 }
 

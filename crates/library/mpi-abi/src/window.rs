@@ -153,7 +153,8 @@ calls! {
 
     fn MPI_Win_allocate_shared[c](size: i64, unit: Count, hints: InfoHandle, comm: Comm, base: Out<usize>, new: Out<Win>) on comm {
         let wanted = segment(0, size, wide(unit))?;
-        base.checked()?.set(create(comm, hints, new, |communicator| Memory::share(communicator, wanted))?)
+        let allows_gaps = info::hints(hints)?.text("alloc_shared_noncontig") == Some("true");
+        base.checked()?.set(create(comm, hints, new, |communicator| Memory::share(communicator, wanted, allows_gaps))?)
     }
 
     fn MPI_Win_shared_query[c](win: Win, rank: Rank, size: Out<i64>, unit: Out<Count>, base: Out<usize>) on win {

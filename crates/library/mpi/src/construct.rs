@@ -65,7 +65,7 @@ pub fn split(parent: &Arc<Communicator>, colour: i32, key: i32) -> Made {
 /// `resource` names what is to be shared, on the ranks that take part. They must all name the same.
 pub fn split_by_host(parent: &Arc<Communicator>, resource: Option<&[u8]>, key: i32) -> Made {
     if parent.remote.is_some() {
-        return split(parent, UNDEFINED, 0);
+        return split(parent, resource.map_or(UNDEFINED, |_| parent.own_host() as i32), key);
     }
     let mark = resource.map_or(0, |name| Context::of(&name).channel(Channel::Library) as i32);
     let own = [mark, parent.own_host() as i32, key];

@@ -122,6 +122,7 @@ pub fn post_exchange(
     to.communicator.check_admitted()?;
     let receive = post_receive(engine, from, incoming)?;
     let send = post_send(engine, to, outgoing, SendMode::Standard)?;
+    engine.never_time_out(send);
     engine.requests.table[receive.0].partner = Some(send);
     Ok(receive)
 }
@@ -185,6 +186,8 @@ pub fn exchange(
     to.communicator.check_admitted()?;
     let mut library = runtime::lock()?;
     let open = start_send(&mut library.engine(), to, outgoing, SendMode::Standard)?;
+    // If both sides' messages were given up, neither's receive would ever end.
+    open.inspect(|&send| library.engine().never_time_out(send));
     let mut received =
         await_receive(&mut library, from, incoming).unwrap_or_else(|it| Err(it).into());
     if let Some(send) = open {

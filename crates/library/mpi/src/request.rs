@@ -72,6 +72,11 @@ impl Requests {
         self.active(handle).ok()?.filter(has_ended).map(|id| self.stamp(id))
     }
 
+    fn has_timed_out(&self, handle: i32) -> bool {
+        let Ok(Some(id)) = self.active(handle) else { return false };
+        self.is_done(id) && self.peek(id).error.is_some_and(|it| it.class() == Class::TimedOut)
+    }
+
     #[inline]
     fn is_dormant(&self, id: RequestId) -> bool {
         self.table[self.round(id).0].is_dormant()
@@ -118,14 +123,15 @@ impl Engine<'_> {
     /// Keeps a send that is being freed from timing out, since the program could not send it again.
     /// If it has already, this takes its error, which no later call must be blamed for.
     fn stop_timing(&mut self, id: RequestId) -> Option<Error> {
-        match &mut self.requests.table[id.0].work {
-            &mut Work::Send { to, .. } => self.endpoint.never_time_out(to, id.token(0)),
-            Work::Done(outcome) => {
-                return outcome.error.take_if(|error| error.class() == Class::TimedOut);
-            }
-            _ => {}
+        self.never_time_out(id);
+        let Work::Done(outcome) = &mut self.requests.table[id.0].work else { return None };
+        outcome.error.take_if(|error| error.class() == Class::TimedOut)
+    }
+
+    pub(crate) fn never_time_out(&mut self, id: RequestId) {
+        if let Work::Send { to, .. } = self.requests.table[id.0].work {
+            self.endpoint.never_time_out(to, id.token(0));
         }
-        None
     }
 
     /// Ends a wait for a few small receives from neighbours, by watching each sender's ring in turn.
@@ -179,11 +185,14 @@ impl Library {
         }
     }
 
-    /// The outcome of a request that is done. Unless it is to be kept, its handle is used up.
+    /// The outcome of a request. If it is done and is not to be kept, its handle is used up.
     #[inline(always)]
     fn conclude(&mut self, handle: &mut i32, keep: bool) -> Result<Outcome> {
         let requests = self.engine().requests;
         let Some(id) = requests.active(*handle)? else { return Ok(Outcome::EMPTY) };
+        if !requests.is_done(id) {
+            return Ok(Err(error!(Pending, "another request timed out first")).into());
+        }
         let request = &mut requests.table[id.0];
         let ended = match &request.work {
             Work::Generalized(generalized) => {
@@ -281,6 +290,7 @@ fn make_ready(
     choice: Choice,
     manner: Manner,
 ) -> Result<bool> {
+    let may_time_out = library.endpoint().settings().send_timeout.is_some();
     let requests = library.engine().requests;
     let mut any_active = false;
     for &handle in handles {
@@ -301,7 +311,9 @@ fn make_ready(
             |id| !requests.is_done(id) || manner != Manner::Wait && requests.is_dormant(id);
         let open = |&handle: &i32| matches!(requests.active(handle), Ok(Some(id)) if is_open(id));
         known_done += handles[known_done..].iter().take_while(|handle| !open(handle)).count();
+        // The open receives may need messages that were given up in the same cut.
         known_done == handles.len()
+            || may_time_out && handles.iter().any(|&handle| requests.has_timed_out(handle))
     };
     if ready(requests) {
         return Ok(true);

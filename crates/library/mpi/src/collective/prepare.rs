@@ -136,6 +136,10 @@ impl Prepared {
                 } else {
                     input.len()
                 };
+                // As in MPICH, the program's operation gets whole vectors. It may take them for records.
+                if reducer.calls_program() {
+                    item_bytes = item_bytes.max(bytes);
+                }
                 balloted = manner == Manner::Blocking
                     && !inter
                     && reach == Reach::All

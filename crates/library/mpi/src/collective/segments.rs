@@ -15,7 +15,7 @@ pub(super) fn of(communicator: &Communicator, call: &Call) -> Option<Vec<Call>> 
         return None;
     };
     let bytes = input.as_ref().unwrap_or(output).len();
-    if bytes <= UNCUT_BYTES_MAX || communicator.remote.is_some() {
+    if bytes <= UNCUT_BYTES_MAX || communicator.remote.is_some() || reducer.calls_program() {
         return None;
     }
     let preferred =

@@ -72,6 +72,11 @@ impl Knock {
     fn line(&self) -> Label {
         letter::label(Context::of(&("call", self.call)), 0)
     }
+
+    /// Gives the other side this one's introduction. It is told of a failure too, or it would wait for ever.
+    fn tell(&self, other: MemberId, ours: Result<Introduction>) -> Result<()> {
+        letter::send(other, self.line(), &ours.as_ref().ok()).and(ours.map(drop))
+    }
 }
 
 const REFUSAL: Option<Introduction> = None;
@@ -150,7 +155,7 @@ impl Port {
         }
         let theirs: Option<Introduction> = letter::receive(self.owner, knock.line())?;
         let theirs = theirs.ok_or_else(|| error!(Port, "the port is closed"))?;
-        letter::send(self.owner, knock.line(), &Some(introduce()?))?;
+        knock.tell(self.owner, introduce())?;
         Ok(theirs)
     }
 
@@ -159,10 +164,20 @@ impl Port {
         letter::decode(&letter::receive_bytes(self.owner, queue, Knock::BYTES_MAX)?)
     }
 
-    fn answer(self, introduce: &dyn Fn() -> Result<Introduction>) -> Result<Introduction> {
+    fn answer(
+        self,
+        local: &Communicator,
+        introduce: &dyn Fn() -> Result<Introduction>,
+    ) -> Result<Introduction> {
+        let queue = Pattern::exact(self.owner, Knock::queue(self.number));
         loop {
+            // The rest of a group that has lost a member waits no longer.
+            runtime::lock()?.wait_until(|engine| {
+                let is_idle = matches!(engine.endpoint.probe(queue, Wait::Yes), Ok(None));
+                Some(local.check_whole()).filter(|whole| whole.is_err() || !is_idle)
+            })?;
             let knock = self.next_knock()?;
-            letter::send(knock.caller, knock.line(), &Some(introduce()?))?;
+            knock.tell(knock.caller, introduce())?;
             // A caller that has gone altogether has given up too.
             if let Ok(Some(theirs)) = letter::receive(knock.caller, knock.line()) {
                 return Ok(theirs);
@@ -176,23 +191,27 @@ fn is_gone(endpoint: &mut Endpoint, member: MemberId) -> bool {
     endpoint.probe(Pattern::exact(member, Knock::queue(0)), Wait::Yes).is_err()
 }
 
-/// Asks `ready` until it says yes or `patience` runs out. The library's own waits have no deadline.
+/// Asks `ready` until it says yes or `patience` runs out, which it does not in a cut. The library's own waits have no deadline.
 fn poll_for(
     patience: Duration,
     mut ready: impl FnMut(&mut Endpoint) -> Result<bool>,
 ) -> Result<bool> {
-    let start = now();
+    let (mut looked_at, mut waited) = (now(), Duration::ZERO);
     loop {
         let mut library = runtime::lock()?;
         library.poll();
-        let (ready, waited) = (ready(library.endpoint())?, now() - start);
+        let before = std::mem::replace(&mut looked_at, now());
+        let is_cut = !library.endpoint().cut().is_empty();
+        if !is_cut {
+            waited += looked_at - before;
+        }
+        let ready = ready(library.endpoint())?;
         if ready || waited >= patience {
             return Ok(ready);
         }
         drop(library);
-        std::thread::sleep(
-            (waited / 16).clamp(Duration::from_micros(100), Duration::from_millis(50)),
-        );
+        let gap = if is_cut { Duration::MAX } else { waited / 16 };
+        std::thread::sleep(gap.clamp(Duration::from_micros(100), Duration::from_millis(50)));
     }
 }
 
@@ -231,7 +250,7 @@ pub fn accept(
 ) -> Result<Arc<Communicator>> {
     link(local, root, |introduce| {
         local.check_whole()?;
-        Port::own(&name()?)?.answer(introduce)
+        Port::own(&name()?)?.answer(local, introduce)
     })
 }
 

@@ -63,20 +63,29 @@ impl Memory {
     }
 
     /// One stretch that all ranks map, in the order of their ranks. While the communicator exists, they
-    /// move only together.
-    pub fn share(communicator: &Arc<Communicator>, own: Segment) -> Result<Memory> {
+    /// move only together. If all allow gaps, each segment starts on a page of its own.
+    pub fn share(
+        communicator: &Arc<Communicator>,
+        own: Segment,
+        allows_gaps: bool,
+    ) -> Result<Memory> {
         if communicator.size() == 1 {
             return Memory::allocate(Flavour::Shared, own);
         }
-        let hosts = collective::allgather_words(communicator, [communicator.own_host().into()])?;
+        const PAGE_BYTES: u64 = 4096;
+        let hosts = collective::allgather_words(
+            communicator,
+            [communicator.own_host().into(), allows_gaps.into()],
+        )?;
+        let alignment = if hosts.iter().all(|host| host[1] != 0) { PAGE_BYTES } else { 1 };
         ensure!(
-            hosts.iter().all(|host| *host == hosts[0]),
+            hosts.iter().all(|host| host[0] == hosts[0][0]),
             RmaShared,
             "the ranks are on several hosts; take the communicator from MPI_Comm_split_type"
         );
         let (mapping, all) = loop {
             let name = crate::dynamic::random();
-            let shared = try_sharing(communicator, own, name);
+            let shared = try_sharing(communicator, own, name, alignment);
             with_passing_sockets(|sockets| sockets.remove(&name).map(drop));
             if let Some(shared) = shared? {
                 break shared;
@@ -84,8 +93,9 @@ impl Memory {
         };
         let mut address = mapping.as_ptr() as usize;
         let place = |&[size, unit, ..]: &[u64; 4]| {
-            address += size as usize;
-            Segment { address: address - size as usize, size: size as usize, unit: unit as usize }
+            let start = address;
+            address += size.next_multiple_of(alignment) as usize;
+            Segment { address: start, size: size as usize, unit: unit as usize }
         };
         let neighbours: Vec<Segment> = all.iter().map(place).collect();
         Ok(Memory {
@@ -103,6 +113,7 @@ fn try_sharing(
     communicator: &Arc<Communicator>,
     own: Segment,
     name: u64,
+    alignment: u64,
 ) -> Result<Option<(MmapRaw, Vec<[u64; 4]>)>> {
     let failure = |cause: io::Error| error!(RmaShared, "cannot share memory: {cause}");
     // The socket comes first, so that it is closed if this rank leaves the node that it is about to name.
@@ -118,7 +129,9 @@ fn try_sharing(
     // A program that has found its neighbours once goes on making windows with them.
     reunion::tie(communicator, communicator);
 
-    let total = all.iter().fold(0u64, |total, rank| total.saturating_add(rank[0]));
+    let total = all
+        .iter()
+        .fold(0u64, |total, rank| total.saturating_add(rank[0].next_multiple_of(alignment)));
     let send = || with_passing_sockets(|_| hand_out(total.max(1), all.iter().map(|rank| rank[3])));
     let sent = match (communicator.rank == 0).then(send) {
         Some(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => Ok(0),
