@@ -14,13 +14,17 @@ A leaver used to seal, switch MPI off and call `exit`, so its handlers found MPI
 
 The library's last step is a destructor in `.fini_array`. An `atexit` entry would run before the handlers that were registered earlier.
 
+A part of the clean-up that needed a message used to call `exit`, which skipped every stage before C's own. It now calls the list of stages anew, and each goes on after the part that it was in.
+Returning the error instead would let unchecked code write a result that it never got.
+
 ## What other languages have buffered
 
 | Python | Verdict |
 |---|---|
 | `Py_Exit` | Tried by the model that grouped the bugs: the file stays empty, since frames that never end keep it alive |
 | Raise `SystemExit` in the caller | `with` and `finally` would run, but so would `except: comm.Abort()`, and compiled code between Python and the barrier would go on |
-| **Run `atexit`, then close every `io` object, outermost first** | Chosen. Objects that are no streams, such as a `ZipFile`, need an `atexit` entry |
+| **Run `atexit`, then close every `io` object, outermost first** | Chosen. Guessing the order from types closed a `GzipFile` before its buffer, so references now decide. What holds a stream and is meant to be closed, such as a `ZipFile`, is closed first |
+| Run the `__exit__` of each open `with` block | It would commit and publish what is half done |
 
 | C++ | Verdict |
 |---|---|

@@ -217,6 +217,7 @@ pub fn persistent_receive(from: Peer, buffer: Buffer) -> Result<i32> {
 #[inline(always)]
 fn judge<T>(
     found: Result<Option<T>, Failure>,
+    engine: &mut Engine,
     communicator: &Arc<Communicator>,
     pattern: Pattern,
     wait: Wait,
@@ -229,6 +230,9 @@ fn judge<T>(
                 Wait::Yes => communicator.senders().iter().find_map(|it| it.dead_member()),
             };
             dead.map(|member| Err(Failure::Unknown(member)))
+        }
+        Ok(None) if wait == Wait::Yes && communicator.dead_member().is_some() => {
+            engine.stranding(pattern).map(Err)
         }
         // A member that has finished is still connected, and just has nothing to say.
         Err(Failure::Departed(it)) if wait == Wait::No && communicator::fate(it).is_none() => None,
@@ -244,7 +248,7 @@ pub fn probe(handle: i32, rank: i32, tag: i32, wait: bool) -> Result<Option<Stat
     }
     let pattern = from.pattern()?;
     let found = search(wait, |engine, wait| {
-        judge(engine.endpoint.probe(pattern, wait), &from.communicator, pattern, wait)
+        judge(engine.endpoint.probe(pattern, wait), engine, &from.communicator, pattern, wait)
     })?;
     Ok(found.map(|message| status_of(&from.communicator, message)))
 }
@@ -279,7 +283,8 @@ pub fn matched_probe(from: &Peer, wait: bool) -> Result<Option<(i32, Status)>> {
     }
     let pattern = from.pattern()?;
     search(wait, |engine, wait| {
-        let claim = judge(engine.endpoint.claim(pattern, wait), &from.communicator, pattern, wait)?;
+        let claim =
+            judge(engine.endpoint.claim(pattern, wait), engine, &from.communicator, pattern, wait)?;
         Some(claim.map(|claim| {
             let communicator = from.communicator.clone();
             let status = status_of(&communicator, claim.envelope);

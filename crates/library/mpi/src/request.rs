@@ -180,6 +180,7 @@ impl Library {
         if !self.engine().requests.is_done(id) {
             self.wait_for(Some(id), |_, engine| {
                 engine.advance();
+                engine.fail_if_stranded(id);
                 engine.requests.is_done(id).then_some(())
             });
         }
@@ -319,7 +320,17 @@ fn make_ready(
         return Ok(true);
     }
     if manner == Manner::Wait {
-        return Ok(library.wait_until(|engine| ready(engine.requests).then_some(true)));
+        let needs_each = choice == Choice::All || handles.len() == 1;
+        return Ok(library.wait_until(|engine| {
+            if needs_each && engine.requests.may_be_stranded {
+                for &handle in handles {
+                    if let Ok(Some(id)) = engine.requests.active(handle) {
+                        engine.fail_if_stranded(engine.requests.round(id));
+                    }
+                }
+            }
+            ready(engine.requests).then_some(true)
+        }));
     }
     library.poll();
     Ok(ready(library.engine().requests))

@@ -133,10 +133,11 @@ fn vote(
                 membership.set_world(world);
             }
             // They cannot have passed without this rank's last ballot.
-            return Ok(membership.pass_vote(offer, agreed));
+            return Ok(membership.pass_vote(&mut engine, offer, agreed));
         }
 
         let voters = membership.survivors.last().unwrap_or(&membership.world).clone();
+        membership.note_voting(&mut engine, true);
         // The greatest of the complements is the complement of the least.
         let named = u64::from(attempt.0);
         let keeps_dead = keeps_dead.unwrap_or(false);
@@ -144,7 +145,7 @@ fn vote(
         let result = collective::start_maximum(&mut engine, &voters, ballot.clone())
             .and_then(|request| library.wait(request).into_result());
 
-        let (membership, engine) = library.parts();
+        let (membership, mut engine) = library.parts();
         let latest = membership.survivors.last().unwrap_or(&membership.world);
         // Once a rank has reported its position to a census, only that census may advance it.
         if !Arc::ptr_eq(latest, &voters) {
@@ -161,7 +162,7 @@ fn vote(
             wish if wish == Wish::Stay as u64 => VOTE_AGAIN,
             _ => AttemptId(0),
         };
-        return Ok(membership.pass_vote(offer, outcome));
+        return Ok(membership.pass_vote(&mut engine, offer, outcome));
     }
 }
 
@@ -221,6 +222,7 @@ fn enter_next_world(mut library: Library) -> Result<bool> {
         membership.failures.retain(|failure| failure.epoch() > epoch);
     }
     membership.set_stage(engine.endpoint, Stage::Running);
+    membership.note_voting(&mut engine, false);
     for map in std::mem::take(&mut membership.failures) {
         membership.count_survivors(&mut engine, map);
     }

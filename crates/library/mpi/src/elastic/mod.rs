@@ -17,6 +17,7 @@ mod hand_over;
 mod sites;
 mod source;
 mod stack;
+mod stranded;
 mod watch;
 pub(crate) mod witness;
 
@@ -228,6 +229,13 @@ impl Membership {
             engine.requests.abandon(old.request);
         }
         self.survivors.push(survivors);
+        self.note_voting(engine, false);
+    }
+
+    /// A rank that has cast its ballot among the survivors cannot pass the barrier before all of them come.
+    fn note_voting(&self, engine: &mut Engine, is_voting: bool) {
+        let vote = (self.world.context, self.barriers);
+        stranded::note_position(engine, self.census.is_some().then_some((vote, is_voting)));
     }
 
     fn set_world(&mut self, world: Arc<Communicator>) {
@@ -255,9 +263,15 @@ impl Membership {
     }
 
     /// Counts a vote, which gives `offer` if that is its outcome.
-    fn pass_vote(&mut self, offer: Option<Offer>, outcome: AttemptId) -> Option<Offer> {
+    fn pass_vote(
+        &mut self,
+        engine: &mut Engine,
+        offer: Option<Offer>,
+        outcome: AttemptId,
+    ) -> Option<Offer> {
         self.barriers += 1;
         self.agreed = outcome;
+        self.note_voting(engine, false);
         offer.filter(|offer| offer.attempt == outcome)
     }
 

@@ -132,6 +132,8 @@ pub struct Requests {
     pub(crate) scratch: Buffer,
     /// The version of the placement that the tasks have seen.
     pub(crate) placement_version: u64,
+    /// The world has a dead member, and this rank is not in its barrier.
+    pub(crate) may_be_stranded: bool,
 }
 
 impl Requests {

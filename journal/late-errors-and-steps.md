@@ -1,0 +1,41 @@
+# Late errors, and where the dead leave the world
+
+Testers (models) found programs that lost a message or a sum although every message had been accounted for. Options with no observation were only reasoned.
+
+## Which call returns an earlier message's error
+
+Any call that communicated used to. mpi4py raises after `MPI_Mprobe` and drops the message, and MPICH's Fortran library stores an index only on success.
+
+| Option | Verdict |
+|---|---|
+| Return it from a call that then does nothing | Programs were told that the call has done its work, so none retries. A skipped collective call hangs the others |
+| Only print it | Programs that deal a task out again would never learn |
+| **Blocking sends and barriers, on the message's communicator or the world** | Chosen. They have no results. The world counts because a barrier fails on any other communicator that held the leaver |
+
+mpi4py's `pkl5` sends one object in several calls, so a call from mpi4py's own Python modules returns none.
+The cost: a program that makes no blocking send hears of a return at its next barrier, and of class 113 only at `MPI_Finalize`.
+
+## Which barrier drops the dead
+
+Any did, so a step could deal its work out to four ranks and add it up over three.
+
+| Option | Verdict |
+|---|---|
+| Count barriers | Survivors that give a step up skip some |
+| Only where a leave may happen | `while (failed) MPI_Barrier` would never get its new world |
+| **Each survivor votes: where a step begins, or where it is recovering from an error** | Chosen. The ballot grows from 24 to 32 bytes. A call that comes once a step restarts the count of `--elastic=N` |
+
+If one call stands for all of a step's barriers and survivors skip some, nothing shows where the next step begins.
+
+## Waiting for a survivor that has given up
+
+| Option | Verdict |
+|---|---|
+| Fail every receive on a communicator with a dead member | Fails a master's receives from its sound workers |
+| Tell all survivors on entering the barrier | Four million messages at 2,000 ranks |
+| **The waiting rank asks its source** | Chosen. Two notes for each wait that is stuck, and none before a death |
+
+## Sends that time out
+
+Both sides of a halo exchange gave their messages up, and each waited for the other's. Withdrawing a send-receive's receive would leave its message for the next step's, so a send-receive now blocks.
+`MPI_Waitall` ends at the time-out. A program that waits for its receive alone, before it looks at its send, can still wait for a message that was given up.
