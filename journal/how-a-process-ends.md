@@ -15,7 +15,7 @@ A leaver used to seal, switch MPI off and call `exit`, so its handlers found MPI
 The library's last step is a destructor in `.fini_array`. An `atexit` entry would run before the handlers that were registered earlier.
 
 A part of the clean-up that needed a message used to call `exit`, which skipped every stage before C's own. It now calls the list of stages anew, and each goes on after the part that it was in.
-Returning the error instead would let unchecked code write a result that it never got.
+Returning the error instead would let unchecked code write a result that it never got. mpi4py does get the error: cutting its `allgather` short left a lock held, and the next handler hung.
 
 ## What other languages have buffered
 

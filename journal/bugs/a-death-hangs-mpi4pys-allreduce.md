@@ -1,6 +1,6 @@
 # A death hangs mpi4py's `allreduce`, and with it the elastic job, for good
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/clients/a-death-hangs-mpi4pys-allreduce`
 - Rank: 2 (model-labelled)
 - Group: waits
@@ -12,3 +12,8 @@
 - The tester's cause: mpi4py reduces objects by sends and receives. mpi/src/engine.rs:185 fails only wildcard receives, so one from a survivor that has given the step up never ends. Rings and pipelines hang alike (read).
 - The tester's remedy: On a communicator with a dead member, fail a receive whose source waits in the world barrier and has nothing more for it.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: after a death a waiting rank asks its source, and fails once that is in the world barrier.

@@ -1,6 +1,6 @@
 # Under `--elastic=2`, a death changes the world in mid-step, and a sum is wrong with no error
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/clients/a-death-renumbers-the-world-in-mid-step-with-no-error`
 - Rank: 1 (model-labelled)
 - Group: steps
@@ -12,3 +12,8 @@
 - The tester's cause: mpi/src/elastic/barrier.rs:140 drops the dead and renumbers at any world barrier, without asking whether a step begins there.
 - The tester's remedy: A mid-step barrier passes among the survivors but keeps the broken world, so that collective calls fail until the next step's head.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: the survivors vote on whether this barrier drops the dead. See [the decision](../late-errors-and-steps.md).

@@ -1,6 +1,6 @@
 # Under `--send-timeout`, a cut hangs a halo exchange for good, and nobody hears of the time-out
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/clients/a-halo-exchange-whose-sends-time-out-hangs-for-good`
 - Rank: 2 (model-labelled)
 - Group: waits
@@ -12,3 +12,8 @@
 - The tester's cause: delivery/src/timeout.rs:74 discards both messages. mpi/src/point.rs:189 and request.rs:304 hold the error until the receive ends, which needs the discarded message.
 - The tester's remedy: A failed part ends the whole wait: `MPI_Waitall` gives `MPI_ERR_IN_STATUS` with `MPI_ERR_PENDING`, and a send-receive withdraws its receive or never times out.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: a send-receive never times out, and a time-out ends `MPI_Waitall`.

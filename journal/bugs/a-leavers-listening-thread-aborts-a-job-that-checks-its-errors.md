@@ -1,6 +1,6 @@
 # Under `MPI_ERRORS_RETURN`, a leaver's listening thread gets an error and aborts the whole job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/clients/a-leavers-listening-thread-aborts-a-job-that-checks-its-errors`
 - Rank: 2 (model-labelled)
 - Group: leavers
@@ -12,3 +12,8 @@
 - The tester's cause: mpi/src/ending.rs:101 ends the thread only in the fatal handler. A program that is to outlive deaths must set another.
 - The tester's remedy: End a leaver's other threads before any handler sees an error of leaving.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: the thread ends before any handler sees the error.

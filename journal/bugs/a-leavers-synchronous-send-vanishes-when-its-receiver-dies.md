@@ -1,6 +1,6 @@
 # A leaver's open `MPI_Issend` vanishes with no word when its receiver dies
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/clients/a-leavers-synchronous-send-vanishes-when-its-receiver-dies`
 - Rank: 2 (model-labelled)
 - Group: leavers
@@ -12,3 +12,8 @@
 - The tester's cause: mpi/src/ending.rs:38 gives the witnesses their lists before the seal. Only the seal (delivery/src/departure.rs:52) adds the unmatched synchronous sends.
 - The tester's remedy: List every send without a receipt, open synchronous ones too, before testifying.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: the witnesses also get the open synchronous sends. One that has timed out is no longer named a second time at the seal, which simulator seed 31830 showed.

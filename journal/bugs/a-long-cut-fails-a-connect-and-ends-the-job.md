@@ -1,6 +1,6 @@
 # A cut of over three minutes during `MPI_Comm_connect` ends the job, and blames the server
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/clients/a-long-cut-fails-a-connect-and-ends-the-job`
 - Rank: 2 (model-labelled)
 - Group: waits
@@ -12,3 +12,8 @@
 - The tester's cause: mpi/src/dynamic/port.rs:140 counts its patience from the knock's posting, through the cut.
 - The tester's remedy: Count only the time in which the port's owner has the knock and can be reached.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: its patience does not count the time of a cut.

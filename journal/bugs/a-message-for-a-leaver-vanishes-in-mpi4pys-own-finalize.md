@@ -1,6 +1,6 @@
 # In mpi4py, a message for a rank that leaves at the last barrier is silently lost
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/clients/a-message-for-a-leaver-vanishes-in-mpi4pys-own-finalize`
 - Rank: 1 (model-labelled)
 - Group: late-errors
@@ -12,3 +12,8 @@
 - The tester's cause: mpi-abi/src/environment.rs:121 gives the first late error as `MPI_Finalize`'s code, and prints only the rest. mpi4py sets `MPI_ERRORS_RETURN` itself, finalises at exit and ignores that code (read).
 - The tester's remedy: Print every late error that is left at `MPI_Finalize`, also the one that it returns.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: `MPI_Finalize` prints every error that is left, also the one that it returns.

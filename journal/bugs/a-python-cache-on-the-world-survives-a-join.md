@@ -1,6 +1,6 @@
 # A duplicate that Python caches on the world survives a join, so sums leave the joiners out
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/clients/a-python-cache-on-the-world-survives-a-join`
 - Rank: 1 (model-labelled)
 - Group: single
@@ -12,3 +12,8 @@
 - The tester's cause: mpi-abi/src/attribute.rs:90 goes by C's function pointers, and mpi4py always passes a copy function of its own (read).
 - The tester's remedy: Ask the copy function whether it copies the value. Or let a duplicate that outlives a join inside an attribute fail by name.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: mpi4py passes a delete function of its own too, so asking the copy function would delete plain attributes. The library reads the program's two functions from the key's state.

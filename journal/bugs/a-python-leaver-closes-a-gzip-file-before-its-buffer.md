@@ -1,6 +1,6 @@
 # A Python leaver silently loses what it wrote to `io.BufferedWriter(gzip.open(...))`
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/clients/a-python-leaver-closes-a-gzip-file-before-its-buffer`
 - Rank: 1 (model-labelled)
 - Group: leavers
@@ -12,3 +12,8 @@
 - The tester's cause: mpi-abi/src/leaving/clean_up.py:13 guesses the order of streams from their types. It closes the `GzipFile` first. The buffer above it then counts as closed, and is skipped.
 - The tester's remedy: Order streams by which refers to which, and flush all of them before closing any.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: a stream is closed after all that refer to it.

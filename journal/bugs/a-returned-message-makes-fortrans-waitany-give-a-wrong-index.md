@@ -1,6 +1,6 @@
 # After a leave, Fortran's `MPI_Waitany` gives a stale index, and `MPI_Test` a false flag
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/clients/a-returned-message-makes-fortrans-waitany-give-a-wrong-index`
 - Rank: 1 (model-labelled)
 - Group: late-errors
@@ -12,3 +12,8 @@
 - The tester's cause: mpi/src/returned.rs:181 makes a successful call return an earlier message's error. MPICH's Fortran library stores indices and flags only after `MPI_SUCCESS` (read).
 - The tester's remedy: Return a late error only from a call that has done nothing, or has no results.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: only blocking sends, barriers and `MPI_Finalize` return a late error. See [the decision](../late-errors-and-steps.md).

@@ -1,6 +1,6 @@
 # One exit handler that communicates costs a Python leaver all its buffered output
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/clients/one-exit-handler-that-communicates-costs-a-python-leaver-its-files`
 - Rank: 2 (model-labelled)
 - Group: leavers
@@ -12,3 +12,8 @@
 - The tester's cause: mpi/src/ending.rs:108 calls C's `exit` from inside mpi-abi/src/leaving/clean_up.py:78. Python's other handlers, both flushes and the delete functions are skipped.
 - The tester's remedy: Make each stage of the clean-up run even if an earlier one is cut short.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: the exit goes on with the next handler and the later stages.

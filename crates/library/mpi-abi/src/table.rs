@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use causeway_mpi::handler::{self, Scope};
-use causeway_mpi::{Result, returned};
+use causeway_mpi::{Result, ending, returned};
 
 use crate::call_site;
 
@@ -164,6 +164,10 @@ pub fn enter(call: &str, object: Option<&dyn Handled>, body: impl FnOnce() -> Re
     match catch_unwind(AssertUnwindSafe(body)) {
         Ok(Ok(())) if returned::are_waiting() => report_late_errors(call),
         Ok(Ok(())) => 0,
+        // mpi4py holds locks around its calls, which a leaver's later clean-up needs. Its exception frees them.
+        Ok(Err(error)) if ending::is_leaver() && call_site::is_called_by_mpi4py() => {
+            handler::raise(call, &error.on(Scope::Return), None)
+        }
         Ok(Err(error)) => handler::raise(call, &error, object.and_then(Handled::scope)),
         // The library's state may be half changed, so no handler may let the program go on.
         Err(_) => {

@@ -60,7 +60,7 @@ pub fn exit_if_left(exit: fn() -> !) {
 }
 
 #[inline]
-pub(crate) fn is_leaver() -> bool {
+pub fn is_leaver() -> bool {
     IS_LEAVER.load(SeqCst)
 }
 

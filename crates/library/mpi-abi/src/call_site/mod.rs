@@ -126,6 +126,14 @@ pub fn frames_of(function: usize) -> usize {
     return_addresses().into_iter().filter(is_in_it).count()
 }
 
+/// Whether the call in progress comes straight from mpi4py, which checks every code.
+#[cold]
+pub fn is_called_by_mpi4py() -> bool {
+    let own = file_of(is_called_by_mpi4py as *const () as usize);
+    let caller = return_addresses().into_iter().map(file_of).find(|file| *file != own);
+    caller.flatten().is_some_and(|(_, path)| python::is_mpi4pys(&path))
+}
+
 /// The whole chain counts, so a wrapper that is called from two places makes two sites, whichever
 /// file it is in. Python's own frames stand in for the interpreter's, which change as it optimises.
 pub fn current() -> Stack {

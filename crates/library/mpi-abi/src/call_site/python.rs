@@ -174,7 +174,7 @@ pub fn position() -> Option<u64> {
     inspect_frame(|frame| frame.hash_stack())
 }
 
-fn is_mpi4pys(path: &[u8]) -> bool {
+pub(super) fn is_mpi4pys(path: &[u8]) -> bool {
     let mut folders = path.rsplit(|&byte| byte == b'/').skip(1);
     folders.find(|&name| name != b"util" && name != b"futures").is_some_and(|it| it == b"mpi4py")
 }

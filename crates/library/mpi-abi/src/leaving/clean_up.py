@@ -177,7 +177,7 @@ def _causeway_files():
         found = [it for it in closable if is_stream(it) and is_writing(it)]
         others = [it for it in closable if not is_stream(it) and (has(it, "__exit__") or has(it, "__del__"))]
         others = [it for it in others if has(it, "__dict__")]  # Not generators, whose `close` unwinds them.
-        found += [it for it in others if has(it, "__exit__") and has(it, "__del__")]
+        found += [it for it in others if has(it, "__del__") and (has(it, "__exit__") or has(it, "write"))]
         while True:
             known = set(map(id, found))
             files = {id(it) for it in found if not is_standard(it) and type(it) not in (io.BytesIO, io.StringIO)}
