@@ -57,6 +57,7 @@ pub use clock::{now, program_time, with_raw_offset};
 pub use commands::{Fork, before_command, without_forks};
 pub use cpu::{BASELINE_VARIABLE, Cpu, UnknownFeature};
 pub use descriptors::WAITING;
+pub use descriptors::eviction_byte;
 pub use freeze::{Outcome, freeze};
 pub use identity::{DIRECTORIES_VARIABLE, DISKS_VARIABLE, Place, Translation, is_among_moved};
 pub use inventory::{Files, MappedFile, OpenFile, Usage};

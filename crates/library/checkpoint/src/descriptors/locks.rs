@@ -33,9 +33,22 @@ pub const WAITING: u8 = 1;
 
 /// Nothing tells when a lock that is merely watched has gone.
 const WATCH_PAUSE: Duration = Duration::from_millis(2);
-/// The other copy is killed at the verdict, unless its node is cut off.
+/// The other copy is killed at the verdict, unless its node is cut off. Home is then asked to drop its locks.
+const EVICTION_DELAY: Duration = Duration::from_millis(500);
 const WATCH_PATIENCE: Duration = Duration::from_secs(5);
 const SILENT_WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// Markers begin here, at multiples of four.
+const MARKERS_START: i64 = 1 << 62;
+/// The copy that lives locks the byte this far after the other's marker, to say that the other never runs again.
+const EVICTION_OFFSET: i64 = 2;
+
+/// If a lock on this byte is a copy's marker, the byte whose lock says that the copy has lost its move.
+pub fn eviction_byte(marker: u64) -> Option<u64> {
+    let is_marker =
+        i64::try_from(marker).is_ok_and(|it| it >= MARKERS_START && it & EVICTION_OFFSET == 0);
+    is_marker.then_some(marker | EVICTION_OFFSET as u64)
+}
 
 /// HDF5 locks a new file before it writes the signature, which in a cloud is round trips later. An agent waits
 /// a little longer than this for a survey.
@@ -266,7 +279,8 @@ pub struct Locks {
 impl Locks {
     pub fn new(purpose: Purpose) -> Locks {
         let unique = sys::clock_nanoseconds(MONOTONIC) ^ i64::from(std::process::id()) << 39;
-        let markers = (purpose != Purpose::Snapshot).then_some(1 << 62 | unique & ((1 << 61) - 1));
+        let markers =
+            (purpose != Purpose::Snapshot).then_some(MARKERS_START | unique & ((1 << 61) - 4));
         Locks { held: List::new(), markers: Cell::new(markers) }
     }
 
@@ -354,13 +368,22 @@ impl Locks {
                 && (range.l_type, range.l_start) == (libc::F_RDLCK as i16, markers + other as i64)
         };
         self.on_markers(own, libc::F_OFD_SETLK, libc::F_UNLCK);
-        let deadline = clock::now() + WATCH_PATIENCE;
-        while clock::now() < deadline {
-            self.on_markers(other, libc::F_OFD_GETLK, libc::F_WRLCK);
-            if !self.held.iter().any(is_marked) {
-                return;
+        let goes_within = |patience| {
+            let deadline = clock::now() + patience;
+            while clock::now() < deadline {
+                self.on_markers(other, libc::F_OFD_GETLK, libc::F_WRLCK);
+                if !self.held.iter().any(is_marked) {
+                    return true;
+                }
+                std::thread::sleep(WATCH_PAUSE);
             }
-            std::thread::sleep(WATCH_PAUSE);
+            false
+        };
+        if !goes_within(EVICTION_DELAY) {
+            let eviction = markers + other as i64 + EVICTION_OFFSET;
+            self.on_byte(eviction, libc::F_OFD_SETLK, libc::F_RDLCK);
+            goes_within(WATCH_PATIENCE);
+            self.on_byte(eviction, libc::F_OFD_SETLK, libc::F_UNLCK);
         }
     }
 
@@ -371,9 +394,12 @@ impl Locks {
     /// Where a file system refuses this, the copies just do not wait for each other.
     fn on_markers(&self, owner: Owner, command: i32, kind: i32) {
         let Some(markers) = self.markers.get() else { return };
+        self.on_byte(markers + owner as i64, command, kind);
+    }
+
+    fn on_byte(&self, l_start: i64, command: i32, kind: i32) {
         on_each(self.held.iter(), |held| {
             let (l_type, l_whence) = (kind as i16, libc::SEEK_SET as i16);
-            let l_start = markers + owner as i64;
             held.range.set(libc::flock { l_type, l_whence, l_start, l_len: 1, l_pid: 0 });
             (
                 libc::SYS_fcntl,

@@ -13,7 +13,9 @@ use causeway_watch::mounted::GROUP;
 use rustix::event::{PollFd, PollFlags};
 use rustix::fs::{FileType, OFlags, StatFs, Timespec};
 
-pub use self::locks::{CREATION_PATIENCE, Lock, WAITING, check_mapped_locks, in_creation};
+pub use self::locks::{
+    CREATION_PATIENCE, Lock, WAITING, check_mapped_locks, eviction_byte, in_creation,
+};
 use self::objects::ObjectKind;
 pub use self::objects::may_be_pair;
 pub use self::probing::are_duplicates;

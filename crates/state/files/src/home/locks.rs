@@ -38,6 +38,8 @@ pub struct Locks {
     granted: HashMap<Handle, File>,
     /// The owners that wait for a record lock, each with the handle through which it asked.
     waiting: HashMap<u64, (Handle, Arc<Wait>)>,
+    /// The handles of ranks that are being moved, each with the byte whose lock evicts it.
+    moving: HashMap<Handle, Records>,
 }
 
 /// The open file that holds one owner's record locks.
@@ -88,6 +90,12 @@ impl Locks {
             return Ok(rustix::fs::flock(file, operation)?);
         };
         self.waiting.remove(&owner);
+        if let Some(byte) = causeway_checkpoint::eviction_byte(*bytes.start()) {
+            match lock {
+                Lock::Shared => self.moving.insert(handle, Records { owner, bytes: byte..=byte }),
+                Lock::Exclusive | Lock::None => self.moving.remove(&handle),
+            };
+        }
         let key = (locked_file(open), owner);
         if !self.holders.contains_key(&key) {
             if lock == Lock::None {
@@ -193,18 +201,35 @@ impl Locks {
         Ok(Answer::Bytes([open.handles(), waiters].map(usize::to_le_bytes).concat().into()))
     }
 
+    pub fn has_moving(&self) -> bool {
+        !self.moving.is_empty()
+    }
+
+    /// Drops the locks of a copy that has lost its move. In a cut its node cannot.
+    pub fn drop_if_evicted(&mut self, handle: Handle, open: &OpenFile) {
+        if let Some(records) = self.moving.get(&handle)
+            && let Ok(Answer::Conflict(Lock::Shared, bytes)) =
+                self.find_conflict(open, Lock::Exclusive, records.clone())
+            && bytes == records.bytes
+        {
+            self.drop_handle(handle, open);
+        }
+    }
+
     pub fn drop_owner(&mut self, open: &OpenFile, owner: u64) {
         self.holders.remove(&(locked_file(open), owner));
         self.waiting.remove(&owner);
     }
 
     pub fn drop_handle(&mut self, handle: Handle, open: &OpenFile) {
-        self.holders.retain(|_, holder| holder.handle != handle);
         self.waiting.retain(|_, (through, _)| *through != handle);
         self.queued.remove(&handle);
         self.granted.remove(&handle);
+        self.moving.remove(&handle);
         // The caches may go on reading through this descriptor, so closing it would not be enough.
         let _ = open.file.unlock();
+        // A moved rank runs on as soon as its old copy's marker is gone, so that goes last.
+        self.holders.retain(|_, holder| holder.handle != handle);
     }
 }
 

@@ -221,6 +221,7 @@ impl Server {
         let mut reader = reader.cast::<Call>();
         self.begin_search();
         let session = self.session((node, id), timeline);
+        let evictions = sessions::watch_evictions(session.clone());
         // The next calls arrive and are decoded while one runs.
         let (arrived, calls) = mpsc::channel(running::CALLS_AHEAD_MAX);
         let room = Arc::new(Semaphore::new(BYTES_AHEAD_MAX as usize));
@@ -258,7 +259,10 @@ impl Server {
                 };
             }
         };
-        tokio::try_join!(receive, run, deliver).map(drop)
+        tokio::select! {
+            served = async { tokio::try_join!(receive, run, deliver) } => served.map(drop),
+            failed = evictions => failed,
+        }
     }
 
     /// How many calls each node's ranks have had to wait for since this was last asked.

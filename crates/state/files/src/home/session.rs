@@ -53,6 +53,16 @@ impl Session {
         *self = Self { has_ended: true, ..Self::default() };
     }
 
+    pub fn has_moving_locks(&self) -> bool {
+        self.locks.has_moving()
+    }
+
+    pub fn drop_evicted_locks(&mut self) {
+        for (&handle, file) in &self.files.open {
+            self.locks.drop_if_evicted(handle, file);
+        }
+    }
+
     /// Runs a call, or repeats its reply. A call whose reply the mount has already gets none.
     pub fn answer(&mut self, home: &Home, admission: &Admission, call: Call) -> Option<Reply> {
         while self.replies.pop_front_if(|reply| reply.number < call.answered).is_some() {}

@@ -1,13 +1,30 @@
 //! The mounts that home serves. When one is gone, its open files, locks and leases end together.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use causeway_wire::{NodeId, Timeline};
 
 use super::Server;
 use super::leases::SessionId;
 use super::session::Session;
+
+/// Nothing tells of a new lock.
+const EVICTION_PERIOD: Duration = Duration::from_secs(1);
+
+/// Frees the locks of a mount's copies that have lost their moves, for as long as it is polled.
+pub(super) async fn watch_evictions(session: Arc<Mutex<Session>>) -> io::Result<()> {
+    loop {
+        tokio::time::sleep(EVICTION_PERIOD).await;
+        if session.try_lock().is_ok_and(|session| session.has_moving_locks()) {
+            let session = session.clone();
+            tokio::task::spawn_blocking(move || session.lock().unwrap().drop_evicted_locks())
+                .await?;
+        }
+    }
+}
 
 impl Server {
     /// A node has one mount at a time, so a new one has outlived the others.
