@@ -1,6 +1,6 @@
 # In a cut, a rank that has come home runs into its own old copy's file lock
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/control/a-cut-after-a-move-makes-a-rank-meet-its-own-old-lock`
 - Rank: 2 (model-labelled)
 - Group: clocks
@@ -12,3 +12,6 @@
 - The tester's cause: checkpoint/src/descriptors/locks.rs:357 waits only 5 s for the other copy's lock, which the console keeps until the cut heals.
 - The tester's remedy: Have the console drop a dead copy's locks at the verdict, or wait without limit.
 - Repeats at 953f10fe: 4 of 4; control right 2 of 2
+- Cause: as the tester said
+- Fix: the copy that lives locks a byte that says so, and home then drops the other's locks
+- See also: [the design](../limits-that-count-no-cut.md)

@@ -1,6 +1,6 @@
 # A cut of 20 s kills the command that saves a spawned rank's result
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/control/a-cut-of-20-seconds-kills-a-spawned-ranks-last-command`
 - Rank: 1 (model-labelled)
 - Group: clocks
@@ -12,3 +12,6 @@
 - The tester's cause: keeper/src/process/commands.rs:68 counts wall time against the 20 s. Leavers, ranks after a SIGTERM and the ten-minute limit have the same clock (read).
 - The tester's remedy: Stop such clocks while the agent cannot reach the console.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+- Cause: as the tester said
+- Fix: the agent tells the keeper of a cut, which stops the commands' clock
+- See also: [the design](../limits-that-count-no-cut.md)

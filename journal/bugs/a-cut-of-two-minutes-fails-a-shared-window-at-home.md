@@ -1,6 +1,6 @@
 # A cloud's cut of two minutes fails a shared window between two ranks at home
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/control/a-cut-of-two-minutes-fails-a-shared-window-at-home`
 - Rank: 3 (model-labelled)
 - Group: clocks
@@ -12,3 +12,6 @@
 - The tester's cause: library/mpi/src/window/reunion.rs:32 counts polls whatever the reason for the wait.
 - The tester's remedy: Count no time in a cut or without a leader; fail only on a lasting refusal.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+- Cause: as the tester said
+- Fix: a poll does not count if any of the ranks sees one of the job's domains cut off
+- See also: [the design](../limits-that-count-no-cut.md)

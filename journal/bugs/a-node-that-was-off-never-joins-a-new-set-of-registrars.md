@@ -1,6 +1,6 @@
 # A cloud node that was switched off never joins a new set of registrars
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/control/a-node-that-was-off-never-joins-a-new-set-of-registrars`
 - Rank: 3 (model-labelled)
 - Group: lineage
@@ -12,3 +12,6 @@
 - The tester's cause: membership/src/replica.rs:174 guards marks that membership-driver/src/follower.rs:77 inherits with no process left.
 - The tester's remedy: Drop the marks of jobs that have no keeper or image on the node.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+- Cause: as the tester said
+- Fix: an agent that finds no process follows a new lineage, and shelves its images
+- See also: [the design](../a-log-that-was-set-back.md)

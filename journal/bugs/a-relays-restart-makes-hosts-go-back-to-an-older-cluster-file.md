@@ -1,6 +1,6 @@
 # A relay's restart makes nodes go back to an older cluster file, and they never return
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/control/a-relays-restart-makes-hosts-go-back-to-an-older-cluster-file`
 - Rank: 2 (model-labelled)
 - Group: witness
@@ -12,3 +12,6 @@
 - The tester's cause: net/mesh/src/roster.rs:157: with no relay, a file that differs from the one at the host's start overrides all later news.
 - The tester's remedy: Give the file a version, or only add a file's addresses to those known.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+- Cause: as the tester said
+- Fix: a host with no relay tries the file's relays and those that it knew, in turn if they contradict each other
+- See also: [the design](../which-relay-may-speak-against-a-node.md)

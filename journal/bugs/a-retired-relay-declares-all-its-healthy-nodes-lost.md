@@ -1,6 +1,6 @@
 # A relay that is taken out of the cluster file declares all its healthy nodes lost
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/control/a-retired-relay-declares-all-its-healthy-nodes-lost`
 - Rank: 1 (model-labelled)
 - Group: witness
@@ -12,3 +12,6 @@
 - The tester's cause: membership-driver/src/follower.rs:188: agents drop an unlisted relay at once, but the leader still takes it for a witness (coordinator/domains.rs:173).
 - The tester's remedy: Count only listed relays as witnesses, and let an unlisted one exit.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause: as the tester said
+- Fix: registrars close the link of a relay that the cluster file does not list
+- See also: [the design](../which-relay-may-speak-against-a-node.md)

@@ -1,6 +1,6 @@
 # A cut of 20 s makes the console undo a good `grow`
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/control/a-short-cut-makes-a-good-grow-go-back`
 - Rank: 2 (model-labelled)
 - Group: clocks
@@ -12,3 +12,6 @@
 - The tester's cause: resize/src/review.rs:78 divides by wall time, in which the ranks waited for the cut. It watches for five minutes.
 - The tester's remedy: Discard readings that span a cut, or any time without a leader or relay.
 - Repeats at 953f10fe: 2 of 2; control right 1 of 1
+- Cause: as the tester said
+- Fix: the review starts afresh after a cut
+- See also: [the design](../limits-that-count-no-cut.md)

@@ -1,6 +1,6 @@
 # After a restore, `run` exits with 0 for another job that got its id
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/control/run-exits-with-another-jobs-success-after-the-registrars-are-set-back`
 - Rank: 2 (model-labelled)
 - Group: lineage
@@ -12,3 +12,6 @@
 - The tester's cause: membership/src/replica.rs:60 compares only hashes, and chain.rs:55 agrees with any version that the other job has forgotten.
 - The tester's remedy: Compare the job's token wherever an id is trusted: watches, feeds, bookmarks, signals and cancels.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause: as the tester said
+- Fix: a watched job must keep its token
+- See also: [the design](../a-log-that-was-set-back.md)

@@ -1,6 +1,6 @@
 # `run` hangs for good, in silence, if the registrars' restored backup is two elections old
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/control/run-hangs-for-good-if-the-restored-backup-is-two-elections-old`
 - Rank: 2 (model-labelled)
 - Group: lineage
@@ -12,3 +12,6 @@
 - The tester's cause: membership/src/requester.rs:102 closes the link to any leader of the same lineage with a lower term, for ever. Detached consoles, `attach` and `supply` share it (read).
 - The tester's remedy: When only a lower term has answered for some seconds, take the log for set back.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+- Cause: as the tester said
+- Fix: a command follows an earlier term once only that has led for 6 s and 20 links
+- See also: [the design](../a-log-that-was-set-back.md)
