@@ -9,3 +9,6 @@
 - Cause: nothing tells that name from one that a slower rank has yet to write.
 
 [2b934b00](../work-set-aside.md) counts each rank's names of a series, which needs a message from a mount before each new name. [Stand-ins](../gaps-in-the-rule-on-inputs.md#catching-up) need none, and so must leave out names that differ only in digits.
+
+This most likely keeps `tests/independent/run --defaults` out of CI too. Its ranks race for names such as `taken-STEP-RANK`, and a replay has other winners. As it stands it failed two runs of three. With a wait
+for the replay before its last order, three runs of four had not ended after 210 s, and the fourth was stopped for an earlier order.
