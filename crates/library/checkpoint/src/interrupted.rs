@@ -4,17 +4,15 @@
 //! just made again. A transfer that was cut short, and a wait with a relative time, go on as a [`Continuation`].
 
 mod continuation;
+mod transfer;
 
 use std::time::Duration;
 
 use libc::{REG_R10, REG_R11, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, user_regs_struct};
-use rustix::fs::FileType;
 
 use self::continuation::Continuation;
 use crate::clock;
-use crate::identity::Place;
-use crate::shared::text::Text;
-use crate::tracer::{Tracee, WORD_BYTES};
+use crate::tracer::Tracee;
 
 const SYSCALL_BYTES: u64 = 2;
 
@@ -28,8 +26,6 @@ const EINTR: i64 = -libc::EINTR as i64;
 const ENDED_BY_ANY_HANDLER: u64 = u64::from_le_bytes(*b"cw-eintr");
 const ENDED_UNLESS_RESTARTING: u64 = u64::from_le_bytes(*b"cw-again");
 
-/// The major number of /dev/zero and /dev/urandom.
-const MEMORY_DEVICES: u32 = 1;
 const MILLISECOND_NANOSECONDS: u128 = 1_000_000;
 
 /// A call's number, and the arguments that a continuation may change.
@@ -65,6 +61,8 @@ enum Rest {
     Pointing([u64; 4], usize, [u64; 2]),
     /// The end of one buffer of a vector, and then the buffers that follow.
     Vector { arguments: [u64; 4], end: [u64; 2], next: [u64; 4] },
+    /// The same for a `msghdr`, whose address and control data have gone with its first bytes.
+    Message { end: [u64; 2], following: Option<[u64; 2]> },
 }
 
 /// The registers with which a thread is to take the stop signal, or nothing if it must not take it yet.
@@ -89,7 +87,7 @@ pub fn mend(thread: Tracee, given: user_regs_struct) -> Option<user_regs_struct>
     };
     progress.bytes += result.max(0) as u64;
     let rest = if progress.bytes > 0 {
-        let Some(rest) = rest_of_transfer(thread, call, progress.bytes) else { return Some(given) };
+        let Some(rest) = transfer::rest(thread, call, progress.bytes) else { return Some(given) };
         Some(rest)
     } else {
         rest_of_wait(thread, call, &mut progress.deadline)
@@ -107,48 +105,6 @@ pub fn mend(thread: Tracee, given: user_regs_struct) -> Option<user_regs_struct>
     }
     (registers.rcx, registers.orig_rax) = (registers.rip + SYSCALL_BYTES, u64::MAX);
     Some(registers)
-}
-
-/// Nothing if the call is whole, or may end early by its nature. Where a write was short for another reason, as
-/// on a full disk, its rest fails, and the program gets the same count.
-fn rest_of_transfer(thread: Tracee, call: Call, done: u64) -> Option<Rest> {
-    let [first, second, third, fourth] = call.arguments;
-    let fills_its_buffer = || {
-        let link = Text::<48>::format(format_args!("/proc/{}/fd/{}", thread.id, first as i32));
-        Place(libc::AT_FDCWD, link.as_c_str().as_ptr(), 0).unwatched_status().is_some_and(|file| {
-            let kind = FileType::from_raw_mode(file.stx_mode.into());
-            kind.is_file() || kind.is_char_device() && file.stx_rdev_major == MEMORY_DEVICES
-        })
-    };
-    let left = |whole: u64| whole.checked_sub(done).filter(|&left| left > 0);
-    let (is_vector, is_read, has_offset) = match call.number {
-        libc::SYS_getrandom => {
-            return Some(Rest::Plain([first + done, left(second)?, third, fourth]));
-        }
-        libc::SYS_write | libc::SYS_sendto => (false, false, false),
-        libc::SYS_pwrite64 => (false, false, true),
-        libc::SYS_writev => (true, false, false),
-        libc::SYS_pwritev | libc::SYS_pwritev2 => (true, false, fourth as i64 >= 0),
-        libc::SYS_read => (false, true, false),
-        libc::SYS_pread64 => (false, true, true),
-        libc::SYS_readv => (true, true, false),
-        libc::SYS_preadv | libc::SYS_preadv2 => (true, true, fourth as i64 >= 0),
-        _ => return None,
-    };
-    let offset = |bytes: u64| if has_offset { fourth + bytes } else { fourth };
-    let rest = if is_vector {
-        let (mut whole, entry) = (0, |index: u64| second + index * 2 * WORD_BYTES);
-        (0..third).find_map(|index| {
-            let [start, length] = thread.read(entry(index))?;
-            whole += length;
-            let end = [start + length - left(whole)?, left(whole)?];
-            let next = [first, entry(index + 1), third - index - 1, offset(whole)];
-            Some(Rest::Vector { arguments: [first, 0, 1, offset(done)], end, next })
-        })?
-    } else {
-        Rest::Plain([first, second + done, left(third)?, offset(done)])
-    };
-    (!is_read || fills_its_buffer()).then_some(rest)
 }
 
 /// Nothing if the call can be made again as it is. A wait that does not say how much of its time is left is taken

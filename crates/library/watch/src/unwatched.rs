@@ -19,12 +19,13 @@ pub const SHOW: u32 = 0x6357_5407;
 /// The filter lets a send with this flag through. It is `MSG_RST`, which no protocol reads.
 pub const OWN_SEND: SendFlags = SendFlags::from_bits_retain(libc::MSG_RST as u32);
 
-pub const PASSING: [c_long; 5] = [
+pub const PASSING: [c_long; 6] = [
     libc::SYS_newfstatat,
     libc::SYS_fstat,
     libc::SYS_statx,
     libc::SYS_readlinkat,
     libc::SYS_getdents64,
+    libc::SYS_getxattr,
 ];
 
 /// Makes one of the passing calls. This is safe in a signal handler.

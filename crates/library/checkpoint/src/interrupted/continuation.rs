@@ -14,6 +14,8 @@ const RED_ZONE_BYTES: usize = 128;
 const WORDS: usize = size_of::<Continuation>() / size_of::<u64>();
 const DEPTH_BYTES: u64 = (size_of::<Continuation>() + RED_ZONE_BYTES) as u64;
 
+type Message = [u64; size_of::<libc::msghdr>() / size_of::<u64>()];
+
 /// It lies on the thread's stack, just below the red zone.
 #[repr(C)]
 pub struct Continuation {
@@ -24,6 +26,8 @@ pub struct Continuation {
     next: [u64; 4],
     /// A time or a buffer, to which an argument points.
     operand: [u64; 2],
+    /// A `msghdr` for each part of a message.
+    messages: [Message; 2],
     /// In nanoseconds, or zero.
     deadline: u64,
     number: i64,
@@ -48,15 +52,17 @@ impl Continuation {
             whole_part: u64::MAX,
             next: [0; 4],
             operand: [0; 2],
+            messages: Default::default(),
             deadline: progress.deadline.map_or(0, nanoseconds),
             number: call.number,
             arguments: call.arguments,
             flags: registers.eflags,
             return_address: registers.rip,
         };
+        let operand_address = address + offset_of!(Continuation, operand) as u64;
         let mut point = |mut arguments: [u64; 4], place: usize, operand| {
             record.operand = operand;
-            arguments[place] = address + offset_of!(Continuation, operand) as u64;
+            arguments[place] = operand_address;
             arguments
         };
         let arguments = match rest {
@@ -65,6 +71,20 @@ impl Continuation {
             Rest::Vector { arguments, end, next } => {
                 (record.whole_part, record.next) = (end[1], next);
                 point(arguments, 1, end)
+            }
+            Rest::Message { end, following } => {
+                let [descriptor, _, flags, unused] = call.arguments;
+                let arguments = |part: usize| {
+                    let place = offset_of!(Continuation, messages) + part * size_of::<Message>();
+                    [descriptor, address + place as u64, flags, unused]
+                };
+                let message = |[entries, count]: [u64; 2]| [0, 0, entries, count, 0, 0, 0];
+                (record.operand, record.messages[0]) = (end, message([operand_address, 1]));
+                if let Some(following) = following {
+                    (record.whole_part, record.next) = (end[1], arguments(1));
+                    record.messages[1] = message(following);
+                }
+                arguments(0)
             }
         };
         // SAFETY: the record is so many integers.
