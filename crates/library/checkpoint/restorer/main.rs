@@ -1,7 +1,9 @@
 //! The program that turns into a moved process.
 //!
 //!     restorer probe
-//!     restorer namespaces|own-system-v|hosts-system-v|plain GREETING_VARIABLE AGE_NANOSECONDS [PATH REPLACEMENT]...
+//!     restorer namespaces|own-system-v|hosts-system-v|plain GREETING_VARIABLE AGE MONOTONIC BOOTTIME [PATH REPLACEMENT]...
+//!
+//! The three numbers are nanoseconds: how old the image is, and what the clocks here showed when it was made.
 //!
 //! It reads an image from descriptor 3, unmaps everything but itself, rebuilds the image's memory
 //! and jumps into it, having forked once for each relative of the rank. It has no C library, so there is no heap, TLS or rseq area to undo.
@@ -21,12 +23,13 @@ mod vdso;
 use core::convert::Infallible;
 
 use runtime::Arguments;
+use shared::clocks::{Clocks, signed};
 use shared::image::{
     ABANDONED, ACCEPTED, HOSTS_SYSTEM_V, Handoff, Header, OPENINGS_MAX, OWN_SYSTEM_V,
     PROCESSES_MAX, ROLLBACK_VARIABLE, Record,
     STREAM_DESCRIPTOR, frame_layout,
 };
-use shared::sys::{self, MONOTONIC};
+use shared::sys;
 use shared::text::{Failure, Text, failure, number};
 
 fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
@@ -45,11 +48,12 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
 
     let age = arguments.get(3).and_then(|digits| number(digits, 10)).filter(|age| *age < 1 << 62);
     let age_nanoseconds = age.ok_or_else(|| failure!("the restorer was given no age"))? as i64;
+    let reading = |at| arguments.get(at).and_then(signed).ok_or_else(|| failure!("the restorer was given no time"));
+    let [monotonic, boottime] = [reading(4)?, reading(5)?];
 
     let mut stream = memory::Stream::default();
     let mut header = read_header(&mut stream)?;
-    header.monotonic_nanoseconds += age_nanoseconds;
-    header.boottime_nanoseconds += age_nanoseconds;
+    let leads = Clocks([header.monotonic_nanoseconds - monotonic, header.boottime_nanoseconds - boottime]);
 
     let mut handoff = Handoff {
         keeps_ids,
@@ -64,10 +68,9 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
         greeting: Text::from_bytes(greeting),
     };
     if keeps_ids {
-        handoff.borrowed_capabilities = namespaces::enter(&header)? || has_system_v && !namespaces::is_root();
+        handoff.borrowed_capabilities = namespaces::enter(&header, leads)? || has_system_v && !namespaces::is_root();
     } else {
-        handoff.clock_step_nanoseconds =
-            header.monotonic_nanoseconds - sys::clock_nanoseconds(MONOTONIC);
+        handoff.clock_step_nanoseconds = header.monotonic_nanoseconds - monotonic;
     }
 
     let part = tree::grow(&header)?;
@@ -81,7 +84,7 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
     memory::unmap_all_but_the_restorer()?;
     let is_replaced = |inode| handoff.is_replaced(inode);
     handoff.executable =
-        memory::map(&mut stream, header.executable, |path| arguments.replacement(4, path), is_replaced)?;
+        memory::map(&mut stream, header.executable, |path| arguments.replacement(6, path), is_replaced)?;
     memory::fill(&mut stream)?;
     handoff.channels = part.end_turn()?;
     // Nothing of the image is trusted until the agent has checked all of it.

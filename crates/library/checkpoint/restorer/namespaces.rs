@@ -15,11 +15,10 @@ use core::ffi::CStr;
 use core::fmt;
 
 use crate::linux;
+use crate::shared::clocks::{Clocks, SECOND};
 use crate::shared::image::{Header, NUMBERS_DESCRIPTOR, NUMBERS_NAME, Record, STREAM_DESCRIPTOR};
-use crate::shared::sys::{self, Attempt, BOOTTIME, Errno, File, MONOTONIC, PASS, SignalInfo, syscall};
-use crate::shared::text::{Failure, Text, number, words};
-
-const SECOND: i64 = 1_000_000_000;
+use crate::shared::sys::{self, Attempt, Errno, File, PASS, SignalInfo, syscall};
+use crate::shared::text::{Failure, Text, number};
 
 /// Exits with status zero if this node allows all that [`enter`] does.
 pub fn probe() -> Result<Infallible, Failure> {
@@ -27,16 +26,14 @@ pub fn probe() -> Result<Infallible, Failure> {
     let _stream = File::open(c"/", File::READ_ONLY).or_cannot("open /")?;
     let mut header = Header::zeroed();
     header.pid = 2;
-    header.monotonic_nanoseconds = SECOND;
-    header.boottime_nanoseconds = SECOND;
-    enter(&header)?;
+    enter(&header, Clocks([SECOND; 2]))?;
     sys::exit(0)
 }
 
 /// Returns in the process that will become the image, and says whether it has a new user namespace.
-pub fn enter(header: &Header) -> Result<bool, Failure> {
+pub fn enter(header: &Header, leads: Clocks) -> Result<bool, Failure> {
     let borrowed_capabilities = unshare()?;
-    continue_clocks(header)?;
+    shift_clocks(leads)?;
     name_host(&header.host_name)?;
     set_action(linux::SIGCHLD, linux::SIG_DFL);
 
@@ -145,23 +142,12 @@ fn unshare() -> Result<bool, Failure> {
     Ok(true)
 }
 
-/// Makes the clocks go on from where the source's stood. The time that the image takes still counts.
-fn continue_clocks(header: &Header) -> Result<(), Failure> {
-    let mut offsets = [0; 2];
-    let mut places = offsets.iter_mut();
+/// Puts the new namespace's clocks so far ahead of this process's.
+fn shift_clocks(leads: Clocks) -> Result<(), Failure> {
     // Offsets count from the machine's clocks, and this process may have some already.
-    sys::each_line(format_args!("/proc/self/timens_offsets"), |line| {
-        let parse = |word| core::str::from_utf8(word).ok()?.parse::<i64>().ok();
-        let mut numbers = words(line).skip(1).filter_map(parse);
-        if let Some(place) = places.next() {
-            *place = numbers.next().unwrap_or(0) * SECOND + numbers.next().unwrap_or(0);
-        }
-        Ok(())
-    })?;
-    let clocks =
-        [(MONOTONIC, header.monotonic_nanoseconds), (BOOTTIME, header.boottime_nanoseconds)];
-    for ((clock, saved), present) in clocks.into_iter().zip(offsets) {
-        let offset = saved - sys::clock_nanoseconds(clock) + present;
+    let present = Clocks::namespace_offsets();
+    for (at, clock) in Clocks::IDS.into_iter().enumerate() {
+        let offset = leads.0[at] + present.0[at];
         let (seconds, nanoseconds) = (offset.div_euclid(SECOND), offset.rem_euclid(SECOND));
         write(c"/proc/self/timens_offsets", format_args!("{clock} {seconds} {nanoseconds}\n"))?;
     }

@@ -11,6 +11,7 @@ pub use crate::mappings::{SHIPPED_DIRECTORY, parse_segment};
 pub use crate::replaced::is_on_overlay;
 pub use crate::segments::exchange::{ASK, OFFER, receive_descriptor, send_descriptor};
 pub use crate::segments::holdings::is_segment;
+pub use crate::shared::clocks::Clocks;
 pub use crate::shared::image::{
     ABANDONED, ACCEPTED, HOLDINGS, INVENTORY, KEEPER_NAME, READY, REFUSAL, ROLLBACK_VARIABLE,
 };
@@ -45,13 +46,22 @@ pub enum Mode {
     Plain,
 }
 
+/// When an image was made, as its target reckons.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Taken {
+    /// By the clocks of the restorer's parent.
+    pub at: Clocks,
+    /// How long ago that is.
+    pub age: Duration,
+}
+
 /// The restorer's arguments. The new copy gets the value of `greeting_variable`, and maps the second
 /// path of each replacement where the image names the first. Any other mapped file must be the very
-/// file that the source had, and not a copy. Its clocks go on by the image's `age`.
+/// file that the source had, and not a copy. Its clocks go on from where they stood when the image was `taken`.
 pub fn restorer_arguments(
     (mode, system_v): (Mode, SystemVUse),
     greeting_variable: &str,
-    age: Duration,
+    taken: Taken,
     replacements: impl IntoIterator<Item = (OsString, OsString)>,
 ) -> Vec<OsString> {
     let mode = match (mode, system_v) {
@@ -61,8 +71,13 @@ pub fn restorer_arguments(
         (_, SystemVUse::Hosts) => HOSTS_SYSTEM_V,
     };
     let pairs = replacements.into_iter().flat_map(<[OsString; 2]>::from);
-    let age = age.as_nanos().to_string();
-    [mode, greeting_variable, &age].map(OsString::from).into_iter().chain(pairs).collect()
+    let age = taken.age.as_nanos().to_string();
+    let [monotonic, boottime] = taken.at.0.map(|reading| reading.to_string());
+    [mode, greeting_variable, &age, &monotonic, &boottime]
+        .map(OsString::from)
+        .into_iter()
+        .chain(pairs)
+        .collect()
 }
 
 /// Whether a restorer with these arguments must be started in an IPC namespace.

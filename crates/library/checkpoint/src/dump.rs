@@ -207,7 +207,7 @@ fn protect(span: Span, protection: usize) -> Result<(), Errno> {
 }
 
 /// Whether a page can be read. One past the end of its file cannot.
-fn is_backed(page: usize, region: &Region) -> bool {
+pub fn is_backed(page: usize, region: &Region) -> bool {
     // SAFETY: this only faults the page in.
     let touch = || unsafe { syscall!(libc::SYS_madvise, page, PAGE, libc::MADV_POPULATE_READ) };
     region.name == b"[vdso]" || touch() != Err(Errno(libc::EFAULT))

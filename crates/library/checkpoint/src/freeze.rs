@@ -115,7 +115,7 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     let directory = Directory::save()?;
     crate::temporary::await_neighbours()?;
     let mut temporary = TemporaryFiles::list()?;
-    let mut segments = Segments::divide(stream.as_raw_fd(), &mut temporary)?;
+    let (mut segments, stopped_at) = Segments::divide(stream.as_raw_fd(), &mut temporary)?;
     temporary.note_versions()?;
     let mut inventory = Inventory::begin(directory.path.bytes(), &[], &temporary)?;
     let descriptors = Descriptors::save(stream.as_raw_fd(), purpose, &temporary, &mut inventory)?;
@@ -135,6 +135,9 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     };
     let mut header = carried.process.header(&parking, vdso, in_handler);
     tree.add_to(&mut header);
+    if let Some(clocks) = stopped_at {
+        [header.monotonic_nanoseconds, header.boottime_nanoseconds] = clocks.0;
+    }
 
     let listed = [&image::INVENTORY, &inventory.bytes().len().to_le_bytes(), inventory.bytes()];
     listed

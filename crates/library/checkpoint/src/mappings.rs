@@ -1,5 +1,7 @@
 //! The address space: what each mapping is, and whether it can move.
 
+pub mod nameless;
+
 use crate::birth::Inode;
 use crate::procfs::{DELETED, MEMFD};
 use crate::replaced::is_replaced;
@@ -39,6 +41,8 @@ pub struct Region<'a> {
     pub advice: u64,
     /// The same for whether some of it is in swap.
     pub is_swapped: bool,
+    /// The same for whether it has pages that no longer show its file.
+    pub is_written: bool,
     pub is_shared: bool,
 }
 
@@ -58,12 +62,15 @@ pub fn each_with_advice(
     mut visit: impl FnMut(&Region) -> Result<(), Failure>,
 ) -> Result<(), Failure> {
     let (mut heading, mut is_swapped) = (Text::<{ 2 * PAGE }>::EMPTY, false);
+    let mut has_own_pages = false;
     each_line(format_args!("/proc/self/smaps"), |line| {
         let Some(flags) = line.strip_prefix(b"VmFlags:") else {
             if words(line).next().is_some_and(|first| !first.ends_with(b":")) {
                 heading = Text::from_bytes(line);
             } else if let Some(amount) = line.strip_prefix(b"Swap:") {
                 is_swapped = words(amount).next() != Some(b"0");
+            } else if let Some(amount) = line.strip_prefix(b"Anonymous:") {
+                has_own_pages = words(amount).next() != Some(b"0");
             }
             return Ok(());
         };
@@ -75,8 +82,25 @@ pub fn each_with_advice(
             None => 0,
         };
         let advice = words(flags).map(bit).sum();
-        visit(&Region { advice, is_swapped, ..Region::parse(heading.bytes())? })
+        let is_written = is_swapped || has_own_pages;
+        visit(&Region { advice, is_swapped, is_written, ..Region::parse(heading.bytes())? })
     })
+}
+
+/// The same for those that are `chosen`. It is quick if none is.
+pub fn each_chosen_with_advice(
+    chosen: impl Fn(&Region) -> bool,
+    mut visit: impl FnMut(&Region) -> Result<(), Failure>,
+) -> Result<(), Failure> {
+    let mut has_any = false;
+    each(|region| {
+        has_any |= chosen(region);
+        Ok(())
+    })?;
+    if !has_any {
+        return Ok(());
+    }
+    each_with_advice(|region| if chosen(region) { visit(region) } else { Ok(()) })
 }
 
 /// The file, if a line of /proc/PID/maps shows a shared mapping, as that of a segment is.
@@ -120,6 +144,7 @@ impl Region<'_> {
             inode,
             advice: 0,
             is_swapped: false,
+            is_written: false,
             is_shared,
         })
     }

@@ -4,6 +4,7 @@ use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use crate::attributes::Attributes;
+use crate::mappings::nameless::NamelessMappings;
 use crate::parking::Parking;
 use crate::shared::address::RESTORER;
 use crate::shared::image::{self, Handoff, Header, Record, Vdso};
@@ -22,6 +23,7 @@ pub fn has_moved() -> bool {
 
 pub struct ProcessState {
     attributes: Attributes,
+    nameless: NamelessMappings,
     timers: Timers,
     actions: Actions,
     raw_clock_lead: i64,
@@ -49,6 +51,7 @@ impl ProcessState {
         timers.note_pending(parking.seal()?)?;
         Ok(Self {
             attributes: Attributes::save()?,
+            nameless: NamelessMappings::save()?,
             timers,
             actions: Actions::save(),
             raw_clock_lead: clock::raw_lead(),
@@ -81,6 +84,8 @@ impl ProcessState {
         let _ = unsafe { rustix::mm::munmap(RESTORER.start as *mut _, RESTORER.len()) };
         crate::tree::admit_tracers();
         crate::system_v::note_arrival(handoff.is_with_host);
+        // The program's limit on the size of files must not hold yet.
+        self.nameless.restore()?;
         self.attributes.restore().and_then(|()| self.actions.restore())
     }
 

@@ -5,6 +5,7 @@
 
 pub mod exchange;
 pub mod holdings;
+mod votes;
 pub mod window;
 
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
@@ -13,10 +14,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use rustix::fs::{Mode, OFlags};
 
 use self::holdings::{Holding, Role};
+use self::votes::Tally;
 use self::window::Window;
 use crate::birth::Inode;
 use crate::descriptors::{Descriptors, Metadata, Room, open_as_owner, unnamed_file};
 use crate::list::List;
+use crate::shared::clocks::Clocks;
 use crate::shared::sys::{Attempt, PAGE, syscall};
 use crate::shared::text::{Failure, PathText, failure};
 use crate::temporary::TemporaryFiles;
@@ -73,14 +76,21 @@ impl Segments {
         Segments(List::new())
     }
 
-    /// Agrees with the process's company on who carries what.
-    pub fn divide(stream: RawFd, temporary: &mut TemporaryFiles) -> Result<Segments, Failure> {
-        let holdings = holdings::list(&[stream], &[], temporary)?;
+    /// Agrees with the process's company on who carries what and, if it may share anything, on when they stopped.
+    pub fn divide(
+        stream: RawFd,
+        temporary: &mut TemporaryFiles,
+    ) -> Result<(Segments, Option<Clocks>), Failure> {
+        let mut holdings = holdings::list(&[stream], &[], temporary)?;
+        votes::cast(&mut holdings, temporary)?;
         let roles = holdings::declare(stream, &holdings)?;
+        let tally = Tally::of(&holdings, &roles)?;
+        tally.adopt_outputs(temporary)?;
         let mut all = List::new();
         holdings
             .iter()
             .zip(roles.iter())
+            .filter(|(holding, _)| holding.vote().is_none())
             .try_for_each(|(&holding, &role)| all.push((holding, role)))?;
         all.sort_unstable_by_key(|(holding, role)| (holding.segment(), role.carries == 0));
         let mut segments = List::new();
@@ -113,7 +123,7 @@ impl Segments {
                 cargo: None,
             })?;
         }
-        Ok(Segments(segments))
+        Ok((Segments(segments), tally.stopped_at()))
     }
 
     /// Maps what the process carries. Call this once its own mappings have been listed.

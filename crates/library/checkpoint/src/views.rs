@@ -1,4 +1,4 @@
-//! Shared mappings of files that travel in the image. They must show the file that the new copy makes, and so
+//! Mappings of files that travel in the image. They must show the file that the new copy makes, and so
 //! are mapped once that is there.
 
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
@@ -10,7 +10,7 @@ use crate::birth::Inode;
 use crate::descriptors::{Descriptors, reopen};
 use crate::list::List;
 use crate::mappings::{self, Kind, Region};
-use crate::shared::image::{Mapping, Span};
+use crate::shared::image::{EXECUTE, Mapping, Span};
 use crate::shared::sys::{Attempt, Errno, syscall};
 use crate::shared::text::{Failure, PathText};
 use crate::system_v;
@@ -21,6 +21,7 @@ struct View {
     protection: usize,
     offset: usize,
     advice: u64,
+    is_shared: bool,
     file: Source,
 }
 
@@ -38,38 +39,45 @@ impl Views {
     pub const NONE: Views = Views(List::new());
 
     pub fn save(descriptors: &Descriptors, temporary: &TemporaryFiles) -> Result<Views, Failure> {
+        let mut code = List::new();
+        mappings::each(|region| match region.protection & EXECUTE {
+            0 => Ok(()),
+            _ => code.push(region.inode),
+        })?;
         let source = |region: &Region| match region.is_shared {
+            // Their own pages are in the image, and a library stays one file.
+            false
+                if region.is_written
+                    || !region.name.starts_with(b"/")
+                    || code.contains(&region.inode) =>
+            {
+                None
+            }
             true if system_v::is_attachment(region.name) => {
                 Some(Source::SystemV(region.inode.1 as i32))
             }
             true if matches!(region.classify(), Ok(Kind::Segment)) => {
                 Some(Source::Segment(region.inode))
             }
-            true if temporary.carries(region.name) => {
+            _ if temporary.carries(region.name) => {
                 Some(Source::Temporary(PathText::from_bytes(region.name)))
             }
-            true => descriptors.deleted(region.inode.1, region.name).map(Source::Deleted),
-            false => None,
+            _ => descriptors.deleted(region.inode.1, region.name).map(Source::Deleted),
         };
-        let (mut views, mut has_any) = (List::new(), false);
-        mappings::each(|region| {
-            has_any |= source(region).is_some();
-            Ok(())
+        let mut views = List::new();
+        let is_view = |region: &Region| source(region).is_some();
+        mappings::each_chosen_with_advice(is_view, |region| {
+            let Region { span, protection, offset, advice, is_shared, .. } = *region;
+            source(region).map_or(Ok(()), |file| {
+                views.push(View { span, protection, offset, advice, is_shared, file })
+            })
         })?;
-        if has_any {
-            mappings::each_with_advice(|region| {
-                let Region { span, protection, offset, advice, .. } = *region;
-                source(region).map_or(Ok(()), |file| {
-                    views.push(View { span, protection, offset, advice, file })
-                })
-            })?;
-        }
         Ok(Views(views))
     }
 
     /// The image keeps only the place of such a mapping.
     pub fn contains(&self, region: &Region) -> bool {
-        region.is_shared && self.0.iter().any(|view| view.span == region.span)
+        self.0.iter().any(|view| view.span == region.span)
     }
 
     /// Maps a segment's new file wherever the old one was.
@@ -131,7 +139,12 @@ impl View {
         let (start, length) = (self.span.start as *mut _, self.span.length());
         let (protection, flags) = (
             ProtFlags::from_bits_retain(self.protection as u32),
-            MapFlags::SHARED | MapFlags::FIXED,
+            MapFlags::FIXED
+                | if self.is_shared {
+                    MapFlags::SHARED
+                } else {
+                    MapFlags::PRIVATE | MapFlags::NORESERVE
+                },
         );
         // SAFETY: the restorer has kept this place free, and no other thread runs.
         unsafe { mm::mmap(start, length, protection, flags, file, self.offset as u64) }?;

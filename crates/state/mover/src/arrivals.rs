@@ -6,10 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{self, Write};
-use std::sync::{Arc, Mutex, RwLock};
+use std::sync::{Arc, Mutex, OnceLock, RwLock};
 use std::time::Duration;
 
-use causeway_checkpoint::carrier::PAGE;
+use causeway_checkpoint::carrier::{Clocks, PAGE, Taken};
 use causeway_wire::MemberId;
 use tokio::sync::{OnceCell, watch};
 use tokio::task::spawn_blocking;
@@ -37,6 +37,7 @@ pub struct Arrivals {
     offers: watch::Sender<Offers>,
     shares: OnceCell<Shares>,
     supplied: watch::Sender<BTreeSet<MemberId>>,
+    taken_at: OnceLock<Clocks>,
     pub(crate) pool: Arc<RwLock<Pool>>,
     pub(crate) exchange: Exchange,
 }
@@ -50,9 +51,18 @@ impl Arrivals {
             offers: watch::Sender::default(),
             shares: OnceCell::new(),
             supplied: watch::Sender::default(),
+            taken_at: OnceLock::new(),
             pool: Arc::default(),
             exchange: Exchange::default(),
         }
+    }
+
+    /// The first image's `age` dates them all, so ranks that had one clock and stopped together have one again.
+    pub(crate) fn date(&self, age: Duration) -> Taken {
+        let earlier = |now| now - age.as_nanos() as i64;
+        let at = *self.taken_at.get_or_init(|| Clocks(Clocks::read().0.map(earlier)));
+        let (Clocks([then, _]), Clocks([now, _])) = (at, Clocks::read());
+        Taken { at, age: age.min(Duration::from_nanos(now.abs_diff(then))) }
     }
 
     /// Counts one more rank against the node's `available` memory.

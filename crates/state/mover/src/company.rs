@@ -74,8 +74,13 @@ impl Seat {
         }
         let all = company.wait_for_all(|roll| roll.stopped.len());
         let late = |_| Refusal::new("another rank of its node has not stopped in time");
-        tokio::time::timeout(STOP_PATIENCE, all).await.map_err(late)??;
-        if let (Some(obstacle), _) = mover.examine(self.pid, own, &company.pids).await {
+        let have_stopped = tokio::time::timeout(STOP_PATIENCE, all).await.map_err(late)?;
+        let segments = Vec::from_iter(own.iter().copied().filter(|it| it.vote().is_none()));
+        // If a rank has failed, no image is used. One that only votes leaves it to that rank to say why.
+        if !segments.is_empty() {
+            have_stopped?;
+        }
+        if let (Some(obstacle), _) = mover.examine(self.pid, &segments, &company.pids).await {
             return Err(Refusal::new(obstacle));
         }
         let stopped = &company.roll.borrow().stopped;
@@ -100,8 +105,9 @@ impl Seat {
         // Any rank may send a signal. If one has failed, no image is used.
         let _ = self.company.wait_for_all(|roll| roll.sealed.len()).await;
         let done = |roll: &Roll| {
-            let is_done =
-                |(pid, held): &(&u32, &Vec<_>)| held.is_empty() || roll.read.contains(pid);
+            let is_done = |(pid, held): &(&u32, &Vec<Holding>)| {
+                held.iter().all(|it| it.vote().is_some()) || roll.read.contains(pid)
+            };
             roll.stopped.iter().filter(is_done).count()
         };
         if self.is_sharing { self.company.wait_for_all(done).await } else { Ok(()) }
@@ -114,15 +120,21 @@ impl Drop for Seat {
     }
 }
 
-/// The roles of one rank. A segment is read through the holding that reaches most of it.
+/// The roles of one rank. A segment is read through the holding that reaches most of it, and the highest vote wins.
 fn roles(
     stopped: &BTreeMap<u32, Vec<Holding>>,
     pid: u32,
     key: impl Fn(Segment) -> u64,
 ) -> Vec<Role> {
     let mut choices = BTreeMap::<_, (BTreeSet<u32>, Option<_>)>::new();
+    let mut results = BTreeMap::new();
     for (&holder, holdings) in stopped {
         for (at, holding) in holdings.iter().enumerate() {
+            if let Some(vote) = holding.vote() {
+                let result = results.entry(holding.segment()).or_default();
+                *result = vote.max(*result);
+                continue;
+            }
             let (holders, best) = choices.entry(holding.segment()).or_default();
             let choice = (holding.shortfall(), (holder, at));
             *best = Some(best.map_or(choice, |best| choice.min(best)));
@@ -130,6 +142,9 @@ fn roles(
         }
     }
     let role = |(at, holding): (usize, &Holding)| {
+        if holding.vote().is_some() {
+            return Role { key: results[&holding.segment()], sharers: 0, carries: 0 };
+        }
         let (holders, best) = &choices[&holding.segment()];
         let carries = best.is_some_and(|(.., carrier)| carrier == (pid, at)).into();
         Role { key: key(holding.segment()), sharers: holders.len() as u64 - 1, carries }

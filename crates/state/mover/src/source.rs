@@ -272,8 +272,9 @@ impl Mover {
         let (socket, theirs) = ImageSocket::pair()?;
         (&socket.0).write_all(&[purpose as u8])?;
         source.freeze(theirs.into()).await.map_err(unreachable_rank)?;
-        let segments = Holding::decode_all(&read_list(&socket, HOLDINGS).await?);
+        let mut segments = Holding::decode_all(&read_list(&socket, HOLDINGS).await?);
         socket.write(Role::encode_all(&seat.divide(self, &segments).await?)).await?;
+        segments.retain(|holding| holding.vote().is_none());
         let files = Files::decode(&read_list(&socket, INVENTORY).await?).ok_or_else(vanished)?;
         seat.note_sealed();
         Ok(Halted { image: socket.0.try_clone()?, socket, files, segments, seat })

@@ -200,7 +200,7 @@ impl Mover {
         Ok(carrier::restorer_arguments(
             (self.platform().mode(), checked.system_v),
             TICKET_VARIABLE,
-            age,
+            checked.arrivals.date(age),
             replacements,
         ))
     }

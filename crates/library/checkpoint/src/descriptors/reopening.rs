@@ -10,6 +10,7 @@ use rustix::pipe::{self, PipeFlags, SpliceFlags};
 use crate::procfs::{DELETED, MEMFD};
 use crate::shared::sys::{Attempt, Errno};
 use crate::shared::text::{Failure, PathText, Text};
+use crate::temporary::sparse;
 
 /// Several ranks may lend themselves one file's rights at once, and take them from each other.
 const LOANS_MAX: usize = 100;
@@ -76,6 +77,7 @@ pub struct Metadata {
     modified: Timespec,
     /// Only a memfd has any.
     seals: SealFlags,
+    has_holes: bool,
 }
 
 impl Metadata {
@@ -88,6 +90,7 @@ impl Metadata {
             accessed: Timespec { tv_sec: status.st_atime, tv_nsec: status.st_atime_nsec as _ },
             modified: Timespec { tv_sec: status.st_mtime, tv_nsec: status.st_mtime_nsec as _ },
             seals,
+            has_holes: sparse::stored_bytes(&status) < status.st_size as u64,
         })
     }
 
@@ -99,7 +102,8 @@ impl Metadata {
         flags: OFlags,
     ) -> Result<OwnedFd, Errno> {
         let made = unnamed_file(old_path)?;
-        write_all(made.as_fd(), content)?;
+        let write = if self.has_holes { sparse::write_with_holes } else { write_all };
+        write(made.as_fd(), content)?;
         let file = reopen(made.as_raw_fd(), flags)?;
         self.apply(made.as_fd()).map(|()| file)
     }

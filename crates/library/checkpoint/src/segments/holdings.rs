@@ -27,6 +27,8 @@ const MAPPING_BY_NAME: u64 = 4;
 // A System V object, which only the process that has made it may carry.
 const MADE: u64 = 5;
 const USED: u64 = 6;
+/// It is no holding, but one of the [`votes`](super::votes), with its number in place of an offset.
+const VOTE: u64 = 7;
 
 /// One name, descriptor or mapping of a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +52,15 @@ pub struct Holding {
 unsafe impl Record for Holding {}
 
 impl Holding {
+    pub(super) fn voting((device, inode): Inode, number: u64) -> Holding {
+        Holding { device, inode, way: VOTE, offset: number as usize, ..Holding::zeroed() }
+    }
+
+    /// Its number, if it is a vote. Its [`segment`](Self::segment) is then the subject.
+    pub fn vote(&self) -> Option<u64> {
+        (self.way == VOTE).then_some(self.offset as u64)
+    }
+
     pub fn segment(&self) -> Inode {
         (self.device, self.inode)
     }
@@ -73,7 +84,8 @@ impl Holding {
 
     /// Its kind and id, and whether the process has made it.
     pub(super) fn system_v(&self) -> Option<(SystemV, i32, bool)> {
-        let kind = SystemV::from_number(self.device as u8).filter(|_| self.way >= MADE)?;
+        let kind =
+            SystemV::from_number(self.device as u8).filter(|_| matches!(self.way, MADE | USED))?;
         Some((kind, self.inode as i32, self.way == MADE))
     }
 
@@ -110,7 +122,7 @@ impl Holding {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(C)]
 pub struct Role {
-    /// The segment's name among the new copies.
+    /// The segment's name among the new copies, or the result of a vote.
     pub key: u64,
     /// How many other processes hold the segment.
     pub sharers: u64,

@@ -4,6 +4,7 @@
 
 pub mod address;
 pub mod async_syscall;
+pub mod clocks;
 pub mod image;
 pub mod provisional;
 pub mod sys;

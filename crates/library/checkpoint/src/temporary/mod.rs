@@ -13,7 +13,7 @@ mod ledger;
 mod placing;
 mod roots;
 mod saved;
-mod sparse;
+pub(crate) mod sparse;
 mod store;
 mod version;
 
@@ -39,7 +39,7 @@ pub(crate) use self::saved::TemporaryFiles;
 pub use self::store::{RECORDS, USES, each_store, find_store};
 pub use self::version::seal;
 use crate::procfs::{self, DELETED};
-use crate::shared::text::PathText;
+use crate::shared::text::{Failure, PathText};
 pub use version::{Stamp, has_no_writer};
 
 /// The threads that may have a descriptor of [`locate`]'s.
@@ -74,6 +74,11 @@ pub fn note_opened(descriptor: RawFd) {
     } else {
         crate::file_turns::note_path(path.bytes());
     }
+}
+
+/// Counts a temporary file that a neighbour has written as the process's own from now on.
+pub(crate) fn adopt(path: &[u8]) -> Result<(), Failure> {
+    ledger::append(Entry::Written, &[path])
 }
 
 /// Nothing for a pipe that is open both ways, which is how a program waits for others' commands.

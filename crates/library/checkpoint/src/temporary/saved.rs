@@ -51,6 +51,11 @@ impl Name {
         self.entry <= Entry::Written
     }
 
+    /// Fortran opens its inputs for writing, and that alone does not count.
+    fn is_output(&self) -> bool {
+        self.is_written() && !(kind(&self.status).is_file() && is_older_than_process(&self.status))
+    }
+
     /// Only the keeper can show a group that the process's user namespace lacks.
     fn take_group(&mut self, watched: rustix::io::Result<Stat>) {
         if let Ok(watched) = watched {
@@ -287,16 +292,21 @@ impl TemporaryFiles {
         self.carried().map(|name| sparse::stored_bytes(&name.status)).sum()
     }
 
-    /// Each file, link and named pipe that the process has used, and whether the process has written it. Fortran
-    /// opens its inputs for writing, and that alone does not count.
+    /// Each file, link and named pipe that the process has used, and whether the process has written it.
     pub fn files(&self) -> impl Iterator<Item = (&[u8], bool)> {
         let files = self.names.iter().filter(|name| !kind(&name.status).is_dir());
         let used = files.filter(|name| name.entry != Entry::Offered);
-        let is_untouched =
-            |name: &Name| kind(&name.status).is_file() && is_older_than_process(&name.status);
-        used.map(move |name| {
-            (&self.bytes[name.path.clone()], name.is_written() && !is_untouched(name))
-        })
+        used.map(|name| (&self.bytes[name.path.clone()], name.is_output()))
+    }
+
+    /// The device and inode numbers of the files and directories that the process has made or changed.
+    pub fn outputs(&self) -> impl Iterator<Item = (u64, u64)> {
+        let outputs = self.names.iter().filter(|name| name.is_output());
+        outputs.map(|name| (name.status.st_dev, name.status.st_ino))
+    }
+
+    pub fn has_written(&self, path: &[u8]) -> bool {
+        self.find(path).is_some_and(Name::is_written)
     }
 
     /// Visits each named pipe elsewhere that the process has used, and says whether that has made it. What such a pipe

@@ -35,6 +35,11 @@ pub fn write(file: BorrowedFd, original: &Stat, content: &[u8]) -> Result<(), Er
     if stored_bytes(original) == content.len() as u64 {
         return write_all(file, content);
     }
+    write_with_holes(file, content)
+}
+
+/// Fills an empty file, and makes a hole of each page of zeros.
+pub fn write_with_holes(file: BorrowedFd, content: &[u8]) -> Result<(), Errno> {
     for (number, page) in content.chunks(PAGE).enumerate() {
         if *page != [0; PAGE][..page.len()] {
             fs::seek(file, SeekFrom::Start((number * PAGE) as u64))?;

@@ -91,6 +91,12 @@ async fn unnamed_files_keep_their_seals_times_locks_and_mappings() {
 }
 
 #[tokio::test]
+async fn every_view_of_a_file_shows_the_same_moved_or_not() {
+    Subject::running("views.c", &[]).finish();
+    survives_moves("views.c").await;
+}
+
+#[tokio::test]
 async fn semaphores_without_names_move_and_are_shared_with_later_children() {
     survives_moves("semaphores.c").await;
 }
