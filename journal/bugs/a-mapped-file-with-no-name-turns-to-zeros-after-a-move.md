@@ -1,6 +1,6 @@
 # After a move or rollback, a mapped file that was unlinked reads as zeros once its pages are given back
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/images/a-mapped-file-with-no-name-turns-to-zeros-after-a-move`
 - Rank: 1 (model-labelled)
 - Group: backing
@@ -12,3 +12,4 @@
 - The tester's cause: crates/library/checkpoint/src/dump.rs:60 restores `Kind::Copied` as private anonymous memory, with no file behind it. An input that the user replaces goes the same way (read).
 - The tester's remedy: restore such a mapping from an unnamed file, with its sharing, offset and private pages.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: the mapping arrived as anonymous memory. The new copy puts a file behind it again. See [settling together](../settling-together.md).

@@ -1,6 +1,6 @@
 # When two ranks move together, one's shared mapping of the other's `mkstemp` file is frozen for good
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/images/a-move-freezes-a-ranks-mapping-of-its-neighbours-temporary-file`
 - Rank: 1 (model-labelled)
 - Group: backing
@@ -12,3 +12,4 @@
 - The tester's cause: crates/library/checkpoint/src/temporary/saved.rs:176 does not carry the file for its reader, so inventory.rs:98 lists it and the mapping gets a separate, shipped copy.
 - The tester's remedy: settle a company's temporary files together. Never let a copy stand for a shared mapping of a file that the job writes.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: each rank settled its temporary files alone. A reader now learns at the stop that a neighbour has written the file, and carries it too. See [settling together](../settling-together.md).

@@ -1,6 +1,6 @@
 # An unlinked scratch file loses its holes in a move or rollback
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/images/a-nameless-scratch-file-loses-its-holes`
 - Rank: 3 (model-labelled)
 - Group: backing
@@ -12,3 +12,4 @@
 - The tester's cause: crates/library/checkpoint/src/descriptors/saved.rs:281 reads, and reopening.rs:102 writes, the whole length. The fix of `sparse-scratch-file-blocks-shrink...` covered only named files.
 - The tester's remedy: carry nameless files with the code for temporary ones.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: its zeros were written out. If it had holes, each page of zeros now becomes one.

@@ -1,6 +1,6 @@
 # After a move or rollback, a read-only private mapping of the rank's temporary file no longer shows its writes
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/images/a-private-mapping-of-a-scratch-file-is-cut-off-from-it`
 - Rank: 2 (model-labelled)
 - Group: backing
@@ -12,3 +12,4 @@
 - The tester's cause: crates/library/checkpoint/src/inventory.rs:98 and views.rs:52 tie only shared mappings to the file that follows. A private one maps a separate, shipped copy.
 - The tester's remedy: map private views from the carried file too, and lay their written pages over it.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: the mapping showed a shipped copy. Unless it has written pages, it is now mapped from the carried file. See [settling together](../settling-together.md).

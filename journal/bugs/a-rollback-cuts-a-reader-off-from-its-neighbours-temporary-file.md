@@ -1,6 +1,6 @@
 # After a rollback, a rank that reads its neighbour's `mkstemp` file never sees another write
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/images/a-rollback-cuts-a-reader-off-from-its-neighbours-temporary-file`
 - Rank: 1 (model-labelled)
 - Group: backing
@@ -12,3 +12,4 @@
 - The tester's cause: crates/library/checkpoint/src/temporary/saved.rs:176 takes a mode-600 file that a rank only reads for a key, which stays. So descriptors/saved.rs:430 gives the reader a nameless spare, if the writer has not yet put it back.
 - The tester's remedy: settle a company's temporary files together, and place all before any rank opens one.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: each rank settled its temporary files alone. A reader now learns at the stop that a neighbour has written the file, and carries it too. See [settling together](../settling-together.md).

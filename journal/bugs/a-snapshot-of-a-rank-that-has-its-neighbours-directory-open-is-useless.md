@@ -1,6 +1,6 @@
 # A safe snapshot cannot be restored if a rank has its neighbour's temporary directory open
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/images/a-snapshot-of-a-rank-that-has-its-neighbours-directory-open-is-useless`
 - Rank: 1 (model-labelled)
 - Group: backing
@@ -12,3 +12,4 @@
 - The tester's cause: crates/library/checkpoint/src/temporary/saved.rs:176 carries a directory that a rank only reads if it is the working one. The target is checked before the maker's image brings it.
 - The tester's remedy: carry open temporary directories as working ones are.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: each rank settled its temporary files alone. A reader now learns at the stop that a neighbour has written the file, and carries it too. See [settling together](../settling-together.md).

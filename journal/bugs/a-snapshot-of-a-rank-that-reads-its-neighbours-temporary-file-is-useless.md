@@ -1,6 +1,6 @@
 # A safe snapshot cannot be restored if a rank has its neighbour's `mkstemp` file of over 1 MiB open to read
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/images/a-snapshot-of-a-rank-that-reads-its-neighbours-temporary-file-is-useless`
 - Rank: 1 (model-labelled)
 - Group: backing
@@ -12,3 +12,4 @@
 - The tester's cause: crates/library/checkpoint/src/temporary/saved.rs:176 does not carry the file for its reader, and crates/state/mover/src/manifest.rs:225 does not know that the writer's image brings it.
 - The tester's remedy: settle a company's temporary files together.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: each rank settled its temporary files alone. A reader now learns at the stop that a neighbour has written the file, and carries it too. See [settling together](../settling-together.md).

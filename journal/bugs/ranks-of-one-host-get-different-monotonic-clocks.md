@@ -1,6 +1,6 @@
 # After a move or rollback, ranks that share memory have different monotonic clocks
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/images/ranks-of-one-host-get-different-monotonic-clocks`
 - Rank: 1 (model-labelled)
 - Group: namespaces
@@ -12,3 +12,4 @@
 - The tester's cause: crates/library/checkpoint/restorer/namespaces.rs:164 sets each rank's own time namespace from its own stop and its own restorer's start.
 - The tester's remedy: choose one offset for all of a host's ranks that arrive on a node.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: each rank's offset came from its own stop and start. They now agree on one stop, and the target on one start. See [settling together](../settling-together.md).
