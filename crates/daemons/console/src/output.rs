@@ -147,6 +147,7 @@ impl<W: Write> Printer<W> {
                 self.awaited_input = chunk.bytes[..].try_into().ok().map(u64::from_le_bytes);
                 Ok(())
             }
+            Channel::Notice => self.say(&String::from_utf8_lossy(&chunk.bytes)),
             Channel::Command | Channel::Irreversible | Channel::Contact => Ok(()),
         }
     }

@@ -169,7 +169,7 @@ impl Transcript {
                 self.effects.irreversible.note(after, format!("rank {rank}: {}", text()))
             }
             Channel::Contact => self.effects.note_contact(after, member, &text()),
-            Channel::Output | Channel::Error | Channel::InputAwaited => {}
+            Channel::Output | Channel::Error | Channel::InputAwaited | Channel::Notice => {}
         }
     }
 

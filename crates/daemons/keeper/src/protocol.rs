@@ -95,6 +95,8 @@ pub enum Channel {
     InputAwaited,
     /// Each chunk is an address outside the job that it has sent to. An empty one stands for any address.
     Contact,
+    /// Each chunk is a line of Causeway's own, which no rollback takes back.
+    Notice,
 }
 
 /// A piece of a process's output. Pieces count from zero, over all channels.

@@ -217,7 +217,7 @@ impl Shared {
     }
 
     fn stop(&self, text: &str) {
-        self.tell(Channel::Error, &format!("causeway: {text}\n"));
+        self.tell(Channel::Notice, text);
         let pid = self.pid.load(Ordering::Relaxed);
         assert!(pid > 0, "only a rank that has run is stopped");
         self.has_stopped.store(true, Ordering::Relaxed);
@@ -383,7 +383,7 @@ impl Observer {
         match self.with_claims(|it| it.before(Caller::Thread(thread), call)) {
             Ok(()) => {}
             Err(Snag::Unrecorded(cause)) => self.tell(Channel::Irreversible, &cause),
-            Err(Snag::Waits(text)) => self.tell(Channel::Error, &format!("causeway: {text}\n")),
+            Err(Snag::Waits(text)) => self.tell(Channel::Notice, &text),
             Err(Snag::Fails(cause)) => self.stop(&cause),
         }
     }
