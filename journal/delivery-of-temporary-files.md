@@ -14,6 +14,7 @@ When a mover stops, its first node notes a fingerprint and a seal of each file t
 |---|---|---|
 | Left it alone | Did anything | Nothing is sent. If the file is still there and sealed, digests confirm that, since `cp -p` keeps size and time |
 | Changed or removed it | Left it alone, or changed it before the rank overwrote it | Replaced or removed |
+| Changed or removed it | Broke only the seal, as an idle `chmod` does | The same, and old bytes that the new file lacks are set aside |
 | Changed it | Changed it later | Both stay, `run` says where, and exits 1 |
 
 An instance goes only if every name was confirmed, or a second walk finds nothing of its ranks' in it. The confirmation is held in memory: a mark needs an inode, and losing it only keeps more.

@@ -3,6 +3,7 @@
 //! | Part | Job |
 //! |---|---|
 //! | `leftovers` | Lists the names in an instance whose state is its ranks' doing |
+//! | `opened` | Lets the sender into directories that their owner may not list or enter |
 //! | `description` | All that is said of one file, but for its bytes |
 //! | `sending` | Offers each name, and sends those that are wanted |
 //! | `departures` | What the first node had when a rank left it, which tells who has changed a file since |
@@ -13,6 +14,7 @@
 mod departures;
 mod description;
 mod leftovers;
+mod opened;
 mod receiving;
 mod sending;
 #[cfg(test)]

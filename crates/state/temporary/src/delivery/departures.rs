@@ -37,10 +37,18 @@ pub struct Departure {
 impl Departure {
     /// Whether nobody has changed the file. A change to one of several names breaks the seal of all.
     pub fn is_intact(&self, description: &Description, status: &Metadata) -> bool {
+        self.is_sealed(status)
+            || self.links.max(status.nlink()) > 1 && self.looks_intact(description, status)
+    }
+
+    fn is_sealed(&self, status: &Metadata) -> bool {
         seal(status) == self.seal
-            || self.links.max(status.nlink()) > 1
-                && identity(status) == self.identity
-                && description.fingerprint() == self.fingerprint
+    }
+
+    /// An idle `chmod` or a passing link breaks only the seal. So does an edit that keeps size and time.
+    pub fn looks_intact(&self, description: &Description, status: &Metadata) -> bool {
+        self.is_sealed(status)
+            || identity(status) == self.identity && description.fingerprint() == self.fingerprint
     }
 }
 

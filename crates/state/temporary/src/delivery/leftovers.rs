@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use causeway_access::{ClaimMode, Claims};
 use causeway_checkpoint::temporary::{Deed, USES};
 
+use super::opened::Opened;
 use crate::Journal;
 use crate::journal::link_name;
 
@@ -37,7 +38,9 @@ impl Journal {
         are_elsewhere: impl Fn(u32) -> bool,
     ) -> io::Result<Vec<(PathBuf, Metadata)>> {
         let (mut found, mut unopened) = (Vec::new(), vec![root.to_owned()]);
+        let mut opened = Opened::default();
         while let Some(directory) = unopened.pop() {
+            opened.open(&self.reach(&directory));
             for entry in unless_gone(self.reach(&directory).read_dir())?.into_iter().flatten() {
                 let path = directory.join(entry?.file_name());
                 if self.root_of(&path) != Some(root) || self.instances.shows(root, &path) {

@@ -167,15 +167,18 @@ impl Receiver<'_> {
         offered: &Description,
         theirs: Option<[u8; 32]>,
     ) -> Result<Receipt, Refusal> {
-        let is_as_left =
-            self.departure(name)?.is_some_and(|left| left.fingerprint == offered.fingerprint());
+        let left = self.departure(name)?;
+        let is_as_left = left.is_some_and(|left| left.fingerprint == offered.fingerprint());
         if offered.kind == Kind::Directory && name.is_directory() {
             let is_wanted = offered.is_changed && !is_as_left && !name.is_like(offered);
             return Ok(if is_wanted { Receipt::Wanted } else { Receipt::Done });
         }
         let may_replace = self.may_replace(name)?;
+        let is_the_ranks = left.zip(name.found.as_ref()).is_some_and(|(left, (found, status))| {
+            left.is_intact(found, status) || self.journal.is_overwritten(&name.path, status)
+        });
         // Only another process has changed or removed it.
-        if is_as_left && (name.found.is_none() || !may_replace) {
+        if is_as_left && !(is_the_ranks && may_replace) {
             return Ok(Receipt::Done);
         }
         let has_group = offered.group.is_none_or(|it| name.status().map(Metadata::gid) == Some(it));
@@ -206,7 +209,7 @@ impl Receiver<'_> {
         } else if status.is_dir() || journal.is_overwritten(path, status) {
             is_users(status)
         } else if let Some(left) = self.departure(name)? {
-            left.is_intact(description, status) && (author.is_some() || is_users(status))
+            left.looks_intact(description, status) && (author.is_some() || is_users(status))
         } else if author.is_some() {
             !journal.was_changed_while_kept(path)
         } else {
@@ -219,15 +222,20 @@ impl Receiver<'_> {
         author.is_some_and(|it| (it.member, it.since) == (self.sender.host, AFTER_ALL))
     }
 
-    /// For a file that may be replaced. If its rank was restored elsewhere, no departure says who has written it last.
+    /// For a file that may be replaced. It is set aside unless a departure's seal says who has written it last.
     fn give_up(&self, name: &Name) -> Result<(), Refusal> {
         let (journal, path) = (self.journal, &name.path);
         let is_known = |it| {
             journal.is_overwritten(path, it)
                 || self.is_delivered(name) && journal.is_as_when_kept(path, it)
         };
-        let is_in_doubt = |it| journal.author(path, it).is_some() && !is_known(it);
-        if name.status().is_some_and(is_in_doubt) && self.departure(name)?.is_none() {
+        let left = self.departure(name)?;
+        let is_in_doubt = name.found.as_ref().is_some_and(|(description, status)| match left {
+            _ if is_known(status) => false,
+            Some(left) => !left.is_intact(description, status),
+            None => journal.author(path, status).is_some(),
+        });
+        if is_in_doubt {
             self.displaced.borrow_mut().extend(journal.set_aside(path)?);
         }
         Ok(journal.unseal(path, AFTER_ALL)?)

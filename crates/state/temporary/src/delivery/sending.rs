@@ -1,7 +1,7 @@
 //! Offers each leftover to the first node, and sends those that it wants.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -12,6 +12,7 @@ use causeway_wire::codec;
 use rustix::fs::{SeekFrom, seek};
 
 use super::description::Kind;
+use super::opened::Opened;
 use super::{Description, Leftovers, Piece, Receipt, Receipts, Refusal, Step};
 use crate::report::{digest, way};
 use crate::{Journal, SetAside};
@@ -42,9 +43,24 @@ impl Journal {
             breakdown: None,
         };
         let mut present = BTreeMap::new();
+        let (mut opened, mut ways) = (Opened::default(), BTreeMap::new());
+        let to =
+            |path| Some(way(self.root_of(path)?, path).into_iter().filter(move |it| *it != path));
+        for path in
+            BTreeSet::from_iter(leftovers.keys().map(PathBuf::as_path).filter_map(to).flatten())
+        {
+            // Its own mode travels.
+            if let Ok(Some(found)) = Description::at(&self.reach(path))
+                && self.has_way(path)
+            {
+                ways.insert(path, found);
+                opened.open(&self.reach(path));
+            }
+        }
         // What is in a directory goes before it.
         for (path, &is_changed) in leftovers.iter().rev() {
-            match Description::at(&self.reach(path)) {
+            let known = ways.get(path.as_path()).map(|it| Ok(Some(it.clone())));
+            match known.unwrap_or_else(|| Description::at(&self.reach(path))) {
                 _ if !self.has_way(path) => courier.add(path, Step::Remove),
                 Ok(Some((description, status))) => {
                     let description = Description { is_changed, ..description };
@@ -55,7 +71,7 @@ impl Journal {
             }
         }
         courier.offer(&present);
-        courier.send_wanted(&present);
+        courier.send_wanted(&present, &ways);
         let refusal = |(path, receipt)| match receipt {
             Receipt::Done | Receipt::Equal => None,
             Receipt::Refused(refusal) => Some((path, refusal)),
@@ -108,7 +124,11 @@ impl<E: FnMut(Vec<Piece>) -> Result<Receipts, Refusal>> Courier<'_, E> {
         self.flush();
     }
 
-    fn send_wanted(&mut self, present: &BTreeMap<&Path, (Description, Inode)>) {
+    fn send_wanted(
+        &mut self,
+        present: &BTreeMap<&Path, (Description, Inode)>,
+        above: &BTreeMap<&Path, (Description, Metadata)>,
+    ) {
         let journal = self.journal;
         let with = |receipt: Receipt| {
             Vec::from_iter(present.iter().filter(|it| self.has(it.0, receipt.clone())))
@@ -119,7 +139,7 @@ impl<E: FnMut(Vec<Piece>) -> Result<Receipts, Refusal>> Courier<'_, E> {
         let ways = wanted.iter().filter_map(|(path, _)| Some(way(journal.root_of(path)?, path)));
         let mut directories = BTreeMap::new();
         for path in BTreeSet::from_iter(ways.flatten()) {
-            let look = || Some(Description::at(&journal.reach(path)).ok()??.0);
+            let look = || above.get(path).map(|it| it.0.clone());
             let description = present.get(path).map(|it| it.0.clone()).or_else(look);
             directories
                 .extend(description.filter(|it| it.kind == Kind::Directory).map(|it| (path, it)));
