@@ -253,7 +253,7 @@ impl Feeder {
 /// A stream is read only once it has something, so that no read is under way when the input is saved.
 fn next_piece(source: &mut Source, kept: &watch::Sender<Kept>) -> io::Result<Vec<u8>> {
     let offset = kept.borrow().backlog.end();
-    let from_file = source.file.as_ref().map(|file| file.read(offset, PIECE_BYTES_MAX));
+    let from_file = source.file.as_ref().map(|file| file.consume(offset, PIECE_BYTES_MAX));
     let mut piece = from_file.transpose()?.unwrap_or_default();
     let Some(stream) = source.stream.as_mut().filter(|_| piece.is_empty()) else {
         return Ok(piece);

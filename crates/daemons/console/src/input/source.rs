@@ -74,12 +74,26 @@ impl InputFile {
     /// Gives fewer bytes only at its end.
     pub fn read(&self, offset: u64, length_max: usize) -> io::Result<Vec<u8>> {
         let (mut bytes, mut length) = (vec![0; length_max], 0);
-        let at = |length| self.position + (offset - self.start) + length as u64;
+        let at = |length| self.position_of(offset) + length as u64;
         while let more @ 1.. = or_empty(self.file.read_at(&mut bytes[length..], at(length)))? {
             length += more;
         }
         bytes.truncate(length);
         Ok(bytes)
+    }
+
+    /// Reads, and leaves whoever shares the descriptor, such as the script's next command, only what follows.
+    pub fn consume(&self, offset: u64, length_max: usize) -> io::Result<Vec<u8>> {
+        let bytes = self.read(offset, length_max)?;
+        // After `nohup` the descriptor may be one that others write through.
+        if !bytes.is_empty() {
+            (&self.file).seek(SeekFrom::Start(self.position_of(offset) + bytes.len() as u64))?;
+        }
+        Ok(bytes)
+    }
+
+    fn position_of(&self, offset: u64) -> u64 {
+        self.position + (offset - self.start)
     }
 }
 
