@@ -34,7 +34,8 @@ The script is one line, which calls `causeway batch`. That starts the agents' st
 | Store all piped input before the job starts | A pipe that never ends would never start. So the repeat is read past, and compared with what the job has saved. Bytes before that are only counted |
 | Wait for any job whose nodes and console fall silent together | A power cut looks the same |
 | Log SIGTSTP and SIGCONT as the job's signals, with no new event | A rollback repeats those |
-| Never run a finished program again | Scripts that queue themselves again rely on it, for models that go on from their own restart files. It is refused only if the job has ever needed `resume` |
+| Never run a finished program again | Scripts that queue themselves again rely on it, for models that go on from their own restart files. Only a call with the very arguments of one that needed `resume` is refused |
+| Match calls by `--name`, in their order | Tried. A script that skips its finished months was told that the unfinished one had succeeded |
 
 ## Wrong guesses
 
@@ -44,6 +45,7 @@ takes an empty set of signals for the end of its stream. They now ignore four.
 ## What it costs
 
 - A job under `slurm.sbatch` takes snapshots at home too, which take time, and room on its nodes. This was not measured anew. `--snapshots off` avoids it; a job that is then preempted is refused.
+- Calls with the same directory and arguments cannot be told apart. The first resumes the unfinished one, even if the script is repeating a finished one.
 - A record of about 1 kB stays for each Slurm job, since a call cannot know that it is its script's last.
 - A job that Slurm cancels in a pause keeps its name until `causeway cancel`, until a node of it gets a new agent, or for 7 days.
 - If Slurm kills the agents before the images are gathered, the job goes on only on enough of the same nodes, and only if their `$TMPDIR` has lasted. Elsewhere it is refused.

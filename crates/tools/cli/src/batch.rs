@@ -93,8 +93,7 @@ impl Request {
                 _ => unreachable!("the verb is one of these"),
             };
         placement.extend(ppn.map(|ranks| format!("--ppn={ranks}").into()));
-        let words = name.map_or(arguments, |name| vec![name.into()]);
-        let identity = Identity { directory: std::env::current_dir()?.into(), words };
+        let identity = Identity { directory: std::env::current_dir()?.into(), name, arguments };
         Ok(Self { line, placement, identity })
     }
 }

@@ -22,8 +22,15 @@ const PREFIX: &str = ".causeway-job-slurm-";
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Identity {
     pub directory: OsString,
-    /// Its `--name`, or else all its arguments.
-    pub words: Vec<OsString>,
+    pub name: Option<String>,
+    pub arguments: Vec<OsString>,
+}
+
+impl Identity {
+    /// Other arguments may change with the allocation, as a date does.
+    fn is_namesake_of(&self, other: &Self) -> bool {
+        self.name.is_some() && self.name == other.name && self.directory == other.directory
+    }
 }
 
 /// The last job that a call has made.
@@ -56,6 +63,8 @@ struct Script {
     calls: Vec<Call>,
     /// How many of them that allocation has reached.
     reached: usize,
+    /// The calls that needed more than one allocation when the script last came to its end.
+    spent: Vec<Identity>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -73,20 +82,17 @@ impl Script {
         identity: &Identity,
     ) -> anyhow::Result<Turn> {
         if allocation != self.allocation {
-            let is_over = self.calls.iter().all(|call| call.status.is_some());
-            let is_first = allocation.0 == 0;
-            if !is_first && is_over && self.calls.iter().any(|call| call.is_carried_over) {
-                bail!("the job has finished in an earlier allocation. {NOT_AGAIN}");
-            }
-            // Programs that end within each allocation go on from restart files of their own, as under any MPI.
-            self.calls.retain(|_| !is_first && !is_over);
-            (self.allocation, self.reached) = (allocation, 0);
+            self.enter(allocation);
         }
+        ensure!(
+            !self.spent.contains(identity),
+            "the job has finished in an earlier allocation, with the same arguments. {NOT_AGAIN}, or give it another --name"
+        );
         let ahead = &mut self.calls[self.reached..];
-        let Some(at) = ahead.iter().position(|call| call.identity == *identity) else {
+        let Some(at) = find_call(ahead, identity) else {
             ensure!(
-                ahead.iter().all(|call| call.status.is_some()),
-                "an earlier allocation has begun the job with another --name, directory or arguments. {NOT_AGAIN}"
+                ahead.iter().all(|call| call.status.is_some() && call.identity != *identity),
+                "an earlier allocation has begun the job with another --name, directory or arguments, or in another order. {NOT_AGAIN}"
             );
             self.reached = self.calls.len();
             return Ok(Turn::New);
@@ -95,6 +101,30 @@ impl Script {
         ahead[at].is_carried_over |= ahead[at].status.is_none();
         Ok(ahead[at].status.map_or(Turn::Begun, Turn::Finished))
     }
+
+    fn enter(&mut self, allocation: (u32, Option<u32>)) {
+        if allocation.0 == 0 {
+            *self = Self::default();
+        } else if !self.calls.is_empty() && self.calls.iter().all(|call| call.status.is_some()) {
+            // Programs that end within each allocation go on from restart files of their own, as under any MPI.
+            let carried_over = self.calls.drain(..).filter(|call| call.is_carried_over);
+            self.spent = carried_over.map(|call| call.identity).collect();
+        }
+        (self.allocation, self.reached) = (allocation, 0);
+    }
+}
+
+/// A script may skip what it has finished, so an unfinished call goes before a finished one that looks the same.
+fn find_call(calls: &[Call], identity: &Identity) -> Option<usize> {
+    let last_unfinished = calls.iter().rposition(|call| call.status.is_none())?;
+    let same = Vec::from_iter((0..=last_unfinished).filter(|&at| calls[at].identity == *identity));
+    if let Some(&first) = same.first() {
+        let is_one_status = same.iter().all(|&at| calls[at].status == calls[first].status);
+        let unfinished = same.into_iter().find(|&at| calls[at].status.is_none());
+        return unfinished.or(is_one_status.then_some(first));
+    }
+    let mut namesakes = (0..calls.len()).filter(|&at| calls[at].identity.is_namesake_of(identity));
+    namesakes.next().filter(|&at| calls[at].status.is_none() && namesakes.next().is_none())
 }
 
 pub struct Record {
@@ -270,7 +300,11 @@ mod tests {
         restarts: u32,
         calls: &[&str],
     ) -> Vec<Option<Turn>> {
-        let identity = |name: &str| Identity { directory: "/".into(), words: vec![name.into()] };
+        let identity = |line: &str| Identity {
+            directory: "/".into(),
+            name: line.split(' ').next().map(Into::into),
+            arguments: vec![line.into()],
+        };
         let call = |&(name, status, is_carried_over)| Call {
             identity: identity(name),
             begun: None,
@@ -281,6 +315,7 @@ mod tests {
             allocation: (0, Some(1)),
             calls: left.iter().map(call).collect(),
             reached: left.len(),
+            spent: Vec::new(),
         };
         calls
             .iter()
@@ -290,10 +325,31 @@ mod tests {
 
     #[test]
     fn a_script_passes_its_finished_calls_and_goes_on_with_the_one_that_was_cut_short() {
-        let left = [("month", Some(0), false), ("month", None, false)];
+        let left = [("month 1", Some(0), false), ("month 2", None, false)];
         let wanted = [Turn::Finished(0), Turn::Begun, Turn::New].map(Some);
-        assert_eq!(turns(&left, 1, &["month"; 3]), wanted);
+        assert_eq!(turns(&left, 1, &["month 1", "month 2", "month 3"]), wanted);
         assert_eq!(turns(&left, 1, &["other"]), [None]);
+    }
+
+    #[test]
+    fn a_call_that_may_be_the_unfinished_one_is_resumed_or_refused() {
+        for (first, second, call, wanted) in [
+            ("month 1", "month 2", "month 2", Some(Turn::Begun)),
+            ("month", "month", "month", Some(Turn::Begun)),
+            ("prepare", "month monday", "month tuesday", Some(Turn::Begun)),
+            ("month 1 monday", "month 2 monday", "month 2 tuesday", None),
+        ] {
+            let left = [(first, Some(0), false), (second, None, false)];
+            assert_eq!(turns(&left, 1, &[call]), [wanted], "{call}");
+        }
+        let left = [("crashed", None, false), ("month", Some(0), false)];
+        assert_eq!(turns(&left, 1, &["month"]), [None]);
+    }
+
+    #[test]
+    fn a_finished_call_that_was_resumed_bars_only_itself() {
+        let left = [("month 1", Some(0), true)];
+        assert_eq!(turns(&left, 1, &["month 2", "month 1"]), [Some(Turn::New), None]);
     }
 
     #[test]
