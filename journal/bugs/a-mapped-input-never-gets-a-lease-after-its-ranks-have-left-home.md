@@ -1,8 +1,9 @@
 # A mapped input never gets a lease after its ranks have left home
 
-- Status: fixed
+- Status: open
 - Test: `tests/bugs/moves/a-mapped-input-never-gets-a-lease-after-its-ranks-have-left-home`
 - Rank: 2 (model-labelled)
+- Group: mapped-inputs
 - Kind: a lasting slowdown of 50 times, in plain use
 - Takes: ranks that read a mapped input in each step, and a move of the whole job to one cloud
 - Promise: docs/files.md, Leases: a shared one is granted if no other node is changing the file and no rank at home uses it
@@ -17,3 +18,7 @@
 
 The tester's cause was right. `used_directly` is cleared whenever the job's record changes, as it does at each step of a move. The job then makes 761 exchanges a second (one run).
 A rank that stays at home with the file costs one more candidate after each change, and at most one in 10 s. A mapping that is never touched [no longer pays](a-moved-ranks-idle-mapped-input-makes-each-message-wait-for-home.md).
+
+## Open again
+
+Shared leases hid other processes' changes, and [were deleted](../file-leases.md), since a right answer comes before speed. The unchanged script now shows that cost: 12 exchanges a second, where it asks for 25.
