@@ -1,6 +1,7 @@
 # A rollback sends a rank's datagrams again, and says nothing of it
 
-- Status: fixed
+- Status: open
+- Group: unserved-pipes
 - Test: `tests/bugs/rollback/a-rollback-repeats-a-datagram-with-no-word`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
@@ -21,3 +22,9 @@ Signals to other processes, and sockets with abstract names, are unseen in the s
 ## How it ended
 
 Every send is now seen, and rules a rollback out unless `--may-repeat` names its address, which also saves the job with a metric at each step. See [effects outside the job](../effects-outside-the-job.md).
+
+## Open again, for another cause
+
+The unchanged script's last job has made a named pipe outside its directories, and then moves. At the next snapshot the library's own `lstat` of that pipe (`each_pipe`) counts as the
+program's use of a path that is not served, and fails the job. 953f10fe does the same, but only at the job's end, so the stop that the script waits for came first and hid it.
+Such a refusal now keeps the job at once. Leaving out the `lstat` was not tried: a removed pipe would tie its ranks for life. The script's checks of datagrams still hold.

@@ -321,7 +321,7 @@ impl Checks {
             Some(Ending::Finished) | None => {
                 is_spent
                     || has_failed_restore
-                    || self.fates.has_abandoned
+                    || self.fates.has_abandoned && job.safe_snapshot().is_some()
                     || before.attempt().is_some_and(|attempt| attempt.spawn.is_none())
             }
         };
