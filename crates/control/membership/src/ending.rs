@@ -148,11 +148,10 @@ impl Job {
         let code = fatal.map(|death| death.cause.exit_code()).find(|&code| code != 0);
         // As with MPICH. A script that resumed such a job at once might, say, run out of memory for ever.
         let is_signalled = self.recovery_failure().is_none()
-            && self.deaths().any(|it| {
-                matches!(
-                    it.cause,
-                    Cause::Exited(Exit::Signal(SIGKILL | SIGTERM) | Exit::Terminated)
-                )
+            && self.deaths().any(|it| match it.cause {
+                Cause::Exited(Exit::Signal(SIGKILL | SIGTERM) | Exit::Terminated) => true,
+                Cause::Exited(Exit::Code(_)) | Cause::Aborted(_) => self.is_evicted(),
+                _ => false,
             });
         let is_kept = self.kept().is_some() || !self.shelved().is_empty();
         match self.ending() {
