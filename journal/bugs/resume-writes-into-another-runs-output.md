@@ -13,3 +13,5 @@
 - The tester's remedy: One identity for files everywhere, with handle or time of birth, as undo/src/identity.rs has.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
 - Fix: an open file's birth is noted with the snapshot, and compared before a rollback. See [planned rollbacks](../planned-rollbacks.md).
+
+Beside other tests the script once could not get the inode number again. Its job now has a disk of its own. Its checks are unchanged, and it is still wrong on 953f10fe.

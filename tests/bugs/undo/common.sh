@@ -57,11 +57,9 @@ reboot_rank() {
 print(*[node["name"] for domain in json.load(sys.stdin)["domains"] for node in domain["nodes"] if node["ranks"]][:1])')
   lose "$node" && lab start "$node" >/dev/null
 }
-# Starts a small lab with $JOB on an ext4 disk of its own. The script runs again for that, among mounts of its own.
+# Starts a small lab with $JOB on an ext4 disk of its own.
 small_with_disk() {
-  [[ -v OWN_MOUNTS ]] || { cd "$REPOSITORY" && OWN_MOUNTS=1 unshare -m "$HERE/run"; exit; }
-  truncate -s 640M "$TOP/disk" && mkfs.ext4 -q -b 4096 "$TOP/disk" && DEVICE=$(losetup -f --show "$TOP/disk") || broken "no disk"
-  trap 'losetup -d "$DEVICE"; cd /; umount -l "$JOB"; tidy' EXIT
+  make_disk
   # The lab takes a disk for one that its hosts share only if it is mounted first. It cannot then lose power.
   if [[ ${1:-} == shared ]]; then mount "$DEVICE" "$JOB" && cd "$JOB" && small; else small && mount_disk; fi
 }
