@@ -1,6 +1,7 @@
 # While nobody reads a job's output, `shrink` waits out its deadline and says that "ranks are still being copied"
 
-- Status: fixed
+- Status: open
+- Group: paused-pager
 - Test: `tests/bugs/operations/a-paused-pager-blocks-shrink-which-blames-the-copy`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -17,3 +18,7 @@
 - Cause: a mover's output must be at the console before its new copy runs, and the console takes none while its own is blocked.
 - Fix: the node reports that wait, so `status` and the refusal name the output.
 - Not done: setting the output aside so that the move succeeds. A node's one stream is blocked by its other ranks' output too, so the console would have to hold all that the keepers do, 2 GB at 2,000 ranks.
+
+## Open again, now and then
+
+The unchanged script was wrong in one of three full runs on a busy machine. The refusal said that "a node has not reported" in each domain, and did not name the unread output. The cause is not traced.
