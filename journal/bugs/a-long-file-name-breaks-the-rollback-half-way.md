@@ -1,6 +1,6 @@
 # A long file name makes every rollback fail
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/undo/a-long-file-name-breaks-the-rollback-half-way`
 - Rank: 3 (model-labelled)
 - Group: single
@@ -12,3 +12,8 @@
 - The tester's cause: crates/state/undo/src/restore.rs:99 and aside.rs add `.from-byte-N`, `.inode-N` or `~` to a name that may be full
 - The tester's remedy: put pieces and generations in directories of their own, under the unchanged name
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+The tester's cause was right. A suffix that the disk finds too long becomes a directory before the name, as in `.from-byte-N/NAME`. Other names stay as the manual gave them.
+`the_longest_name_is_set_aside_in_every_way` covers pieces, successive files, and a file that became a directory.

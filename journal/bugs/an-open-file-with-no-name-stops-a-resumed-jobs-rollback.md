@@ -1,6 +1,6 @@
 # An open file with no name rules out the rollbacks of a job that was resumed in a cloud
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/kept/an-open-file-with-no-name-stops-a-resumed-jobs-rollback`
 - Rank: 2 (model-labelled)
 - Group: single
@@ -12,3 +12,7 @@
 - The tester's cause: The file is restored with `O_TMPFILE` (checkpoint/src/descriptors/reopening.rs:128), which home serves (files/src/home/session.rs:130). The kernel's stand-in name, `#INODE`, is noted as an input (read).
 - The tester's remedy: Note no answer under a name for a file that has no link.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+The mount told home what `fstat` had said of `#INODE`, where home found nothing. It now tells nothing of a file with no link, as a keeper at home does not. A cloud rank's own `O_TMPFILE` had the same fault, by the code.

@@ -174,7 +174,9 @@ impl Found {
 
     /// Its absolute path, with no link in it.
     pub fn name(&self) -> io::Result<PathBuf> {
+        // A path's parts leave out a last `/` or `/.`, with which it leads through the link.
         let is_descriptor = self.path.starts_with("/proc")
+            && self.path.as_os_str().as_encoded_bytes().last().is_some_and(u8::is_ascii_digit)
             && self.path.iter().count() == 5
             && self.path.parent().is_some_and(|directory| directory.ends_with("fd"));
         if is_descriptor {

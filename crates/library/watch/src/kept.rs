@@ -1,13 +1,13 @@
 //! Tells the names that a job's undo journal has given a file from the program's own.
 
 use std::mem::MaybeUninit;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{CWD, FileType, Mode, OFlags, RawDir};
 
 use crate::call::Found;
-use crate::unwatched::lstat_unwatched;
+use crate::unwatched::{fstat_unwatched, list_unwatched, lstat_unwatched};
 
 /// How the name of every job's store begins. No remote rank may reach one, since the console acts on its records.
 pub const STORE_PREFIX: &str = ".causeway-job-";
@@ -124,8 +124,18 @@ fn await_changes(directory: &Path) -> Option<()> {
     Some(())
 }
 
-/// How many names a file has in the stores above the path that it had. This uses no heap.
-pub fn kept_names(path: &[u8], inode: u64) -> u64 {
+/// Whether a rank's open file, which has lost this path, has a name that is not the journal's. This uses no heap.
+pub fn has_own_name(file: BorrowedFd, path: &[u8]) -> bool {
+    let (Ok(shown), Ok(all)) = (rustix::fs::fstat(file), fstat_unwatched(file)) else {
+        return false;
+    };
+    // A keeper leaves the journal's names out, if its kernel lets it.
+    shown.st_nlink > 0
+        && (shown.st_nlink < all.st_nlink || all.st_nlink > kept_names(path, all.st_ino))
+}
+
+/// How many names a file has in the stores above the path that it had.
+fn kept_names(path: &[u8], inode: u64) -> u64 {
     let ends = path.iter().enumerate().rev().filter(|&(_, &byte)| byte == b'/');
     let (mut device, mut found) = (None, 0);
     for (end, _) in ends {
@@ -146,16 +156,15 @@ fn count(parent: impl AsFd, name: &std::ffi::CStr, prefixes: &[&str], inode: u64
     let (prefix, deeper) = prefixes.split_first()?;
     let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
     let directory = rustix::fs::openat(parent, name, flags, Mode::empty()).ok()?;
-    let mut buffer = [MaybeUninit::uninit(); 4096];
-    let (mut entries, mut found) = (RawDir::new(&directory, &mut buffer), 0);
-    while let Some(Ok(entry)) = entries.next() {
-        let name = entry.file_name().to_bytes();
+    let mut found = 0;
+    let listed = list_unwatched(directory.as_fd(), |entry, number| {
+        let name = entry.to_bytes();
         if name.starts_with(prefix.as_bytes()) && !matches!(name, b"." | b"..") {
             found += match deeper {
-                [] => u64::from(entry.ino() == inode),
-                _ => count(directory.as_fd(), entry.file_name(), deeper, inode).unwrap_or(0),
+                [] => u64::from(number == inode),
+                _ => count(directory.as_fd(), entry, deeper, inode).unwrap_or(0),
             };
         }
-    }
-    Some(found)
+    });
+    listed.ok().map(|()| found)
 }

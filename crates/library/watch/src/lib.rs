@@ -41,7 +41,7 @@ pub use disk::{BootId, Disk, SHARED_DISKS, is_shared_disk};
 pub use filter::{Watched, kernel_holds_callers};
 pub use groups::{NewOwner, UNMAPPED, appoint_deputy, change_and_read_owner, real_owner};
 pub use handover::{Watcher, is_watched, submit};
-pub use kept::{ANNEX_PREFIX, KEPT_PREFIX, STORE_PREFIX, Stores, kept_names};
+pub use kept::{ANNEX_PREFIX, KEPT_PREFIX, STORE_PREFIX, Stores, has_own_name};
 pub use listener::Observer;
 pub use naming::{AccessMode, CallKind, Intent, Naming};
 pub use open_for::OpenFor;
@@ -50,7 +50,7 @@ pub use process::ProcessStatus;
 pub use shield::{is_shielded, shield_from_signals};
 pub use thread::Progress;
 pub use unwatched::{
-    OWN_SEND, PASS, bind_unwatched, fstat_unwatched, lstat_unwatched, protect_watched,
-    read_link_unwatched, stat_unwatched, unwatched,
+    OWN_SEND, PASS, bind_unwatched, fstat_unwatched, list_unwatched, lstat_unwatched,
+    protect_watched, read_link_unwatched, stat_unwatched, unwatched,
 };
 pub use users::Users;

@@ -2,6 +2,7 @@
 //! [`Permit`](crate::Permit) covers.
 
 use std::ffi::{CStr, c_long};
+use std::mem::offset_of;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, BorrowedFd};
 
@@ -106,5 +107,32 @@ pub fn read_link_unwatched(path: &CStr, text: &mut [u8]) -> Result<usize, Errno>
     // SAFETY: the kernel reads the path, and writes only inside `text`.
     unsafe {
         unwatched(libc::SYS_readlinkat, [libc::AT_FDCWD as usize, path, place, text.len(), 0])
+    }
+}
+
+/// Visits each name in a directory, with its inode's number. A keeper leaves stores out of its rank's ordinary listings,
+/// and counts those as inputs.
+#[allow(unsafe_code)]
+pub fn list_unwatched(
+    directory: BorrowedFd,
+    mut visit: impl FnMut(&CStr, u64),
+) -> Result<(), Errno> {
+    let mut buffer = [0u8; 4096];
+    loop {
+        let arguments =
+            [directory.as_raw_fd() as usize, buffer.as_mut_ptr() as usize, buffer.len(), 0, 0];
+        // SAFETY: the kernel writes only inside the buffer.
+        let length = unsafe { unwatched(libc::SYS_getdents64, arguments) }?;
+        if length == 0 {
+            return Ok(());
+        }
+        let mut entries = &buffer[..length];
+        while let Some(&inode) = entries.first_chunk() {
+            let size_at = offset_of!(libc::dirent64, d_reclen);
+            let size = u16::from_ne_bytes([entries[size_at], entries[size_at + 1]]);
+            let name = CStr::from_bytes_until_nul(&entries[offset_of!(libc::dirent64, d_name)..]);
+            visit(name.unwrap_or_default(), u64::from_ne_bytes(inode));
+            entries = &entries[size.into()..];
+        }
     }
 }

@@ -39,11 +39,10 @@ impl Aside<'_> {
             let wants_directory = parts.peek().is_some();
             let is_unfit = |found: Found| (found.kind() == FileType::Directory) != wants_directory;
             while disk::look(&place)?.is_some_and(is_unfit) {
-                place.as_mut_os_string().push("~");
+                place = with_suffix(&place, "~")?;
             }
         }
-        place.as_mut_os_string().push(suffix);
-        Ok(place)
+        with_suffix(&place, suffix)
     }
 
     /// Begins to write a copy.
@@ -70,7 +69,7 @@ impl Aside<'_> {
         }
         // The place may be taken or on another file system, or that cannot rename without replacing.
         while disk::look(&place)?.is_some() {
-            place.as_mut_os_string().push("~");
+            place = with_suffix(&place, "~")?;
         }
         if !may_stay {
             match std::fs::rename(path, &place) {
@@ -80,6 +79,35 @@ impl Aside<'_> {
         }
         copy_across(path, &place)?;
         std::fs::remove_file(path)
+    }
+}
+
+/// A suffix that does not fit into the name becomes a directory before it.
+fn with_suffix(place: &Path, suffix: &str) -> io::Result<PathBuf> {
+    let mut longer = place.to_owned();
+    longer.as_mut_os_string().push(suffix);
+    if !longer.symlink_metadata().is_err_and(|it| it.kind() == io::ErrorKind::InvalidFilename) {
+        return Ok(longer);
+    }
+    let mut directory = place.with_file_name(suffix);
+    while disk::look(&directory)?.is_some_and(|it| !it.kind().is_dir()) {
+        directory.as_mut_os_string().push("~");
+    }
+    tolerate(io::ErrorKind::AlreadyExists, std::fs::create_dir(&directory))?;
+    Ok(directory.join(place.file_name().unwrap_or_default()))
+}
+
+/// The name and the offset from which the bytes at this place were taken.
+pub fn origin(place: &Path) -> (PathBuf, u64) {
+    let piece = |path: &Path| {
+        let (last, start) = path.file_name()?.to_str()?.rsplit_once(PIECE_INFIX)?;
+        Some((last.to_owned(), start.parse().ok()?))
+    };
+    let (directory, last) = (disk::parent(place), place.file_name().unwrap_or_default());
+    match (piece(place), piece(directory).filter(|it| it.0.is_empty())) {
+        (Some((last, start)), _) => (directory.join(last), start),
+        (None, Some((_, start))) => (directory.with_file_name(last), start),
+        (None, None) => (place.into(), 0),
     }
 }
 

@@ -25,12 +25,12 @@ use crate::past::{self, Past};
 use crate::places::Places;
 use crate::plan::{Plan, Successor};
 use crate::present::Present;
-use crate::record::{NameId, Was};
+use crate::record::{Key, NameId, Shape, Was};
 use crate::renewal::{self, Renewal};
 use crate::restore::Restorer;
 use crate::retrieval::{Pins, Retrievals};
 use crate::store::Store;
-use crate::{boots, caches, other_writers};
+use crate::{Question, boots, caches, other_writers};
 
 pub struct Rollback<'a> {
     pub store: &'a Store,
@@ -241,7 +241,28 @@ impl<'a> Rollback<'a> {
         .run()?;
         passage.confirm()?;
         self.earlier.last().map_or(Ok(()), |earlier| self.account_to(earlier, plan))?;
-        Ok(plan.warnings.clone())
+        Ok([plan.warnings.clone(), self.account_for_late_times()?].concat())
+    }
+
+    /// Only a file's owner can set its time, so another user's keeps that of the rollback. That is the job's doing too.
+    fn account_for_late_times(&self) -> io::Result<Vec<String>> {
+        let past = &self.past;
+        let warnings = in_parallel(&Vec::from_iter(&past.files), |&(&id, old)| {
+            let is_late =
+                |now: Found| !now.is_own() && Shape::of(&now).modified != old.shape.modified;
+            if past.successor(id).is_some() || !past.locate(id)?.regular()?.is_some_and(is_late) {
+                return Ok(None);
+            }
+            if let Some(earlier) = self.earlier.last() {
+                earlier.offer(Key::Shape(id), old.shape, &old.name)?;
+            }
+            let was_asked = past.reads.answers.contains_key(&(old.name.clone(), Question::Status));
+            let name = old.name.display();
+            Ok(was_asked.then(|| {
+                format!("the replay finds {name} with a later time, which only its owner can set")
+            }))
+        })?;
+        Ok(warnings.into_iter().flatten().collect())
     }
 
     /// Comes after its commit. `gzip` would refuse a copy that still had the journal's name too.

@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -11,7 +10,7 @@ use causeway_watch::{Edit, Found, Stores};
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
-use crate::aside::{PIECE_INFIX, copy_across};
+use crate::aside::{copy_across, origin};
 use crate::disk::{self, Entry, tolerate};
 use crate::interval::Interval;
 use crate::keeping::Annexes;
@@ -195,11 +194,7 @@ pub fn remove(aside: &Path) -> io::Result<()> {
 /// Removes the files whose bytes the job has written again. `root` is the directory of their store.
 pub fn drop_replayed(aside: &Path, root: &Path) -> io::Result<()> {
     for (name, _) in files(aside)? {
-        let last = name.file_name().unwrap_or_default().as_bytes();
-        let piece = str::from_utf8(last).ok().and_then(|last| last.rsplit_once(PIECE_INFIX));
-        let piece =
-            piece.and_then(|(last, start)| Some((name.with_file_name(last), start.parse().ok()?)));
-        let ((original, start), copy) = (piece.unwrap_or((name.clone(), 0)), aside.join(&name));
+        let ((original, start), copy) = (origin(&name), aside.join(&name));
         let is_in = |top: &Path| is_replayed(&copy, &top.join(&original), start).unwrap_or(false);
         if is_in(root) || is_in(Path::new("/")) {
             std::fs::remove_file(copy)?;

@@ -85,11 +85,10 @@ pub fn is_nodes_own(path: &[u8]) -> bool {
 
 /// Whether a deleted file has another name. On served files, home leaves the undo journal's out.
 fn has_name(number: RawFd, path: &[u8]) -> bool {
-    let kept =
-        |inode| if locks::is_served(number) { 0 } else { causeway_watch::kept_names(path, inode) };
-    !is_viewed(number)
-        && rustix::fs::fstat(borrow(number))
-            .is_ok_and(|file| file.st_nlink > 0 && file.st_nlink > kept(file.st_ino))
+    match locks::is_served(number) {
+        true => rustix::fs::fstat(borrow(number)).is_ok_and(|file| file.st_nlink > 0),
+        false => !is_viewed(number) && causeway_watch::has_own_name(borrow(number), path),
+    }
 }
 
 /// Whether it is one of the view's own, such as a system file. No process can change what its descriptors show.

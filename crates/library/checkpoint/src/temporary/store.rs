@@ -3,15 +3,12 @@
 //! Another user may have taken its name, so it can also be `NAME-1`, `NAME-2` and so on. That user
 //! can free a name again, so the series has gaps, and only a listing finds the store.
 
-use std::ffi::CStr;
-use std::mem::offset_of;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::AsFd;
 
-use causeway_watch::{lstat_unwatched, unwatched};
+use causeway_watch::{list_unwatched, lstat_unwatched};
 use rustix::fs::{self, FileType, Mode, OFlags, Stat};
 use rustix::io::Errno;
 
-use crate::shared::sys::PAGE;
 use crate::shared::text::{PathText, number};
 
 /// The directory of records in a store. At most one of a series ever has it, and that one is the store.
@@ -42,34 +39,14 @@ pub fn each_store(root: &[u8], name: &[u8], mut visit: impl FnMut(&PathText)) ->
         return Ok(());
     }
     match fs::open(root.as_c_str(), OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()) {
-        Ok(directory) => each_name(&directory, |entry| {
+        Ok(directory) => list_unwatched(directory.as_fd(), |entry, _| {
+            let entry = entry.to_bytes();
             let ending = entry.strip_prefix(name).and_then(|rest| rest.strip_prefix(b"-"));
             ending.and_then(|digits| number(digits, 10)).and_then(|_| visit(entry));
         }),
         // Where the user cannot list, the first name is the only one.
         Err(Errno::ACCESS | Errno::NOENT) => Ok(()),
         Err(error) => Err(error),
-    }
-}
-
-/// A keeper leaves stores out of its rank's ordinary listings.
-fn each_name(directory: &OwnedFd, mut visit: impl FnMut(&[u8])) -> Result<(), Errno> {
-    let mut buffer = [0u8; PAGE];
-    loop {
-        let arguments = [directory.as_raw_fd() as usize, buffer.as_mut_ptr() as usize, PAGE, 0, 0];
-        // SAFETY: the kernel writes only inside the buffer.
-        let length = unsafe { unwatched(libc::SYS_getdents64, arguments) }?;
-        if length == 0 {
-            return Ok(());
-        }
-        let mut entries = &buffer[..length];
-        while !entries.is_empty() {
-            let size_at = offset_of!(libc::dirent64, d_reclen);
-            let size = u16::from_ne_bytes([entries[size_at], entries[size_at + 1]]);
-            let name = CStr::from_bytes_until_nul(&entries[offset_of!(libc::dirent64, d_name)..]);
-            visit(name.unwrap_or_default().to_bytes());
-            entries = &entries[size.into()..];
-        }
     }
 }
 

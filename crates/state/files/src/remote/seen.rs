@@ -89,9 +89,9 @@ impl Volume {
     /// A thread has a file's description, perhaps by `fstat` and with no lookup.
     pub fn tell_described(&self, thread: u32, number: INodeNo, stat: &Stat) {
         let mut state = self.state();
-        if let Some(inode) =
-            state.inodes.find(number).filter(|it| stat.is_regular() && !it.is_orphan)
-        {
+        // The path of one that was made with no name is made up.
+        let is_named_file = stat.is_regular() && stat.links > 0;
+        if let Some(inode) = state.inodes.find(number).filter(|it| is_named_file && !it.is_orphan) {
             let seen = seen(stat, inode.changed == Stamp::default());
             self.session.tell_seen(
                 thread,

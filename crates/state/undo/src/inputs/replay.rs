@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::progress::{self, Goals};
 use super::{Noter, Notes, Seen, hold, looks};
 use crate::disk::{in_parallel, tolerate};
-use crate::identity::own_kernel;
+use crate::identity::{FileId, own_kernel};
 use crate::interval::Interval;
 use crate::link_record;
 use crate::places::is_software;
@@ -74,6 +74,8 @@ pub struct Legacy {
     reads: ReadSet,
     /// Which hosts have which names on their own disks.
     disks: Vec<Key>,
+    /// The older files that it changes.
+    files: BTreeSet<FileId>,
     restored: BTreeSet<PathBuf>,
     /// Those of them that are [parked](crate::parking) until the replay has made their directory.
     away: BTreeSet<PathBuf>,
@@ -95,7 +97,14 @@ impl Legacy {
         let disks = disks.map(|(&name, &kernel)| Key::OnDisk(name, kernel)).collect();
         let taken = past.names.iter().filter(|(_, was)| **was != Was::Absent).map(|(name, _)| name);
         let away = taken.filter(|name| past.new_directory_above(name).is_some()).cloned().collect();
-        Ok(Self { goals, reads, restored, away, disks })
+        Ok(Self {
+            goals,
+            reads,
+            files: past.files.keys().copied().collect(),
+            restored,
+            away,
+            disks,
+        })
     }
 
     pub fn goals(&self) -> StoredGoals {
@@ -117,12 +126,23 @@ impl Legacy {
                 if question == Question::Open {
                     return Ok(NameId::of(name));
                 }
-                // The rollback may have moved a file's time of change.
+                // The rollback may have moved a file's time of change, and both times of another user's.
                 let answer = match answer {
                     Answer::File(version) if version.host.is_none_or(|host| host == here) => {
-                        let changed = looks::look(name)?
-                            .and_then(|it| looks::time_of_change(&it, &interval.store()));
-                        Answer::File(Version { changed, timeline: interval.timeline.0, ..version })
+                        let now = looks::look(name)?;
+                        let changed = now
+                            .as_ref()
+                            .and_then(|it| looks::time_of_change(it, &interval.store()));
+                        let restamped =
+                            now.filter(|it| self.files.contains(&version.file) && !it.is_own());
+                        let modified = restamped
+                            .map_or(version.modified, |it| looks::nanoseconds(it.stat.stx_mtime));
+                        Answer::File(Version {
+                            modified,
+                            changed,
+                            timeline: interval.timeline.0,
+                            ..version
+                        })
                     }
                     other => other,
                 };

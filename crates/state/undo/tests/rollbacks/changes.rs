@@ -187,3 +187,29 @@ fn a_directorys_time_goes_back_unless_another_process_has_changed_its_names() {
         assert_eq!(time(&job) == before, goes_back, "{script}; {change}");
     }
 }
+
+#[test]
+fn a_call_on_a_descriptors_dot_is_undone() {
+    let mut job = Job::new("mkdir -m 700 from; mkdir -m 755 to; echo 1 > from/a");
+    let before = job.tree();
+    assert_eq!(job.run("cp -a from/. to; tar -cC from . | tar -xC to"), []);
+    assert_eq!((job.roll_back(1), job.tree()), (Ok(()), before));
+}
+
+#[test]
+fn the_longest_name_is_set_aside_in_every_way() {
+    let named = |script: &str| format!("n={}; {script}", "n".repeat(255));
+    for (script, is_replayed) in [
+        ("echo 1 >> $n", true),
+        ("echo 1 >> $n; mv other $n; echo 2 >> $n", false),
+        ("echo 1 > $n; rm $n; echo 2 > $n", false),
+        ("echo 1 > $n; rm $n; mkdir $n; echo 2 > $n/a", false),
+    ] {
+        let mut job = Job::new(&named("seq 1000000 > $n; echo 0 > other"));
+        let before = job.tree();
+        assert_eq!(job.run(&named(script)), []);
+        assert_eq!((job.roll_back(1), job.tree()), (Ok(()), before), "{script}");
+        assert_eq!(job.run(&named(script)), []);
+        assert_eq!(job.journal.close().unwrap().is_empty(), is_replayed, "{script}");
+    }
+}
