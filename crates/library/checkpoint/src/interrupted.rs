@@ -4,6 +4,7 @@
 //! just made again. A transfer that was cut short, and a wait with a relative time, go on as a [`Continuation`].
 
 mod continuation;
+mod socket;
 mod transfer;
 
 use std::time::Duration;
@@ -51,6 +52,17 @@ impl Call {
 struct Progress {
     bytes: u64,
     deadline: Option<Duration>,
+    /// The `pollfd` for which it waits until that deadline, before it goes on.
+    awaited: Option<u64>,
+}
+
+impl Progress {
+    /// A wait that does not say how much of its time is left is taken to have begun at its first stop, so that it never
+    /// ends early, and later stops add nothing.
+    fn left_of(&mut self, whole: Duration) -> Duration {
+        let now = clock::program_time();
+        self.deadline.get_or_insert(now.saturating_add(whole)).saturating_sub(now)
+    }
 }
 
 /// What remains of a call.
@@ -79,6 +91,8 @@ pub fn mend(thread: Tracee, given: user_regs_struct) -> Option<user_regs_struct>
     };
     let mut registers = given;
     let (call, mut progress) = match Continuation::leave(thread, &mut registers) {
+        // That result counts no bytes.
+        Some((_, Progress { awaited: Some(_), .. })) if result > 0 => return Some(given),
         Some(under_way) => under_way,
         None if number == libc::SYS_restart_syscall && result < 0 => {
             (restarted_wait(thread, &given)?, Progress::default())
@@ -90,12 +104,18 @@ pub fn mend(thread: Tracee, given: user_regs_struct) -> Option<user_regs_struct>
         let Some(rest) = transfer::rest(thread, call, progress.bytes) else { return Some(given) };
         Some(rest)
     } else {
-        rest_of_wait(thread, call, &mut progress.deadline)
+        rest_of_wait(thread, call, &mut progress)
     };
+    // A socket's time-out makes the kernel give `EINTR` itself, and begins again with each byte.
+    progress.deadline.take_if(|_| result > 0);
+    let may_time_out = result == EINTR || progress.awaited.is_some();
+    let timed = may_time_out.then(|| socket::timed_wait(thread, call)).flatten();
+    progress.awaited = timed.map(|(entry, _)| entry);
+    let patience = timed.map_or(0, |(_, whole)| milliseconds(progress.left_of(whole)));
     registers.r11 = mark;
-    match rest {
+    match rest.or(timed.map(|_| Rest::Plain(call.arguments))) {
         Some(rest) => {
-            Continuation::enter(thread, &mut registers, call, progress, rest)?;
+            Continuation::enter(thread, &mut registers, call, (progress, patience), rest)?;
             registers.r11 = ENDED_BY_ANY_HANDLER;
         }
         None => {
@@ -107,20 +127,20 @@ pub fn mend(thread: Tracee, given: user_regs_struct) -> Option<user_regs_struct>
     Some(registers)
 }
 
-/// Nothing if the call can be made again as it is. A wait that does not say how much of its time is left is taken
-/// to have begun at its first stop, so that it never ends early, and later stops add nothing.
-fn rest_of_wait(thread: Tracee, call: Call, deadline: &mut Option<Duration>) -> Option<Rest> {
+/// Rounds up.
+fn milliseconds(time: Duration) -> u64 {
+    time.as_nanos().div_ceil(MILLISECOND_NANOSECONDS) as u64
+}
+
+/// Nothing if the call can be made again as it is.
+fn rest_of_wait(thread: Tracee, call: Call, progress: &mut Progress) -> Option<Rest> {
     let mut arguments = call.arguments;
     let [first, second, ..] = arguments.map(|argument| argument as i32);
-    let mut left = |whole: Duration| {
-        let now = clock::program_time();
-        deadline.get_or_insert(now.saturating_add(whole)).saturating_sub(now)
-    };
     let (place, remainder) = match call.number {
         libc::SYS_poll | libc::SYS_epoll_wait | libc::SYS_epoll_pwait => {
             let place = if call.number == libc::SYS_poll { 2 } else { 3 };
             let whole = Duration::from_millis(u64::try_from(arguments[place] as i32).ok()?);
-            arguments[place] = left(whole).as_nanos().div_ceil(MILLISECOND_NANOSECONDS) as u64;
+            arguments[place] = milliseconds(progress.left_of(whole));
             return Some(Rest::Plain(arguments));
         }
         libc::SYS_nanosleep => (0, arguments[1]),
@@ -134,7 +154,7 @@ fn rest_of_wait(thread: Tracee, call: Call, deadline: &mut Option<Duration>) -> 
         && (first < 0 || first == libc::CLOCK_PROCESS_CPUTIME_ID);
     let left = match remainder {
         0 if counts_processor_time => return None,
-        0 => left(read_time(thread, arguments[place])?),
+        0 => progress.left_of(read_time(thread, arguments[place])?),
         _ => read_time(thread, remainder)?,
     };
     Some(Rest::Pointing(arguments, place, [left.as_secs(), left.subsec_nanos().into()]))

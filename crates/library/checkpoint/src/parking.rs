@@ -14,7 +14,7 @@ use crate::list::List;
 use crate::shared::image::{ABANDONED, Handoff, STREAM_DESCRIPTOR, Span};
 use crate::shared::sys::{self, Attempt, SignalInfo};
 use crate::shared::text::{Failure, failure};
-use crate::signals::{self, Action, Pending};
+use crate::signals::{self, Action, Pending, Taken};
 use crate::thread::{self, Rseq, Stopped, Thread};
 use crate::usage::{self, Account, Spent};
 use crate::vectors::{self, Area, Layout};
@@ -163,7 +163,7 @@ impl Parking {
     }
 
     /// Has every thread note its pending signals, and gives them all.
-    pub fn seal(&self) -> Result<impl Iterator<Item = &SignalInfo>, Failure> {
+    pub fn seal(&self) -> Result<impl Iterator<Item = &Taken>, Failure> {
         self.ask(SEALED)?;
         Ok(links().filter_map(|link| link.pending.get()).flat_map(Pending::iter))
     }

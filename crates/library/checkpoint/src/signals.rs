@@ -8,9 +8,12 @@ use crate::parking::STOP_SIGNAL;
 use crate::procfs;
 use crate::shared::sys::{self, Attempt, Errno, SignalInfo, signal_bit, syscall};
 use crate::shared::text::{Failure, failure};
+use crate::timers::Timer;
 
-/// A signal below this is pending once at most.
+/// A signal below this is pending once at most, and once more for each timer.
 const FIRST_QUEUED_SIGNAL: i32 = 32;
+/// A timer starts again when its signal is taken, and a fast one would never let its queue run empty.
+const REPEATS_MAX: u8 = 3;
 
 pub type Handler = extern "C" fn(c_int, *mut SignalInfo, *mut c_void);
 
@@ -78,8 +81,26 @@ impl Actions {
 /// The signals that wait for one thread and, if that is the leader, for the whole process. Only
 /// their receiver can read their details, or queue them again under the sender's name.
 pub struct Pending {
-    for_thread: List<SignalInfo>,
-    for_process: List<SignalInfo>,
+    for_thread: List<Taken>,
+    for_process: List<Taken>,
+}
+
+/// A signal that has been taken from its queue.
+pub struct Taken {
+    pub info: SignalInfo,
+    /// The timer that sends it again. The kernel would merge a copy with its like, would not count the timer's overruns
+    /// in it, and would not withdraw it when the timer is set anew.
+    pub timer: Option<Timer>,
+}
+
+impl Taken {
+    fn new(info: SignalInfo) -> Taken {
+        Taken { info, timer: Timer::behind(&info) }
+    }
+
+    fn put_back(&self, queue: impl Fn(&SignalInfo) -> Result<(), Errno>) -> Result<(), Errno> {
+        self.timer.map_or_else(|| queue(&self.info), Timer::fire)
+    }
 }
 
 impl Pending {
@@ -94,7 +115,7 @@ impl Pending {
         pending.raise().and(taken).map(|()| pending)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &SignalInfo> {
+    pub fn iter(&self) -> impl Iterator<Item = &Taken> {
         self.for_thread.iter().chain(self.for_process.iter())
     }
 
@@ -104,8 +125,8 @@ impl Pending {
         let queue = |info: &SignalInfo| unsafe {
             syscall!(libc::SYS_rt_sigqueueinfo, pid, info.signal, &raw const *info).map(drop)
         };
-        let own = self.for_thread.iter().try_for_each(queue_for_thread);
-        own.and(self.for_process.iter().try_for_each(queue)).map_err(|_| {
+        let own = self.for_thread.iter().try_for_each(|it| it.put_back(queue_for_thread));
+        own.and(self.for_process.iter().try_for_each(|it| it.put_back(queue))).map_err(|_| {
             let count = self.iter().count();
             failure!("its {count} pending signals pass the node's limit; raise `ulimit -Hi` there")
         })
@@ -147,23 +168,24 @@ pub fn claim_due(mask: u64) -> Option<bool> {
         .reduce(|all, restarts| all && restarts)
 }
 
-/// Takes the program's signals from one queue. A timer has at most one there, as in the kernel.
-fn take_all(queue: &str, taken: &mut List<SignalInfo>) -> Result<(), Failure> {
-    let (mut wanted, mut repeats) = (!0, List::new());
+/// Takes the program's signals from one queue, and merges those that the kernel would have.
+fn take_all(queue: &str, taken: &mut List<Taken>) -> Result<(), Failure> {
+    let (mut wanted, mut repeats) = (!0, [0; 64]);
     while let Some(info) = sys::take_signal(waiting(queue)? & wanted, Some([0, 0])) {
-        let is_same = |other: &&mut SignalInfo| other.timer() == info.timer();
-        let earlier = info.timer().and_then(|_| taken.iter_mut().find(is_same));
-        // A timer starts again when its signal is taken, and a fast one would never let this end. It may have had
-        // two waiting, since an earlier stop queued one for it. A third has come after all that was there.
-        let is_last = info.signal < FIRST_QUEUED_SIGNAL || repeats.contains(&info.timer());
-        match earlier {
-            Some(earlier) => {
-                earlier.add_expiries(&info);
-                repeats.push(info.timer())?;
-            }
-            None => taken.push(info)?,
+        let is_single = info.signal < FIRST_QUEUED_SIGNAL || info.timer().is_some();
+        let is_same =
+            |it: &&mut Taken| (it.info.signal, it.info.timer()) == (info.signal, info.timer());
+        let Some(earlier) = is_single.then(|| taken.iter_mut().find(is_same)).flatten() else {
+            taken.push(Taken::new(info))?;
+            continue;
+        };
+        if info.timer().is_some() {
+            earlier.info.add_expiries(&info);
+            *earlier = Taken::new(earlier.info);
         }
-        if is_last {
+        let repeats = &mut repeats[info.signal as usize - 1];
+        *repeats += 1;
+        if *repeats == REPEATS_MAX {
             wanted &= !signal_bit(info.signal);
         }
     }

@@ -3,13 +3,17 @@
 use std::time::Duration;
 
 use crate::list::List;
-use crate::shared::sys::{Attempt, Errno, SignalInfo, clock_nanoseconds, each_line, syscall};
+use crate::shared::sys::{Attempt, Errno, SignalInfo, clock_nanoseconds, each_line_in, syscall};
 use crate::shared::text::{Failure, failure, number, words};
+use crate::signals::Taken;
 use crate::usage::Account;
 use crate::{clock, time_limit};
 
 const SECOND: i64 = 1_000_000_000;
 const MICROSECOND: i64 = 1000;
+
+/// A timer that is set for the past fires at the next interrupt, within microseconds.
+const FIRING_PATIENCE: Duration = Duration::from_millis(100);
 
 /// A timer's setting at some moment.
 #[derive(Clone, Copy, Default)]
@@ -29,17 +33,25 @@ impl Setting {
     }
 
     /// The nanoseconds that are left now, which may be below zero. Nothing if the timer is stopped.
-    /// Its fractions count in `unit` nanoseconds.
     fn left(self, unit: i64) -> Option<i64> {
-        let [.., seconds, fraction] = self.words;
         let passed = clock::program_time().saturating_sub(self.read_at).as_nanos() as i64;
-        let left = seconds.saturating_mul(SECOND).saturating_add(fraction * unit);
+        let left = self.value(unit);
         (left != 0).then(|| left - passed)
+    }
+
+    /// For a timer that counts nanoseconds.
+    fn interval(self) -> i64 {
+        self.words[0].saturating_mul(SECOND).saturating_add(self.words[1])
+    }
+
+    /// The nanoseconds that were left when it was read. Its fractions count in `unit` nanoseconds.
+    fn value(self, unit: i64) -> i64 {
+        self.words[2].saturating_mul(SECOND).saturating_add(self.words[3] * unit)
     }
 
     /// How often a timer that counts nanoseconds has expired since, and its setting now.
     pub fn caught_up(self) -> (u64, [i64; 4]) {
-        let interval = self.words[0].saturating_mul(SECOND).saturating_add(self.words[1]);
+        let interval = self.interval();
         match self.left(1) {
             None => (0, self.words),
             Some(left @ 1..) => (0, self.with_value(left, 1)),
@@ -79,11 +91,13 @@ impl Event {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Timer {
+pub struct Timer {
     id: i32,
     clock: i32,
     event: Event,
     setting: Setting,
+    /// If its signal is pending, how long before the reading it first expired.
+    overdue_nanoseconds: Option<i64>,
 }
 
 impl Timer {
@@ -92,17 +106,53 @@ impl Timer {
         Ok(Timer { setting: Setting::read(libc::SYS_timer_gettime, self.id)?, ..self })
     }
 
-    /// The flags and the setting with which a new copy starts it.
-    fn resumed(self) -> (i32, [i64; 4]) {
+    /// The timer whose signal has just been taken, if it can send that again. Before Linux 6.13 a signal outlasts its
+    /// timer's setting. And a new copy's processor time has no past in which periods could have begun.
+    pub fn behind(signal: &SignalInfo) -> Option<Timer> {
+        let id = signal.timer()?;
+        let (setting, mut found) = (Setting::read(libc::SYS_timer_gettime, id).ok()?, None);
+        let note = |timer: Timer| {
+            found = found.or((timer.id == id).then_some(timer));
+            Ok(())
+        };
+        let timer = each_timer(note).ok().and(found)?;
+        let periods = setting.interval().saturating_mul(i64::from(signal.overruns()) + 1);
+        let overdue = periods - setting.value(1);
+        (overdue >= 0 && (timer.clock >= 0 || periods == 0)).then_some(Timer {
+            setting,
+            overdue_nanoseconds: Some(overdue),
+            ..timer
+        })
+    }
+
+    /// Has it send its signal again, and waits for that, so that the queue keeps its order.
+    pub fn fire(self) -> Result<(), Errno> {
+        let passed = clock::program_time().saturating_sub(self.setting.read_at).as_nanos() as i64;
+        self.set_for_the_past(passed.saturating_add(self.overdue_nanoseconds.unwrap_or(0)))?;
+        let deadline = clock::now() + FIRING_PATIENCE;
+        // It reads as having one nanosecond left until then.
+        while self.read()?.setting.value(1) == 1 && clock::now() < deadline {}
+        Ok(())
+    }
+
+    /// Starts it in a new copy.
+    fn resume(self) -> Result<(), Errno> {
         match self.setting.left(1).filter(|_| self.clock != PROCESS_CPU_CLOCK) {
-            None => (0, self.setting.words),
-            Some(left @ 1..) => (0, self.setting.with_value(left, 1)),
-            // With a time in the past, the kernel keeps the timer's phase and counts what it has missed.
-            Some(left) => {
-                let due = clock_nanoseconds(self.clock as usize) + left;
-                (libc::TIMER_ABSTIME, self.setting.with_value(due, 1))
-            }
+            None => self.set(0, self.setting.words),
+            Some(left @ 1..) => self.set(0, self.setting.with_value(left, 1)),
+            Some(left) => self.set_for_the_past(-left),
         }
+    }
+
+    /// The kernel then keeps the timer's phase, and counts what it has missed.
+    fn set_for_the_past(self, nanoseconds_ago: i64) -> Result<(), Errno> {
+        let due = clock_nanoseconds(self.clock as usize) - nanoseconds_ago;
+        self.set(libc::TIMER_ABSTIME, self.setting.with_value(due, 1))
+    }
+
+    fn set(self, flags: i32, words: [i64; 4]) -> Result<(), Errno> {
+        // SAFETY: the words have the layout of an `itimerspec`.
+        unsafe { syscall!(libc::SYS_timer_settime, self.id, flags, words.as_ptr(), 0) }.map(drop)
     }
 }
 
@@ -120,13 +170,12 @@ impl Timers {
         for (which, setting) in (0..).zip(&mut timers.intervals) {
             *setting = Setting::read(libc::SYS_getitimer, which).or_cannot("read a timer")?;
         }
-        let mut timer = Timer::default();
-        each_line(format_args!("/proc/self/timers"), |line| {
-            if read_line(&mut timer, line) != Some(true) {
-                return Ok(());
-            }
+        each_timer(|mut timer| {
             if timer.clock < 0 && timer.clock != PROCESS_CPU_CLOCK {
                 return Err(failure!("it has a timer on the CPU time of a thread"));
+            }
+            if timer.event.notify == libc::SIGEV_THREAD_ID && !is_own_thread(timer.event.thread) {
+                timer.event.notify = libc::SIGEV_NONE;
             }
             match timer.read() {
                 // A running process has deleted it since.
@@ -142,12 +191,13 @@ impl Timers {
     /// again, or it would fire a second time.
     pub fn note_pending<'a>(
         &mut self,
-        pending: impl Iterator<Item = &'a SignalInfo>,
+        pending: impl Iterator<Item = &'a Taken>,
     ) -> Result<(), Failure> {
-        for info in pending {
+        for Taken { info, timer } in pending {
             let posix = |id| self.posix.binary_search_by_key(&id, |timer| timer.id).ok();
             if let Some(at) = info.timer().and_then(posix) {
-                self.posix[at] = self.posix[at].read().or_cannot("read a timer")?;
+                let read = timer.map_or_else(|| self.posix[at].read(), Ok);
+                self.posix[at] = read.or_cannot("read a timer")?;
             } else if info.signal == libc::SIGALRM {
                 let read = Setting::read(libc::SYS_getitimer, libc::ITIMER_REAL);
                 let mut setting = read.or_cannot("read a timer")?;
@@ -194,14 +244,28 @@ impl Timers {
                     left.map_or(setting.words, |left| setting.with_value(left, MICROSECOND));
                 syscall!(libc::SYS_setitimer, which, words.as_ptr(), 0).or_cannot("set a timer")?;
             }
-            for timer in self.posix.iter() {
-                let (flags, words) = timer.resumed();
-                syscall!(libc::SYS_timer_settime, timer.id, flags, words.as_ptr(), 0)
-                    .or_cannot("set a timer")?;
-            }
         }
+        // The others have been running since they sent their pending signals again.
+        let mut stopped = self.posix.iter().filter(|timer| timer.overdue_nanoseconds.is_none());
+        stopped.try_for_each(|timer| timer.resume()).or_cannot("set a timer")?;
         time_limit::resume(self.spent_nanoseconds).or_cannot("keep its limit on processor time")
     }
+}
+
+fn is_own_thread(id: i32) -> bool {
+    // SAFETY: the call takes no pointer, and sends no signal.
+    unsafe { syscall!(libc::SYS_tgkill, std::process::id(), id, 0) }.is_ok()
+}
+
+/// Visits the POSIX timers, without their settings. A parked thread has little stack.
+fn each_timer(mut visit: impl FnMut(Timer) -> Result<(), Failure>) -> Result<(), Failure> {
+    let mut timer = Timer::default();
+    each_line_in(&mut [0; 128], format_args!("/proc/self/timers"), |line| {
+        match read_line(&mut timer, line) {
+            Some(true) => visit(timer),
+            _ => Ok(()),
+        }
+    })
 }
 
 /// Takes in a line of /proc/self/timers, and says whether it was the timer's last.

@@ -16,7 +16,7 @@ pub use self::injection::{Injection, inject};
 use crate::list::List;
 use crate::parking::STOP_SIGNAL;
 use crate::shared::sys::{self, Attempt, Errno, SignalInfo, signal_bit, syscall};
-use crate::shared::text::{Failure, failure};
+use crate::shared::text::{Failure, Text, failure};
 use crate::signals::Action;
 use crate::{clock, interrupted, procfs};
 
@@ -37,6 +37,10 @@ pub struct Tracee {
 impl Tracee {
     fn own(id: i32) -> Self {
         Self { id, library_shift: 0 }
+    }
+
+    pub fn descriptor_link(self, number: i32) -> Text<48> {
+        Text::format(format_args!("/proc/{}/fd/{number}", self.id))
     }
 
     fn registers(self) -> Result<user_regs_struct, Errno> {

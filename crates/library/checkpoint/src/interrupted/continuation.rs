@@ -30,6 +30,9 @@ pub struct Continuation {
     messages: [Message; 2],
     /// In nanoseconds, or zero.
     deadline: u64,
+    /// Unless this is zero, the present call is a `poll` of this entry. If that finds it ready, the first part follows.
+    awaited: u64,
+    first: [u64; 4],
     number: i64,
     arguments: [u64; 4],
     flags: u64,
@@ -37,12 +40,13 @@ pub struct Continuation {
 }
 
 impl Continuation {
-    /// Turns the registers of a thread that has just left `call` into those with which it makes the `rest`.
+    /// Turns the registers of a thread that has just left `call` into those with which it makes the `rest`. It
+    /// waits for what the call has `awaited` for so many milliseconds.
     pub(super) fn enter(
         thread: Tracee,
         registers: &mut user_regs_struct,
         call: Call,
-        progress: Progress,
+        (progress, patience): (Progress, u64),
         rest: Rest,
     ) -> Option<()> {
         let address = registers.rsp.checked_sub(DEPTH_BYTES)?;
@@ -54,6 +58,8 @@ impl Continuation {
             operand: [0; 2],
             messages: Default::default(),
             deadline: progress.deadline.map_or(0, nanoseconds),
+            awaited: progress.awaited.unwrap_or(0),
+            first: [0; 4],
             number: call.number,
             arguments: call.arguments,
             flags: registers.eflags,
@@ -65,7 +71,7 @@ impl Continuation {
             arguments[place] = operand_address;
             arguments
         };
-        let arguments = match rest {
+        record.first = match rest {
             Rest::Plain(arguments) => arguments,
             Rest::Pointing(arguments, place, operand) => point(arguments, place, operand),
             Rest::Vector { arguments, end, next } => {
@@ -87,10 +93,15 @@ impl Continuation {
                 arguments(0)
             }
         };
+        let entry = address + offset_of!(Continuation, awaited) as u64;
+        let present = match progress.awaited {
+            Some(_) => Call { number: libc::SYS_poll, arguments: [entry, 1, patience, 0] },
+            None => Call { arguments: record.first, ..call },
+        };
         // SAFETY: the record is so many integers.
         let words = unsafe { std::mem::transmute::<Continuation, [u64; WORDS]>(record) };
         thread.write(address, &words)?;
-        Call { arguments, ..call }.load(registers);
+        present.load(registers);
         (registers.rsp, registers.rip) = (address, start(thread));
         Some(())
     }
@@ -110,7 +121,8 @@ impl Continuation {
         (registers.rip, registers.eflags) = (record.return_address, record.flags);
         let deadline = (record.deadline > 0).then(|| Duration::from_nanos(record.deadline));
         let call = Call { number: record.number, arguments: record.arguments };
-        Some((call, Progress { bytes: record.done, deadline }))
+        let awaited = (record.awaited != 0).then_some(record.awaited);
+        Some((call, Progress { bytes: record.done, deadline, awaited }))
     }
 }
 
@@ -128,7 +140,13 @@ unsafe extern "C" fn finish() {
         ".cfi_offset rip, -{red_zone} - 8",
         "2:", "syscall",
         "test rax, rax", "js 3f",
-        "add [rsp + {done}], rax",
+        "cmp qword ptr [rsp + {awaited}], 0", "je 6f",
+        "test rax, rax", "mov rax, {timed_out}", "jz 3f",
+        "mov qword ptr [rsp + {awaited}], 0",
+        "mov rax, [rsp + {number}]", "mov rdi, [rsp + {first}]",
+        "mov rsi, [rsp + {first} + 8]", "mov rdx, [rsp + {first} + 16]", "mov r10, [rsp + {first} + 24]",
+        "jmp 2b",
+        "6:", "add [rsp + {done}], rax",
         "cmp rax, [rsp + {whole_part}]", "jne 4f",
         "mov qword ptr [rsp + {whole_part}], -1",
         "mov rax, [rsp + {number}]",
@@ -145,6 +163,9 @@ unsafe extern "C" fn finish() {
         ".cfi_endproc",
         depth = const DEPTH_BYTES,
         red_zone = const RED_ZONE_BYTES,
+        timed_out = const -libc::EAGAIN,
+        awaited = const offset_of!(Continuation, awaited),
+        first = const offset_of!(Continuation, first),
         done = const offset_of!(Continuation, done),
         whole_part = const offset_of!(Continuation, whole_part),
         next = const offset_of!(Continuation, next),

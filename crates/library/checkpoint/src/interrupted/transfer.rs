@@ -1,12 +1,9 @@
 //! What remains of a read or write that a stop has cut short.
 
-use std::ffi::CStr;
-
 use rustix::fs::FileType;
 
-use super::{Call, Rest};
+use super::{Call, Rest, socket};
 use crate::identity::Place;
-use crate::shared::text::Text;
 use crate::tracer::{Tracee, WORD_BYTES};
 
 /// The major number of /dev/zero and /dev/urandom.
@@ -72,11 +69,11 @@ fn split(thread: Tracee, [entries, count]: [u64; 2], done: u64) -> Option<([u64;
 /// Whether only a signal, an error or the end of the data makes this transfer return early.
 fn goes_on_to_its_end(thread: Tracee, call: Call) -> bool {
     let [descriptor, second, third, fourth] = call.arguments;
-    let link = Text::<48>::format(format_args!("/proc/{}/fd/{}", thread.id, descriptor as i32));
+    let link = thread.descriptor_link(descriptor as i32);
     let waits_for_all = |flags: u64| {
         let others = libc::MSG_PEEK | libc::MSG_DONTWAIT | libc::MSG_OOB | libc::MSG_ERRQUEUE;
         flags as i32 & (libc::MSG_WAITALL | others) == libc::MSG_WAITALL
-            && is_stream_socket(link.as_c_str())
+            && socket::is_stream(link.as_c_str())
     };
     match call.number {
         libc::SYS_read
@@ -97,18 +94,4 @@ fn goes_on_to_its_end(thread: Tracee, call: Call) -> bool {
         }
         _ => true,
     }
-}
-
-fn is_stream_socket(link: &CStr) -> bool {
-    let (attribute, mut protocol) = (c"system.sockprotoname", [0u8; 32]);
-    let arguments = [
-        link.as_ptr() as usize,
-        attribute.as_ptr() as usize,
-        protocol.as_mut_ptr() as usize,
-        protocol.len(),
-        0,
-    ];
-    // SAFETY: both names end in zeros, and the kernel writes only inside `protocol`.
-    unsafe { causeway_watch::unwatched(libc::SYS_getxattr, arguments) }.is_ok()
-        && (protocol.starts_with(b"UNIX-STREAM") || protocol.starts_with(b"TCP"))
 }

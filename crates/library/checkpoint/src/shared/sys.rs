@@ -240,9 +240,14 @@ impl SignalInfo {
         (self.code == TIMER).then_some(self.sender[1])
     }
 
+    /// How often its timer has expired besides.
+    pub fn overruns(&self) -> i32 {
+        self.sender[2]
+    }
+
     /// Counts a later signal of the same timer among this one's overruns.
     pub fn add_expiries(&mut self, later: &Self) {
-        self.sender[2] = self.sender[2].saturating_add(later.sender[2]).saturating_add(1);
+        self.sender[2] = self.overruns().saturating_add(later.overruns()).saturating_add(1);
     }
 
     pub fn ours(signal: i32, value: u64) -> Self {

@@ -112,6 +112,17 @@ async fn handlers_timers_and_pending_signals_move() {
 }
 
 #[tokio::test]
+async fn a_timers_pending_signal_is_the_same_stopped_moved_or_not() {
+    Subject::running("expiries.c", &[]).finish();
+    let mut stayer = Subject::running("expiries.c", &[]);
+    stayer.stage().await.unwrap();
+    stayer.prepare().await.unwrap();
+    stayer.abort();
+    stayer.finish();
+    survives_moves("expiries.c").await;
+}
+
+#[tokio::test]
 async fn threads_that_compute_at_the_end_of_their_stacks_move() {
     survives_moves("deep.c").await;
 }
@@ -147,9 +158,9 @@ async fn no_transfer_is_cut_short() {
 
 #[tokio::test]
 async fn waits_that_outlast_many_stops_end_on_time() {
-    for is_continued in [false, true] {
-        let mut subject = Subject::running("long_waits.c", &[]);
-        if is_continued {
+    for arguments in [&[][..], &["continued"]] {
+        let mut subject = Subject::running("long_waits.c", arguments);
+        if !arguments.is_empty() {
             subject.wait_until_in(libc::SYS_poll);
             subject.suspend_and_continue();
         }
