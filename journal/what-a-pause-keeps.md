@@ -24,3 +24,12 @@ Two cases still get a plain copy: a periodic timer on processor time, which has 
 The tracer reads the time-out through `pidfd_getfd`, and only for a call that has given `EINTR` itself. It first makes sure that the descriptor is a socket, since closing a file's copy would end the rank's record locks.
 
 The test first ran all 16 of its waits after a `SIGSTOP` too, and failed. The kernel itself ends nine of them there.
+
+## A timerfd that is due
+
+The older test of event loops hung once in eight runs on a crowded machine. Between a timerfd's due time and its interrupt, `timerfd_gettime` gives zero, as for a stopped one, and the count has not risen. The new copy's timer
+then never fired. A small program that reads as the stop did met that moment 26 times in 48,000.
+
+Nothing else shows whether it runs, so the stop now pauses and reads again: up to 250 ms for a periodic timer, and 5 ms for any other that has no expiry to read. That is what a stopped timer adds to each stop.
+An interrupt that is later still, as on a starved virtual processor, would still lose the timer. With 200 timers the test failed in 11 of 12 runs before, and in none of 24 after.
+Its first version never read them, and passed: the kernel does not run an unread timerfd again.

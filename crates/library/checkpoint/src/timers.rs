@@ -40,12 +40,12 @@ impl Setting {
     }
 
     /// For a timer that counts nanoseconds.
-    fn interval(self) -> i64 {
+    pub fn interval(self) -> i64 {
         self.words[0].saturating_mul(SECOND).saturating_add(self.words[1])
     }
 
     /// The nanoseconds that were left when it was read. Its fractions count in `unit` nanoseconds.
-    fn value(self, unit: i64) -> i64 {
+    pub fn value(self, unit: i64) -> i64 {
         self.words[2].saturating_mul(SECOND).saturating_add(self.words[3] * unit)
     }
 

@@ -1,6 +1,7 @@
 //! `timerfd`. It goes on through a move or a rollback as through a pause, and counts the expiries in that.
 
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::time::Duration;
 
 use super::{Carried, detail};
 use crate::descriptors::Descriptor;
@@ -11,6 +12,11 @@ use crate::timers::Setting;
 
 /// An expiry may come between two calls that must agree, and they are then made again.
 const TRIES_MAX: usize = 100;
+
+/// A timer that is due reads as stopped until the kernel has fired it, which mostly takes microseconds. So one that
+/// reads so is read again after a pause. A periodic one is seldom really stopped, and gets more of them.
+const FIRING_PAUSE: Duration = Duration::from_millis(5);
+const PERIODIC_PAUSES: u32 = 50;
 
 #[derive(Clone, Copy)]
 pub struct Timer {
@@ -34,15 +40,21 @@ impl Carried for Timer {
 
     fn save(descriptor: &Descriptor, _: &[Descriptor], _: &mut List<u8>) -> Result<Self, Failure> {
         let number = descriptor.number;
-        let clock = detail(number, "clockid:", 10)?;
+        let (clock, mut pauses) = (detail(number, "clockid:", 10)?, 0);
         for _ in 0..TRIES_MAX {
             let ticks = detail(number, "ticks:", 10)?;
             // This also brings the count of a periodic one up to date.
             let setting = Setting::read(libc::SYS_timerfd_gettime, number);
             let setting = setting.or_cannot("read a timerfd")?;
-            if detail(number, "ticks:", 10)? == ticks {
+            let pauses_due =
+                if setting.interval() > 0 { PERIODIC_PAUSES } else { u32::from(ticks == 0) };
+            if detail(number, "ticks:", 10)? != ticks {
+                continue;
+            } else if setting.value(1) > 0 || pauses >= pauses_due {
                 return Ok(Timer { clock, setting, ticks });
             }
+            std::thread::sleep(FIRING_PAUSE);
+            pauses += 1;
         }
         Err(failure!("descriptor {number} is a timer that expires too often to be read"))
     }

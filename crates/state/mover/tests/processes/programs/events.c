@@ -1,11 +1,13 @@
 /* An event loop over a timer, signals and a pair of sockets, and such descriptors that lie idle with something in them. */
 #include "check.h"
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/timerfd.h>
 
-enum { PERIOD_NANOSECONDS = 2000000, BACKLOG = 100000 };
+enum { PERIOD_NANOSECONDS = 2000000, BACKLOG = 100000, CROWD = 200, GAP_NANOSECONDS = 100000 };
 
 static int start_timer(long interval, long first) {
     int timer = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK);
@@ -20,6 +22,15 @@ static void watch(int poll, int file, int events) {
 /* The timer's count of periods may lag the clock by the moment between two readings, once in each move. */
 static void check_ticks(uint64_t ticks, double earliest, double latest) {
     if (keeps_ids()) CHECK(ticks > earliest * 1e9 / PERIOD_NANOSECONDS - 100 && ticks <= latest * 1e9 / PERIOD_NANOSECONDS);
+}
+
+/* Without namespaces a move changes the pid, so there none may come between the two calls. */
+static int signal_self(int value) {
+    uint64_t held = keeps_ids() ? 0 : ~0ul, old;
+    syscall(SYS_rt_sigprocmask, SIG_BLOCK, &held, &old, sizeof old);
+    int result = sigqueue(getpid(), SIGRTMIN, (union sigval){value});
+    syscall(SYS_rt_sigprocmask, SIG_SETMASK, &old, NULL, sizeof old);
+    return result;
 }
 
 int main(void) {
@@ -42,6 +53,10 @@ int main(void) {
     CHECK(!setsockopt(messages[1], SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience));
     CHECK(!setsockopt(messages[0], SOL_SOCKET, SO_SNDBUF, &(int){10000}, sizeof(int)));
 
+    /* So many that some stop finds one in the moment when it is due, and has not fired. */
+    int crowd[CROWD];
+    for (int at = 0; at < CROWD; at++) crowd[at] = start_timer(CROWD * GAP_NANOSECONDS, 1 + at * 77 % CROWD * GAP_NANOSECONDS);
+
     uint64_t ticks = 0, count;
     int sent = 0, woken = 0, signalled = 0;
     struct epoll_event event;
@@ -51,11 +66,12 @@ int main(void) {
         if ((int)event.data.u64 == ticking) {
             CHECK(read(ticking, &count, 8) == 8);
             ticks += count;
+            for (int at = 0; at < CROWD; at++) CHECK(read(crowd[at], &count, 8) == 8 || errno == EAGAIN);
             if (signalled == sent) CHECK(write(wake[0], &(int){++sent}, 4) == 4);
         } else if (epoll_wait(inner, &event, 1, 0) == 1 && (int)event.data.u64 == signals) {
             CHECK(read(signals, &info, sizeof info) == sizeof info && info.ssi_int == ++signalled);
         } else {
-            CHECK(read(wake[1], &woken, 4) == 4 && woken == sent && !sigqueue(getpid(), SIGRTMIN, (union sigval){woken}));
+            CHECK(read(wake[1], &woken, 4) == 4 && woken == sent && !signal_self(woken));
         }
     }
     double earliest = seconds() - after;
@@ -63,6 +79,9 @@ int main(void) {
     CHECK(read(unread, &count, 8) == 8);
     check_ticks(ticks, earliest, seconds() - before), check_ticks(count, earliest, seconds() - before);
     CHECK(read(once, &count, 8) == 8 && count == 1 && read(once, &count, 8) < 0);
+
+    for (int at = 0; at < 2 * CROWD; at++)
+        CHECK(poll(&(struct pollfd){crowd[at % CROWD], POLLIN}, 1, 60000) == 1 && read(crowd[at % CROWD], &count, 8) == 8);
 
     CHECK(recv(full[1], again, BACKLOG, MSG_WAITALL) == BACKLOG && !memcmp(bytes, again, BACKLOG) && !read(full[1], again, 1));
     CHECK(write(full[1], "!", 1) == 1 && read(full[0], again, 9) == 5 && !memcmp(again, "back!", 5));
