@@ -14,7 +14,7 @@ use causeway_undo::{Caller, Claims, Places, Recorder, Refusal, Snag};
 use causeway_watch::mounted::Mounts;
 use causeway_watch::nfs::Trust;
 use causeway_watch::{Call, Intent, Naming, Peer, Receiver, Signal, SignalCall, Watched, Watcher};
-use causeway_wire::Timeline;
+use causeway_wire::{MemberId, Timeline};
 use rustix::event::EventfdFlags;
 use serde::{Deserialize, Serialize};
 
@@ -361,6 +361,9 @@ impl causeway_watch::Observer for Observer {
             Call::Contact(peer) if peer.is_below(&self.plan.state_directory) && !peer.is_below(&self.plan.state_directory.join(UNCOVERED)) => {}
             Call::Contact(peer) => self.tell(Channel::Contact, &peer.to_string()),
             _ => self.obey(self.with_recorder(|it| it.before(Caller::Thread(thread), call))),
+        }
+        if let Call::Create(to) | Call::Rename { to, .. } | Call::Link { to, .. } = call {
+            self.with_recorder(|it| it.note_maker(to, MemberId(self.plan.temporary.member)));
         }
         if matches!(call, Call::Lock { .. }) {
             self.before_locking(thread, call);

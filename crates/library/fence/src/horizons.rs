@@ -139,6 +139,10 @@ impl Fence {
         self.seat_of(session).map(Seat::waits)
     }
 
+    pub fn member_of(&self, session: Option<u32>) -> Option<MemberId> {
+        self.seat_of(session)?.member.load(SeqCst).checked_sub(1).map(MemberId)
+    }
+
     pub fn waits(&self, member: MemberId) -> Option<Waits> {
         let is_own = |seat: &&Seat| seat.member.load(SeqCst) == member.0 + 1;
         self.horizons().seats.iter().find(is_own).map(Seat::waits)

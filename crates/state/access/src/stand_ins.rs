@@ -1,7 +1,11 @@
 //! A replay draws other names than the lost course did for its temporary files, as `mkstemp` does. So each name that
 //! only the replay has filled and emptied again stands in for one like it that only the lost course has used.
+//!
+//! It may also give a file another number, as that of a restart which is written by the clock. Such a name stands in
+//! only for one of the same rank's. A rank that repeats its names makes a new one only after all the old.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
+use std::hash::Hash;
 use std::path::Path;
 
 /// `mkstemp` draws as many. Shorter parts of a path are too often alike by chance.
@@ -10,7 +14,10 @@ const DRAWN_BYTES_MIN: usize = 6;
 /// As in `tmp` and `sed`.
 const PREFIX_BYTES: usize = 3;
 
-type Likeness = fn(&Path) -> Vec<u8>;
+/// Whether it matters which rank makes this name.
+pub fn is_numbered(name: &Path) -> bool {
+    name.file_name().is_some_and(|last| last.as_encoded_bytes().iter().any(u8::is_ascii_digit))
+}
 
 fn letters(name: &Path) -> Vec<u8> {
     name.as_os_str().as_encoded_bytes().iter().copied().filter(|it| !it.is_ascii_digit()).collect()
@@ -34,26 +41,45 @@ fn prefixes(name: &Path) -> Vec<u8> {
 }
 
 /// The replay's names that have yet to stand in for one.
-pub struct StandIns<'a>(pub Vec<&'a Path>);
+pub struct StandIns<'a> {
+    /// It has emptied these again.
+    pub passing: Vec<&'a Path>,
+    pub lasting: Vec<&'a Path>,
+}
 
 impl StandIns<'_> {
     /// Drops those of the lost course's names that have a stand-in. It had emptied the `passing` again, and had left a
-    /// file under the `lasting`.
-    pub fn excuse(mut self, passing: &mut BTreeSet<&Path>, lasting: &mut BTreeSet<&Path>) {
+    /// file under the `lasting`. `maker` gives the rank that has made a name of either course.
+    pub fn excuse(
+        self,
+        passing: &mut BTreeSet<&Path>,
+        lasting: &mut BTreeSet<&Path>,
+        maker: impl Fn(&Path) -> Option<u32>,
+    ) {
+        let Self { passing: mut drawn, lasting: mut left } = self;
         for likeness in [letters, lengths, prefixes] {
-            self.pair_off(passing, likeness);
+            pair_off(&mut drawn, passing, |name| Some(likeness(name)));
+        }
+        for names in [&mut left, &mut drawn] {
+            pair_off(names, lasting, |name| Some((maker(name)?, letters(name))));
         }
         // Such a one may be a result, and a name with other digits that of a faster rank.
         let numbered = HashSet::<_>::from_iter(lasting.iter().map(|name| letters(name)));
-        self.0.retain(|name| !numbered.contains(&letters(name)));
-        self.pair_off(lasting, |name| [lengths(name), prefixes(name)].concat());
+        drawn.retain(|name| !numbered.contains(&letters(name)));
+        pair_off(&mut drawn, lasting, |name| Some((lengths(name), prefixes(name))));
     }
+}
 
-    fn pair_off(&mut self, lost: &mut BTreeSet<&Path>, likeness: Likeness) {
-        let mut alike = HashMap::<_, Vec<_>>::new();
-        lost.iter().for_each(|&name| alike.entry(likeness(name)).or_default().push(name));
-        self.0.retain(|name| {
-            !alike.get_mut(&likeness(name)).and_then(Vec::pop).is_some_and(|it| lost.remove(it))
-        });
+fn pair_off<Likeness: Eq + Hash>(
+    stand_ins: &mut Vec<&Path>,
+    lost: &mut BTreeSet<&Path>,
+    likeness: impl Fn(&Path) -> Option<Likeness>,
+) {
+    let mut alike = HashMap::<_, Vec<_>>::new();
+    for (key, name) in lost.iter().filter_map(|&name| Some((likeness(name)?, name))) {
+        alike.entry(key).or_default().push(name);
     }
+    stand_ins.retain(|name| {
+        !likeness(name).and_then(|key| alike.get_mut(&key)?.pop()).is_some_and(|it| lost.remove(it))
+    });
 }

@@ -305,6 +305,8 @@ pub enum Request {
     },
     /// A rank is about to find that this path has come or gone. It fails with `EBUSY` while that should wait.
     MayTell(OsString),
+    /// This rank is about to put something at this path.
+    Making(OsString, causeway_wire::MemberId),
     /// Home puts this in the place of a call that must be made again.
     Postponed,
 }

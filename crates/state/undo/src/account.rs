@@ -7,6 +7,8 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::path::PathBuf;
 
+use causeway_wire::MemberId;
+
 use self::lives::Lives;
 use crate::disk::in_parallel;
 use crate::identity::{Birth, FileId};
@@ -15,10 +17,14 @@ use crate::ledger::{Ledger, Line, Tally, Traffic, Trust, WriterId};
 use crate::link_record;
 use crate::record::{Key, NameId, Shape, Was};
 
+/// The lowest of the ranks that have set out to make each name.
+pub type Makers = HashMap<NameId, MemberId>;
+
 pub struct Account {
     pub files: HashMap<FileId, Tally>,
     pub names: HashMap<NameId, History>,
     pub lives: Lives,
+    pub makers: Makers,
     saved: HashSet<Key>,
     /// The first record of each file's shape.
     shapes: HashMap<FileId, PathBuf>,
@@ -53,6 +59,7 @@ impl Default for Account {
             files: HashMap::new(),
             names: HashMap::new(),
             lives: Lives::default(),
+            makers: Makers::new(),
             saved: HashSet::new(),
             shapes: HashMap::new(),
             mapped: HashSet::new(),
@@ -127,6 +134,9 @@ impl Account {
             Line::Ending(name, life, extent) => self.lives.add_ending(name, life, extent),
             Line::Mode(life, mode) => self.lives.add_mode(life, mode),
             Line::Name(name, traffic) => self.names.entry(name).or_default().add(traffic),
+            Line::Maker(name, member) => {
+                self.makers.entry(name).and_modify(|it| *it = member.min(*it)).or_insert(member);
+            }
             Line::Saved(key) => _ = self.saved.insert(key),
             Line::Mapped(id, writer) => _ = self.mapped.insert((id, writer)),
             Line::Ended(writer) => _ = self.ended.insert(writer),
@@ -179,7 +189,8 @@ impl Account {
         let ended = self.ended.iter().map(|&writer| Line::Ended(writer));
         let lines =
             files.chain(names).chain(saved).chain(mapped).chain(ended).chain(self.lives.lines());
-        Ledger::save(interval, self.trust, lines)
+        let makers = self.makers.iter().map(|(&name, &member)| Line::Maker(name, member));
+        Ledger::save(interval, self.trust, lines.chain(makers))
     }
 }
 

@@ -33,9 +33,12 @@ pub fn sync_before(interval: &Interval, roots: &[PathBuf]) -> io::Result<()> {
     let store = interval.store();
     let (mut names, mut is_all_recorded) = (BTreeSet::new(), false);
     for earlier in store.intervals()?.0.iter().rev().filter(|it| it.snapshot < interval.snapshot) {
-        names.extend(changed_in(earlier)?);
-        if has(earlier, LAPSED) || has(earlier, SYNCED) {
-            is_all_recorded = !has(earlier, LAPSED);
+        // A writer may be giving the records up.
+        let (changed, has_notes) = (changed_in(earlier), earlier.has_notes());
+        names.extend(if has_notes { changed? } else { changed.unwrap_or_default() });
+        let is_recorded = has_notes && !has(earlier, LAPSED);
+        if !is_recorded || has(earlier, SYNCED) {
+            is_all_recorded = is_recorded;
             break;
         }
     }

@@ -94,10 +94,17 @@ impl Interval {
         renamed.or_else(|_| self.mark_damaged())
     }
 
+    /// Comes after it has given way, before its other records are given up too.
+    pub fn forfeit_notes(&self) -> io::Result<()> {
+        tolerate(io::ErrorKind::NotFound, std::fs::remove_file(self.directory.join(CANARY_LINK)))
+    }
+
+    pub fn has_notes(&self) -> bool {
+        self.directory.join(CANARY_LINK).is_symlink()
+    }
+
     pub fn has_given_way(&self) -> bool {
-        [GIVEN_WAY, CANARY_LINK]
-            .iter()
-            .all(|name| self.directory.join(name).symlink_metadata().is_ok())
+        self.directory.join(GIVEN_WAY).exists() && self.has_notes()
     }
 
     pub fn mark_damaged(&self) -> io::Result<()> {
@@ -133,6 +140,11 @@ impl Interval {
     /// there they then change. So a state is sure to be the old one only if this holds after it was read.
     pub fn confirm_open(&self) -> io::Result<()> {
         self.store().confirm(Notice { timeline: self.timeline, snapshot: Some(self.snapshot) })
+    }
+
+    /// False if the notice cannot be read.
+    pub fn is_over(&self) -> bool {
+        self.confirm_open().is_err_and(|error| error.raw_os_error().is_none())
     }
 
     /// In their order.

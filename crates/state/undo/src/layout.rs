@@ -21,13 +21,15 @@ use crate::present::{Holder, Present};
 use crate::record::{NameId, Shape, Was};
 use crate::store::{Store, is_store};
 
+/// A name that gets a file after the moves, its path then, and the file.
+pub type Filling = (PathBuf, PathBuf, FileId);
+
 #[derive(Default)]
 pub struct Layout {
     /// The names that files must leave before any directory moves.
     pub clearings: Vec<PathBuf>,
     pub moves: Moves,
-    /// The names that get a file afterwards, each with its path then.
-    pub fillings: Vec<(PathBuf, PathBuf, FileId)>,
+    pub fillings: Vec<Filling>,
     /// The user's directories that bar their owner, by their names now, with their modes.
     pub closed: BTreeMap<PathBuf, u32>,
     /// The names for which a directory waits.

@@ -11,7 +11,7 @@ use std::time::SystemTime;
 
 use causeway_access::Work;
 use causeway_watch::Found;
-use causeway_wire::codec;
+use causeway_wire::{MemberId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::identity::{Birth, FileId};
@@ -47,6 +47,8 @@ pub enum Line {
     Ending(NameId, Life, Extent),
     /// The mode that one of the job's calls has left.
     Mode(Life, LeftMode),
+    /// This rank has set out to put something under the name.
+    Maker(NameId, MemberId),
 }
 
 /// A file, as apart from others that have had its number. A disk that keeps no time of birth gives zero.

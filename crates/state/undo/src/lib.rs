@@ -28,6 +28,7 @@ mod keeping;
 mod layout;
 mod ledger;
 mod link_record;
+mod listing_order;
 mod locks;
 mod moves;
 mod old_bytes;
@@ -55,7 +56,7 @@ mod unpacking;
 mod writer;
 
 pub use caches::forget_undone;
-pub use causeway_access::Question;
+pub use causeway_access::{Question, is_numbered};
 pub use causeway_watch::{STORE_PREFIX, is_local};
 pub use inputs::{RelayedNote, Seen};
 pub use journal::{ChangedInput, Journal, Obstacle, Replaced, Undone};

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use causeway_access::Records;
 use causeway_watch::{Edit, Found, Progress, Stores};
+use causeway_wire::MemberId;
 use rustix::fs::FileType;
 
 use crate::attributes::Attributes;
@@ -45,6 +46,7 @@ pub struct Page {
     directories: HashSet<PathBuf>,
     /// The inode of the file that this writer has last made under each name.
     made: HashMap<PathBuf, u64>,
+    makers: HashSet<(NameId, MemberId)>,
     files: HashMap<FileKey, Touched>,
     /// Files that were written, and whose server has yet to be asked for their stamp.
     unstamped: HashSet<FileKey>,
@@ -111,6 +113,7 @@ impl Page {
             names: HashMap::new(),
             directories: HashSet::new(),
             made: HashMap::new(),
+            makers: HashSet::new(),
             files: HashMap::new(),
             unstamped: HashSet::new(),
             calls: HashMap::new(),
@@ -140,6 +143,13 @@ impl Page {
 
     fn note(&mut self, name: &Path, traffic: Traffic) -> io::Result<Slot> {
         self.ledger.add(&Line::Name(NameId::of(name), traffic))
+    }
+
+    pub fn note_maker(&mut self, name: NameId, member: MemberId) -> io::Result<()> {
+        if self.makers.insert((name, member)) {
+            self.ledger.add(&Line::Maker(name, member))?;
+        }
+        Ok(())
     }
 
     /// The time is not worth a rollback, as of a directory that the user may not list.

@@ -18,6 +18,7 @@ use crate::interval::Interval;
 use crate::keeping::Annexes;
 use crate::ledger::Trust;
 use crate::link_record;
+use crate::listing_order::ListingOrder;
 use crate::plan::{Plan, Successor};
 use crate::present::Present;
 use crate::record::{Key, NameId, Shape, Was};
@@ -36,6 +37,8 @@ pub struct Past {
     pub attributes: HashMap<Key, Attributes>,
     /// The first record of each directory's time.
     directory_times: HashMap<Key, PathBuf>,
+    /// The same for the order of its listing.
+    orders: HashMap<Key, PathBuf>,
     /// What the job has been told about the files.
     pub reads: ReadSet,
     /// The names in `reads` that were on a disk which only one host has: another, with its kernel, or this one.
@@ -202,12 +205,13 @@ impl Past {
                 _ => file.whole = Some(interval.path(key)),
             }
         }
-        for &key in keys.iter().filter(|key| matches!(key, Key::DirectoryTime(_))) {
-            self.directory_times.entry(key).or_insert_with(|| interval.path(key));
-        }
         let here = own_kernel();
         for &key in &keys {
             match key {
+                Key::DirectoryTime(_) => {
+                    _ = self.directory_times.entry(key).or_insert_with(|| interval.path(key))
+                }
+                Key::Order(_) => _ = self.orders.entry(key).or_insert_with(|| interval.path(key)),
                 Key::OnDisk(name, kernel) if kernel == here => _ = self.on_own_disk.insert(name),
                 Key::OnDisk(name, kernel) => _ = self.on_other_disks.insert(name, kernel),
                 _ => {}
@@ -302,6 +306,12 @@ impl Past {
             Ok(())
         };
         in_parallel(&Vec::from_iter(self.directory_times.values()), restore).map(drop)
+    }
+
+    /// Nothing, if the job has not listed it.
+    pub fn listing_order(&self, directory: &Path) -> io::Result<Option<ListingOrder>> {
+        let record = self.orders.get(&Key::Order(NameId::of(directory)));
+        record.map(|record| Ok(link_record::read(record)?.0)).transpose()
     }
 
     pub fn locate(&self, id: FileId) -> io::Result<Whereabouts<'_>> {

@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::path::Path;
 
+use causeway_access::Question;
 use causeway_watch::{Found, Stores, is_unwritable};
 use rustix::fs::StatxAttributes;
 use serde::{Deserialize, Serialize};
@@ -18,10 +19,21 @@ const MACHINES: [&str; 8] =
 /// No distribution puts anything there.
 const SITES_DATA: &str = "/usr/local/share";
 
-/// Whether a name is part of a machine's system, which may differ on the next. Only the console's is an input.
+/// A system's directories of code, and of the tables that the C library reads for every command.
+const RUNTIME: [&str; 8] =
+    ["bin", "sbin", "lib", "lib32", "lib64", "libexec", "locale", "zoneinfo"];
+
+/// Whether a name is part of a machine's system.
 pub(crate) fn is_software(name: &Path) -> bool {
     ["/usr", "/bin", "/sbin", "/lib", "/lib64"].iter().any(|top| name.starts_with(top))
         && !name.starts_with(SITES_DATA)
+}
+
+/// Whether nodes with disks of their own may give other answers to this, or to a listing. Of their systems, only the
+/// bytes of data count as inputs.
+pub(crate) fn may_differ_between_nodes(name: &Path, question: Option<Question>) -> bool {
+    let is_runtime = name.iter().any(|part| RUNTIME.iter().any(|it| part == *it));
+    is_software(name) && (is_runtime || question != Some(Question::Contents))
 }
 
 /// All paths are canonical.

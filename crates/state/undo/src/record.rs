@@ -58,6 +58,8 @@ pub enum Key {
     DirectoryTime(NameId),
     /// Says that the job has found a recorded name free, since it last put a file there.
     Missed(NameId),
+    /// The [order](crate::listing_order) of a directory's first listing.
+    Order(NameId),
 }
 
 impl Key {
@@ -108,6 +110,7 @@ impl Key {
             ("disk", &[hash, kernel]) => Self::OnDisk(NameId(hash), kernel as u64),
             ("ledger", &[writer]) => Self::Ledger(writer as u64),
             ("trail", &[writer]) => Self::Trail(writer as u64),
+            ("order", &[hash]) => Self::Order(NameId(hash)),
             ("time", &[hash]) => Self::DirectoryTime(NameId(hash)),
             _ => return None,
         })
@@ -129,6 +132,7 @@ impl fmt::Display for Key {
             Self::Unsteady(NameId(hash)) => write!(f, "unsteady-{hash:x}"),
             Self::Missed(NameId(hash)) => write!(f, "missed-{hash:x}"),
             Self::Listing(NameId(hash)) => write!(f, "listing-{hash:x}"),
+            Self::Order(NameId(hash)) => write!(f, "order-{hash:x}"),
             Self::FirstName(file) => write!(f, "first-{file}"),
             Self::OnDisk(NameId(hash), kernel) => write!(f, "disk-{hash:x}-{kernel:x}"),
             Self::Ledger(writer) => write!(f, "ledger-{writer:x}"),
@@ -139,7 +143,7 @@ impl fmt::Display for Key {
 }
 
 /// For the last field of a record, which release 0.5 did not write.
-fn or_unknown<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
+pub fn or_unknown<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
     from: D,
 ) -> Result<T, D::Error> {
     Ok(T::deserialize(from).unwrap_or_default())

@@ -7,9 +7,9 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
-use causeway_access::Question;
+use causeway_access::{Question, is_numbered};
 use causeway_watch::Call;
-use causeway_wire::Timeline;
+use causeway_wire::{MemberId, Timeline};
 
 use crate::inputs::{Relay, Seen};
 use crate::places::Places;
@@ -124,6 +124,13 @@ impl Recorder {
     /// Notes what a mount has told a rank about a name.
     pub fn note_seen(&self, name: &Path, question: Question, seen: Seen) -> Result<(), Refusal> {
         self.writer().note_seen(name, question, seen)
+    }
+
+    /// Notes which rank puts something under a name.
+    pub fn note_maker(&self, name: &Path, member: MemberId) {
+        if is_numbered(name) {
+            self.writer().note_maker(name, member);
+        }
     }
 
     /// Whether a mount should wait before it tells a rank about a name, since the console may yet find that the replay

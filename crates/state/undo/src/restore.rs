@@ -12,7 +12,8 @@ use crate::aside::Aside;
 use crate::disk::{self, Entry, explain, in_parallel, tolerate};
 use crate::identity::FileId;
 use crate::interval::Interval;
-use crate::layout::Layout;
+use crate::layout::{Filling, Layout};
+use crate::listing_order;
 use crate::old_bytes::put_back;
 use crate::parking::Parking;
 use crate::passage::Passage;
@@ -55,8 +56,10 @@ impl Restorer<'_> {
         for (path, &(old, _)) in &directories {
             self.change_mode(path, |mode| mode & (old | 0o7700))?;
         }
-        in_parallel(&layout.fillings, |(name, path, id)| {
-            self.fill(path, *id).map_err(explain("restore", name))
+        in_parallel(&self.runs_of_fillings()?, |run| {
+            run.iter().try_for_each(|(name, path, id)| {
+                self.fill(path, *id).map_err(explain("restore", name))
+            })
         })?;
         self.passage.confirm()?;
         past.restore_directory_times()?;
@@ -71,6 +74,26 @@ impl Restorer<'_> {
         }
         let changed = BTreeSet::from_iter(past.names.keys().map(|name| disk::parent(name)));
         in_parallel(&Vec::from_iter(changed), |directory| disk::sync(directory)).map(drop)
+    }
+
+    /// Those of one run must follow each other.
+    fn runs_of_fillings(&self) -> io::Result<Vec<Vec<&Filling>>> {
+        let (mut by_directory, mut runs) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for filling in &self.layout.fillings {
+            by_directory.entry(disk::parent(&filling.0)).or_default().push(filling);
+        }
+        for (directory, mut run) in by_directory {
+            let Some(order) = self.past.listing_order(directory)?.filter(|_| run.len() > 1) else {
+                runs.extend(run.into_iter().map(|filling| vec![filling]));
+                continue;
+            };
+            order.sort(&mut run, |filling| &filling.0);
+            if listing_order::has_newest_first(disk::parent(&run[0].1)) {
+                run.reverse();
+            }
+            runs.push(run);
+        }
+        Ok(runs)
     }
 
     fn restore_file(&self, id: FileId) -> io::Result<()> {

@@ -23,6 +23,9 @@ const SPARE_DIRECTORY: &str = "/var/tmp";
 /// Room for the writes that others make between two of one writer's looks. A small disk has a sixteenth.
 const RESERVE_BYTES_MAX: u64 = 256 << 20;
 
+/// The same for inodes.
+const RESERVE_FILES_MAX: u64 = 4096;
+
 /// A record takes one block of a usual disk, and an interval has a few of its own.
 const RECORD_BYTES: u64 = 4096;
 const RECORDS_OF_AN_INTERVAL: u64 = 16;
@@ -37,6 +40,14 @@ pub struct Gauge {
     allowance: u64,
     looked_at: Option<Instant>,
     weighed_at: Option<Instant>,
+    file_allowance: u64,
+    counted_at: Option<Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Need {
+    Bytes,
+    Inodes,
 }
 
 fn is_recent(time: Option<Instant>) -> bool {
@@ -68,6 +79,43 @@ impl Gauge {
         let held = held_bytes(&stores(), file.device());
         held > 0 && held >= if bytes < free { BLOCK_BYTES } else { BLOCK_BYTES.min(bytes - free) }
     }
+
+    /// The same for the inode of a new file in this directory.
+    pub fn lacks_inodes(&mut self, directory: &Found, stores: impl Fn() -> Stores) -> bool {
+        if self.file_allowance > 0 && is_recent(self.counted_at) {
+            self.file_allowance -= 1;
+            return false;
+        }
+        let Some(disk) = rustix::fs::statvfs(&directory.path).ok().filter(|it| it.f_files > 0)
+        else {
+            (self.file_allowance, self.counted_at) = (u64::MAX, Some(Instant::now()));
+            return false;
+        };
+        let reserve = RESERVE_FILES_MAX.min(disk.f_files / 16);
+        let spare = disk.f_favail.saturating_sub(reserve);
+        (self.file_allowance, self.counted_at) = (spare / SHARES, Some(Instant::now()));
+        // Fewer records than there are free inodes are not worth the job's snapshots.
+        spare == 0 && held_inodes(&stores(), directory.device()) > disk.f_favail
+    }
+}
+
+fn held_inodes(stores: &Stores, device: u64) -> u64 {
+    let is_there = |store: &&PathBuf| Found::at(store.into()).is_ok_and(|it| it.device() == device);
+    let stores = stores.0.iter().filter(is_there).map(|it| Store { directory: it.clone() });
+    let intervals =
+        stores.flat_map(|store| store.intervals()).flat_map(|all| [all.0, all.1].concat());
+    intervals.flat_map(|it| it.keys()).flatten().filter(|key| Need::Inodes.takes(key)).count()
+        as u64
+}
+
+impl Need {
+    fn takes(self, key: &Key) -> bool {
+        match self {
+            Self::Bytes => key.has_bytes(),
+            // Its writer has it open.
+            Self::Inodes => !matches!(key, Key::Ledger(_)),
+        }
+    }
 }
 
 /// The room on a device that only these stores take.
@@ -89,13 +137,19 @@ fn held_bytes(stores: &Stores, device: u64) -> u64 {
     stores.0.iter().flat_map(in_store).sum()
 }
 
-/// Frees all the old files and bytes that a store holds. No rollback to an earlier time is then possible.
-pub fn give_up(store: &Store) -> io::Result<()> {
+/// Frees all the old files and bytes that a store holds, or all its records. No rollback to an earlier time is then possible.
+pub fn give_up(store: &Store, need: Need) -> io::Result<()> {
     let ((counted, undone), annexes) = (store.intervals()?, Annexes::of(store)?);
     let free = |interval: &Interval| {
         interval.give_way()?;
-        let copies =
-            interval.keys()?.into_iter().filter(Key::has_bytes).map(|key| interval.path(key));
+        if need == Need::Inodes {
+            interval.forfeit_notes()?;
+        }
+        let copies = interval
+            .keys()?
+            .into_iter()
+            .filter(|key| need.takes(key))
+            .map(|key| interval.path(key));
         let remove = |path| tolerate(io::ErrorKind::NotFound, std::fs::remove_file(path));
         copies.chain(annexes.links(interval)).try_for_each(remove)
     };

@@ -1,28 +1,29 @@
 //! Finds the store and the interval in which each of a writer's calls is recorded.
 
+mod shelf;
+
 use std::collections::HashMap;
-use std::fs::File;
 use std::io::{self, Read};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
 
 use causeway_access::Question;
-use causeway_watch::{Call, Edit, Found, Naming, Stores, is_dead_end, is_local, is_unwritable};
-use causeway_wire::Timeline;
+use causeway_watch::{Call, Edit, Found, Naming, is_dead_end, is_unwritable};
+use causeway_wire::{MemberId, Timeline};
 use rustix::fs::FileType;
 
+use self::shelf::Shelf;
 use crate::checksums;
 use crate::disk::{self, Entry};
 use crate::inputs::{self, Noter, Seen};
-use crate::interval::Interval;
 use crate::ledger::WriterId;
 use crate::page::{Page, Source};
 use crate::parking::Parking;
-use crate::places::{Places, is_software};
+use crate::places::{Places, may_differ_between_nodes};
+use crate::record::NameId;
 use crate::recorder::{Caller, Refusal};
-use crate::room::{self, Gauge};
-use crate::store::{NOTICE_AGE_MAX, Notice, Store, is_store};
+use crate::room::{self, Gauge, Need};
+use crate::store::is_store;
 
 pub struct Writer {
     id: WriterId,
@@ -31,21 +32,18 @@ pub struct Writer {
     shelves: Vec<Shelf>,
     /// By device.
     gauges: HashMap<u64, Gauge>,
+    quota: Quota,
 }
 
-/// One store, and what this writer has done in its open interval.
-struct Shelf {
-    store: Store,
-    /// All of the job's.
-    stores: Stores,
-    device: u64,
-    is_local: bool,
-    notice_file: Option<File>,
-    notice: Option<Notice>,
-    read_at: Option<Instant>,
-    page: Option<Page>,
-    noter: Option<Noter>,
-    has_mappings: bool,
+/// The name whose record has just met the user's quota, which shows in no other way.
+#[derive(Default)]
+struct Quota(Option<PathBuf>);
+
+impl Quota {
+    fn refusal(&mut self, name: &Path, error: io::Error) -> Refusal {
+        self.0 = (error.kind() == io::ErrorKind::QuotaExceeded).then(|| name.into());
+        irreversible(name)(error)
+    }
 }
 
 fn irreversible(name: &Path) -> impl FnOnce(io::Error) -> Refusal {
@@ -91,21 +89,16 @@ impl Holding {
 
 impl Writer {
     pub fn new(places: Places, timeline: Timeline) -> Self {
-        let shelf = |directory: PathBuf| Shelf {
-            device: Found::at(disk::parent(&directory).into()).map_or(0, |root| root.device()),
-            is_local: is_local(disk::parent(&directory)),
-            store: Store { directory },
-            stores: places.stores(),
-            notice_file: None,
-            // A rollback has begun this timeline, and has left a notice.
-            notice: (timeline.0 > 0).then_some(Notice { timeline, snapshot: None }),
-            read_at: None,
-            page: None,
-            noter: None,
-            has_mappings: false,
-        };
+        let shelf = |directory| Shelf::new(directory, places.stores(), timeline);
         let shelves = places.stores().0.into_iter().map(shelf).collect();
-        Self { id: WriterId(rand::random()), shelves, gauges: HashMap::new(), places, timeline }
+        Self {
+            id: WriterId(rand::random()),
+            shelves,
+            gauges: HashMap::new(),
+            quota: Quota::default(),
+            places,
+            timeline,
+        }
     }
 
     pub fn pages(&mut self) -> impl Iterator<Item = &mut Page> {
@@ -117,9 +110,7 @@ impl Writer {
     }
 
     pub fn pause(&mut self) {
-        for shelf in &mut self.shelves {
-            (shelf.page, shelf.noter, shelf.read_at, shelf.notice_file) = (None, None, None, None);
-        }
+        self.shelves.iter_mut().for_each(Shelf::pause);
     }
 
     /// Whatever fails here, a rollback only takes more care.
@@ -146,7 +137,12 @@ impl Writer {
                 .flat_map(|shelf| &mut shelf.noter)
                 .for_each(|it| it.forget(name));
         }
-        self.in_open_interval(|this| this.record(caller, call))
+        self.quota = Quota::default();
+        match (self.in_open_interval(|this| this.record(caller, call)), &self.quota.0) {
+            // No rollback can pass this call, which may need the room at once.
+            (Err(Refusal::Irreversible(_)), Some(name)) => self.give_way(name, Need::Inodes),
+            (verdict, _) => verdict,
+        }
     }
 
     /// A record fails if the console has closed its interval meanwhile, and is then made again.
@@ -249,7 +245,7 @@ impl Writer {
 
     fn page(&mut self, name: &Path, has_other_names: bool) -> Result<Option<&mut Page>, Refusal> {
         let Some(at) = self.shelf(name, has_other_names)? else { return Ok(None) };
-        self.shelves[at].page(self.id).map_err(irreversible(name))
+        self.shelves[at].page(self.id).map_err(|error| self.quota.refusal(name, error))
     }
 
     /// Where a directory of this name may wait.
@@ -257,12 +253,21 @@ impl Writer {
         self.page(name, false).ok()??.parking()
     }
 
+    /// Without this note a replay only counts as behind for longer.
+    pub fn note_maker(&mut self, name: &Path, member: MemberId) {
+        if let Ok(Some(page)) = self.page(name, false) {
+            let _ = page.note_maker(NameId::of(name), member);
+        }
+    }
+
     fn with_page(
         &mut self,
         name: &Path,
         work: impl FnOnce(&mut Page) -> io::Result<()>,
     ) -> Result<(), Refusal> {
-        self.page(name, false)?.map_or(Ok(()), work).map_err(irreversible(name))
+        self.page(name, false)?
+            .map_or(Ok(()), work)
+            .map_err(|error| self.quota.refusal(name, error))
     }
 
     pub fn read_notices(&mut self) -> Result<(), Refusal> {
@@ -291,7 +296,7 @@ impl Writer {
     /// An answer is noted on the shelf that would have a change of its name.
     fn with_noter(
         &mut self,
-        name: &Path,
+        (name, question): (&Path, Option<Question>),
         found: Option<&Found>,
         note: impl FnOnce(&mut Noter) -> io::Result<()>,
     ) -> Result<(), Refusal> {
@@ -301,7 +306,10 @@ impl Writer {
         let Some(near) = found.cloned().or_else(|| nearest_directory(name)) else { return Ok(()) };
         let beside = self.with_store().find(|&at| self.shelves[at].device == near.device());
         let is_on_disk = beside.is_none() && inputs::is_on_a_hosts_disk(&self.places, name, &near);
-        if is_on_disk && is_software(name) && !self.places.shares_consoles_kernel() {
+        if is_on_disk
+            && may_differ_between_nodes(name, question)
+            && !self.places.shares_consoles_kernel()
+        {
             return Ok(());
         }
         let note = |noter: &mut Noter| {
@@ -321,7 +329,9 @@ impl Writer {
 
     fn before_listing(&mut self, directory: &Found) -> Result<(), Refusal> {
         let (true, Ok(name)) = (self.notes_answers()?, directory.name()) else { return Ok(()) };
-        self.with_noter(&name, Some(directory), |noter| noter.before_listing(directory, &name))
+        self.with_noter((&name, None), Some(directory), |noter| {
+            noter.before_listing(directory, &name)
+        })
     }
 
     fn before_naming(&mut self, naming: &Naming) -> Result<(), Refusal> {
@@ -330,7 +340,9 @@ impl Writer {
         }
         inputs::walk(naming).into_iter().try_for_each(|step| {
             let (name, found) = (&step.name, step.found.as_ref());
-            self.with_noter(name, found, |noter| noter.before(name, step.question, found))
+            self.with_noter((name, Some(step.question)), found, |noter| {
+                noter.before(name, step.question, found)
+            })
         })
     }
 
@@ -339,7 +351,9 @@ impl Writer {
         if !(inputs::is_large(file) && self.notes_answers()?) {
             return Ok(());
         }
-        self.with_noter(name, Some(file), |noter| noter.before_handling(name))
+        self.with_noter((name, Some(Question::Bytes)), Some(file), |noter| {
+            noter.before_handling(name)
+        })
     }
 
     /// Whether a rank should wait before it gets this answer.
@@ -359,7 +373,8 @@ impl Writer {
         seen: Seen,
     ) -> Result<(), Refusal> {
         self.in_open_interval(|this| match this.notes_answers()? {
-            true => this.with_noter(name, None, |noter| noter.note(name, question, seen)),
+            true => this
+                .with_noter((name, Some(question)), None, |noter| noter.note(name, question, seen)),
             false => Ok(()),
         })
     }
@@ -371,7 +386,11 @@ impl Writer {
         name: &Path,
         linked: Option<&Found>,
     ) -> Result<(), Refusal> {
-        match (Holding::of(name)?, linked) {
+        let holding = Holding::of(name)?;
+        if matches!(holding, Holding::Nothing) {
+            self.make_room_for_name(name)?;
+        }
+        match (holding, linked) {
             (Holding::Barred, _) => Ok(()),
             // It fails, or opens what is there, unless another of the job's calls frees the name first.
             (Holding::Something(..), _) => {
@@ -467,7 +486,8 @@ impl Writer {
                 let is_exempt = self.places.exempts(&name);
                 let touch = |page: &mut Page| page.touch(file, &name, is_exempt);
                 let page = self.shelves[at].page(self.id);
-                page.and_then(|page| page.map_or(Ok(()), touch)).map_err(irreversible(&name))?;
+                page.and_then(|page| page.map_or(Ok(()), touch))
+                    .map_err(|error| self.quota.refusal(&name, error))?;
                 at
             }
         };
@@ -475,7 +495,8 @@ impl Writer {
         let shelf = &mut self.shelves[at];
         let Some(page) = &mut shelf.page else { return Ok(()) };
         shelf.has_mappings |= matches!(edit, Edit::Map { .. });
-        page.before_edit(caller, file, edit).map_err(|(name, error)| irreversible(&name)(error))
+        page.before_edit(caller, file, edit)
+            .map_err(|(name, error)| self.quota.refusal(&name, error))
     }
 
     /// The job's writes come before its snapshots: without a journal this one would have fitted.
@@ -484,11 +505,25 @@ impl Writer {
         if !gauge.is_short(file, edit, || self.places.stores()) {
             return Ok(());
         }
-        let name = file.name().unwrap_or_default();
+        self.give_way(&file.name().unwrap_or_default(), Need::Bytes)
+    }
+
+    fn make_room_for_name(&mut self, name: &Path) -> Result<(), Refusal> {
+        let Some(directory) = self.shelf(name, false)?.and_then(|_| nearest_directory(name)) else {
+            return Ok(());
+        };
+        let gauge = self.gauges.entry(directory.device()).or_default();
+        match gauge.lacks_inodes(&directory, || self.places.stores()) {
+            true => self.give_way(name, Need::Inodes),
+            false => Ok(()),
+        }
+    }
+
+    fn give_way(&self, name: &Path, need: Need) -> Result<(), Refusal> {
         self.shelves
             .iter()
-            .try_for_each(|shelf| room::give_up(&shelf.store))
-            .map_err(irreversible(&name))?;
+            .try_for_each(|shelf| room::give_up(&shelf.store, need))
+            .map_err(irreversible(name))?;
         Err(Refusal::Irreversible(format!(
             "it needed room for {}, which the old states of its files had to make",
             name.display()
@@ -503,62 +538,4 @@ fn nearest_directory(name: &Path) -> Option<Found> {
 /// Whether the user may be allowed to change any of a file's attributes or times.
 fn may_alter(file: &Found) -> bool {
     file.is_own() || rustix::process::geteuid().is_root() || !is_unwritable(&file.path)
-}
-
-impl Shelf {
-    fn read_notice(&mut self) -> io::Result<()> {
-        if !self.is_local {
-            if self.read_at.is_some_and(|at| at.elapsed() < NOTICE_AGE_MAX) {
-                return Ok(());
-            }
-            self.notice_file = None;
-            if self.notice.is_none() {
-                // This makes the host forget that it did not find the store before.
-                let _ = [self.store.root(), &self.store.directory]
-                    .map(|path| Found::named(path.into()));
-            }
-        }
-        let began = Instant::now();
-        if self.notice_file.is_none() {
-            self.notice_file = match File::open(self.store.notice_path()) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound && self.notice.is_none() => {
-                    None
-                }
-                opened => Some(opened?),
-            };
-        }
-        let notice = self.notice_file.as_ref().map_or(Ok(None), Notice::read)?;
-        self.page.take_if(|page| notice != self.notice || page.is_crowded());
-        self.noter.take_if(|_| notice != self.notice);
-        (self.notice, self.read_at) = (notice, Some(began));
-        Ok(())
-    }
-
-    /// The open one.
-    fn interval(&self) -> Option<Interval> {
-        let Notice { timeline, snapshot } = self.notice?;
-        Some(self.store.interval(timeline, snapshot?))
-    }
-
-    fn noter(&mut self) -> Option<&mut Noter> {
-        if self.noter.is_none() {
-            self.noter = Some(Noter::new(self.interval()?, self.device, self.is_local));
-        }
-        self.noter.as_mut()
-    }
-
-    fn page(&mut self, writer: WriterId) -> io::Result<Option<&mut Page>> {
-        if self.page.is_none()
-            && let Some(interval) = self.interval()
-        {
-            self.page = Some(Page::open(
-                interval,
-                self.stores.clone(),
-                writer,
-                self.device,
-                self.is_local,
-            )?);
-        }
-        Ok(self.page.as_mut())
-    }
 }

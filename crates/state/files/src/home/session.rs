@@ -249,6 +249,7 @@ impl Session {
             Request::Seen { path, question, seen } => {
                 admission.note_seen(home, path.as_ref(), question, seen)
             }
+            Request::Making(path, member) => admission.note_maker(path.as_ref(), member),
             Request::MayTell(path) if admission.holds_back(path.as_ref()) => {
                 return Err(Errno::BUSY.into());
             }

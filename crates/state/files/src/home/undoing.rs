@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard, Weak};
 
 use causeway_undo::{Caller, Claims, Places, Question, Recorder, Refusal, Seen, Snag};
 use causeway_watch::{Call, Edit, Found, Stores, is_unwritable};
-use causeway_wire::Timeline;
+use causeway_wire::{MemberId, Timeline};
 use rustix::fs::OFlags;
 use rustix::io::Errno;
 use tokio::sync::{SetOnce, watch};
@@ -161,6 +161,10 @@ impl Admission<'_> {
 
     pub fn holds_back(&self, path: &Path) -> bool {
         self.recorder().is_some_and(|it| it.holds_back(path, Question::Status))
+    }
+
+    pub fn note_maker(&self, path: &Path, member: MemberId) {
+        self.recorder().inspect(|it| it.note_maker(path, member));
     }
 
     pub fn note_seen(&self, home: &Home, path: &Path, question: Question, seen: Seen) {

@@ -28,6 +28,7 @@ impl Volume {
         reply: ReplyEntry,
         request: impl FnOnce(OsString) -> Request,
     ) {
+        self.tell_making(thread, parent, name);
         let path = self.child(parent, name);
         let request = self.inside(&mut self.state(), &[parent], request(path.clone().into()));
         let enter = self.entering(thread, parent, path, reply);

@@ -260,6 +260,7 @@ impl fuser::Filesystem for Filesystem {
             return reply.error(Errno::EINVAL);
         }
         self.0.session.fence.share(self.0.horizon(caller.pid()));
+        self.0.tell_making(caller.pid(), new_parent, new_name);
         let (name, new_name) = (name.to_owned(), new_name.to_owned());
         self.change_name(caller, (reply, done), move |volume, then| {
             volume.rename(((parent, &name), (new_parent, &new_name)), flags.bits(), then)
@@ -274,6 +275,7 @@ impl fuser::Filesystem for Filesystem {
         name: &OsStr,
         reply: ReplyEntry,
     ) {
+        self.0.tell_making(caller.pid(), parent, name);
         self.0.link(caller.pid(), ino, (parent, name), reply);
     }
 
@@ -294,6 +296,7 @@ impl fuser::Filesystem for Filesystem {
         _: &[SecurityContext],
         reply: ReplyCreate,
     ) {
+        self.0.tell_making(caller.pid(), parent, name);
         let (horizon, mode) = (self.0.horizon(caller.pid()), new_mode(mode, umask));
         let name = name.to_owned();
         self.change_name(caller, (reply, created), move |volume, then| {

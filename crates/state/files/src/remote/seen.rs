@@ -2,13 +2,14 @@
 //! mount answers from its caches, and asks about names that no rank wants. Nothing waits for these calls.
 
 use std::collections::HashMap;
+use std::ffi::OsStr;
 use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use causeway_fence::Stamp;
-use causeway_undo::{Question, RelayedNote, Seen};
+use causeway_undo::{Question, RelayedNote, Seen, is_numbered};
 use fuser::INodeNo;
 
 use super::agent::Agent;
@@ -76,6 +77,16 @@ impl Volume {
                 Seen::Unknown,
                 number.0,
             );
+        }
+    }
+
+    /// A thread is about to put something under a name.
+    pub fn tell_making(&self, thread: u32, parent: INodeNo, name: &OsStr) {
+        if is_numbered(name.as_ref())
+            && let Some(member) = self.session.fence.member_of(session_of(thread))
+        {
+            let path = self.child(parent, name);
+            self.session.call(Request::Making(path.into(), member), drop);
         }
     }
 

@@ -15,6 +15,7 @@ use super::looks::{self, Seen, nanoseconds};
 use crate::disk::{in_parallel, tolerate};
 use crate::identity::{Volumes, own_kernel};
 use crate::interval::Interval;
+use crate::listing_order;
 use crate::record::{Key, NameId, Shape, Was};
 
 /// Past this many answers a writer forgets what it has noted, and asks the store again.
@@ -153,6 +154,7 @@ pub struct Noter {
     noted: HashMap<(NameId, Option<Question>), Glance>,
     hold: Hold,
     on_disk: HashSet<NameId>,
+    needs_open_interval: bool,
 }
 
 impl Noter {
@@ -160,7 +162,20 @@ impl Noter {
     pub fn new(interval: Interval, device: u64, is_local: bool) -> Self {
         let hold = Hold::new(interval.clone());
         let (notes, volumes) = (Notes::new(interval), Volumes::new(device));
-        Self { notes, volumes, is_local, noted: HashMap::new(), hold, on_disk: HashSet::new() }
+        Self {
+            notes,
+            volumes,
+            is_local,
+            noted: HashMap::new(),
+            hold,
+            on_disk: HashSet::new(),
+            needs_open_interval: false,
+        }
+    }
+
+    /// For a writer. An answer from after the interval's end may show a change of the job's that only the next records.
+    pub fn while_open(self) -> Self {
+        Self { needs_open_interval: true, ..self }
     }
 
     /// Comes before the notes about a name that only this host can reach.
@@ -195,9 +210,12 @@ impl Noter {
         Question::ALL.into_iter().for_each(|it| _ = self.noted.remove(&(name, Some(it))));
     }
 
-    /// A host may remember that a record was absent, until it sees that the interval has changed.
+    /// Comes between a look and its note. A host may remember that a record was absent, until it sees that the
+    /// interval has changed.
     fn refresh(&self) -> io::Result<()> {
-        if self.is_local {
+        if self.needs_open_interval && self.notes.interval.is_over() {
+            Err(io::Error::other("the job has gone on meanwhile"))
+        } else if self.is_local {
             Ok(())
         } else {
             Found::named(self.notes.interval.directory.clone()).map(drop)
@@ -305,6 +323,29 @@ impl Noter {
     fn note_listing(&mut self, directory: &Found, name: &Path) -> io::Result<()> {
         let Some(names) = looks::listing(&directory.path)? else { return Ok(()) };
         self.refresh()?;
+        listing_order::note(&self.notes.interval, &directory.path, name)?;
         self.notes.note_listing(name, names)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use causeway_wire::{SnapshotId, Timeline};
+
+    use super::*;
+    use crate::store::Store;
+
+    #[test]
+    fn a_look_that_outlasts_its_interval_is_not_noted_there() {
+        let root = tempfile::tempdir().unwrap();
+        let store = Store { directory: root.path().join("store") };
+        store.make().unwrap();
+        store.begin(Timeline(0), SnapshotId(1)).unwrap();
+        let interval = store.interval(Timeline(0), SnapshotId(1));
+        let mut noter = Noter::new(interval.clone(), 0, true).while_open();
+        store.begin(Timeline(0), SnapshotId(2)).unwrap();
+
+        assert!(noter.note(root.path(), Question::Kind, Seen::Unknown).is_err());
+        assert_eq!(interval.keys().unwrap(), []);
     }
 }

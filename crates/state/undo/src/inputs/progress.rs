@@ -8,6 +8,7 @@ use causeway_access::{Progress, StandIns, Work};
 use causeway_watch::Found;
 
 use super::looks;
+use crate::account::Makers;
 use crate::disk::in_parallel;
 use crate::identity::Volumes;
 use crate::ledger::Life;
@@ -33,23 +34,27 @@ fn measure(since: &Rollback, name: &Path) -> io::Result<Progress> {
 }
 
 /// Drops the names that the replay has passed under [others](StandIns).
-fn excuse_drawn_names(since: &Rollback, goals: &Goals, left: &mut Goals) {
+fn excuse_drawn_names(since: &Rollback, (goals, makers): (&Goals, &Makers), left: &mut Goals) {
     let past = &since.past;
-    let has_passed = |(name, was): &(&PathBuf, &Was)| {
-        **was == Was::Absent && !goals.contains_key(*name) && past.turns(name).1 > 0
-    };
-    let stand_ins =
-        StandIns(past.names.iter().filter(has_passed).map(|it| it.0.as_path()).collect());
-    if stand_ins.0.is_empty() {
+    let new =
+        past.names.iter().filter(|(name, was)| **was == Was::Absent && !goals.contains_key(*name));
+    let made = new.map(|it| it.0.as_path()).filter(|name| past.turns(name) != (0, 0));
+    let (passing, lasting): (Vec<_>, Vec<_>) = made.partition(|name| past.turns(name).1 > 0);
+    if passing.is_empty() && lasting.is_empty() {
         return;
     }
+    let stand_ins = StandIns { passing, lasting };
+    let maker = |name: &Path| {
+        let known = |id| makers.get(&id).or(past.account.makers.get(&id));
+        name.ancestors().map(NameId::of).find_map(known).map(|member| member.0)
+    };
     let is_unused = |name: &PathBuf, _: &mut _| {
         !past.names.contains_key(name) && matches!(looks::look(name), Ok(None))
     };
     let unused = Goals::from_iter(left.extract_if(.., is_unused));
     let (mut passing, mut lasting) =
         unused.keys().map(PathBuf::as_path).partition(|name| unused[*name].turns.is_multiple_of(2));
-    stand_ins.excuse(&mut passing, &mut lasting);
+    stand_ins.excuse(&mut passing, &mut lasting, maker);
     left.extend(passing.union(&lasting).map(|&name| (name.into(), unused[name])));
 }
 
@@ -77,8 +82,8 @@ pub fn goals(rollback: &Rollback, left: &Goals) -> io::Result<Goals> {
     Ok(goals)
 }
 
-/// What a replay has still to do. It began where `since` would go back to.
-pub fn left(since: &Rollback, goals: &Goals) -> io::Result<Goals> {
+/// What a replay has still to do. It began where `since` would go back to. `makers` are the lost course's.
+pub fn left(since: &Rollback, goals: &Goals, makers: &Makers) -> io::Result<Goals> {
     let all = &since.store.directory;
     let goal = goals.get(all).copied().unwrap_or_default();
     let rest_of_sum = sum(since, Progress::default()).short_of_sum(goal);
@@ -90,7 +95,7 @@ pub fn left(since: &Rollback, goals: &Goals) -> io::Result<Goals> {
             Ok(done.short_of(goal).filter(|_| !is_only_shorter).map(|rest| (name.clone(), rest)))
         })?;
     let mut left = Goals::from_iter(left.into_iter().flatten());
-    excuse_drawn_names(since, goals, &mut left);
+    excuse_drawn_names(since, (goals, makers), &mut left);
     if !left.is_empty() {
         left.insert(all.clone(), rest_of_sum.unwrap_or_default());
     }

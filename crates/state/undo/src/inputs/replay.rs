@@ -12,11 +12,12 @@ use serde::{Deserialize, Serialize};
 
 use super::progress::{self, Goals};
 use super::{Noter, Notes, Seen, hold, looks};
+use crate::account::Makers;
 use crate::disk::{in_parallel, tolerate};
 use crate::identity::{FileId, own_kernel};
 use crate::interval::Interval;
 use crate::link_record;
-use crate::places::is_software;
+use crate::places::may_differ_between_nodes;
 use crate::record::{Key, NameId, Was};
 use crate::rollback::Rollback;
 use crate::store::Store;
@@ -31,6 +32,8 @@ pub struct Course {
     /// Those that it asked about, and the directories that it listed.
     names: HashSet<NameId>,
     listed: HashSet<NameId>,
+    #[serde(deserialize_with = "crate::record::or_unknown")]
+    makers: Makers,
 }
 
 fn place(interval: &Interval) -> PathBuf {
@@ -48,7 +51,7 @@ impl Course {
     pub fn left(store: &Store) -> io::Result<Goals> {
         let Some((interval, course)) = Self::all(store)?.pop() else { return Ok(Goals::new()) };
         let goals = course.goals.into_iter().map(|(name, goal)| (name.into(), goal)).collect();
-        progress::left(&Rollback::survey_notes(store, interval.snapshot)?, &goals)
+        progress::left(&Rollback::survey_notes(store, interval.snapshot)?, &goals, &course.makers)
     }
 
     pub fn covers(&self, name: &Path) -> bool {
@@ -71,6 +74,7 @@ pub fn end(interval: &Interval) -> io::Result<()> {
 /// What a rollback hands on to its replay.
 pub struct Legacy {
     goals: Goals,
+    makers: Makers,
     reads: ReadSet,
     /// Which hosts have which names on their own disks.
     disks: Vec<Key>,
@@ -88,16 +92,22 @@ impl Legacy {
             None => progress::goals(rollback, &Course::left(rollback.store)?)?,
         };
         let (past, mut reads) = (&rollback.past, rollback.past.reads.clone());
-        let counts = |name: &Path| !(is_software(name) && past.is_out_of_reach(name));
-        reads.answers.retain(|(name, _), _| counts(name));
-        reads.listings.retain(|name, _| counts(name));
+        let counts = |name: &Path, question| {
+            !(may_differ_between_nodes(name, question) && past.is_out_of_reach(name))
+        };
+        reads.answers.retain(|(name, question), _| counts(name, Some(*question)));
+        reads.listings.retain(|name, _| counts(name, None));
         let restored = past.names.keys().cloned().collect();
         let here = own_kernel();
         let disks = past.on_own_disk.iter().map(|name| (name, &here)).chain(&past.on_other_disks);
         let disks = disks.map(|(&name, &kernel)| Key::OnDisk(name, kernel)).collect();
         let taken = past.names.iter().filter(|(_, was)| **was != Was::Absent).map(|(name, _)| name);
         let away = taken.filter(|name| past.new_directory_above(name).is_some()).cloned().collect();
+        let courses = Course::all(rollback.store)?.into_iter();
+        let mut makers = Makers::from_iter(courses.flat_map(|(_, course)| course.makers));
+        makers.extend(&past.account.makers);
         Ok(Self {
+            makers,
             goals,
             reads,
             files: past.files.keys().copied().collect(),
@@ -170,7 +180,7 @@ impl Legacy {
             Ok(NameId::of(directory))
         })?;
         let (names, listed) = (HashSet::from_iter(names), HashSet::from_iter(listed));
-        let course = Course { goals: self.goals(), names, listed };
+        let course = Course { goals: self.goals(), names, listed, makers: self.makers };
         link_record::write(&place(interval), &course, Path::new("/"))
     }
 }

@@ -159,3 +159,14 @@ fn a_snapshot_is_not_safe_if_any_of_the_jobs_files_cannot_be_synced() {
         assert!(inject(Fault::Failure, 0, sync).is_none(), "the next node's report does it again");
     }
 }
+
+#[test]
+fn the_journal_gives_way_when_a_record_meets_the_users_quota() {
+    let mut job = Job::in_memory("echo 1 > restart");
+    job.run("rm restart");
+    job.outside("ls .causeway-job-*/0-1/kept-* > /dev/null");
+    let create = || Rank::of(&job).1.before(Caller::Own(0), &Call::Create(job.at("new")));
+    assert!(inject(Fault::Quota, 0, create).unwrap().is_err());
+    job.outside("! ls .causeway-job-*/0-1/kept-*");
+    assert!(job.roll_back(1).is_err());
+}

@@ -12,6 +12,8 @@ use rustix::fs::{Mode, OFlags};
 pub enum Fault {
     /// One call finds the disk full.
     Failure,
+    /// One call meets the user's quota.
+    Quota,
     /// No call runs from there on, and the journal's files lose all that was not synced.
     PowerCut,
 }
@@ -44,6 +46,7 @@ pub fn inject<T: Send>(fault: Fault, calls: usize, work: impl FnOnce() -> T + Se
                 count += 1;
                 match (fault, number) {
                     (Fault::Failure, _) if count == calls + 1 => return Some(libc::ENOSPC),
+                    (Fault::Quota, _) if count == calls + 1 => return Some(libc::EDQUOT),
                     (Fault::PowerCut, _) if count > calls => return Some(libc::EIO),
                     (_, libc::SYS_write | libc::SYS_pwrite64) => {
                         unsynced.extend(journals_file(first))

@@ -275,6 +275,24 @@ fn neither_archiving_nor_a_drawn_name_moves_the_end_of_a_replay() {
 }
 
 #[test]
+fn a_name_with_another_number_stands_in_only_for_the_same_ranks() {
+    for script in ["echo 1 > restart.$n", "mkdir new; echo 1 > new/state; mv new restart.$n"] {
+        let mut job = Job::new("true");
+        let write =
+            |job: &Job, rank, number| job.run_as(rank, &format!("n={number}; {script}")).end();
+        assert_eq!([write(&job, 0, 7), write(&job, 0, 14)], [[], []]);
+        job.roll_back(1).unwrap();
+        for (snapshot, (rank, number)) in (2..).zip([(1, 8), (1, 16), (0, 9), (0, 18)]) {
+            assert!(!job.journal.has_caught_up().unwrap(), "{script}, before {number}");
+            assert_eq!(write(&job, rank, number), []);
+            job.mark(snapshot);
+            job.roll_back(snapshot).unwrap();
+        }
+        assert!(job.journal.has_caught_up().unwrap(), "{script}");
+    }
+}
+
+#[test]
 fn a_new_log_that_another_process_has_emptied_is_named() {
     for (story, warnings) in [("echo 1 >> log | !: > log", 1), ("echo 1 >> log | : > log", 0)] {
         in_each_layout(story, |job| {

@@ -6,11 +6,12 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 
 use causeway_undo::{Caller, Journal, Places, Recorder, Refusal, STORE_PREFIX};
 use causeway_watch::{Call, Observer, Watched, Watcher};
-use causeway_wire::{SnapshotId, Timeline};
+use causeway_wire::{MemberId, SnapshotId, Timeline};
 
 pub struct Job {
     directory: tempfile::TempDir,
@@ -21,13 +22,16 @@ pub struct Job {
 
 /// One writer of the job, and what its recorder has refused.
 #[derive(Clone)]
-pub struct Writer(Arc<Mutex<(Option<Recorder>, Vec<Refusal>)>>);
+pub struct Writer(Arc<Mutex<(Option<Recorder>, Vec<Refusal>)>>, MemberId);
 
 impl Observer for Writer {
     fn before(&mut self, thread: u32, call: &Call) {
         let (recorder, refusals) = &mut *self.0.lock().unwrap();
         refusals
             .extend(recorder.iter().flat_map(|it| it.before(Caller::Thread(thread), call).err()));
+        if let Call::Create(to) | Call::Rename { to, .. } = call {
+            recorder.iter().for_each(|it| it.note_maker(to, self.1));
+        }
     }
 
     fn return_directory(
@@ -86,10 +90,15 @@ impl Job {
         self.run_unended(script).end()
     }
 
-    #[allow(unsafe_code)]
     pub fn run_unended(&self, script: &str) -> Writer {
+        static NEW_RANK: AtomicU32 = AtomicU32::new(1000);
+        self.run_as(NEW_RANK.fetch_add(1, Ordering::Relaxed), script)
+    }
+
+    #[allow(unsafe_code)]
+    pub fn run_as(&self, rank: u32, script: &str) -> Writer {
         let (name, recorder) = (rand::random(), Recorder::new(self.places.clone(), self.timeline));
-        let writer = Writer(Arc::new(Mutex::new((Some(recorder), Vec::new()))));
+        let writer = Writer(Arc::new(Mutex::new((Some(recorder), Vec::new()))), MemberId(rank));
         let (watcher, observer) =
             (Watcher::bind(name).unwrap().hiding(self.places.stores()), writer.clone());
         std::thread::spawn(move || watcher.serve(Watched::Lookups, observer));
