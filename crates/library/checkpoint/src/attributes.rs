@@ -12,6 +12,7 @@ use crate::shared::sys::{Attempt, Errno, File, syscall};
 use crate::shared::text::{Failure, PathText, failure};
 
 const LIMITS: usize = 16;
+const STACK: usize = libc::RLIMIT_STACK as usize;
 
 const ARCH_GET_XCOMP_PERM: usize = 0x1022;
 const ARCH_REQ_XCOMP_PERM: usize = 0x1023;
@@ -77,22 +78,18 @@ impl Attributes {
         self.bounds.addresses[0] as usize
     }
 
+    /// All but the limits, which are lifted until [`Self::restore_limits`].
     pub fn restore(&self) -> Result<(), Failure> {
-        for (resource, [soft, hard]) in self.limits.into_iter().enumerate() {
-            // The target's hard limits stand.
-            let ceiling = limit(resource)[1];
-            if resource == libc::RLIMIT_STACK as usize && soft > ceiling {
-                return Err(failure!(
-                    "the target limits stacks to {} KiB, less than it has; raise the agent's hard \
-                     limit, or start the job with a lower `ulimit -s`",
-                    ceiling / 1024
-                ));
-            }
-            let wanted = [soft.min(ceiling), hard.min(ceiling)];
-            // SAFETY: `wanted` has the layout of an rlimit.
-            unsafe { syscall!(libc::SYS_setrlimit, resource, wanted.as_ptr()) }
-                .or_cannot(format_args!("set limit number {resource} on the target"))?;
+        let ceiling = limit(STACK)[1];
+        if self.limits[STACK][0] > ceiling {
+            return Err(failure!(
+                "the target limits stacks to {} KiB, less than it has; raise the agent's hard \
+                 limit, or start the job with a lower `ulimit -s`",
+                ceiling / 1024
+            ));
         }
+        // The program may have lowered a limit below what it already had, and a file stands for its shared memory.
+        (0..LIMITS).try_for_each(|resource| set_limit(resource, [u64::MAX; 2]))?;
         for command in (0..usize::BITS).map(|bit| 1 << bit).filter(|bit| self.barriers & bit != 0) {
             // SAFETY: the call takes no pointer.
             unsafe { syscall!(libc::SYS_membarrier, command) }
@@ -109,6 +106,10 @@ impl Attributes {
         // Without this the kernel's break is the restorer's, and the heap cannot grow.
         self.set_bounds(-1)
             .or_cannot("set the heap's bounds (the kernel needs CONFIG_CHECKPOINT_RESTORE)")
+    }
+
+    pub fn restore_limits(&self) -> Result<(), Failure> {
+        (0..LIMITS).try_for_each(|resource| set_limit(resource, self.limits[resource]))
     }
 
     /// Makes /proc/self/exe right, if the process has the capability. This may ask a file server.
@@ -154,4 +155,14 @@ fn limit(resource: usize) -> [u64; 2] {
     // SAFETY: `limit` has the layout of an rlimit.
     let _ = unsafe { syscall!(libc::SYS_getrlimit, resource, limit.as_mut_ptr()) };
     limit
+}
+
+/// The target's hard limit stands.
+fn set_limit(resource: usize, wanted: [u64; 2]) -> Result<(), Failure> {
+    let ceiling = limit(resource)[1];
+    let allowed = wanted.map(|value| value.min(ceiling));
+    // SAFETY: `allowed` has the layout of an rlimit.
+    unsafe { syscall!(libc::SYS_setrlimit, resource, allowed.as_ptr()) }
+        .map(drop)
+        .or_cannot(format_args!("set limit number {resource} on the target"))
 }

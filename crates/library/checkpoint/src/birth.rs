@@ -110,8 +110,9 @@ fn seccomp_filters() -> u64 {
     procfs::status("Seccomp_filters:", 10).unwrap_or(0)
 }
 
-pub fn has_confined_itself() -> bool {
-    seccomp_filters() > SECCOMP_FILTERS.load(Ordering::Relaxed)
+pub fn has_confined_itself(thread: i32) -> bool {
+    procfs::field(format_args!("/proc/self/task/{thread}/status"), "Seccomp_filters:", 10)
+        > Some(SECCOMP_FILTERS.load(Ordering::Relaxed))
 }
 
 /// Counts a seccomp filter that is not the program's, and that a new copy therefore need not have.

@@ -16,7 +16,7 @@ use crate::views::Views;
 const PRESENT: u64 = 1 << 63;
 const SWAPPED: u64 = 1 << 62;
 const FROM_FILE: u64 = 1 << 61;
-const GUARD: u64 = 1 << 58;
+pub const GUARD: u64 = 1 << 58;
 
 /// `openings` gives the flags and the path of each [`Opening`].
 pub fn write<'a>(
@@ -25,8 +25,7 @@ pub fn write<'a>(
     (views, segments): (&Views, &Segments),
     openings: impl Iterator<Item = (OFlags, &'a [u8])>,
 ) -> Result<(), Failure> {
-    let pagemap = rustix::fs::open(c"/proc/self/pagemap", OFlags::CLOEXEC, Mode::empty());
-    let pagemap = pagemap.or_cannot("open /proc/self/pagemap")?;
+    let pagemap = open_pagemap()?;
     // The restorer can begin with the header, and the mappings take milliseconds to list.
     sys::send(socket, header.bytes()).or_cannot("send the image")?;
     let sent = size_of::<Header>();
@@ -36,8 +35,13 @@ pub fn write<'a>(
         table.push(path)?;
     }
     write_mappings(table, &pagemap, views)?;
-    let mut pages =
-        Pages { socket, lender: Lender::new(socket), pagemap, index: Index::zeroed(), bytes: 0 };
+    let mut pages = Pages {
+        socket,
+        lender: Lender::new(socket),
+        pagemap: &pagemap,
+        index: Index::zeroed(),
+        bytes: 0,
+    };
     mappings::each(|region| match region.classify()? {
         Kind::Kernel | Kind::Segment | Kind::File { shared: true } => Ok(()),
         _ if views.contains(region) => Ok(()),
@@ -119,16 +123,16 @@ impl Table {
     }
 }
 
-struct Pages {
+struct Pages<'a> {
     socket: RawFd,
     lender: Lender,
-    pagemap: OwnedFd,
+    pagemap: &'a OwnedFd,
     index: Index,
     /// In the runs of the index.
     bytes: usize,
 }
 
-impl Pages {
+impl Pages<'_> {
     /// Pages are chosen by what the kernel says of them, never by protection: RELRO pages and even
     /// inaccessible ones hold data.
     fn add_region(&mut self, region: &Region, kind: Kind) -> Result<(), Errno> {
@@ -141,29 +145,14 @@ impl Pages {
     }
 
     fn add_readable_region(&mut self, region: &Region, kind: Kind) -> Result<(), Errno> {
-        let mut buffer = [0; 2 * PAGE];
-        for first in region.span.range().step_by(buffer.len() / 8 * PAGE) {
-            let count = ((region.span.end - first) / PAGE).min(buffer.len() / 8);
-            let entries = &mut buffer[..count * 8];
-            if rustix::io::pread(&self.pagemap, &mut *entries, (first / PAGE * 8) as u64)?
-                != count * 8
-            {
-                return Err(Errno(libc::EIO));
-            }
-            for (page, &entry) in (first..).step_by(PAGE).zip(entries.as_chunks().0) {
-                let entry = u64::from_ne_bytes(entry);
-                let written = is_written(entry);
-                let wanted = match kind {
-                    Kind::File { .. } => written,
-                    Kind::Copied => is_backed(page, region) && !is_zero(page),
-                    _ => written && !is_zero(page),
-                };
-                if wanted {
-                    self.add_page(page, region.protection)?;
-                }
-            }
-        }
-        Ok(())
+        each_entry(self.pagemap, region.span, |page, entry| {
+            let wanted = match kind {
+                Kind::File { .. } => is_written(entry),
+                Kind::Copied => is_backed(page, region) && !is_zero(page),
+                _ => is_written(entry) && !is_zero(page),
+            };
+            if wanted { self.add_page(page, region.protection) } else { Ok(()) }
+        })
     }
 
     fn add_page(&mut self, page: usize, protection: usize) -> Result<(), Errno> {
@@ -194,6 +183,31 @@ impl Pages {
         }
         Ok(())
     }
+}
+
+pub fn open_pagemap() -> Result<OwnedFd, Failure> {
+    rustix::fs::open(c"/proc/self/pagemap", OFlags::CLOEXEC, Mode::empty())
+        .or_cannot("open /proc/self/pagemap")
+}
+
+/// Visits each page's address with its entry.
+pub fn each_entry(
+    pagemap: &OwnedFd,
+    span: Span,
+    mut visit: impl FnMut(usize, u64) -> Result<(), Errno>,
+) -> Result<(), Errno> {
+    let mut buffer = [0; 2 * PAGE];
+    for first in span.range().step_by(buffer.len() / 8 * PAGE) {
+        let count = ((span.end - first) / PAGE).min(buffer.len() / 8);
+        let entries = &mut buffer[..count * 8];
+        if rustix::io::pread(pagemap, &mut *entries, (first / PAGE * 8) as u64)? != count * 8 {
+            return Err(Errno(libc::EIO));
+        }
+        for (page, &entry) in (first..).step_by(PAGE).zip(entries.as_chunks().0) {
+            visit(page, u64::from_ne_bytes(entry))?;
+        }
+    }
+    Ok(())
 }
 
 /// Whether a pagemap entry shows a page that only the process has.

@@ -236,7 +236,7 @@ fn finish_new_copy(carried: &Carried, parking: &Parking, tree: &Tree, handoff: &
         .and_then(|()| carried.restore_files(handoff, stream))
         .and_then(|()| tree.restore())
         .and_then(|()| carried.descriptors.locks.claim(stream))
-        .and_then(|()| carried.process.restore_signals(parking))
+        .and_then(|()| carried.process.finish(parking))
         .and_then(|()| sys::send(stream, &[image::READY]).or_cannot("reach the agent"));
     if let Err(failure) = ready {
         parking::abandon(stream, &failure);

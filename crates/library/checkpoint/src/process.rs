@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use crate::attributes::Attributes;
 use crate::mappings::nameless::NamelessMappings;
 use crate::parking::Parking;
+use crate::protections::Protections;
 use crate::shared::address::RESTORER;
 use crate::shared::image::{self, Handoff, Header, Record, Vdso};
 use crate::shared::sys::{self, BOOTTIME, MONOTONIC};
@@ -24,6 +25,7 @@ pub fn has_moved() -> bool {
 pub struct ProcessState {
     attributes: Attributes,
     nameless: NamelessMappings,
+    protections: Protections,
     timers: Timers,
     actions: Actions,
     raw_clock_lead: i64,
@@ -52,6 +54,7 @@ impl ProcessState {
         Ok(Self {
             attributes: Attributes::save()?,
             nameless: NamelessMappings::save()?,
+            protections: Protections::save()?,
             timers,
             actions: Actions::save(),
             raw_clock_lead: clock::raw_lead(),
@@ -84,27 +87,31 @@ impl ProcessState {
         let _ = unsafe { rustix::mm::munmap(RESTORER.start as *mut _, RESTORER.len()) };
         crate::tree::admit_tracers();
         crate::system_v::note_arrival(handoff.is_with_host);
-        // The program's limit on the size of files must not hold yet.
+        self.attributes.restore()?;
         self.nameless.restore()?;
-        self.attributes.restore().and_then(|()| self.actions.restore())
+        self.actions.restore()
     }
 
     pub fn name_executable(&self, executable: BorrowedFd) {
         self.attributes.name_executable(executable);
     }
 
-    /// Makes the timers, and queues the signals that were pending.
-    pub fn restore_signals(&self, parking: &Parking) -> Result<(), Failure> {
+    /// What a new copy does once it has its files: it makes the timers, queues the signals that were pending, and only
+    /// then takes on the program's restraints.
+    pub fn finish(&self, parking: &Parking) -> Result<(), Failure> {
         self.timers.restore(|old| {
             let thread = parking.threads().find(|thread| thread.id == old);
             thread.map_or(old, |thread| thread.new_id.load(Ordering::Acquire))
         })?;
-        parking.queue_signals()
+        parking.queue_signals()?;
+        self.protections.restore()?;
+        self.attributes.restore_limits()
     }
 
     /// For the new copy once it has been chosen.
     pub fn start(&self) -> Result<(), Failure> {
         self.timers.start()?;
+        self.protections.lock_future_memory();
         self.spent.into_iter().for_each(|(account, total)| account.resume(total));
         Ok(())
     }

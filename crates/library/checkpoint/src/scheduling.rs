@@ -1,5 +1,9 @@
 //! The settings by which a program tells its kernel how to run it. A target may refuse those that need privileges.
 
+use std::ffi::CStr;
+
+use rustix::fs::{Mode, OFlags};
+
 use crate::procfs;
 use crate::shared::sys::syscall;
 use crate::shared::text::Text;
@@ -21,13 +25,24 @@ pub struct ThreadSettings {
     io_priority: usize,
     timer_slack: usize,
     personality: usize,
+    /// The signal that it gets when its process's parent ends.
+    death_signal: i32,
+    /// When it hears of bad memory.
+    machine_checks: Option<usize>,
+    may_read_counter: i32,
+    secure_bits: usize,
+    gains_no_privileges: bool,
+    /// For each kind of speculation, how it has turned that off.
+    speculation: [Option<usize>; 2],
 }
 
 impl ThreadSettings {
     pub fn current() -> Self {
-        let mut priority = 0;
-        // SAFETY: only `sched_getparam` takes a pointer, to one integer.
+        let (mut priority, mut death_signal, mut may_read_counter) = (0, 0, 0);
+        // SAFETY: only the first three calls take a pointer, each to one integer.
         unsafe {
+            let _ = syscall!(libc::SYS_prctl, libc::PR_GET_PDEATHSIG, &raw mut death_signal);
+            let _ = syscall!(libc::SYS_prctl, libc::PR_GET_TSC, &raw mut may_read_counter);
             let _ = syscall!(libc::SYS_sched_getparam, 0, &raw mut priority);
             let raised = syscall!(libc::SYS_getpriority, libc::PRIO_PROCESS, 0);
             Self {
@@ -37,6 +52,14 @@ impl ThreadSettings {
                 io_priority: syscall!(libc::SYS_ioprio_get, IO_PRIORITY_OF_THREAD, 0).unwrap_or(0),
                 timer_slack: syscall!(libc::SYS_prctl, libc::PR_GET_TIMERSLACK).unwrap_or(0),
                 personality: syscall!(libc::SYS_personality, SAME_PERSONALITY).unwrap_or(0),
+                death_signal,
+                machine_checks: syscall!(libc::SYS_prctl, libc::PR_MCE_KILL_GET).ok(),
+                may_read_counter,
+                secure_bits: syscall!(libc::SYS_prctl, libc::PR_GET_SECUREBITS).unwrap_or(0),
+                // Under a filter, which cannot be the program's, it comes from a keeper or a container.
+                gains_no_privileges: rustix::thread::no_new_privs() == Ok(true)
+                    && syscall!(libc::SYS_prctl, libc::PR_GET_SECCOMP) == Ok(0),
+                speculation: std::array::from_fn(chosen_speculation),
             }
         }
     }
@@ -51,8 +74,38 @@ impl ThreadSettings {
             let _ = syscall!(libc::SYS_ioprio_set, IO_PRIORITY_OF_THREAD, 0, self.io_priority);
             let _ = syscall!(libc::SYS_prctl, libc::PR_SET_TIMERSLACK, self.timer_slack);
             let _ = syscall!(libc::SYS_personality, self.personality);
+            let _ = syscall!(libc::SYS_prctl, libc::PR_SET_TSC, self.may_read_counter);
+            // A tree's first process has one from its restorer, which must stay.
+            if self.death_signal != 0 {
+                let _ = syscall!(libc::SYS_prctl, libc::PR_SET_PDEATHSIG, self.death_signal);
+            }
+            if let Some(when) = self.machine_checks {
+                let _ = syscall!(libc::SYS_prctl, libc::PR_MCE_KILL, libc::PR_MCE_KILL_SET, when);
+            }
+            if self.secure_bits != 0 {
+                // This one bit needs no privilege.
+                let keeps = self.secure_bits & libc::SECBIT_KEEP_CAPS as usize != 0;
+                let _ = syscall!(libc::SYS_prctl, libc::PR_SET_KEEPCAPS, keeps);
+                let _ = syscall!(libc::SYS_prctl, libc::PR_SET_SECUREBITS, self.secure_bits);
+            }
+            if self.gains_no_privileges {
+                let _ = rustix::thread::set_no_new_privs(true);
+            }
+            for (kind, how) in self.speculation.into_iter().enumerate() {
+                if let Some(how) = how {
+                    let _ = syscall!(libc::SYS_prctl, libc::PR_SET_SPECULATION_CTRL, kind, how);
+                }
+            }
         }
     }
+}
+
+/// Nothing, if this kind is on, or if the node has chosen for all its threads.
+fn chosen_speculation(kind: usize) -> Option<usize> {
+    // SAFETY: the call takes no pointer.
+    let state = unsafe { syscall!(libc::SYS_prctl, libc::PR_GET_SPECULATION_CTRL, kind) }.ok()?;
+    let (by_thread, on) = (libc::PR_SPEC_PRCTL as usize, libc::PR_SPEC_ENABLE as usize);
+    (state & (by_thread | on) == by_thread).then_some(state & !by_thread)
 }
 
 /// Those of the whole process.
@@ -60,7 +113,10 @@ pub struct ProcessSettings {
     adopts_orphans: i32,
     /// The lowest bit says whether huge pages are off, and the others how.
     huge_pages_off: usize,
+    merges_pages: bool,
     oom_score: Option<Text<32>>,
+    /// The kinds of memory that a core holds.
+    core_filter: Option<u64>,
 }
 
 impl ProcessSettings {
@@ -73,20 +129,32 @@ impl ProcessSettings {
             syscall!(libc::SYS_prctl, libc::PR_GET_THP_DISABLE).unwrap_or(0)
         };
         let oom_score = procfs::word(format_args!("/proc/self/oom_score_adj"), "");
-        Self { adopts_orphans, huge_pages_off, oom_score }
+        let core_filter = procfs::field(format_args!("/proc/self/coredump_filter"), "", 16);
+        // SAFETY: the call takes no pointer.
+        let merges_pages = unsafe { syscall!(libc::SYS_prctl, libc::PR_GET_MEMORY_MERGE) } == Ok(1);
+        Self { adopts_orphans, huge_pages_off, merges_pages, oom_score, core_filter }
     }
 
     pub fn restore(&self) {
         let (is_off, how) = (self.huge_pages_off & 1, self.huge_pages_off & !1);
-        // SAFETY: neither call takes a pointer.
+        // SAFETY: none of these calls takes a pointer.
         unsafe {
             let _ = syscall!(libc::SYS_prctl, libc::PR_SET_CHILD_SUBREAPER, self.adopts_orphans);
             let _ = syscall!(libc::SYS_prctl, libc::PR_SET_THP_DISABLE, is_off, how);
+            if self.merges_pages {
+                let _ = syscall!(libc::SYS_prctl, libc::PR_SET_MEMORY_MERGE, 1);
+            }
         }
-        let how = rustix::fs::OFlags::WRONLY | rustix::fs::OFlags::CLOEXEC;
-        let file = rustix::fs::open(c"/proc/self/oom_score_adj", how, rustix::fs::Mode::empty());
-        if let Some((file, score)) = file.ok().zip(self.oom_score) {
-            let _ = rustix::io::write(file, score.bytes());
+        if let Some(score) = self.oom_score {
+            write_setting(c"/proc/self/oom_score_adj", score);
+        }
+        if let Some(filter) = self.core_filter {
+            write_setting(c"/proc/self/coredump_filter", Text::format(format_args!("{filter}")));
         }
     }
+}
+
+fn write_setting(path: &CStr, value: Text<32>) {
+    let file = rustix::fs::open(path, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty());
+    let _ = file.and_then(|file| rustix::io::write(file, value.bytes()));
 }

@@ -1,10 +1,14 @@
 //! Says what a move would carry and what would stop it, while the process runs.
 
+mod lasting;
+mod threads;
+
 use std::ffi::OsStr;
 use std::ops::Range;
 use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
 
+use rustix::process::DumpableBehavior;
 use serde::{Deserialize, Serialize};
 
 use crate::descriptors::Lock;
@@ -16,7 +20,8 @@ use crate::temporary::TemporaryFiles;
 use crate::timers::Timers;
 use crate::tree::{self, Relative};
 use crate::{
-    Needs, birth, clock, commands, descriptors, mappings, procfs, replaced, stacks, tracer, usage,
+    Needs, birth, clock, commands, descriptors, landlock, mappings, procfs, replaced, stacks,
+    tracer, usage,
 };
 
 /// More would not help the user.
@@ -119,17 +124,26 @@ pub(crate) fn check_process() -> Result<(), Failure> {
         Err(failure!("its main thread has exited"))
     } else if says("x86_Thread_features:", b"shstk") {
         Err(failure!("it uses a shadow stack"))
+    } else if has_tagged_addresses() {
+        Err(failure!("it uses tagged addresses"))
     } else if procfs::status("Threads:", 10) > Some(usage::THREADS_MAX as u64) {
         Err(failure!("it has more than {} threads", usage::THREADS_MAX))
     } else if has_protection_key() {
         Err(failure!("it has a memory protection key"))
-    } else if birth::has_confined_itself() {
-        Err(failure!("it has installed a seccomp filter"))
+    } else if landlock::is_in_force() {
+        Err(failure!("it is in a Landlock sandbox, which a copy would leave"))
+    } else if rustix::process::dumpable_behavior() != Ok(DumpableBehavior::Dumpable) {
+        Err(failure!("it may not be dumped, as after `PR_SET_DUMPABLE` or a change of its ids"))
     } else if procfs::directory_place()?.bytes().ends_with(procfs::DELETED) {
         Err(failure!("its working directory has been deleted"))
     } else {
-        Ok(())
+        threads::check()
     }
+}
+
+fn has_tagged_addresses() -> bool {
+    procfs::word(format_args!("/proc/self/status"), "untag_mask:")
+        .is_some_and(|mask| mask.bytes() != b"0xffffffffffffffff")
 }
 
 /// The kernel rejects a key that the process lacks before it finds that nothing is mapped at zero.
@@ -165,15 +179,15 @@ impl Survey {
         our_ranges: &[Range<usize>],
         relatives: &[Relative],
     ) -> Result<(), Failure> {
-        let (mut all, mut named) = (descriptors::list(our_descriptors)?, Vec::new());
-        let own_count = all.len();
-        each_living(relatives, |relative| relative.add_ends(&mut all))?;
-        each_living(relatives, |relative| relative.check_sockets(&all))?;
+        let (all, obstacles) = lasting::judge(our_descriptors, relatives)?;
+        obstacles.iter().for_each(|failure| self.add_obstacle(failure));
+        let mut named = Vec::new();
         let deadline = clock::now() + descriptors::CREATION_PATIENCE;
-        for descriptor in &all[..own_count] {
+        for descriptor in all.own() {
             let Some(path) = descriptor.path() else { continue };
             let lock = || Lock::once_created(descriptor.number, &path, deadline);
-            let noted = descriptor.classify(&path, &all).and_then(|kind| match kind {
+            let Ok(kind) = descriptor.classify(&path, &all.ends) else { continue };
+            let noted = match kind {
                 descriptors::Kind::Named => lock().map(|lock| named.push((descriptor, path, lock))),
                 descriptors::Kind::Segment => lock().map(drop),
                 descriptors::Kind::Deleted => {
@@ -181,7 +195,7 @@ impl Survey {
                     lock().map(drop)
                 }
                 _ => Ok(()),
-            });
+            };
             noted.unwrap_or_else(|failure| self.add_obstacle(&failure));
         }
         // These come second, so that they include each that the running process had open above.

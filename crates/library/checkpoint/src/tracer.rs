@@ -183,10 +183,15 @@ fn next_event(deadline: Duration) -> Option<(Tracee, c_int)> {
 /// Says why this process could not be stopped. It traces only the calling thread.
 pub fn check() -> Result<(), Failure> {
     let (pid, own) = (std::process::id(), rustix::thread::gettid().as_raw_nonzero().get());
+    in_child(|| Tracee::own(own).seize(pid, Duration::ZERO)).map(drop)
+}
+
+/// Runs `work` in a child such as the tracer, for a caller that may not have blocked its signals.
+pub fn in_child<T>(work: impl FnMut() -> Result<T, Failure>) -> Result<T, Failure> {
     let mask = sys::set_signal_mask(!0);
-    let seized = as_tracer(|| Tracee::own(own).seize(pid, Duration::ZERO));
+    let outcome = as_tracer(work);
     sys::set_signal_mask(mask);
-    seized.map(drop)
+    outcome
 }
 
 /// Runs `work` in a child that shares this thread's memory, descriptors and TLS, while the thread waits.

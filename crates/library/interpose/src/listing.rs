@@ -2,7 +2,7 @@
 //! They leave out what Causeway keeps in the job's directories.
 
 use std::cell::Cell;
-use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_long, c_void};
 use std::mem::{ManuallyDrop, MaybeUninit};
 use std::sync::atomic::AtomicPtr;
 
@@ -77,6 +77,7 @@ impl Numbering {
 }
 
 type Read = unsafe extern "C" fn(*mut DIR) -> *mut dirent64;
+type Tell = unsafe extern "C" fn(*mut DIR) -> c_long;
 type Scan = unsafe extern "C-unwind" fn(c_int, Path, *mut *mut *mut dirent64, Hook, Hook) -> c_int;
 type Path = *const c_char;
 type Hook = *const c_void;
@@ -93,9 +94,16 @@ fn hidden() -> (Read, Scan) {
     }
 }
 
+fn hidden_telldir() -> Tell {
+    static FOUND: AtomicPtr<c_void> = AtomicPtr::new(std::ptr::null_mut());
+    // SAFETY: this is the C library's function of that type.
+    unsafe { std::mem::transmute::<*mut c_void, Tell>(find(&FOUND, "telldir\0")) }
+}
+
 /// Looking a function up takes locks, and a forked child may list its descriptors.
 pub fn prepare() {
     hidden();
+    hidden_telldir();
 }
 
 /// `entry` must be valid for as long as the name is used.
@@ -120,7 +128,7 @@ unsafe extern "C" fn readdir64(stream: *mut DIR) -> *mut dirent64 {
 unsafe fn next_entry(stream: *mut DIR) -> *mut dirent64 {
     // SAFETY: this is the caller's open stream, and the C library gives each entry only once.
     BATCHES.with(|batches| unsafe {
-        let (directory, is_at_start) = (libc::dirfd(stream), libc::telldir(stream) == 0);
+        let (directory, is_at_start) = (libc::dirfd(stream), hidden_telldir()(stream) == 0);
         let place = &batches[directory as usize % LISTINGS];
         let mut earlier = place.take().filter(|batch| batch.stream == stream && !is_at_start);
         loop {
@@ -151,6 +159,15 @@ unsafe fn next_entry(stream: *mut DIR) -> *mut dirent64 {
 unsafe extern "C" fn readdir(stream: *mut DIR) -> *mut dirent64 {
     // SAFETY: this is the caller's argument.
     unsafe { readdir64(stream) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn telldir(stream: *mut DIR) -> c_long {
+    // SAFETY: this is the caller's open stream.
+    unsafe {
+        causeway_checkpoint::note_told_place(libc::dirfd(stream));
+        hidden_telldir()(stream)
+    }
 }
 
 /// The C library's own reads the directory without passing through [`readdir64`].

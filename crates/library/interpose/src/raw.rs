@@ -13,14 +13,27 @@ unsafe extern "C" fn syscall() {
         ".cfi_startproc",
         ".irp number, {}, {}, {}, {}, {}", "cmp edi, \\number", "je {stat}", ".endr",
         ".irp number, {}, {}, {}", "cmp edi, \\number", "je {clock}", ".endr",
+        "cmp edi, {confining}", "je {confine}",
         "jmp {other}",
         ".cfi_endproc",
         const NUMBERS[0], const NUMBERS[1], const NUMBERS[2], const NUMBERS[3], const NUMBERS[4],
         const clocks::NUMBERS[0], const clocks::NUMBERS[1], const clocks::NUMBERS[2],
         stat = sym by_number,
         clock = sym clocks::by_number,
+        confining = const libc::SYS_landlock_restrict_self,
+        confine = sym confine,
         other = sym call,
     )
+}
+
+/// The C library has no function for `landlock_restrict_self`, so programs make it through this one.
+extern "C" fn confine(number: c_long, rules: usize, flags: usize) -> c_long {
+    // SAFETY: the call takes no pointer.
+    let result = unsafe { call(number, rules, flags, 0, 0, 0, 0) };
+    if result == 0 {
+        causeway_checkpoint::note_landlock();
+    }
+    result
 }
 
 /// What the C library's does. Like that it has no frame, since a call such as `vfork` returns twice.

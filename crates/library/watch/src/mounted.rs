@@ -28,7 +28,7 @@ mod names;
 mod sizes;
 mod working_directory;
 
-use std::ffi::OsString;
+use std::ffi::{CStr, OsString};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -67,6 +67,8 @@ pub const PATH: &str = "system.causeway.path";
 /// With an offset after it. Reading it says that a mapping of the file is about to reach that far. The
 /// error is `ENODEV` if the kernel shares no mapping of the mount's files.
 pub const MAPPED_TO: &str = "system.causeway.mapped-to.";
+/// Lines like those of /proc/PID/fdinfo, for the locks that the reader's process has on a file through any opening.
+pub const OWN_LOCKS: &CStr = c"system.causeway.own-locks";
 /// Reading it puts all of the node's changes on home's disks.
 pub const SYNC: &str = "system.causeway.sync";
 /// Before the name of an access list's attribute.

@@ -1,5 +1,6 @@
 //! The table of a job's processes on this node.
 
+mod credentials;
 mod link;
 mod process;
 mod settling;

@@ -14,11 +14,9 @@ use super::borrow;
 use super::probing::Users;
 use crate::freeze::Purpose;
 use crate::list::List;
-use crate::mappings::{self, Kind};
 use crate::shared::async_syscall::AsyncSyscall;
-use crate::shared::image::EXECUTE;
 use crate::shared::sys::{self, Attempt, Errno, MONOTONIC, PAGE, each_line, syscall};
-use crate::shared::text::{Failure, PathText, failure, number, words};
+use crate::shared::text::{Failure, PathText, failure, words};
 use crate::{clock, procfs};
 
 /// Asks the job's file service for a descriptor's locks, of which this kernel has no record. The
@@ -39,7 +37,7 @@ const WATCH_PATIENCE: Duration = Duration::from_secs(5);
 const SILENT_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// Markers begin here, at multiples of four.
-const MARKERS_START: i64 = 1 << 62;
+pub const MARKERS_START: i64 = 1 << 62;
 /// The copy that lives locks the byte this far after the other's marker, to say that the other never runs again.
 const EVICTION_OFFSET: i64 = 2;
 
@@ -146,8 +144,7 @@ fn is_new_and_empty(number: RawFd) -> bool {
 pub fn in_creation() -> Option<(RawFd, PathText)> {
     let all = super::list(&[]).ok()?;
     let files = all.iter().filter(|it| it.file_type == FileType::RegularFile && it.writes());
-    let is_locked = |number| served_locks(number, &mut [0; PAGE]).is_ok_and(|length| length > 0);
-    files.filter(|it| is_locked(it.number) && is_new_and_empty(it.number)).find_map(|it| {
+    files.filter(|it| holds_served(it.number) && is_new_and_empty(it.number)).find_map(|it| {
         it.path().filter(|path| Lock::of(it.number, path).is_err()).map(|path| (it.number, path))
     })
 }
@@ -158,43 +155,13 @@ fn served_locks(number: RawFd, lines: &mut [u8; PAGE]) -> Result<usize, Errno> {
     length.map(|length| length.min(PAGE))
 }
 
-/// A lock lasts as long as its opening, which a mapping keeps when the descriptor has been closed. A new copy
-/// maps an opening of its own. Reading the kernel's table holds up the node's locks, so code and the system's
-/// files are taken to have none.
-pub fn check_mapped_locks() -> Result<(), Failure> {
-    let (mut data, mut code) = (Vec::new(), Vec::new());
-    mappings::each(|region| {
-        if region.protection & EXECUTE != 0 {
-            code.push(region.inode.1);
-        } else if matches!(region.classify(), Ok(Kind::File { .. }))
-            && !region.original_path().starts_with(b"/usr/")
-        {
-            data.push((region.inode.1, Failure::from_bytes(region.name)));
-        }
-        Ok(())
-    })?;
-    data.retain(|(inode, _)| !code.contains(inode));
-    for descriptor in super::list(&[])?.iter() {
-        let is_mapped = data.iter().any(|(inode, _)| *inode == descriptor.inode.1);
-        let locked = format_args!("/proc/self/fdinfo/{}", descriptor.number);
-        if is_mapped && procfs::word(locked, "lock:").is_some() {
-            data.retain(|(inode, _)| *inode != descriptor.inode.1);
-        }
-    }
-    if data.is_empty() {
-        return Ok(());
-    }
-    each_line(format_args!("/proc/locks"), |line| {
-        let mut fields = words(line).skip(1);
-        let (kind, owner) = (fields.next(), fields.nth(2).and_then(|word| number(word, 10)));
-        let inode =
-            fields.next().and_then(|file| number(file.rsplit(|&byte| byte == b':').next()?, 10));
-        let is_own = kind == Some(b"FLOCK") && owner == Some(std::process::id().into());
-        match data.iter().find(|(mapped, _)| is_own && Some(*mapped) == inode) {
-            Some((_, path)) => Err(failure!("it holds a lock on {path} through a mapping")),
-            None => Ok(()),
-        }
-    })
+pub fn holds_any(number: RawFd) -> bool {
+    procfs::word(format_args!("/proc/self/fdinfo/{number}"), "lock:").is_some()
+        || holds_served(number)
+}
+
+fn holds_served(number: RawFd) -> bool {
+    served_locks(number, &mut [0; PAGE]).is_ok_and(|length| length > 0)
 }
 
 /// Whether this node has a file from the job's file service.

@@ -1,11 +1,14 @@
 //! Open descriptors: what each one is, and whether it can move.
 
 mod locks;
+mod mapped_locks;
 mod objects;
+mod pipes;
 mod probing;
 mod reopening;
 mod room;
 mod saved;
+mod settings;
 
 use std::os::fd::{BorrowedFd, RawFd};
 
@@ -13,22 +16,23 @@ use causeway_watch::mounted::GROUP;
 use rustix::event::{PollFd, PollFlags};
 use rustix::fs::{FileType, OFlags, StatFs, Timespec};
 
-pub use self::locks::{
-    CREATION_PATIENCE, Lock, WAITING, check_mapped_locks, eviction_byte, in_creation,
-};
+pub use self::locks::{CREATION_PATIENCE, Lock, WAITING, eviction_byte, in_creation};
+pub use self::mapped_locks::check_mapped_locks;
 use self::objects::ObjectKind;
 pub use self::objects::may_be_pair;
 pub use self::probing::are_duplicates;
 pub use self::reopening::{Metadata, open_as_owner, reopen, unnamed_file, write_all};
 pub use self::room::Room;
 pub use self::saved::{Descriptors, check};
+use self::settings::Owner;
+pub use self::settings::note_told_place;
 use crate::birth::{self, Inode};
 use crate::identity::is_in_job;
 use crate::inventory::{Inventory, Usage};
 use crate::list::List;
 use crate::procfs::{self, DELETED};
 use crate::segments::holdings::is_segment;
-use crate::shared::sys::{Attempt, syscall};
+use crate::shared::sys::Attempt;
 use crate::shared::text::{Failure, PathText, failure};
 
 /// Devices that hold no state, and are the same on every node.
@@ -179,6 +183,9 @@ impl Descriptor {
             _ if self.sends_signals() => {
                 Err(failure!("descriptor {number} is set to send signals"))
             }
+            (FileType::Directory, _) if settings::has_told_place(number) => {
+                Err(failure!("it has places from `telldir` in a listing of {path}"))
+            }
             (FileType::RegularFile | FileType::Directory, _) if name.starts_with(b"/") => {
                 self.classify_file(path)
             }
@@ -213,12 +220,14 @@ impl Descriptor {
         polled[0].revents()
     }
 
-    /// By `O_ASYNC`, or by `F_NOTIFY`, of which only the owner shows.
+    /// By `O_ASYNC`, or by `F_NOTIFY`, of which only the owner shows. An owner in another process cannot be named again.
     fn sends_signals(&self) -> bool {
-        // SAFETY: the call takes no pointer.
-        let owner = || unsafe { syscall!(libc::SYS_fcntl, self.number, libc::F_GETOWN) };
         self.flags.contains(OFlags::ASYNC)
-            || self.file_type == FileType::Directory && owner().is_ok_and(|owner| owner != 0)
+            || match Owner::of(self.number) {
+                Owner::Nobody => false,
+                Owner::OwnProcess => self.file_type == FileType::Directory,
+                Owner::Other => true,
+            }
     }
 
     /// NFS keeps an open file that was deleted under `.nfs` and 24 digits, until its last user closes it. A mount

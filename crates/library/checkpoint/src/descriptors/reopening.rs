@@ -5,11 +5,10 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 
 use rustix::fs::{self, MemfdFlags, Mode, OFlags, SealFlags, Timespec, Timestamps};
 use rustix::io;
-use rustix::pipe::{self, PipeFlags, SpliceFlags};
 
 use crate::procfs::{DELETED, MEMFD};
-use crate::shared::sys::{Attempt, Errno};
-use crate::shared::text::{Failure, PathText, Text};
+use crate::shared::sys::Errno;
+use crate::shared::text::{PathText, Text};
 use crate::temporary::sparse;
 
 /// Several ranks may lend themselves one file's rights at once, and take them from each other.
@@ -17,7 +16,12 @@ const LOANS_MAX: usize = 100;
 
 pub fn reopen(number: RawFd, flags: OFlags) -> Result<OwnedFd, Errno> {
     let path = Text::<32>::format(format_args!("/proc/self/fd/{number}"));
-    Ok(fs::open(path.as_c_str(), flags - OFlags::NOFOLLOW, Mode::empty())?)
+    let file = fs::open(path.as_c_str(), flags - OFlags::NOFOLLOW - OFlags::DIRECT, Mode::empty())?;
+    // A pipe takes this flag only once it is open.
+    if flags.contains(OFlags::DIRECT) {
+        fs::fcntl_setfl(&file, flags)?;
+    }
+    Ok(file)
 }
 
 /// A file may have been made or changed to forbid what its descriptor does. Its owner allows that for a moment.
@@ -34,39 +38,6 @@ pub fn open_as_owner(path: &CStr, flags: OFlags) -> Result<OwnedFd, Errno> {
         }
     }
     Err(Errno(libc::EACCES))
-}
-
-fn small_pipe() -> Result<(OwnedFd, OwnedFd), Failure> {
-    pipe::pipe_with(PipeFlags::NONBLOCK).or_cannot("make a pipe")
-}
-
-fn resize(pipe: &OwnedFd, capacity: usize) -> Result<(), Failure> {
-    pipe::fcntl_setpipe_size(pipe, capacity).map(drop).or_cannot(format_args!(
-        "make a pipe of {capacity} bytes (see fs.pipe-user-pages-soft and fs.pipe-max-size)"
-    ))
-}
-
-pub fn new_pipe(capacity: usize) -> Result<(OwnedFd, OwnedFd), Failure> {
-    let (reader, writer) = small_pipe()?;
-    resize(&writer, capacity).map(|()| (reader, writer))
-}
-
-/// A pipe's capacity, a copy of what it holds, and the length of that. The pipe keeps its content.
-pub fn peek(number: RawFd) -> Result<(usize, OwnedFd, usize), Failure> {
-    let original = reopen(number, OFlags::RDONLY | OFlags::NONBLOCK).or_cannot("read a pipe")?;
-    let capacity = pipe::fcntl_getpipe_size(&original).or_cannot("measure a pipe")?;
-    let held = io::ioctl_fionread(&original).or_cannot("measure a pipe")? as usize;
-    let (reader, writer) = small_pipe()?;
-    // The node's other ranks may be lending their pages through all the room that the user has for pipes.
-    let resized = resize(&writer, capacity);
-    let length = match pipe::tee(&original, &writer, capacity, SpliceFlags::NONBLOCK) {
-        Err(io::Errno::AGAIN) => 0,
-        length => length.or_cannot("read a pipe")?,
-    };
-    if length < held {
-        resized?;
-    }
-    Ok((capacity, reader, length))
 }
 
 /// What a file without a name has besides its content.

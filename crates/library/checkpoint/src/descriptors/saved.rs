@@ -5,15 +5,15 @@ use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
 
 use rustix::fs::{self, Access, FileType, OFlags, SeekFrom};
-use rustix::io::{self, FdFlags};
+use rustix::io;
 
 use super::locks::{Lock, Locks, is_served};
 use super::objects::Object;
+use super::pipes::Pipe;
 use super::probing::{are_duplicates, is_open_elsewhere, lists_more};
-use super::reopening::{
-    Metadata, has_content, new_pipe, open_as_owner, peek, read_at, reopen, write_all,
-};
+use super::reopening::{Metadata, has_content, open_as_owner, read_at, reopen};
 use super::room::Room;
+use super::settings::Settings;
 use super::{Descriptor, Kind, borrow};
 use crate::birth::{self, Inode};
 use crate::freeze::Purpose;
@@ -67,10 +67,7 @@ enum Recipe {
         content: Stored,
     },
     Segment,
-    Pipe {
-        capacity: usize,
-        content: Stored,
-    },
+    Pipe(Pipe),
     Object(Object),
 }
 
@@ -89,7 +86,7 @@ struct Saved {
     lasting_inode: u64,
     is_directory: bool,
     flags: OFlags,
-    on_exec: FdFlags,
+    settings: Settings,
     position: Position,
     recipe: Recipe,
 }
@@ -186,7 +183,7 @@ impl Descriptors {
                 lasting_inode,
                 is_directory: descriptor.file_type == FileType::Directory,
                 flags: descriptor.flags,
-                on_exec: io::fcntl_getfd(borrow(number)).or_cannot("read a descriptor's flags")?,
+                settings: Settings::of(descriptor, kind)?,
                 position: Position::of(descriptor, &path)?,
                 recipe,
             })?;
@@ -307,13 +304,7 @@ impl Descriptors {
                     content: content.into(),
                 }
             }
-            (Kind::Pipe, None) => {
-                let (capacity, copy, length) = peek(number)?;
-                let content = self.bytes.grow(length)?;
-                sys::fill(copy.as_raw_fd(), &mut self.bytes[content.clone()])
-                    .or_cannot("read a pipe")?;
-                Recipe::Pipe { capacity, content: content.into() }
-            }
+            (Kind::Pipe, None) => Recipe::Pipe(Pipe::save(number, &mut self.bytes)?),
             (Kind::Object(kind), _) => {
                 Recipe::Object(kind.save(descriptor, all, &mut self.bytes)?)
             }
@@ -501,12 +492,7 @@ impl Descriptors {
             }
             Recipe::Segment => reopen(segments.file(saved.inode).as_raw_fd(), flags)
                 .or_cannot("open its shared memory"),
-            Recipe::Pipe { capacity, content } => {
-                let (reader, writer) = new_pipe(capacity)?;
-                write_all(writer.as_fd(), self.stored(content))
-                    .and(like(reader))
-                    .or_cannot("fill a pipe")
-            }
+            Recipe::Pipe(pipe) => like(pipe.make(&self.bytes)?).or_cannot("open a pipe"),
             Recipe::Object(object) => {
                 let made = object.make(&self.bytes)?;
                 fs::fcntl_setfl(&made, flags).map(|()| made).or_cannot("set a descriptor's flags")
@@ -566,7 +552,7 @@ impl Saved {
             unsafe { syscall!(libc::SYS_dup2, opened.as_raw_fd(), number) }
                 .or_cannot(format_args!("open descriptor {number}"))?;
         }
-        io::fcntl_setfd(borrow(number), self.on_exec).or_cannot("set a descriptor's flags")
+        self.settings.apply(number)
     }
 }
 

@@ -82,7 +82,7 @@ pub fn describe(
     let leads = match () {
         () if exit_signal != libc::SIGCHLD as u64 => Err(failure!("it was started by `clone`")),
         () if session == u64::from(pid) => Ok(Process::SESSION),
-        () if has_ended || (group, session) == (parents_group, parents_session) => Ok(0),
+        () if (group, session) == (parents_group, parents_session) => Ok(0),
         () if (group, session) == (pid.into(), parents_session) => Ok(Process::GROUP),
         () => Err(failure!("its process group is neither its own nor its parent's")),
     };
@@ -95,6 +95,9 @@ pub fn describe(
 pub fn exit_status(child: u32) -> Result<i32, Failure> {
     let how = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
     let ending = Pid::from_raw(child as i32).and_then(|pid| waitid(WaitId::Pid(pid), how).ok()?);
+    if ending.as_ref().is_some_and(|it| it.dumped()) {
+        return Err(failure!("it has yet to wait for a child that has dumped core"));
+    }
     let status =
         ending.and_then(|it| it.terminating_signal().or(it.exit_status().map(|code| code << 8)));
     status.ok_or_else(|| failure!("one of its processes is just ending"))
@@ -158,14 +161,18 @@ impl Relative {
     }
 
     /// `all` are the ends that the whole tree has.
-    pub fn check_sockets(self, all: &[Descriptor]) -> Result<(), Failure> {
+    pub fn each_foreign_socket(
+        self,
+        all: &[Descriptor],
+        mut refuse: impl FnMut(&Descriptor, Failure),
+    ) -> Result<(), Failure> {
         self.each_descriptor(|it, _| {
             let is_own =
                 it.file_type == FileType::Socket && birth::stream(it.number, it.inode).is_none();
-            match is_own && !descriptors::may_be_pair(&it, all) {
-                true => Err(failure!("descriptor {} is a socket", it.number)),
-                false => Ok(()),
+            if is_own && !descriptors::may_be_pair(&it, all) {
+                refuse(&it, failure!("descriptor {} is a socket", it.number));
             }
+            Ok(())
         })
     }
 

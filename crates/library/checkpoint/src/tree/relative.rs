@@ -84,6 +84,7 @@ fn lend(channel: &Channel, parking: &Parking) -> Result<Option<Numbers>, Failure
         _ if region.is_shared => Err(failure!("it has shared memory")),
         _ => Ok(()),
     })?;
+    descriptors::check_mapped_locks()?;
     let all = descriptors::list(&[channel.number()])?;
     let lent = || all.iter().filter(|descriptor| !is_launchers(descriptor));
     lent().try_for_each(descriptors::Descriptor::check_locks)?;
@@ -155,7 +156,7 @@ fn copy(
             directory.check_entered()?;
         }
         identities.restore(&no_files)?;
-        state.restore_signals(parking)?;
+        state.finish(parking)?;
         channel.report_success()?;
         thread::return_capabilities(&handoff);
         next_order(channel);

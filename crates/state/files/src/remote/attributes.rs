@@ -4,7 +4,7 @@ use std::ffi::OsStr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use causeway_watch::mounted::{GROUP, HAS_RENAMED, MAPPED_TO, MAY_GIVE, PATH, SYNC};
+use causeway_watch::mounted::{GROUP, HAS_RENAMED, MAPPED_TO, MAY_GIVE, OWN_LOCKS, PATH, SYNC};
 use fuser::{INodeNo, SetAttr, TimeOrNow};
 
 use super::filesystem::kernel_shares_mappings;
@@ -98,6 +98,9 @@ impl Volume {
         if text == WAITS_ATTRIBUTE {
             let waits = self.describe_waits(thread).ok_or(libc::ENODATA);
             return then(waits.map(|text| Answer::Bytes(text.into())));
+        }
+        if text.as_bytes() == OWN_LOCKS.to_bytes() {
+            return self.describe_own_locks(thread, number, then);
         }
         if text == HAS_RENAMED {
             let has_renamed = self.session.forwarded.lock().unwrap().have_renamed.remove(&thread);

@@ -501,7 +501,7 @@ impl fuser::Filesystem for Filesystem {
     ) {
         let records = Some(Records { owner: owner.0, bytes: start..=end });
         let waiter = wait.then(|| caller.request_id().0);
-        self.0.lock(ino, Handle(handle.0), lock_of(lock), records, waiter, reply);
+        self.0.lock((caller.pid(), ino, Handle(handle.0)), lock_of(lock), records, waiter, reply);
     }
 
     fn flock(
@@ -516,7 +516,7 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEmpty,
     ) {
         let waiter = wait.then(|| caller.request_id().0);
-        self.0.lock(ino, Handle(handle.0), lock_of(lock), None, waiter, reply);
+        self.0.lock((caller.pid(), ino, Handle(handle.0)), lock_of(lock), None, waiter, reply);
     }
 
     fn ioctl(

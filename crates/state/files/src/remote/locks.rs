@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use causeway_watch::ProcessStatus;
 use fuser::{Errno, INodeNo, ReplyEmpty, ReplyIoctl};
 
 use super::replies::{done, errno};
@@ -29,12 +30,15 @@ pub fn directory_lock(operation: &[u8]) -> Option<(Lock, bool)> {
     Some((lock, operation & (libc::LOCK_NB | libc::LOCK_UN) == 0))
 }
 
+fn process_of(thread: u32) -> Option<u32> {
+    ProcessStatus::read(thread).ok()?.number("Tgid")
+}
+
 impl Volume {
     /// With a `waiter`, tries until it has the lock or that request is interrupted.
     pub fn lock(
         self: &Arc<Self>,
-        inode: INodeNo,
-        handle: Handle,
+        (thread, inode, handle): (u32, INodeNo, Handle),
         lock: Lock,
         records: Option<Records>,
         waiter: Option<u64>,
@@ -43,7 +47,9 @@ impl Volume {
         let mut state = self.state();
         state.lock_waiters.extend(waiter);
         state.inodes.get(inode).has_record_locks |= records.is_some();
-        state.files.entry(handle).and_modify(|file| file.has_locked = true);
+        if let Some(file) = state.files.get_mut(&handle).filter(|file| !file.has_locked) {
+            (file.has_locked, file.locker) = (true, process_of(thread));
+        }
         let request = match (waiter.is_some() && lock != Lock::None, records) {
             (true, None) => Request::Queue { handle, lock },
             (true, Some(records)) => Request::AwaitRecords { handle, lock, records },
@@ -116,6 +122,35 @@ impl Volume {
         if self.state().locked_directories.remove(&handle) {
             self.after_stores(move |volume| volume.session.defer(Request::Close(handle), drop));
         }
+    }
+
+    /// Answers [`OWN_LOCKS`](causeway_watch::mounted::OWN_LOCKS).
+    pub fn describe_own_locks(
+        self: &Arc<Self>,
+        thread: u32,
+        inode: INodeNo,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
+        let (process, mut state) = (process_of(thread), self.state());
+        let mut handles = state.inodes.get(inode).handles.clone();
+        handles.retain(|handle| {
+            state.files.get(handle).is_some_and(|file| file.has_locked && file.locker == process)
+        });
+        drop(state);
+        let volume = self.clone();
+        let gather = async move {
+            let mut lines = Vec::new();
+            for handle in handles {
+                match volume.session.ask(Request::DescribeLocks(handle)).await {
+                    Ok(Answer::Bytes(more)) => lines.extend(more),
+                    // It has been closed meanwhile.
+                    Err(libc::ESTALE) => {}
+                    _ => return Err(libc::EIO),
+                }
+            }
+            Ok(Answer::Bytes(lines.into()))
+        };
+        self.runtime.spawn(async move { then(gather.await) });
     }
 
     pub fn describe_locks(&self, handle: Handle, command: u32, room: u32, reply: ReplyIoctl) {

@@ -85,6 +85,8 @@ pub struct OpenFile {
     pub flushed_writes: u64,
     /// Whether a lock was ever asked for through it.
     pub has_locked: bool,
+    /// The process that first did, if this one can see it.
+    pub locker: Option<u32>,
     pub last_append: Option<Append>,
     /// The thread of a keeper that has a copy of the descriptor for a moment. Its `close` is not the rank's.
     pub borrower: Option<u32>,

@@ -7,6 +7,7 @@
 mod damage;
 mod handlers;
 mod locks;
+mod states;
 mod subject;
 mod verdicts;
 

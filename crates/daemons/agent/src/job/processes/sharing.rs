@@ -215,11 +215,15 @@ impl Processes {
                 .then(|| format!("its host's ranks use message queues; {SMALL_HOSTS}"))
         };
         let own = || own_namespace(self.rank_pid(copy)?);
-        table.iter().find_map(tie).or_else(|| {
-            own().map(|what| {
-                format!("it has {what} of its own, as in a container, which a copy would lose")
+        table
+            .iter()
+            .find_map(tie)
+            .or_else(|| {
+                own().map(|what| {
+                    format!("it has {what} of its own, as in a container, which a copy would lose")
+                })
             })
-        })
+            .or_else(|| super::credentials::obstacle(self.rank_pid(copy)?))
     }
 }
 

@@ -20,15 +20,31 @@ use crate::shared::text::{Failure, failure};
 
 /// The settings that Unix sockets have. The kernel doubles each size that it is given.
 const SIZES: [i32; 2] = [libc::SO_SNDBUF, libc::SO_RCVBUF];
-const OPTIONS: [i32; 7] = [
+const OPTIONS: [i32; 20] = [
     SIZES[0],
     SIZES[1],
     libc::SO_SNDTIMEO,
     libc::SO_RCVTIMEO,
     libc::SO_RCVLOWAT,
     libc::SO_PASSCRED,
+    libc::SO_PASSSEC,
+    SO_PASSPIDFD,
+    SO_PASSRIGHTS,
     libc::SO_PEEK_OFF,
+    libc::SO_TIMESTAMP,
+    libc::SO_TIMESTAMPNS,
+    libc::SO_TIMESTAMPING,
+    libc::SO_OOBINLINE,
+    libc::SO_LINGER,
+    libc::SO_KEEPALIVE,
+    libc::SO_REUSEADDR,
+    libc::SO_BROADCAST,
+    libc::SO_DONTROUTE,
+    libc::SO_RXQ_OVFL,
 ];
+const SO_PASSPIDFD: i32 = 76;
+/// The one that is on at first.
+const SO_PASSRIGHTS: i32 = 83;
 
 #[derive(Clone, Copy)]
 pub enum Pair {
@@ -172,12 +188,12 @@ impl End {
     }
 }
 
-/// An integer or a time.
+/// An integer or a time. One that this kernel lacks is as in a new socket.
 fn option(socket: BorrowedFd, name: i32) -> Result<[i64; 2], Errno> {
     let (mut value, number) = ([0; 2], socket.as_raw_fd());
     let mut size = size_of_val(&value) as u32;
     // SAFETY: the call writes at most `size` bytes.
-    unsafe {
+    let read = unsafe {
         syscall!(
             libc::SYS_getsockopt,
             number,
@@ -186,8 +202,11 @@ fn option(socket: BorrowedFd, name: i32) -> Result<[i64; 2], Errno> {
             value.as_mut_ptr(),
             &raw mut size
         )
-    }?;
-    Ok(value)
+    };
+    match read {
+        Err(Errno(libc::ENOPROTOOPT | libc::EOPNOTSUPP)) => Ok([(name == SO_PASSRIGHTS).into(), 0]),
+        read => read.map(|_| value),
+    }
 }
 
 /// The first descriptor of the other end, or nothing if that has been closed.
