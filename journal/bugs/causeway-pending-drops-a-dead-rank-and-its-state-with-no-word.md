@@ -1,0 +1,11 @@
+# `causeway_pending` drops a dead rank with no error and no pending change, so a program with state sums wrongly and succeeds
+
+- Status: open
+- Test: `tests/bugs/clients/causeway-pending-drops-a-dead-rank-and-its-state-with-no-word`
+- Rank: 1 (model-labelled)
+- Group: steps
+- Found by: a tester (a model)
+- Promise: `causeway_pending` shows all ranks a change, and `causeway_adopt` makes it. Collective calls on a communicator with a dead rank fail, and a program that is to survive needs `MPI_ERRORS_RETURN` or a handler.
+- Shows: Under the default handler, rank 3 is killed while it computes. `causeway_pending` returns success and no change, yet the world has three ranks. Every later sum is 900 for 1200, and the job gives 0. Only standard error tells of the death.
+- Cause: `show_pending` in mpi/src/elastic/hand_over.rs always lets the vote drop the dead, and has no way to say that it has (read).
+- Repeats: 3 of 3 at 85f2a334; the control is right. It shows at 953f10fe too.
