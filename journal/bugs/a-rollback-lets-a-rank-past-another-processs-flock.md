@@ -1,0 +1,11 @@
+# After a rollback, a rank and another process both hold one exclusive `flock`
+
+- Status: open
+- Test: `tests/bugs/undo/a-rollback-lets-a-rank-past-another-processs-flock`
+- Rank: 1 (model-labelled)
+- Group: in-place
+- Found by: a tester (a model)
+- Promise: Locks hold across all nodes. If another process has got a lock since the snapshot, the rollback waits for that.
+- Shows: A rank appends to a list under `flock`. A script holds that lock, as `flock FILE COMMAND` does, when a node is lost. The replay gets the lock at once, while the script still has it. Status 0, no warning.
+- Cause: flock(1) opens its file only for reading. So crates/state/undo/src/other_writers.rs passes it over, renewal.rs takes it for a reader and gives the name to a copy, and the lock stays on the old inode (read).
+- Repeats: 3 of 3 at 85f2a334; the control is right, and so is 953f10fe.
