@@ -7,5 +7,5 @@
 - Found by: a tester (a model)
 - Promise: A leaver's streams are flushed. After a leave that is done, no file is unwritten. A failed write ends the job with 1.
 - Shows: The program checks each `fprintf` and its `fclose`, which a leaver never reaches. The leaver's file is empty, nothing is said, and both statuses are 0.
-- Cause: mpi-abi/src/leaving/mod.rs checks the flushing of Python's and C++'s streams. It leaves C's to `exit`, which ignores errors (read).
+- Cause: mpi-abi/src/leaving/mod.rs checks the flushing of Python's and C++'s streams. It leaves C's and Fortran's to `exit`, which ignores errors (read). Both show it.
 - Repeats: 3 of 3 at 85f2a334; the control is right. It shows at 953f10fe too.

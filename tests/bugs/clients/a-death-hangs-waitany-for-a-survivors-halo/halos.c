@@ -24,7 +24,7 @@ int main(int argc, char **argv) {
         MPI_Barrier(MPI_COMM_WORLD);
         MPI_Comm_rank(MPI_COMM_WORLD, &rank);
         MPI_Comm_size(MPI_COMM_WORLD, &size);
-        if (rank == 0 && step == 0) puts("ready");
+        if (rank == 0 && step == 0) puts("ready"), fflush(stdout);
         if (rank == 3 && step == 3) raise(SIGKILL);
         for (int field = 0; field < 2 && !error; field++) {
             MPI_Request halos[2], send;
