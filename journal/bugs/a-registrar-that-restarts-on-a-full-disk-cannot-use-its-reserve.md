@@ -1,6 +1,6 @@
 # A registrar that restarts on a full disk cannot use its reserve, so no job can finish
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/control/a-registrar-that-restarts-on-a-full-disk-cannot-use-its-reserve`
 - Rank: 3 (model-labelled)
 - Group: single
@@ -12,3 +12,4 @@
 - The tester's cause: registrar/src/registrar.rs:303 always writes a second copy of the log before it takes part; the reserve belongs to the first.
 - The tester's remedy: Append to the existing file when the adopted log extends it.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+- Fix: if the new file does not fit, `adoption.rs` appends the difference to the old one, in its reserve. A log in an old format, of another history, or behind the others' compacted part still needs room.

@@ -1,6 +1,6 @@
 # A typo in home's `generation` shuts the whole cluster out for good
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/control/a-typo-in-homes-generation-shuts-the-whole-cluster-out-for-good`
 - Rank: 3 (model-labelled)
 - Group: single
@@ -12,3 +12,4 @@
 - The tester's cause: core/cluster/src/rules.rs has no rule for it; mesh/src/roster.rs:168 raises it, and relay/src/generations.rs stores it.
 - The tester's remedy: Never raise home's generation, and call any but the credentials' own a mistake.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+- Fix: a generation above 1 for home is a mistake in the file. No host raises home's on another's word, and a relay ignores one that it has stored, so a cluster that was shut out comes back.

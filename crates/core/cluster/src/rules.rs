@@ -75,6 +75,12 @@ fn check_domain(domains: &[Domain], place: usize) -> Result<(), Mistake> {
             }),
         ),
         (
+            "generation",
+            require(!is_home || domain.generation <= 1, || {
+                format!("{name} is home, which cannot be revoked; its generation must stay 1")
+            }),
+        ),
+        (
             "relay",
             require((1..=RELAYS_MAX).contains(&relays.len()), || {
                 format!("{name} has {} relays; give it 1 to {RELAYS_MAX}", relays.len())

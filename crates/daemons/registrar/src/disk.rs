@@ -13,7 +13,7 @@ use rustix::io::Errno;
 /// bytes, or about 1,000 with a reason.
 const RESERVE_BYTES: u64 = 2 << 20;
 
-/// A write is durable when it returns `Ok`. After a failed `append`, only `replace` is called.
+/// A write is durable when it returns `Ok`. After a failed `append`, `replace` or `reopen` comes first.
 pub trait Disk {
     /// Everything. A new disk has no file, and `replace` never leaves an empty one.
     fn read(&mut self) -> io::Result<Option<Vec<u8>>>;
@@ -24,6 +24,9 @@ pub trait Disk {
     /// A crash leaves the old contents or the new. After an error, an `append` follows the old
     /// contents or fails.
     fn replace(&mut self, bytes: &[u8]) -> io::Result<()>;
+
+    /// Has appends follow the first `length` bytes of what [`read`](Self::read) gave. It needs no room.
+    fn reopen(&mut self, length: usize) -> io::Result<()>;
 
     /// Sets room aside, so that appends of [`RESERVE_BYTES`] succeed even if the disk fills.
     fn reserve(&mut self) -> io::Result<()>;
@@ -100,6 +103,20 @@ impl Disk for Directory {
         }
         self.log = None;
         fs::rename(&draft, &self.path)?;
+        self.directory.sync_all()?;
+        self.log = Some(log);
+        Ok(())
+    }
+
+    fn reopen(&mut self, length: usize) -> io::Result<()> {
+        self.log = None;
+        let log = File::options().append(true).open(&self.path)?;
+        // Any truncation frees the reserve.
+        if log.metadata()?.len() != length as u64 {
+            log.set_len(length as u64)?;
+            reserve(&log).ok();
+        }
+        log.sync_all()?;
         self.directory.sync_all()?;
         self.log = Some(log);
         Ok(())

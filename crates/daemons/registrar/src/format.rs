@@ -19,6 +19,7 @@ use crate::log::{Amendment, Log};
 const MAGIC: &[u8; 12] = b"causeway-log";
 pub const VERSION: u32 = stored::FORMAT;
 const CHECK_BYTES: usize = 8;
+const SECTOR_BYTES: usize = 512;
 
 pub fn whole(log: &Log) -> Vec<u8> {
     [MAGIC.as_slice(), &VERSION.to_le_bytes(), &frame(log)].concat()
@@ -68,12 +69,23 @@ fn upgrade(log: &mut Log, version: u32) -> std::io::Result<()> {
     Ok(())
 }
 
-/// Whether what [`parse`] passed over is what a crash leaves: less than one frame.
-pub fn is_torn_end(unread: &[u8]) -> bool {
-    let length = unread.first_chunk().map(|length| u32::from_le_bytes(*length) as usize);
-    let is_short =
-        length.is_none_or(|body| unread.len() < codec::LENGTH_BYTES + body + CHECK_BYTES);
-    is_short && (0..unread.len()).all(|at| take::<Amendment>(&mut &unread[at..]).is_none())
+/// Whether today's frames may follow in this file.
+pub fn is_current(file: &[u8]) -> bool {
+    file.strip_prefix(MAGIC).is_some_and(|rest| rest.starts_with(&VERSION.to_le_bytes()))
+}
+
+/// Whether what follows a file's `sound` bytes is what a crash leaves of one write: its start, and zeros in place of
+/// any of the rest. A lone registrar's confirmed write has a second frame after it.
+pub fn is_torn_end(file: &[u8], sound: usize) -> bool {
+    let unread = &file[sound..];
+    let Some(&length) = unread.first_chunk() else { return true };
+    let is_one_write = if unread.iter().all(|&byte| byte == 0) {
+        // A disk that loses sectors also leaves zeros, but not in a sector whose start is sound.
+        (1..=SECTOR_BYTES - codec::LENGTH_BYTES).contains(&(sound % SECTOR_BYTES))
+    } else {
+        unread.len() <= codec::LENGTH_BYTES + u32::from_le_bytes(length) as usize + CHECK_BYTES
+    };
+    is_one_write && (0..unread.len()).all(|at| take::<Amendment>(&mut &unread[at..]).is_none())
 }
 
 fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
@@ -133,7 +145,7 @@ mod tests {
     #[test]
     fn damage_before_the_last_write_is_told_from_a_torn_end() {
         let (file, stages) = history();
-        let hides = |file: &[u8]| !is_torn_end(&file[file.len() - parse(file).unwrap().1..]);
+        let hides = |file: &[u8]| !is_torn_end(file, file.len() - parse(file).unwrap().1);
         let first = whole(&stages[0]).len();
         assert!((first..=file.len()).all(|length| !hides(&file[..length])));
         for at in first..file.len() - (file.len() - first) / 5 {
@@ -141,6 +153,19 @@ mod tests {
             damaged[at] ^= 0x55;
             assert!(hides(&damaged));
         }
+    }
+
+    #[test]
+    fn zeros_are_a_torn_end_only_if_they_can_hide_no_confirmed_write() {
+        let (file, stages) = history();
+        let write_bytes = (file.len() - whole(&stages[0]).len()) / 5;
+        let is_torn = |zeros: usize| {
+            let zeroed = [&file[..file.len() - zeros], &vec![0; zeros]].concat();
+            is_torn_end(&zeroed, zeroed.len() - parse(&zeroed).unwrap().1)
+        };
+        assert!((1..=write_bytes).all(is_torn));
+        assert!(!(write_bytes + CHECK_BYTES..2 * write_bytes).any(is_torn));
+        assert!(!is_torn_end(&[0; 2 * SECTOR_BYTES], SECTOR_BYTES));
     }
 
     #[test]

@@ -7,6 +7,7 @@
 // The standard macros panic when a pipe is closed or a disk is full.
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
+mod adoption;
 mod daemon;
 mod disk;
 mod format;

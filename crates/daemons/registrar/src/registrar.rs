@@ -16,7 +16,7 @@ use crate::log::Log;
 use crate::member::Member;
 use crate::recovery::{Recovery, Standing};
 use crate::stranding::Stranding;
-use crate::{Disk, format};
+use crate::{Disk, adoption, format};
 
 /// How often a driver calls [`Registrar::tick`].
 pub const RAFT_TICK: Duration = Duration::from_millis(125);
@@ -106,7 +106,7 @@ impl<D: Disk> Registrar<D> {
         if let Some(file) = file.filter(|_| config.registrars.len() == 1) {
             let sound = file.len() - unread;
             anyhow::ensure!(
-                !file.is_empty() && format::is_torn_end(&file[sound..]),
+                !file.is_empty() && format::is_torn_end(&file, sound),
                 "it is damaged after its first {sound} bytes, and no other registrar has what follows. \
                  Restore it; or, with no job running, empty the state directory"
             );
@@ -300,7 +300,7 @@ impl<D: Disk> Registrar<D> {
             .to_peers
             .extend(recovery.take_due_asks(now).into_iter().map(|to| (to, ask.clone())));
         if let Some(log) = recovery.conclude(self.config.own, now) {
-            self.disk.replace(&format::whole(&log))?;
+            let log = adoption::store(log, &mut self.disk)?;
             tracing::info!(term = log.ballot.term, index = log.last_index(), "caught up");
             self.state = State::Member(Box::new(Member::new(&self.config, log)?));
             self.check_room(now);

@@ -33,6 +33,8 @@ impl Generations {
     pub fn raise(&self, cluster: &mut Cluster) {
         cluster.generations_seen =
             self.highest.iter().map(|(id, at)| (DomainId(*id), *at)).collect();
+        // An earlier release stored a mistyped generation of home's too.
+        cluster.generations_seen.remove(&DomainId::HOME);
         *cluster = cluster.with_domains(cluster.domains.clone());
     }
 

@@ -192,9 +192,11 @@ fn with_relays_of(domains: &[Domain], other: &[Domain], id: DomainId) -> Option<
     causeway_cluster::check(&both).is_ok().then_some(both)
 }
 
-/// No generation goes back, so an old file cannot undo a revocation.
+/// No generation goes back, so an old file cannot undo a revocation. Home has none to undo.
 fn raise_generation(domains: &mut [Domain], news: &Domain) {
-    if let Some(known) = domains.iter_mut().find(|domain| domain.id == news.id) {
+    if news.id != DomainId::HOME
+        && let Some(known) = domains.iter_mut().find(|domain| domain.id == news.id)
+    {
         known.generation = known.generation.max(news.generation);
     }
 }

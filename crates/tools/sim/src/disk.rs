@@ -40,6 +40,11 @@ impl causeway_registrar::Disk for Disk {
         Ok(())
     }
 
+    fn reopen(&mut self, length: usize) -> io::Result<()> {
+        self.0.borrow_mut().bytes.truncate(length);
+        Ok(())
+    }
+
     fn reserve(&mut self) -> io::Result<()> {
         if self.0.borrow().is_failing { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
