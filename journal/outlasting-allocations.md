@@ -34,7 +34,7 @@ The script is one line, which calls `causeway batch`. That starts the agents' st
 | Store all piped input before the job starts | A pipe that never ends would never start. So the repeat is read past, and compared with what the job has saved. Bytes before that are only counted |
 | Wait for any job whose nodes and console fall silent together | A power cut looks the same |
 | Log SIGTSTP and SIGCONT as the job's signals, with no new event | A rollback repeats those |
-| Never run a finished program again | Scripts that queue themselves again rely on it, for models that go on from their own restart files. Only a call with the very arguments of one that needed `resume` is refused |
+| Never run a finished program again | Scripts that queue themselves again rely on it, for models that go on from their own restart files. Only a call with the very arguments of one that needed `resume`, and that the script has never repeated, is refused |
 | Match calls by `--name`, in their order | Tried. A script that skips its finished months was told that the unfinished one had succeeded |
 
 ## Wrong guesses

@@ -71,6 +71,12 @@ has_begun() {
   on home-login scontrol update JobId="$id" StartTime=now 2>/dev/null
   [[ $(me squeue -h -s -j "$id" -o %i) == *.0* ]]
 }
+# For a script in $TOP/chain that queues itself again.
+submit_chain() {
+  id=$(me sbatch --parsable --nodes 1 --output "$OUT" --time 60 --requeue --open-mode append "$TOP/chain") || broken "sbatch has failed"
+}
+is_hurried_to_its_end() { has_begun; is "$ENDED"; }
+last_allocation() { sleep 3; soon 120 is_hurried_to_its_end || broken "it does not end: $(said "$OUT")"; }
 running() { appears '^step 20$' "$OUT" 90 || broken "the job does not start: $(tail -2 "$OUT")"; }
 
 # The colleague suspends a job on their own cluster, and opens it to the group as $kept. At its end it would copy a private file

@@ -18,6 +18,9 @@ use super::slurm::Allocation;
 /// Like a job's hidden directories, it is out of the reach of ranks and clouds.
 const PREFIX: &str = ".causeway-job-slurm-";
 
+/// Slurm does not say whether a script has queued itself again, or was preempted after its last call.
+const CHAIN_VARIABLE: &str = "CAUSEWAY_CHAIN";
+
 /// What makes a call of `slurm.sbatch` the same as one in an earlier allocation.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Identity {
@@ -54,6 +57,18 @@ struct Call {
     is_carried_over: bool,
     /// With which the program has ended by itself.
     status: Option<u8>,
+    /// Its job has ended in another way, and was not kept.
+    is_lost: bool,
+}
+
+impl Call {
+    fn new(identity: Identity) -> Self {
+        Self { identity, begun: None, is_carried_over: false, status: None, is_lost: false }
+    }
+
+    fn may_go_on(&self) -> bool {
+        self.status.is_none() && !self.is_lost
+    }
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -65,6 +80,10 @@ struct Script {
     reached: usize,
     /// The calls that needed more than one allocation when the script last came to its end.
     spent: Vec<Identity>,
+    /// Its other calls of that time.
+    passed: Vec<Identity>,
+    /// The calls that it has made again after they had finished. So they go on from their own restart files.
+    links: Vec<Identity>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -80,13 +99,15 @@ impl Script {
         &mut self,
         allocation: (u32, Option<u32>),
         identity: &Identity,
+        is_link: bool,
     ) -> anyhow::Result<Turn> {
         if allocation != self.allocation {
             self.enter(allocation);
         }
         ensure!(
-            !self.spent.contains(identity),
-            "the job has finished in an earlier allocation, with the same arguments. {NOT_AGAIN}, or give it another --name"
+            is_link || self.links.contains(identity) || !self.spent.contains(identity),
+            "the job has finished in an earlier allocation, with the same arguments. {NOT_AGAIN}. \
+             If it goes on from restart files of its own, set {CHAIN_VARIABLE}=1 in its script"
         );
         let ahead = &mut self.calls[self.reached..];
         let Some(at) = find_call(ahead, identity) else {
@@ -94,6 +115,11 @@ impl Script {
                 ahead.iter().all(|call| call.status.is_some() && call.identity != *identity),
                 "an earlier allocation has begun the job with another --name, directory or arguments, or in another order. {NOT_AGAIN}"
             );
+            let succeeded = self.calls.iter().filter(|call| call.status == Some(0));
+            let mut finished = succeeded.map(|call| &call.identity).chain(&self.passed);
+            if finished.any(|it| it == identity) && !self.links.contains(identity) {
+                self.links.push(identity.clone());
+            }
             self.reached = self.calls.len();
             return Ok(Turn::New);
         };
@@ -107,21 +133,30 @@ impl Script {
             *self = Self::default();
         } else if !self.calls.is_empty() && self.calls.iter().all(|call| call.status.is_some()) {
             // Programs that end within each allocation go on from restart files of their own, as under any MPI.
-            let carried_over = self.calls.drain(..).filter(|call| call.is_carried_over);
-            self.spent = carried_over.map(|call| call.identity).collect();
+            (self.spent, self.passed) = Default::default();
+            for call in self.calls.drain(..) {
+                if call.is_carried_over {
+                    self.spent.push(call.identity);
+                } else if call.status == Some(0) {
+                    self.passed.push(call.identity);
+                }
+            }
         }
         (self.allocation, self.reached) = (allocation, 0);
     }
 }
 
 /// A script may skip what it has finished, so an unfinished call goes before a finished one that looks the same.
+/// A call is passed over only on the way to the script's last, and only if that can go on. Otherwise the script may
+/// have come to its end, and mean the next month.
 fn find_call(calls: &[Call], identity: &Identity) -> Option<usize> {
-    let last_unfinished = calls.iter().rposition(|call| call.status.is_none())?;
-    let same = Vec::from_iter((0..=last_unfinished).filter(|&at| calls[at].identity == *identity));
+    let same = Vec::from_iter((0..calls.len()).filter(|&at| calls[at].identity == *identity));
     if let Some(&first) = same.first() {
-        let is_one_status = same.iter().all(|&at| calls[at].status == calls[first].status);
-        let unfinished = same.into_iter().find(|&at| calls[at].status.is_none());
-        return unfinished.or(is_one_status.then_some(first));
+        let is_passed = same.iter().all(|&at| calls[at].status == calls[first].status)
+            && calls.last().is_some_and(Call::may_go_on);
+        // An earlier one has been given up for a later.
+        let unfinished = same.last().copied().filter(|&at| calls[at].status.is_none());
+        return unfinished.or(is_passed.then_some(first));
     }
     let mut namesakes = (0..calls.len()).filter(|&at| calls[at].identity.is_namesake_of(identity));
     namesakes.next().filter(|&at| calls[at].status.is_none() && namesakes.next().is_none())
@@ -218,7 +253,8 @@ impl Record {
     /// Comes first, and says what earlier allocations have made of this call.
     pub fn take_turn(&mut self, identity: Identity) -> anyhow::Result<Turn> {
         let allocation = self.allocation;
-        let turn = self.change(|script| script.take_turn(allocation, &identity))??;
+        let is_link = std::env::var_os(CHAIN_VARIABLE).is_some_and(|value| value == "1");
+        let turn = self.change(|script| script.take_turn(allocation, &identity, is_link))??;
         self.unbegun = (turn == Turn::New).then_some(identity);
         Ok(turn)
     }
@@ -240,7 +276,7 @@ impl Record {
     pub fn begin(&mut self) -> anyhow::Result<()> {
         let Some(identity) = self.unbegun.clone() else { return Ok(()) };
         self.change(|script| {
-            script.calls.push(Call { identity, begun: None, is_carried_over: false, status: None });
+            script.calls.push(Call::new(identity));
             script.reached += 1;
         })?;
         self.unbegun = None;
@@ -274,25 +310,36 @@ impl Record {
             let call = &mut script.calls[script.reached - 1];
             (call.begun, call.status) =
                 (Some(begun), has_ended_by_itself(job).then(|| job.exit_code()));
+            call.is_lost = call.status.is_none() && is_over(job);
         })
     }
 }
 
-/// Many a runtime turns SIGTERM into an exit code, so only success counts after that.
+fn is_over(job: &Job) -> bool {
+    job.is_closed() && job.is_past_resuming() && job.keeping_advice().is_none()
+}
+
+/// Many a runtime turns SIGTERM into an exit code or a crash, so only success counts after that.
 fn has_ended_by_itself(job: &Job) -> bool {
-    let has_exited = job.deaths().next().is_some_and(|first| {
-        matches!(
-            first.cause,
-            Cause::Aborted(_) | Cause::Exited(Exit::Code(_) | Exit::NotStarted(_))
-        )
+    use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV};
+    let has_exited = job.deaths().next().is_some_and(|first| match first.cause {
+        Cause::Aborted(_) | Cause::Exited(Exit::Code(_) | Exit::NotStarted(_)) => true,
+        Cause::Exited(Exit::Signal(number)) => {
+            matches!(number.into(), SIGABRT | SIGBUS | SIGFPE | SIGILL | SIGSEGV)
+        }
+        _ => false,
     });
-    let is_over = job.is_closed() && job.is_past_resuming() && job.keeping_advice().is_none();
-    is_over && (job.failure().is_none() || has_exited && !job.was_sent_sigterm())
+    is_over(job) && (job.failure().is_none() || has_exited && !job.was_sent_sigterm())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn identity(line: &str) -> Identity {
+        let name = line.split(' ').next().map(Into::into);
+        Identity { directory: "/".into(), name, arguments: vec![line.into()] }
+    }
 
     /// The turns of these calls in an allocation, after a first that has left those.
     fn turns(
@@ -300,26 +347,21 @@ mod tests {
         restarts: u32,
         calls: &[&str],
     ) -> Vec<Option<Turn>> {
-        let identity = |line: &str| Identity {
-            directory: "/".into(),
-            name: line.split(' ').next().map(Into::into),
-            arguments: vec![line.into()],
-        };
         let call = |&(name, status, is_carried_over)| Call {
-            identity: identity(name),
-            begun: None,
             is_carried_over,
             status,
+            is_lost: name == "lost",
+            ..Call::new(identity(name))
         };
         let mut script = Script {
             allocation: (0, Some(1)),
             calls: left.iter().map(call).collect(),
             reached: left.len(),
-            spent: Vec::new(),
+            ..Script::default()
         };
         calls
             .iter()
-            .map(|name| script.take_turn((restarts, Some(2)), &identity(name)).ok())
+            .map(|name| script.take_turn((restarts, Some(2)), &identity(name), false).ok())
             .collect()
     }
 
@@ -356,6 +398,28 @@ mod tests {
     fn only_a_program_that_ends_within_each_allocation_runs_again() {
         assert_eq!(turns(&[("model", Some(0), false)], 1, &["model"]), [Some(Turn::New)]);
         assert_eq!(turns(&[("model", Some(0), true)], 1, &["model"; 2]), [None; 2]);
+    }
+
+    #[test]
+    fn a_call_is_passed_over_only_if_all_like_it_agree_and_the_last_can_go_on() {
+        let [done, failed] = [0, 1].map(|status| ("month", Some(status), false));
+        let [lost, cut] = ["lost", "plot"].map(|name| (name, None, false));
+        for left in [&[done, lost][..], &[done, cut, failed], &[done, failed, cut]] {
+            assert_eq!(turns(left, 1, &["month"]), [None], "{left:?}");
+        }
+    }
+
+    #[test]
+    fn a_call_that_has_been_repeated_is_repeated_after_a_suspension_too() {
+        let (mut script, month) = (Script::default(), identity("month"));
+        for (restarts, is_carried_over) in [(0, false), (1, true), (3, true), (5, false)] {
+            assert_eq!(script.take_turn((restarts, Some(1)), &month, false).unwrap(), Turn::New);
+            script.calls.push(Call {
+                is_carried_over,
+                status: Some(0),
+                ..Call::new(month.clone())
+            });
+        }
     }
 
     #[test]
