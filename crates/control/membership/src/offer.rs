@@ -216,8 +216,9 @@ impl Offer {
         for (&domain, terms) in &mut self.terms {
             let used = in_use(job, domain);
             terms.wanted = terms.wanted.max(used);
-            // A `move` may name more nodes than `grow` did.
+            // A `move` may name more nodes than `grow` did. A `grow` states its own limit.
             terms.limit = terms.limit.map(|limit| match resize.amendment {
+                Some(Amendment::Stand { .. }) if !job.began_before_format_8() => limit,
                 Some(_) => limit.max(used),
                 None => limit,
             });
