@@ -1,6 +1,6 @@
 # An elastic job cannot give up a lost cloud that has none of its ranks, and never ends
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/control/an-elastic-job-cannot-give-up-a-lost-cloud-that-has-none-of-its-ranks`
 - Rank: 2 (model-labelled)
 - Group: single
@@ -12,3 +12,4 @@
 - The tester's cause: membership/src/coordinator/protecting.rs:102 refuses elastic jobs before `abandon` looks.
 - The tester's remedy: Let `Event::Abandon` serve elastic jobs, also as a failure epoch for ranks there.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+- Fix: only snapshots are refused to an elastic job. `--abandon` gives its nodes up as if they were lost.

@@ -1,6 +1,6 @@
 # `drain` calls a cloud's machine free though a job's `run` is on it
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/operations/drain-calls-a-cloud-machine-free-though-run-is-on-it`
 - Rank: 3 (model-labelled)
 - Group: single
@@ -9,3 +9,5 @@
 - Shows: `drain east-0` exits with 0 and prints `free to switch off`, while the job's `run` is on that machine.
 - Cause: (read) `located` and `locate_consoles` in `crates/control/membership/src/coordinator/consoles.rs` look only at home's nodes.
 - Repeats: 3 of 3 at 94d73697; the control is right.
+- Fix: the console is looked for in all domains, and holds one of its machine's agents, however many there are. A machine is free only when all are.
+- Cost: of several machines with one host name, one is held though `run` may be on another.

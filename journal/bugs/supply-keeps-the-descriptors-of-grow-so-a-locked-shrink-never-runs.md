@@ -1,6 +1,6 @@
 # `supply` keeps the descriptors of `grow`, so a `shrink` under the same lock never runs
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/fleet/supply-keeps-the-descriptors-of-grow-so-a-locked-shrink-never-runs`
 - Rank: 2 (model-labelled)
 - Group: single
@@ -12,3 +12,4 @@
 - The tester's cause: cli/src/fleet/supply.rs:63 replaces only descriptors 0 to 2, and `supply` closes no others (read).
 - The tester's remedy: Close all inherited descriptors in any process that is left behind, and in start and stop commands.
 - Repeats at 953f10fe: 2 of 2; control right 1 of 1
+- Fix: a command marks all its descriptors close-on-exec before it starts `supply`, a start or stop command, or their watchdog.

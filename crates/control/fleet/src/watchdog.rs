@@ -25,6 +25,7 @@ pub struct Watched {
 
 impl Watched {
     pub fn spawn(mut command: Command, until: Instant) -> io::Result<Self> {
+        causeway_process::withhold_descriptors()?;
         let (input, mut lifeline) = io::pipe()?;
         let limit = until.saturating_duration_since(Instant::now()).as_millis() + 1;
         let mut watchdog = Command::new("/proc/self/exe");

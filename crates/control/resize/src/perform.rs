@@ -98,11 +98,14 @@ pub async fn submit(
     }
 
     let map = scene.job.map();
-    let history = scene.job.spec().settings.history.as_ref().map(|directory| {
-        causeway_history::command::Resize::asked(directory, map, &plan.map)
-            .with_context(|| format!("cannot add to the job's history in {}", directory.display()))
+    // Any operator may resize a job, and only its user may be able to write there.
+    let history = scene.job.spec().settings.history.as_ref().and_then(|directory| {
+        let tell = |error| {
+            let place = directory.display();
+            eprintln!("causeway: this resize is missing from the job's history in {place}: {error}")
+        };
+        causeway_history::command::Resize::asked(directory, map, &plan.map).map_err(tell).ok()
     });
-    let history = history.transpose()?;
     let Plan { change, offer, release, amendment, by_snapshot, takes_free_nodes, .. } = plan;
     let request = Resize {
         base: map.epoch(),

@@ -1,9 +1,11 @@
-//! What the command's processes have in common: how they print and start threads, how they check a script before
-//! they start it, and which directories they trust.
+//! What the command's processes have in common: how they print and start threads, what they do before they start
+//! a program, and which directories they trust.
 
+mod descriptors;
 pub mod own;
 pub mod print;
 mod script;
 pub mod thread;
 
+pub use descriptors::withhold_descriptors;
 pub use script::check_line_ends;

@@ -83,10 +83,28 @@ pub struct RankSettings {
     pub sends: SendMode,
     pub send_timeout: Option<Duration>,
     /// Where each rank records its history.
+    #[serde(with = "any_path")]
     pub history: Option<PathBuf>,
     /// With none, a host is a whole node.
     #[serde(deserialize_with = "stored::since_7")]
     pub ranks_per_host: Option<NonZeroU32>,
+}
+
+/// Serde refuses a path that is not UTF-8. Postcard stores these bytes just as it would store that text.
+mod any_path {
+    use std::os::unix::ffi::{OsStrExt, OsStringExt};
+
+    use serde::{Deserializer, Serializer};
+
+    use super::*;
+
+    pub fn serialize<S: Serializer>(path: &Option<PathBuf>, output: S) -> Result<S::Ok, S::Error> {
+        path.as_ref().map(|path| path.as_os_str().as_bytes()).serialize(output)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Option<PathBuf>, D::Error> {
+        Ok(Option::deserialize(input)?.map(|bytes| OsString::from_vec(bytes).into()))
+    }
 }
 
 /// When a send to another domain completes.

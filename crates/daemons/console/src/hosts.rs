@@ -5,9 +5,12 @@ use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, anyhow, ensure};
+use causeway_membership::Job;
 use causeway_placement::{Node, PlacementError, Pool, RANKS_MAX};
 use causeway_wire::{DomainId, MemberId, NodeId, ProgramId, Seat, WorldId};
 use serde::{Deserialize, Serialize};
+
+use crate::options::Placement;
 
 /// A node, and how many ranks it gets in each round.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -131,13 +134,60 @@ pub fn deal(
     let nodes = turns
         .iter()
         .flat_map(|&(node, slots)| std::iter::repeat_n(node, each.or(slots).unwrap_or(1) as usize));
+    let seats = seat_on(nodes.cycle(), sizes);
+    require_within_limits(pool, hosts, &seats)?;
+    Ok(seats)
+}
+
+/// Gives each rank its last node, if that is open and at home, or the `first` command line offered it: what
+/// `grow` offered has ended with the job. The others go to the job's nodes at home.
+pub fn as_before(
+    pool: &Pool,
+    job: &Job,
+    first: &Placement,
+    sizes: &[u32],
+) -> anyhow::Result<Vec<Seat>> {
+    let is_open = |id: &NodeId| pool.node(*id).is_some_and(|it| it.undrained().is_ok());
+    let named =
+        BTreeSet::from_iter(first.hosts.iter().filter_map(|it| Some(node(pool, it).ok()?.id)));
+    let domains = first.on.iter().filter_map(|share| pool.domain(&share.domain).ok());
+    let domains = BTreeSet::from_iter(domains.chain([DomainId::HOME]));
+    let allocation = &job.spec().allocation;
+    let mut home = Vec::from_iter(allocation.iter().copied().filter(is_open));
+    if allocation.is_empty() {
+        home.extend(pool.first_seats(&[], sizes)?.iter().map(|seat| seat.node));
+        home.dedup();
+    }
+    let is_awaited = first.wait.is_some()
+        && job
+            .map()
+            .seats()
+            .iter()
+            .any(|it| allocation.contains(&it.node) && pool.node(it.node).is_none());
+    ensure!(
+        !home.is_empty() && !is_awaited,
+        "the job's nodes at home are drained or do not answer"
+    );
+
+    let stays = |id: &NodeId| is_open(id) && (named.contains(id) || domains.contains(&id.domain()));
+    let last = Vec::from_iter(job.map().world(WorldId(0)).map(|it| Some(it.node).filter(stays)));
+    let mut loads = BTreeMap::<NodeId, usize>::new();
+    last.iter().flatten().for_each(|&id| *loads.entry(id).or_default() += 1);
+    let mut emptiest = || {
+        let id = *home.iter().min_by_key(|&id| loads.get(id)).expect("there is one");
+        *loads.entry(id).or_default() += 1;
+        id
+    };
+    let nodes = last.into_iter().chain(std::iter::repeat(None));
+    Ok(seat_on(nodes.map(|node| node.unwrap_or_else(&mut emptiest)), sizes))
+}
+
+fn seat_on(nodes: impl Iterator<Item = NodeId>, sizes: &[u32]) -> Vec<Seat> {
     let programs = (0..)
         .zip(sizes)
         .flat_map(|(program, &size)| std::iter::repeat_n(ProgramId(program), size as usize));
     let seat = |((member, program), node)| Seat::new(MemberId(member), node, WorldId(0), program);
-    let seats = Vec::from_iter((0..).zip(programs).zip(nodes.cycle()).map(seat));
-    require_within_limits(pool, hosts, &seats)?;
-    Ok(seats)
+    (0..).zip(programs).zip(nodes).map(seat).collect()
 }
 
 fn require_within_limits(pool: &Pool, hosts: &[Host], seats: &[Seat]) -> anyhow::Result<()> {

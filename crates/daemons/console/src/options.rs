@@ -97,6 +97,9 @@ pub struct Placement {
     /// Wait this long for the domains or nodes to come up, and not fail at once
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub wait: Option<Duration>,
+    /// For a `run` that has come back: the job, which [stays where it was](super::hosts::as_before).
+    #[arg(skip)]
+    pub(crate) former: Option<Box<causeway_membership::Job>>,
 }
 
 impl Placement {

@@ -292,7 +292,7 @@ async fn place(
     sizes: &[u32],
     waiting: &mut Waiting,
 ) -> anyhow::Result<(Vec<Seat>, BTreeSet<NodeId>)> {
-    let Placement { on, hosts, ppn, wait, .. } = &options.placement;
+    let Placement { on, hosts, ppn, wait, former, .. } = &options.placement;
     let named = on.iter().filter_map(|share| cluster.domain_named(&share.domain).ok());
     let wanted: Vec<_> = named.map(|domain| domain.id).chain([DomainId::HOME]).collect();
     let attempt = async || {
@@ -303,6 +303,10 @@ async fn place(
             return Ok(Err(obstacle));
         }
         let pool = causeway_fleet::pool(&client.domains(&wanted).await?, None);
+        if let Some(job) = former {
+            let seats = hosts::as_before(&pool, job, &options.placement, sizes);
+            return Ok(seats.map(|seats| (seats, job.spec().allocation.clone())));
+        }
         let seats = match hosts.is_empty() && ppn.is_none() {
             true => pool.first_seats(on, sizes).map_err(Into::into),
             false => hosts::deal(&pool, hosts, *ppn, sizes),

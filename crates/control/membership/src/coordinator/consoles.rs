@@ -1,5 +1,7 @@
 //! Naming a job's console, and replacing a detached job's.
 
+use std::collections::BTreeSet;
+
 use causeway_wire::{DomainId, HostId, NodeId};
 
 use super::Coordinator;
@@ -77,20 +79,24 @@ impl Coordinator {
         self.drain_of(node).is_some() || self.has_drained_itself(node)
     }
 
-    /// Adds the node on whose machine `run` is. Where a machine has several agents, only its name can tell.
+    /// Adds a node on whose machine `run` is, in any domain. A machine is free only when all its agents are, so one
+    /// of several will do.
     fn located(&self, site: &ConsoleSite) -> ConsoleSite {
         let find = || {
-            let mut nodes = self.domains.nodes(DomainId::HOME, self.vigil.now());
-            nodes.retain(|node| node.host_name == site.host_name);
-            let is_alone = nodes.len() == 1;
-            nodes.iter().find(|node| is_alone || node.name == site.host_name).map(|node| node.id)
+            let nodes = self.domains.listed().filter(|node| {
+                node.host_name == site.host_name
+                    && self.domains.node(node.id, self.vigil.now()).is_some()
+            });
+            let ranked = nodes.map(|node| (node.id.domain(), node.name != site.host_name, node.id));
+            ranked.min().map(|(.., id)| id)
         };
         ConsoleSite { node: site.node.or_else(find), ..site.clone() }
     }
 
     /// For an agent that has come after the `run` on its machine.
     pub(super) fn locate_consoles(&mut self) {
-        let machines = self.domains.host_names(DomainId::HOME);
+        let machines =
+            BTreeSet::from_iter(self.domains.listed().map(|node| node.host_name.as_str()));
         let jobs = self.registry.live().values().filter_map(|job| {
             let site = job.console_site().filter(|site| site.node.is_none())?;
             let site = machines.contains(site.host_name.as_str()).then(|| self.located(site))?;

@@ -309,9 +309,9 @@ impl Domains {
         self.drained_at.range(span(domain)).map(|(&node, _)| node)
     }
 
-    pub fn host_names(&self, domain: DomainId) -> BTreeSet<&str> {
-        let listed = self.of(domain).flat_map(|(_, view)| view.nodes.values());
-        listed.map(|node| node.host_name.as_str()).collect()
+    /// The nodes of all domains, once for each relay that lists them.
+    pub fn listed(&self) -> impl Iterator<Item = &NodeInfo> {
+        self.aggregators.values().flat_map(|view| view.nodes.values())
     }
 
     /// The live nodes that have drained themselves. One may come more than once.

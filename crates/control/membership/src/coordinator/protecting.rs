@@ -17,14 +17,8 @@ use crate::{
 pub(super) const ELASTIC: &str =
     "an --elastic job has no snapshots: it goes on without the ranks that it loses";
 
-fn check_protectable(job: &Job) -> Result<(), String> {
-    if job.spec().settings.elastic {
-        Err(ELASTIC.into())
-    } else if job.is_doomed() {
-        Err(Misfit::Ending.to_string())
-    } else {
-        Ok(())
-    }
+fn check_undoomed(job: &Job) -> Result<(), String> {
+    if job.is_doomed() { Err(Misfit::Ending.to_string()) } else { Ok(()) }
 }
 
 impl Coordinator {
@@ -59,7 +53,7 @@ impl Coordinator {
                 return is_whole.then_some(reply);
             }
             ProtectionRequest::CheckAbandon(domains) => {
-                let plan = check_protectable(job).and_then(|()| self.abandon(held, job, domains));
+                let plan = check_undoomed(job).and_then(|()| self.abandon(held, job, domains));
                 return plan
                     .map_or_else(|why| Some(Reply::Error(why)), |it| it.map(|_| Reply::Logged));
             }
@@ -118,7 +112,7 @@ impl Coordinator {
         } else if self.appending.contains(&job.id()) {
             return None;
         }
-        match check_protectable(job).and_then(|()| begin(self, held, job)) {
+        match check_undoomed(job).and_then(|()| begin(self, held, job)) {
             Ok(event) => self.append(job, event?),
             Err(reason) => return self.refuse(held, job, reason).map(Reply::Outcome),
         }
@@ -126,7 +120,9 @@ impl Coordinator {
     }
 
     fn snapshot_now(&self, held: &Held, job: &Job) -> Result<Option<Event>, String> {
-        if job.life() != Life::Running {
+        if job.spec().settings.elastic {
+            return Err(ELASTIC.into());
+        } else if job.life() != Life::Running {
             return Err(Misfit::Ending.to_string());
         }
         job.fault.clone().or_else(|| self.overflow()).map_or(Ok(()), Err)?;
@@ -174,7 +170,9 @@ impl Coordinator {
         let names = names.join(" and ");
         if domains.contains(&DomainId::HOME) {
             return Err("home cannot be abandoned".into());
-        } else if !needs_rollback(job, &lost) && job.rollback().is_none() {
+        } else if job.spec().settings.elastic
+            || !needs_rollback(job, &lost) && job.rollback().is_none()
+        {
             return Ok(Some(Event::Abandon(held.token, lost.into_iter().collect())));
         } else if !job.snapshots().iter().any(|at| at.survives(|node| lost.contains(&node))) {
             return Err(format!(

@@ -48,7 +48,7 @@ pub struct ResumeOptions {
     /// Leave the job to a console on a home node, and print its name, as for `run`
     #[arg(long)]
     detach: bool,
-    /// Place the ranks and print as the first `run` did
+    /// Leave the ranks where they were, and print as the first `run` did
     #[arg(long, hide = true)]
     as_before: bool,
 }
@@ -160,6 +160,7 @@ impl KeptJob {
         options.name = resuming.name.or_else(|| Some(self.job.spec().name.clone()));
         options.detach = resuming.detach;
         if resuming.as_before {
+            options.placement.former = Some(Box::new(self.job.clone()));
             return options.placement.read_host_file();
         }
         (options.placement, options.output) = (resuming.placement, resuming.output);

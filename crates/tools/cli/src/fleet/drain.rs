@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use causeway_fleet::{Directory, Fleets, NodeList, Stopped, stop};
 use causeway_membership::{DomainView, Job, Life, Outcome};
-use causeway_membership_driver::Client;
+use causeway_membership_driver::{Client, NoLeader};
 use causeway_resize::{PENDING, REFUSED, Report, UNSTOPPED};
 use causeway_wire::inquiry::NodeQuestion;
 use causeway_wire::{JobId, NodeId};
@@ -67,8 +67,14 @@ pub async fn drain(
     let (mut jobs, mut status) = (Vec::new(), 0);
     // One job at a time, so that each plan sees the memory that the last one took.
     for job in holders(&domains, &nodes) {
-        status =
-            status.max(drain_job(client, job, &nodes, arguments, (began, json), &mut jobs).await?);
+        match drain_job(client, job, &nodes, arguments, (began, json), &mut jobs).await {
+            Ok(own) => status = status.max(own),
+            Err(error) if error.is::<NoLeader>() => return Err(error),
+            Err(error) => {
+                eprintln!("causeway: cannot take job {job} off the nodes: {error:#}");
+                status = status.max(if arguments.dry_run { REFUSED } else { PENDING });
+            }
+        }
     }
 
     let mut released_nodes = nodes.clone();

@@ -94,6 +94,7 @@ async fn start_supply(client: &Client, fleets: &Fleets, job: JobId) -> anyhow::R
     if !client.offer(job, None).await?.is_some_and(|view| fleets.have_work_for(&view.offer)) {
         return Ok(());
     }
+    causeway_process::withhold_descriptors()?;
     let mut command = Command::new("/proc/self/exe");
     command
         .arg0("causeway")
