@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Incarnation, Token};
 
+/// Stands for several unconfirmed stops of one node. No one command's late word accounts for them all.
+const SEVERAL: Token = Token(0);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Switch {
     /// No command stops these nodes meanwhile.
@@ -93,10 +96,11 @@ impl Power {
             switched.stopped.iter().filter_map(|&node| Some((node, nodes.remove(&node)?.1?)));
         self.stopped.extend(lives);
         for (node, (name, life)) in nodes {
-            match drained.insert(node, name) {
-                None => self.unconfirmed.insert(node, (token, life)),
-                Some(_) => self.unconfirmed.remove(&node),
-            };
+            if drained.insert(node, name).is_none() {
+                self.unconfirmed.insert(node, (token, life));
+            } else if let Some(earlier) = self.unconfirmed.get_mut(&node) {
+                *earlier = (SEVERAL, life);
+            }
         }
     }
 }

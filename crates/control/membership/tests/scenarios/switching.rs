@@ -76,6 +76,19 @@ fn a_stop_whose_command_is_gone_leaves_its_node_drained() {
     assert_eq!(drain_of(&mut bench, spare()), Some(Drain::ByOperator));
 }
 
+#[test]
+fn a_second_failed_stop_does_not_pass_for_an_operators_drain() {
+    let mut bench = Bench::new(false);
+    for token in [Token(1), Token(2)] {
+        assert!(begin(&mut bench, token, Switch::Stop, spare()));
+        end(&mut bench, token, &[]);
+    }
+    let Reply::Domains(all) = ask(&mut bench, Request::Domains { wanted: vec![] }) else {
+        panic!()
+    };
+    assert!(all[1].uses[&spare()].is_stop_unconfirmed);
+}
+
 /// Begins a stop of the spare node, whose command is then silent for too long.
 fn suspend_a_stop(bench: &mut Bench, token: Token) {
     assert!(begin(bench, token, Switch::Stop, spare()));
