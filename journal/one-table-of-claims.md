@@ -121,7 +121,7 @@ Read from the code and not closed: a script's write into, or removal of, the job
 ## Who may deliver
 
 A ticket never expires, because a job may run for months, and it cannot be withdrawn, because the first node may have left the job and hear no more of it. Agents may not ask the registrars.
-So before each batch of a delivery the first node asks the console whether the sender has one of its ranks. Questions need only the ticket: they come at every look, and must be answered while a console is being replaced.
+So before each batch of a delivery the first node asks the console whether the sender has one of its ranks. Questions come at every look, so the console's word for those lasts 10 s, and a first node that is still in the job needs none. While a console is being replaced, the node answers "not yet": silence would pass for a machine that is off.
 
 ## Not built
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_wire::{DomainId, HostId, JobId, NodeId};
+use causeway_wire::{Delegation, DomainId, HostId, JobId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Job, NodeInfo, NodeUse};
@@ -18,6 +18,8 @@ pub struct Overview {
     pub jobs: Vec<JobView>,
     /// Oldest first.
     pub ended: Vec<EndedJob>,
+    /// Those of all these jobs.
+    pub delegations: Vec<Delegation>,
     /// Why no job, resize or snapshot can begin.
     pub overflow: Option<String>,
 }

@@ -9,18 +9,25 @@ use causeway_wire::JobId;
 use causeway_wire::local::ToRank;
 use tokio::sync::Notify;
 
+use crate::console::Askers;
 use crate::job::LocalJob;
 use crate::node::Node;
 
 pub struct Agent {
     pub node: Rc<Node>,
+    pub(crate) askers: Askers,
     jobs: RefCell<BTreeMap<JobId, Rc<LocalJob>>>,
     job_added: Notify,
 }
 
 impl Agent {
     pub fn new(node: Node) -> Self {
-        Self { node: Rc::new(node), jobs: RefCell::default(), job_added: Notify::new() }
+        Self {
+            node: Rc::new(node),
+            askers: Askers::default(),
+            jobs: RefCell::default(),
+            job_added: Notify::new(),
+        }
     }
 
     /// Has every job reviewed, because a fact of the node has changed.

@@ -15,8 +15,8 @@ pub use causeway_temporary::{Scratch, Site};
 use causeway_wire::{JobId, SnapshotId, Timeline};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::vouching::is_vouched_for;
-pub use self::vouching::vouch_for_deliveries;
+pub(crate) use self::vouching::{Askers, Right, is_vouched_for};
+pub use self::vouching::{Holdings, vouch_for_nodes};
 
 /// The agent sends `()` and gets the [`Context`]. If it sends a second, it gets one whose shares have
 /// markers. Those stay until it closes the stream.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use causeway_access::{Claimant, Claims, Table};
 use causeway_agent::console::{
-    Site, TEMPORARY_SERVICE, TemporaryQuestion, ToTable, vouch_for_deliveries,
+    Holdings, Site, TEMPORARY_SERVICE, TemporaryQuestion, ToTable, vouch_for_nodes,
 };
 use causeway_membership::Job;
 use causeway_mesh::{Mesh, Stream};
@@ -30,7 +30,7 @@ pub struct ClaimsService {
     book: Arc<Book>,
     table: Mutex<Table>,
     job: watch::Sender<Option<Arc<Job>>>,
-    held_seats: watch::Sender<Vec<Seat>>,
+    holdings: watch::Sender<Holdings>,
     /// Set once the table has all that earlier consoles have granted.
     rebuilt: OnceCell<()>,
     leavers_file: Option<PathBuf>,
@@ -68,14 +68,14 @@ fn held_seats(job: &Job, earlier: &[Seat]) -> Vec<Seat> {
 impl ClaimsService {
     pub fn new(mesh: &Mesh, tenure: &Tenure) -> Self {
         let spool = tenure.daemon.as_ref().and_then(|daemon| daemon.site().spool);
-        let held_seats = watch::Sender::default();
-        vouch_for_deliveries(mesh, tenure.store.clone(), held_seats.subscribe());
+        let holdings = watch::Sender::default();
+        vouch_for_nodes(mesh, tenure.store.clone(), holdings.subscribe());
         Self {
             mesh: mesh.clone(),
             book: tenure.book.clone(),
             table: Mutex::default(),
             job: watch::Sender::default(),
-            held_seats,
+            holdings,
             rebuilt: OnceCell::new_with(tenure.inherited.is_none().then_some(())),
             leavers_file: spool.map(|spool| PathBuf::from(spool).join(LEAVERS_FILE)),
             saved: Mutex::default(),
@@ -84,7 +84,9 @@ impl ClaimsService {
     }
 
     pub fn follow(&self, job: &Job) -> io::Result<()> {
-        self.held_seats.send_modify(|seats| *seats = held_seats(job, seats));
+        self.holdings.send_modify(|held| {
+            *held = Holdings { nodes: job.hosts().clone(), seats: held_seats(job, &held.seats) }
+        });
         self.job.send_replace(Some(Arc::new(job.clone())));
         self.save_leavers(job)
     }

@@ -16,7 +16,7 @@ use causeway_membership_driver::{Client, JOB_FORGOTTEN};
 use causeway_mesh::Credentials;
 use causeway_mover::Landmark;
 use causeway_wire::local::Question;
-use causeway_wire::{Delegation, NodeId, Program, Role};
+use causeway_wire::{NodeId, Program, Role};
 use futures::future::join_all;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tempfile::TempDir;
@@ -73,8 +73,7 @@ pub async fn start(
     limits: Limits,
     json: bool,
 ) -> anyhow::Result<u8> {
-    let (cluster, delegation) =
-        (client.mesh().cluster(), Delegation(rand::random_range(0..Delegation::COUNT)));
+    let (cluster, delegation) = (client.mesh().cluster(), sponsor::draw_delegation(client).await?);
     let credentials =
         Credentials::load(&cluster, cluster.home(), Role::Operator)?.delegate(delegation)?;
     let placement = &options.placement;

@@ -45,6 +45,17 @@ impl Creation {
     }
 }
 
+/// A number that no job has which the registrars know.
+pub async fn draw_delegation(client: &Client) -> anyhow::Result<Delegation> {
+    let taken = client.overview().await?.delegations;
+    loop {
+        let drawn = Delegation(rand::random_range(0..Delegation::COUNT));
+        if !taken.contains(&drawn) {
+            return Ok(drawn);
+        }
+    }
+}
+
 pub async fn ask(client: &Client, sponsor: HostId, creation: Creation) -> anyhow::Result<Arc<Job>> {
     let (mut reader, mut writer) =
         client.mesh().connect(sponsor, SERVICE, Lane::Control).messages();

@@ -189,7 +189,13 @@ async fn a_detached_jobs_credentials_reach_that_job_alone() {
     let is_refused = |error: anyhow::Error| error.to_string().contains("for one job");
     assert!(console.create(spec.clone(), seats.clone(), None).await.is_err_and(is_refused));
 
-    let own = operator.create(spec, seats, None).await.unwrap();
+    let own = operator.create(spec.clone(), seats.clone(), None).await.unwrap();
+    let twin =
+        JobSpec { name: "twin".into(), console: HostId::delegate(Delegation(5), "twin"), ..spec };
+    assert!(
+        operator.create(twin, seats, None).await.is_err(),
+        "its credentials would fit two jobs"
+    );
     assert_eq!(console.job_by_id(own.id()).await.unwrap().spec().name, "own");
     assert!(console.job_by_id(other.id()).await.is_err_and(is_refused));
     assert!(console.job("job").await.is_err_and(is_refused));

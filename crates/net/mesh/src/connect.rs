@@ -1,6 +1,5 @@
 //! Making hops and keeping them: listening, and watching the other end.
 
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +15,7 @@ use crate::carrier::order::Bearer;
 use crate::hop_io::HopIo;
 use crate::host::Host;
 use crate::inbound::Inbound;
+use crate::lobby::Lobby;
 use crate::meeting::{self, Meeting};
 use crate::{carrier, namesake, roster};
 use causeway_transport::handshake::{Connection, Peer, Purpose, check_grant};
@@ -23,16 +23,12 @@ use causeway_transport::within;
 
 /// Three round trips of the longest link, with time for TCP to repeat two lost packets.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Connections that have yet to prove who they are. More are closed at once.
-const HANDSHAKES_MAX: usize = 2048;
-/// Of those, from one address, so that one stranger cannot lock all others out.
-pub const HANDSHAKES_A_SOURCE_MAX: usize = 128;
 const HOPS_MAX: usize = 8192;
 /// Hosts start in any order, so a relay's absence is worth a warning only after this long.
 pub const QUIET_START: Duration = Duration::from_secs(5);
 
 pub async fn accept_all(host: Arc<Host>, listener: TcpListener) {
-    let handshakes: Arc<Mutex<Vec<IpAddr>>> = Arc::default();
+    let lobby: Arc<Mutex<Lobby>> = Arc::default();
     let mut warned_at = None;
     loop {
         let (socket, from) = match listener.accept().await {
@@ -46,24 +42,18 @@ pub async fn accept_all(host: Arc<Host>, listener: TcpListener) {
                 continue;
             }
         };
-        let mut sources = handshakes.lock();
-        let from_there = sources.iter().filter(|source| **source == from.ip()).count();
-        if sources.len() >= HANDSHAKES_MAX || from_there >= HANDSHAKES_A_SOURCE_MAX {
-            continue;
-        }
-        sources.push(from.ip());
-        drop(sources);
-        let (host, handshakes) = (host.clone(), handshakes.clone());
+        let Some(eviction) = lobby.lock().enter(from.ip()) else { continue };
+        let (host, lobby) = (host.clone(), lobby.clone());
         host.clone().spawn_on(&host.forwarding.clone(), async move {
-            let accepted = within(HANDSHAKE_TIMEOUT, accept(&host, socket)).await;
-            {
-                let mut sources = handshakes.lock();
-                if let Some(place) = sources.iter().position(|source| *source == from.ip()) {
-                    sources.swap_remove(place);
-                }
-            }
+            let accepted = tokio::select! {
+                accepted = within(HANDSHAKE_TIMEOUT, accept(&host, socket)) => accepted,
+                _ = eviction => None,
+            };
             match accepted.unwrap_or_else(|| Err(anyhow!("it did not finish its handshake"))) {
-                Ok((connection, peer, meeting)) => serve(&host, connection, peer, meeting).await,
+                Ok((connection, peer, meeting)) => {
+                    lobby.lock().prove(from.ip());
+                    serve(&host, connection, peer, meeting).await
+                }
                 Err(error) => tracing::info!("refused a connection from {from}: {error:#}"),
             }
         });

@@ -12,6 +12,7 @@ mod dial;
 mod hop_io;
 mod host;
 mod inbound;
+mod lobby;
 mod loopback;
 mod meeting;
 mod mesh;

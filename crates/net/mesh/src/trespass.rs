@@ -10,8 +10,8 @@ use tokio::net::{TcpSocket, TcpStream, UdpSocket};
 use tokio::sync::mpsc;
 use tokio_rustls::TlsConnector;
 
-use crate::connect::HANDSHAKES_A_SOURCE_MAX;
 use crate::inbound::Notice;
+use crate::lobby::HANDSHAKES_A_SOURCE_MAX;
 use crate::{Cluster, DomainPlan, Header, Kind, Loopback, Mesh, Policy, Receiver, Relay};
 use causeway_cluster::{Credentials, SERVER_NAME};
 use causeway_transport::handshake::{self, Connection, Greeting, Purpose, Tls};

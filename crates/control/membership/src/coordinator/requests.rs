@@ -266,6 +266,10 @@ impl Coordinator {
             Some(format!("a job's name has 1 to {NAME_BYTES_MAX} bytes and no control character"))
         } else if self.registry.running(name).is_some() {
             Some(crate::name_taken(name))
+        } else if self.delegations().any(|taken| Some(taken) == spec.console.delegation()) {
+            Some(
+                "another job has just drawn the number of this one's certificate; try again".into(),
+            )
         } else if self.registry.live().len() >= JOBS_MAX {
             Some(format!("the cluster holds its limit of {JOBS_MAX} jobs"))
         } else if codec::encode(spec).len() > SPEC_BYTES_MAX {

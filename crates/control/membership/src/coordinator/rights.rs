@@ -1,6 +1,6 @@
 //! What a detached job's console may ask. Its credentials are for that one job.
 
-use causeway_wire::{HostId, JobId};
+use causeway_wire::{Delegation, HostId, JobId};
 
 use super::Coordinator;
 use crate::messages::Request;
@@ -34,6 +34,12 @@ impl Coordinator {
             | Request::Console(id, _)
             | Request::ReserveTurn(id) => self.may_see(command, *id),
         }
+    }
+
+    /// Those that fit a job. No new job may have one of them.
+    pub(super) fn delegations(&self) -> impl Iterator<Item = Delegation> {
+        let jobs = self.registry.live().values().chain(self.registry.ended());
+        jobs.filter_map(|job| job.console().delegation())
     }
 
     /// Anyone may learn that a job is unknown.

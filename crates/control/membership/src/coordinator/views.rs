@@ -31,6 +31,7 @@ impl Coordinator {
             domains: self.domain_views(),
             jobs: jobs.collect(),
             ended: ended.collect(),
+            delegations: self.delegations().collect(),
             overflow: self.overflow(),
         }
     }

@@ -10,23 +10,26 @@ use causeway_temporary::{
 };
 use causeway_watch::ProcessStatus;
 use causeway_wire::{AttemptId, DomainId, HostId, JobId, MemberId, NodeId, Role, codec};
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::task::spawn_blocking;
 
 use crate::agent::Agent;
-use crate::console::{Sight, TEMPORARY_SERVICE, TemporaryQuestion, is_vouched_for};
+use crate::console::{Right, Sight, TEMPORARY_SERVICE, TemporaryQuestion, is_vouched_for};
+use crate::job::LocalJob;
 
-/// An agent sends a job's number and a [`Question`], and gets the bytes of its answer.
+/// An agent sends a job's number and console and a [`Question`], and gets the bytes of its answer. It gets nothing
+/// while it is not known to be in that job.
 pub const SERVICE: &str = TEMPORARY_SERVICE;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Question {
     /// The answer is a [`Report`](causeway_temporary::Report).
     Name(Ticket, Topic),
-    /// The host is the job's console. The answer is that of [`Journal::receive`].
-    Deliver(Ticket, HostId, Sender, Vec<Piece>),
+    /// The answer is that of [`Journal::receive`].
+    Deliver(Ticket, Sender, Vec<Piece>),
     /// The answer says whether this member has a process on the node.
     Lives(u32),
     /// The answer says whether the node has a process with this pid.
@@ -85,11 +88,20 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
     }
     ensure!(peer.role() == Role::Agent, "{peer:?} may not ask about temporary files");
     let (mut reader, mut writer) = stream.messages();
-    let (id, question): (JobId, _) = reader.expect().await?;
-    let job = agent.find(id);
+    let (id, console, question): (JobId, HostId, _) = reader.expect().await?;
+    let (job, mesh, node) = (agent.find(id), &agent.node.mesh, NodeId(peer));
     let redeem = |ticket: Ticket| {
         ticket.redeem(&agent.node.ticket_key).map(|it| Journal::new(it).beside(Default::default()))
     };
+    if let Question::Name(ticket, _)
+    | Question::Originals(ticket, _)
+    | Question::HasProcess(ticket, _) = &question
+        && let Some(journal) = redeem(ticket.clone())
+        && !is_held_by(job.as_deref(), journal.store_name(), node)
+        && !agent.askers.admit(mesh, console, journal.store_name(), node).await
+    {
+        return Ok(writer.send(&None::<Vec<u8>>).await?);
+    }
     let answer = match question {
         Question::Name(ticket, topic) => {
             let journal = redeem(ticket);
@@ -104,10 +116,14 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
             let may_ask = ticket.redeem(&agent.node.ticket_key).is_some();
             codec::encode(&(may_ask && has_process(pid)))
         }
-        Question::Deliver(ticket, console, sender, pieces) => {
-            let (mesh, node) = (&agent.node.mesh, NodeId(peer));
+        Question::Deliver(ticket, sender, pieces) => {
             let journal = match redeem(ticket) {
-                Some(it) if is_vouched_for(mesh, console, it.store_name(), node).await? => Ok(it),
+                Some(it)
+                    if is_vouched_for(mesh, console, it.store_name(), node, Right::Deliver)
+                        .await? =>
+                {
+                    Ok(it)
+                }
                 Some(_) => {
                     Err(Refusal::Failed("the job's console does not know the sender".into()))
                 }
@@ -121,7 +137,15 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
             codec::encode(&job.is_some_and(|job| job.temporary.lives_here(member)))
         }
     };
-    Ok(writer.send(&answer).await?)
+    Ok(writer.send(&Some(answer)).await?)
+}
+
+/// Whether this node can see for itself that the job with this store holds another.
+fn is_held_by(job: Option<&LocalJob>, store: &str, node: NodeId) -> bool {
+    job.is_some_and(|job| {
+        job.setup.known_setting().is_some_and(|it| it.context.places.store == store)
+            && job.scope.replica().now_or_never().is_some_and(|it| it.hosts().contains(&node))
+    })
 }
 
 async fn console(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {

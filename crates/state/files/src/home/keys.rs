@@ -30,6 +30,10 @@ const DECODER_LAG_BYTES_MAX: u64 = 1 << 20;
 /// How PEM spells the algorithm and the start of the secret in a PKCS #8 key for Ed25519 (RFC 8410).
 const KEY_START: &[u8] = b"BQYDK2VwBCIEI";
 
+/// The same in Base64, as cloud-init and Kubernetes carry files, at each of its three alignments.
+const ENCODED_KEY_STARTS: [&[u8]; 3] =
+    [b"QlFZREsyVndCQ0lFS", b"JRWURLMlZ3QkNJRU", b"CUVlESzJWd0JDSUVJ"];
+
 /// In doubt, it is one. The descriptor need not be open for reading.
 pub fn is_key(file: &File) -> bool {
     holds_key(file).unwrap_or(true)
@@ -87,7 +91,17 @@ fn read_start(file: &File, length: u64) -> io::Result<Vec<u8>> {
 }
 
 fn has_key(bytes: &[u8]) -> bool {
-    memchr::memmem::find(bytes, KEY_START).is_some()
+    memchr::memmem::find(bytes, KEY_START).is_some() || has_encoded_key(bytes)
+}
+
+/// Only text can have one. Its lines may break anywhere, and be indented.
+fn has_encoded_key(bytes: &[u8]) -> bool {
+    if memchr::memchr(0, bytes).is_some() {
+        return false;
+    }
+    let joined =
+        Vec::from_iter(bytes.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii)).concat();
+    ENCODED_KEY_STARTS.iter().any(|start| memchr::memmem::find(&joined, start).is_some())
 }
 
 /// Searches a tar archive.

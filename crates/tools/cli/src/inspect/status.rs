@@ -147,7 +147,7 @@ impl Status {
     pub async fn gather(client: &Client, name: Option<&str>) -> anyhow::Result<Self> {
         let (mesh, cluster) = (client.mesh(), client.mesh().cluster());
         let (overview, links) = tokio::join!(client.overview(), mesh.all_links(LINKS_WAIT));
-        let Overview { leader, registrars, domains, jobs, mut ended, overflow } = overview?;
+        let Overview { leader, registrars, domains, jobs, mut ended, overflow, .. } = overview?;
         let mut shown: Vec<_> = jobs.iter().map(|view| JobStatus::new(view, &cluster)).collect();
         if let Some(name) = name {
             let job = client.job(name).await?;

@@ -276,12 +276,9 @@ impl Temporary {
         }
         let origin =
             origin.ok_or_else(|| Refusal::Failed("the ticket for that node is lost".into()))?;
-        let ask = async |console| {
-            let question =
-                Question::Deliver(origin.ticket.clone(), console, sender.clone(), pieces.clone());
-            std::io::Result::Ok(self.ask_while_there(origin.node, question).await)
-        };
-        let answer = self.patiently(origin.node, self.scope.with_console(ask)).await??;
+        let question = Question::Deliver(origin.ticket.clone(), sender.clone(), pieces);
+        let answer =
+            self.patiently(origin.node, self.ask_while_there(origin.node, question)).await?;
         answer.unwrap_or(Err(Refusal::Homeless))
     }
 

@@ -1,6 +1,6 @@
 //! Asks other agents, for a keeper, what a rank's first node has under a temporary name, and whether a process lives.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::pin::pin;
@@ -94,9 +94,10 @@ impl Temporary {
         node: NodeId,
         question: Question,
     ) -> Option<T> {
-        let (mut answer, mut since) = (pin!(self.ask_node(node, &question)), Instant::now());
+        let since = Cell::new(Instant::now());
+        let mut answer = pin!(self.ask_node(node, &question, || since.set(Instant::now())));
         let is_silent = || self.silent.borrow().contains(&node);
-        while since.elapsed() < if is_silent() { FURTHER_SILENCE_MAX } else { SILENCE_MAX } {
+        while since.get().elapsed() < if is_silent() { FURTHER_SILENCE_MAX } else { SILENCE_MAX } {
             if let Ok(report) = timeout(RETRY_DELAY, &mut answer).await {
                 return Some(report);
             }
@@ -104,32 +105,40 @@ impl Temporary {
             let is_cut_off = self.scope.node.mesh.reach().borrow().unreachable.contains(&domain);
             let is_needed = domain == DomainId::HOME || job.domains().contains(&domain);
             if job.hosts().contains(&node) || is_cut_off && is_needed {
-                since = Instant::now();
+                since.set(Instant::now());
             }
         }
         if self.silent.borrow_mut().insert(node) {
             let (job, question) = (self.clone(), question.clone());
             self.scope.spawn(async move {
-                job.ask_node::<T>(node, &question).await;
+                job.ask_node::<T>(node, &question, || ()).await;
                 job.silent.borrow_mut().remove(&node);
             });
         }
         None
     }
 
-    async fn ask_node<T: DeserializeOwned>(&self, node: NodeId, question: &Question) -> T {
-        let once = async || {
+    /// A node that waits for the console's word is not silent, and `is_there` is called for it.
+    async fn ask_node<T: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        question: &Question,
+        is_there: impl Fn(),
+    ) -> T {
+        let once = async |console| {
             let stream = self.scope.node.mesh.connect(node.0, SERVICE, Lane::Small);
             let (mut reader, mut writer) = stream.messages();
-            writer.send(&(self.scope.id, question)).await?;
-            let answer: Vec<u8> = reader.expect().await?;
-            codec::decode(&answer)
+            writer.send(&(self.scope.id, console, question)).await?;
+            let answer: Option<Vec<u8>> = reader.expect().await?;
+            answer.map(|bytes| codec::decode(&bytes)).transpose()
         };
         loop {
-            match once().await {
-                Ok(report) => return report,
-                Err(_) => sleep(RETRY_DELAY).await,
+            match self.scope.with_console(once).await {
+                Ok(Some(report)) => return report,
+                Ok(None) if !self.scope.replica().await.has_lost_console() => is_there(),
+                Ok(None) | Err(_) => {}
             }
+            sleep(RETRY_DELAY).await;
         }
     }
 }
