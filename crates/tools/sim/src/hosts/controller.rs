@@ -95,7 +95,6 @@ impl Controller {
                 self.decide(view.as_deref(), context, now)
             }
             (Request::Offer(_, Some(OfferEvent::Rent(_, nodes))), Reply::Offer(Some(view))) => {
-                context.trace(|| format!("{} has {:?} on {:?}", self.job, view.offer.rented, view.offer.terms));
                 nodes
                     .intersection(&view.offer.rented)
                     .for_each(|&at| context.switch_on(at, self.job));
