@@ -325,7 +325,7 @@ fn has_ended_by_itself(job: &Job) -> bool {
     let has_exited = job.deaths().next().is_some_and(|first| match first.cause {
         Cause::Aborted(_) | Cause::Exited(Exit::Code(_) | Exit::NotStarted(_)) => true,
         Cause::Exited(Exit::Signal(number)) => {
-            matches!(number.into(), SIGABRT | SIGBUS | SIGFPE | SIGILL | SIGSEGV)
+            matches!(number, SIGABRT | SIGBUS | SIGFPE | SIGILL | SIGSEGV)
         }
         _ => false,
     });
