@@ -9,7 +9,7 @@ use std::{fs, io};
 
 use causeway_access::{DirectoryId, TemporaryName};
 use causeway_checkpoint::temporary::{Entry, Site};
-use causeway_wire::{NodeId, codec};
+use causeway_wire::{NodeId, codec, stored};
 use serde::{Deserialize, Serialize};
 
 use crate::Directories;
@@ -30,15 +30,21 @@ impl Ticket {
     }
 
     pub fn issue(directories: Directories, key: &[u8; 32]) -> Self {
-        let seal = blake3::keyed_hash(key, &codec::encode(&directories)).into();
-        Self { directories, seal }
+        Self { seal: seal_of(&directories, key).into(), directories }
     }
 
     /// Nothing, unless it was issued with this key.
     pub fn redeem(self, key: &[u8; 32]) -> Option<Directories> {
-        let is_true = blake3::keyed_hash(key, &codec::encode(&self.directories)) == self.seal;
-        is_true.then_some(self.directories)
+        (seal_of(&self.directories, key) == self.seal).then_some(self.directories)
     }
+}
+
+/// Kept jobs hold tickets from before there were stand-ins, so those add to the sealed bytes only if there are any.
+fn seal_of(directories: &Directories, key: &[u8; 32]) -> blake3::Hash {
+    let Directories { common, named, lasting, stand_ins, store } = directories;
+    let mut sealed = codec::encode(&(common, named, lasting, store));
+    sealed.extend(stand_ins.iter().flat_map(codec::encode));
+    blake3::keyed_hash(key, &sealed)
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,7 +60,13 @@ pub struct Origin {
 
 impl Origin {
     pub fn load(path: &Path) -> Option<Self> {
-        codec::decode(&fs::read(path).ok()?).ok()
+        Self::decode(&fs::read(path).ok()?)
+    }
+
+    /// An image holds its rank's, with no word of the format. One of format 7 fails as today's: the name of
+    /// its store begins with a dot, and no list of stand-ins does.
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        codec::decode(bytes).or_else(|_| codec::decode(&stored::upgrade::<Self>(7, bytes)?)).ok()
     }
 
     pub fn store(&self, path: &Path) -> io::Result<()> {
@@ -67,7 +79,7 @@ impl Origin {
     }
 
     pub(crate) fn parse(record: &[u8]) -> Option<Self> {
-        codec::decode(&hex::decode(Entry::Origin.of(record)?).ok()?).ok()
+        Self::decode(&hex::decode(Entry::Origin.of(record)?).ok()?)
     }
 
     pub(crate) fn site(&self, root: &Path) -> Option<Site> {
@@ -125,5 +137,20 @@ mod tests {
         assert_eq!(altered.redeem(&[1; 32]), None);
         assert_eq!(ticket.clone().redeem(&[2; 32]), None);
         assert_eq!(ticket.redeem(&[1; 32]), Some(directories));
+    }
+
+    #[test]
+    fn a_ticket_of_format_7_redeems_but_not_with_a_stand_in_added() {
+        let (none, named) = (Vec::<OsString>::new(), vec![OsString::from("/scratch")]);
+        let old = (&none, &named, &none, "store");
+        let seal: [u8; 32] = blake3::keyed_hash(&[1; 32], &codec::encode(&old)).into();
+        let node = NodeId::new(causeway_wire::DomainId(0), "home-0");
+        let origin = codec::encode(&(node, (old, seal), &none, &none, None::<SystemTime>));
+        let ticket = Origin::decode(&origin).unwrap().ticket;
+        let mut altered = ticket.clone();
+        altered.directories.stand_ins.push(("/home".into(), "/scratch".into()));
+
+        assert_eq!(altered.redeem(&[1; 32]), None);
+        assert_eq!(ticket.redeem(&[1; 32]).unwrap().named, named);
     }
 }
