@@ -35,6 +35,9 @@ pub const STATX: i64 = 332;
 pub const CLONE3: i64 = 435;
 pub const NO_SUCH_CALL: i64 = -1;
 
+pub const ENOENT: i32 = 2;
+pub const ENOTDIR: i32 = 20;
+
 pub const MAP_SHARED: usize = 0x01;
 pub const MAP_PRIVATE: usize = 0x02;
 pub const MAP_ANONYMOUS: usize = 0x20;

@@ -4,10 +4,10 @@ use crate::linux;
 use crate::shared::address::RESTORER;
 use crate::shared::async_syscall::AsyncSyscall;
 use crate::shared::image::{
-    ADDRESS_END, Fingerprint, Index, Mapping, READ, Record, STREAM_DESCRIPTOR, Span, WRITE,
+    ADDRESS_END, Fingerprint, Index, Mapping, READ, Record, SPARE, STREAM_DESCRIPTOR, Span, WRITE,
 };
 use crate::shared::provisional::may_be_one_file;
-use crate::shared::sys::{self, Attempt, File, PAGE, syscall};
+use crate::shared::sys::{self, Attempt, Errno, File, PAGE, syscall};
 use crate::shared::text::{Failure, Lossy, PathText, failure};
 
 /// Below this, faulting pages in one at a time costs less than another system call.
@@ -46,6 +46,40 @@ pub fn unmap_all_but_the_restorer() -> Result<(), Failure> {
     Ok(())
 }
 
+/// What is mapped where the image names `path`.
+struct Source {
+    path: PathText,
+    file: File,
+    fingerprint: Fingerprint,
+    kind: Kind,
+}
+
+impl Source {
+    /// Each has been read as far as its fingerprint goes.
+    fn is_equal(&self, other: &Source) -> Result<bool, Errno> {
+        let (mut own, mut theirs) = ([0; PAGE], [0; PAGE]);
+        if self.fingerprint != other.fingerprint {
+            return Ok(false);
+        }
+        loop {
+            let lengths = (self.file.fill(&mut own)?, other.file.fill(&mut theirs)?);
+            if lengths.0 == 0 || own[..lengths.0] != theirs[..lengths.1] {
+                return Ok(lengths == (0, 0));
+            }
+        }
+    }
+}
+
+#[derive(PartialEq)]
+enum Kind {
+    /// It has the name, and must be the very file.
+    Named,
+    /// Their whole contents have been compared.
+    Equal,
+    /// The snapshot's copy of a file that has lost its name since.
+    Spare,
+}
+
 /// Makes each mapping of the image's table, and returns a descriptor of the file at the address
 /// `executable`, or -1. `replacement` knows the files whose content the agents have compared.
 pub fn map<'a>(
@@ -57,7 +91,7 @@ pub fn map<'a>(
     let is_it = |file: &File, inode| is_replaced(inode) || has_inode(file, inode);
     let mut kept = -1;
     // A library's mappings follow each other, so one open serves them all.
-    let mut last: Option<(PathText, File, Fingerprint)> = None;
+    let mut last: Option<Source> = None;
     loop {
         let mut mapping = Mapping::zeroed();
         stream.read(mapping.bytes_mut())?;
@@ -70,23 +104,42 @@ pub fn map<'a>(
         if mapping.has_file() {
             let path = &mut [0; PAGE][..mapping.path_length];
             stream.read(path)?;
-            let (_, file, fingerprint) = match last.take() {
-                Some(open) if open.0.bytes() == path => last.insert(open),
-                _ => {
-                    let local = PathText::from_bytes(replacement(path).unwrap_or(path));
-                    let (file, fingerprint) = Fingerprint::open(local.as_c_str())
-                        .or_cannot(format_args!("open {} on the target", Lossy(path)))?;
-                    last.insert((PathText::from_bytes(path), file, fingerprint))
+            let open = |local: &[u8], kind| {
+                let (file, fingerprint) = Fingerprint::open(PathText::from_bytes(local).as_c_str())?;
+                Ok(Source { path: PathText::from_bytes(path), file, fingerprint, kind })
+            };
+            let will_do = |source: &Source| {
+                let is_named = source.kind == Kind::Named;
+                // A shared mapping of the very same file is meant to show what has been written to it.
+                let may_differ = is_named && mapping.kind == Mapping::SHARED_FILE;
+                (may_differ || source.fingerprint == mapping.fingerprint)
+                    && (!is_named || is_it(&source.file, mapping.inode))
+            };
+            let find = || {
+                let Some(other) = replacement(path) else { return open(path, Kind::Named) };
+                let Some(spare) = other.strip_prefix(SPARE.as_bytes()) else {
+                    return open(other, Kind::Equal);
+                };
+                match open(path, Kind::Named) {
+                    Ok(named) if will_do(&named) => Ok(named),
+                    Ok(named) => {
+                        let spare = open(spare, Kind::Spare)?;
+                        let is_equal = named.is_equal(&spare)?;
+                        Ok(if is_equal { Source { kind: Kind::Equal, ..named } } else { spare })
+                    }
+                    Err(Errno(linux::ENOENT | linux::ENOTDIR)) => open(spare, Kind::Spare),
+                    Err(error) => Err(error),
                 }
             };
-            let is_vouched_for = replacement(path).is_some() || is_it(file, mapping.inode);
-            // A shared mapping of the very same file is meant to show what has been written to it.
-            let may_differ = mapping.kind == Mapping::SHARED_FILE && replacement(path).is_none();
-            if *fingerprint != mapping.fingerprint && !may_differ || !is_vouched_for {
+            let source = last.take().filter(|it| it.path.bytes() == path).map_or_else(find, Ok);
+            let source =
+                last.insert(source.or_cannot(format_args!("open {} on the target", Lossy(path)))?);
+            if !will_do(source) {
                 return Err(failure!("its mapped file {} has just been replaced", Lossy(path)));
             }
-            descriptor = file.0;
-            if mapping.advice & Mapping::MAY_WRITE_FILE != 0 {
+            descriptor = source.file.0;
+            // A spare takes no writes, as that of a descriptor takes none.
+            if mapping.advice & Mapping::MAY_WRITE_FILE != 0 && source.kind != Kind::Spare {
                 // No copy will do.
                 let own = File::open(PathText::from_bytes(path).as_c_str(), File::READ_WRITE).ok();
                 writable = own.filter(|own| is_it(own, mapping.inode)).ok_or_else(|| {

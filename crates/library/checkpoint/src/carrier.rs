@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::SystemVUse;
+pub use crate::descriptors::{SPARE_BYTES_MAX, SPARES_BYTES_MAX, lasting_inode};
 pub use crate::dump::is_written;
 pub use crate::freeze::Purpose;
 pub use crate::mappings::{SHIPPED_DIRECTORY, parse_segment};
@@ -13,10 +14,10 @@ pub use crate::segments::exchange::{ASK, OFFER, receive_descriptor, send_descrip
 pub use crate::segments::holdings::is_segment;
 pub use crate::shared::clocks::Clocks;
 pub use crate::shared::image::{
-    ABANDONED, ACCEPTED, HOLDINGS, INVENTORY, KEEPER_NAME, READY, REFUSAL, ROLLBACK_VARIABLE,
+    ABANDONED, ACCEPTED, HOLDINGS, INVENTORY, KEEPER_NAME, READY, REFUSAL, ROLLBACK_VARIABLE, SPARE,
 };
 use crate::shared::image::{HOSTS_SYSTEM_V, OWN_SYSTEM_V};
-pub use crate::shared::provisional::provisional_number;
+pub use crate::shared::provisional::{may_be_one_file, provisional_number};
 pub use crate::shared::sys::PAGE;
 pub use crate::verdict::{LIBRARY_THREAD_NAME, children, rank_pid, release};
 

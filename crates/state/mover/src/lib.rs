@@ -31,6 +31,7 @@ mod scan;
 mod shelving;
 mod shuffle;
 mod source;
+mod spares;
 mod target;
 mod transfer;
 

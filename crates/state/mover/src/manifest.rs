@@ -8,7 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use causeway_checkpoint::carrier::{SHIPPED_DIRECTORY, is_on_overlay};
-use causeway_checkpoint::{Needs, Survey, Usage};
+use causeway_checkpoint::{MappedFile, Needs, Survey, Usage};
 use causeway_program_store::{Content, Shown, Store};
 use causeway_watch::{BootId, Disk};
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
@@ -35,8 +35,7 @@ pub struct Manifest {
 pub struct Entry {
     pub path: OsString,
     identity: Identity,
-    /// It is a copy that was shipped to the source, and may be older than what has its name.
-    pub is_shipped: bool,
+    supply: Supply,
     /// For a file that is only read, so that a copy will do.
     pub content: Option<Content>,
     usage: Usage,
@@ -48,6 +47,16 @@ pub struct Entry {
     is_replaced: bool,
     /// Of a directory, its [`ancestors`].
     ancestors: Vec<Identity>,
+}
+
+/// How the source has a file. Older labels have a `bool` here, which reads as one of the first two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Supply {
+    Direct,
+    /// It is a copy, and may be older than what has its name.
+    Shipped,
+    /// It is mapped data of home's, which every node of the job can reach.
+    Served,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,14 +72,17 @@ struct Identity {
 impl Identity {
     fn of(path: &Path) -> io::Result<(Identity, Metadata)> {
         let metadata = fs::metadata(path)?;
-        let identity = Identity {
+        Ok((Identity::on(Disk::of(path, metadata.dev())?, &metadata), metadata))
+    }
+
+    fn on(local: Option<Disk>, metadata: &Metadata) -> Identity {
+        Identity {
             inode: metadata.ino(),
             size: metadata.len(),
             changed: (metadata.mtime(), metadata.mtime_nsec()),
             is_directory: metadata.is_dir(),
-            local: Disk::of(path, metadata.dev())?,
-        };
-        Ok((identity, metadata))
+            local,
+        }
     }
 
     /// A file server sees as local what its clients see as remote.
@@ -131,6 +143,8 @@ pub enum Found {
     InPlace,
     /// Its name must lead to the very file that the rank has mapped, which the restorer checks.
     Same,
+    /// The same, unless the user has replaced or removed it. The rank then goes on with this copy.
+    SameOr(PathBuf),
     Shipped(PathBuf),
     Missing,
 }
@@ -151,7 +165,7 @@ impl Manifest {
             io::Result::Ok(Entry {
                 path: path.clone(),
                 identity,
-                is_shipped,
+                supply: if is_shipped { Supply::Shipped } else { Supply::Direct },
                 content,
                 usage,
                 is_code: false,
@@ -275,6 +289,29 @@ impl Manifest {
 }
 
 impl Entry {
+    pub fn served(file: &MappedFile, metadata: &Metadata, content: Content) -> Self {
+        Entry {
+            path: file.path.clone(),
+            identity: Identity::on(None, metadata),
+            supply: Supply::Served,
+            content: Some(content),
+            usage: Usage::Reads,
+            is_code: false,
+            is_mapped_shared: file.is_shared,
+            is_replaced: false,
+            ancestors: Vec::new(),
+        }
+    }
+
+    pub fn is_shipped(&self) -> bool {
+        self.supply == Supply::Shipped
+    }
+
+    /// Whether a restore can map the file itself, and so do without a copy.
+    pub fn may_stay_in_place(&self) -> bool {
+        self.is_mapped_shared || self.supply == Supply::Served
+    }
+
     fn is_shared(&self) -> bool {
         let is_it = |(here, _): (Identity, _)| {
             let inode = if self.is_replaced { self.identity.inode } else { here.inode };
@@ -318,16 +355,17 @@ impl Entry {
 
     fn find(&self, store: &Store, shown: Option<Shown>) -> Result<Found, Refusal> {
         match shown {
+            _ if self.supply == Supply::Served => return Ok(Found::Same),
             Some(Shown::Code(content)) if self.content == Some(content) => {
                 return Ok(Found::InPlace);
             }
-            Some(Shown::Target { .. }) if !self.is_shipped && !self.is_stored_code(store) => {
+            Some(Shown::Target { .. }) if !self.is_shipped() && !self.is_stored_code(store) => {
                 return Ok(Found::Same);
             }
-            None if self.is_mapped_shared && !self.is_shipped && self.is_shared() => {
+            None if self.is_mapped_shared && !self.is_shipped() && self.is_shared() => {
                 return Ok(Found::Same);
             }
-            Some(Shown::Own) if !self.is_shipped && self.has_copy(store) => {
+            Some(Shown::Own) if !self.is_shipped() && self.has_copy(store) => {
                 return Ok(Found::InPlace);
             }
             None if self.has_copy(store) => return Ok(Found::InPlace),
@@ -344,7 +382,7 @@ impl Entry {
 
 #[cfg(test)]
 mod tests {
-    use causeway_checkpoint::{Files, MappedFile, OpenFile};
+    use causeway_checkpoint::{Files, OpenFile};
 
     use super::*;
 

@@ -19,7 +19,8 @@ use crate::chunk::Effort;
 use crate::manifest::{Entry, Manifest};
 use crate::source::{Halted, ImageSocket};
 use crate::{
-    Baggage, Mover, Passage, Refusal, Shared, Source, Target, locks, memory, source, transfer,
+    Baggage, Mover, Passage, Refusal, Shared, Source, Target, locks, memory, source, spares,
+    transfer,
 };
 
 /// Memory and a file for one rank's image.
@@ -71,9 +72,12 @@ impl Mover {
         pause: Pause,
     ) -> Result<Room, Refusal> {
         // The store remembers the hashes, which the capture would otherwise wait for.
-        let (_, survey) = self.describe(source, self.survey(source).await?, true).await?;
+        let (_, mut survey, served) =
+            self.describe(source, self.survey(source).await?, true).await?;
         let is_at_home = source.is_at_home();
         self.blocking(move |shared| {
+            // The rank runs, and may have removed a file since.
+            let _ = spares::choose(served, &mut survey.files, &shared.store);
             if is_at_home {
                 shared.platform.probe_again(&shared.restorer).admit_return(survey.needs)?;
             }
@@ -115,11 +119,16 @@ impl Mover {
             image.finish()
         });
         let describe = async {
-            let (manifest, survey) =
+            let (mut manifest, mut survey, served) =
                 self.describe(source, Survey { files, segments, ..survey }, false).await?;
-            self.blocking(|_| {
+            self.blocking(|shared| {
                 let mapped = survey.files.mapped.iter().map(|file| File::open(&file.local_path));
-                Ok((manifest, mapped.collect::<io::Result<_>>().map_err(Refusal::new)?, survey))
+                let mut mapped = mapped.collect::<io::Result<Vec<_>>>().map_err(Refusal::new)?;
+                for (entry, file) in spares::choose(served, &mut survey.files, &shared.store)? {
+                    manifest.mapped.push(entry);
+                    mapped.push(file);
+                }
+                Ok((manifest, mapped, survey))
             })
             .await
         };
@@ -148,7 +157,7 @@ impl Mover {
                         // A file that is written while it is mapped is of use only in its place.
                         Err(error)
                             if error.kind() == io::ErrorKind::InvalidData
-                                && entry.is_mapped_shared =>
+                                && entry.may_stay_in_place() =>
                         {
                             entry.content = None;
                         }
@@ -217,7 +226,10 @@ impl Mover {
         manifest.accept_copies(&files);
         manifest.accept_reboots(&boots);
         let (is_move, locked) = (target.is_move(), manifest.locked.clone());
-        let checked = self.check(target, image, manifest).await?;
+        let mut checked = self.check(target, image, manifest).await?;
+        if !is_move {
+            checked.add_spares(&self.0.store);
+        }
         checked.reserve(image.member, self.blocking(|_| memory::available_bytes()).await)?;
         let deliver = async |mut socket| {
             let unpack = move |_: &_| {

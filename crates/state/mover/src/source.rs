@@ -195,7 +195,7 @@ impl Mover {
         let survey = self.survey(source).await?;
         let (files, locked) = (survey.files.clone(), survey.files.locked.clone());
         self.blocking(move |_| locks::check_waiters(&locked, 0)).await?;
-        let (manifest, survey) = self.describe(source, survey, true).await?;
+        let (manifest, survey, _) = self.describe(source, survey, true).await?;
         protocol::write(stream, &Opening { phase, passage, manifest }).await?;
         Ok((files, survey))
     }
@@ -209,13 +209,13 @@ impl Mover {
     }
 
     /// What a rank needs of another node. The survey keeps only those files, with the mapped ones named as the
-    /// agent reaches them.
+    /// agent reaches them. The served data that it has mapped comes last.
     pub(crate) async fn describe(
         &self,
         source: &impl Source,
         mut survey: Survey,
         runs: bool,
-    ) -> Result<(Manifest, Survey), Refusal> {
+    ) -> Result<(Manifest, Survey, Vec<MappedFile>), Refusal> {
         let files = &mut survey.files;
         let open = files.open.iter().map(|file| &file.path);
         let paths =
@@ -236,18 +236,21 @@ impl Mover {
             file.is_code |= !file.is_shared && is_library(file.path.as_ref());
             !file.is_code && !unserved(&file.local_path)
         };
-        files.readable.extend(files.mapped.extract_if(.., is_served_data).map(|file| file.path));
+        let mut served = Vec::from_iter(files.mapped.extract_if(.., is_served_data));
+        files.readable.extend(served.iter().map(|file| file.path.clone()));
         if !unserved(&files.directory) {
             files.directory.clear();
         }
         // The rank may see other files than its agent does.
         let root = format!("/proc/{}/root", scan::rank_pid(source.pid()));
         let root = if std::fs::read_link(&root).is_ok() { root.as_str() } else { "" };
-        for file in &mut files.mapped {
+        for file in files.mapped.iter_mut().chain(&mut served) {
             file.local_path = [root.as_ref(), &*file.local_path].join(OsStr::new(""));
         }
-        self.blocking(move |shared| Ok((Manifest::describe(&survey, runs, &shared.store)?, survey)))
-            .await
+        self.blocking(move |shared| {
+            Ok((Manifest::describe(&survey, runs, &shared.store)?, survey, served))
+        })
+        .await
     }
 }
 

@@ -8,9 +8,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_checkpoint::carrier::{self, ASK, OFFER, PAGE, READY};
+use causeway_checkpoint::carrier::{self, ASK, OFFER, PAGE, READY, SPARE};
 use causeway_checkpoint::{SystemVUse, WAITING};
-use causeway_program_store::SHIPPED_BYTES_MAX;
+use causeway_program_store::{SHIPPED_BYTES_MAX, Store};
 use causeway_wire::MemberId;
 use causeway_wire::local::TICKET_VARIABLE;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
@@ -100,7 +100,7 @@ impl Mover {
                 // The view or a snapshot has fetched the code. A copy never waits for home, or changes with its file.
                 match entry.stored(&shared.store) {
                     Some(place) if entry.is_code => *found = Found::Shipped(place),
-                    _ if entry.is_shipped => {}
+                    _ if entry.is_shipped() => {}
                     _ => *found = Found::Same,
                 }
             }
@@ -189,6 +189,9 @@ impl Mover {
     ) -> Result<Vec<OsString>, Refusal> {
         let replacements = checked.mapped.into_iter().filter_map(|(entry, found)| match found {
             Found::Same => None,
+            Found::SameOr(spare) => {
+                Some(Ok((entry.path, OsString::from_iter([SPARE.as_ref(), spare.as_os_str()]))))
+            }
             Found::InPlace => Some(Ok((entry.path.clone(), entry.path))),
             Found::Shipped(place) => Some(Ok((entry.path, place.into()))),
             Found::Missing => Some(Err(Refusal::new(format_args!(
@@ -290,6 +293,13 @@ impl Checked {
     /// Counts the rank against the node's `available` memory.
     pub fn reserve(&self, member: MemberId, available: u64) -> Result<(), Refusal> {
         self.arrivals.reserve(member, self.bytes, available)
+    }
+
+    /// A move is refused if a mapped file loses its name meanwhile. A rollback has the snapshot's copy.
+    pub fn add_spares(&mut self, store: &Store) {
+        for (entry, found) in self.mapped.iter_mut().filter(|(_, found)| *found == Found::Same) {
+            *found = entry.stored(store).map_or(Found::Same, Found::SameOr);
+        }
     }
 
     /// The files to fetch, and their positions in the manifest.

@@ -23,7 +23,7 @@ pub use self::objects::may_be_pair;
 pub use self::probing::are_duplicates;
 pub use self::reopening::{Metadata, open_as_owner, reopen, unnamed_file, write_all};
 pub use self::room::Room;
-pub use self::saved::{Descriptors, check};
+pub use self::saved::{Descriptors, SPARE_BYTES_MAX, SPARES_BYTES_MAX, check, lasting_inode};
 use self::settings::Owner;
 pub use self::settings::note_told_place;
 use crate::birth::{self, Inode};

@@ -28,8 +28,8 @@ use crate::temporary::TemporaryFiles;
 
 /// A snapshot holds the open inputs up to this size, such as namelists, since the user may edit or remove them.
 /// It reads them while the job stands still.
-const SPARE_BYTES_MAX: u64 = 1 << 20;
-const SPARES_BYTES_MAX: usize = 16 << 20;
+pub const SPARE_BYTES_MAX: u64 = 1 << 20;
+pub const SPARES_BYTES_MAX: usize = 16 << 20;
 
 /// A path, and what opening it gave.
 type Found<'a> = (&'a [u8], Result<OwnedFd, Errno>);
@@ -572,7 +572,7 @@ fn check_rights(descriptor: &Descriptor, path: &PathText) -> Result<(), Failure>
 }
 
 /// A mount gives a new file a number of its own, and can tell home's.
-fn lasting_inode(number: RawFd, mut inode: u64) -> u64 {
+pub fn lasting_inode(number: RawFd, mut inode: u64) -> u64 {
     const NUMBER_AT_HOME: usize = 0x8008_4302;
     if crate::shared::provisional::may_be_provisional(inode) {
         // SAFETY: the request's size is that of `inode`. Another file system refuses it, and writes nothing.

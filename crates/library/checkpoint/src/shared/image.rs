@@ -241,6 +241,9 @@ impl Opening {
 #[repr(C)]
 pub struct Fingerprint(u64);
 
+/// Marks a replacement that is mapped only if the name no longer leads to the very file.
+pub const SPARE: &str = "?";
+
 impl Fingerprint {
     pub fn of(page: &[u8; PAGE]) -> Fingerprint {
         let fnv = |hash: u64, &byte: &u8| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
