@@ -90,6 +90,7 @@ pub fn offer(
         let own = environment.iter().rfind(|(known, _)| known == name);
         own.map(|(_, value)| value.clone()).or_else(|| std::env::var_os(name))
     };
+    server.ship_library(causeway_embedded_library::fingerprint());
     let libraries = libraries(program, variable)?;
     let searched = SEARCH_PATHS.iter().filter_map(|name| variable(name.as_ref()));
     let searched = searched.flat_map(|list| std::env::split_paths(&list).collect::<Vec<_>>());

@@ -67,6 +67,11 @@ pub fn install(parent: &Path) -> io::Result<Installed> {
     Ok(Installed { directory })
 }
 
+/// Where [`install`] puts the library itself.
+pub fn library_under(parent: &Path) -> PathBuf {
+    parent.join(fingerprint()).join(SONAME)
+}
+
 fn write_files(directory: &Path) -> io::Result<()> {
     fs::create_dir_all(directory)?;
     write_file(directory, SONAME, LIBRARY)?;

@@ -298,7 +298,7 @@ impl Copier {
         Ok(())
     }
 
-    pub fn take_note(self: &Rc<Self>, copy: CopyId, note: &[u8]) -> Result<(), String> {
+    pub async fn take_note(self: &Rc<Self>, copy: CopyId, note: &[u8]) -> Result<(), String> {
         let Note {
             input_offset,
             signals,
@@ -314,6 +314,7 @@ impl Copier {
         let journal = self.temporary.journal(setting, &self.processes.instances(copy));
         self.setup
             .provide(setting, &surroundings, &journal)
+            .await
             .map_err(|error| format!("{error:#}"))?;
         let taken = self.processes.with(copy, |process| {
             process.retag(|tag| {

@@ -343,7 +343,7 @@ impl Target for Restoring {
     }
 
     async fn take_note(&self, _: Passage, note: Vec<u8>) -> Result<(), String> {
-        self.recovery.copier.take_note(self.copy, &note)
+        self.recovery.copier.take_note(self.copy, &note).await
     }
 
     fn serves(&self, _: JobId, path: &Path) -> bool {

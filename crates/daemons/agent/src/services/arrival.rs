@@ -79,7 +79,7 @@ impl Target for Arriving {
     async fn take_note(&self, passage: Passage, note: Vec<u8>) -> Result<(), String> {
         let copy = CopyId { member: passage.member, made_by: passage.attempt };
         let job = self.expected(passage).await?;
-        job.copier.take_note(copy, &note)?;
+        job.copier.take_note(copy, &note).await?;
         job.moves.check_pid(copy)
     }
 

@@ -73,6 +73,11 @@ impl Outside {
 }
 
 impl Server {
+    /// Offers the MPI library, which lies in a directory of this name, even where that is private.
+    pub fn ship_library(&self, directory_name: &'static str) {
+        let _ = self.home.outside.code.library_directory.set(directory_name);
+    }
+
     /// Names absolute paths that ranks will look at as they start. Each node asks about them all at once.
     pub fn expect(&self, paths: impl Iterator<Item = PathBuf>) {
         self.home.outside.start.lock().unwrap().extend(paths);

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
 use anyhow::{Context, ensure};
+use causeway_program_store::Shown;
 use causeway_temporary::{Journal, Scratch, provide_scratch};
 use rustix::fs::Access;
 use serde::{Deserialize, Serialize};
@@ -64,7 +65,7 @@ impl Setup {
 
     /// Makes what an arriving rank would miss here, or says why this node cannot take it. The `journal` is that
     /// of the rank's temporary directories.
-    pub fn provide(
+    pub async fn provide(
         &self,
         setting: &Setting,
         wanted: &Surroundings,
@@ -85,16 +86,21 @@ impl Setup {
         {
             return Ok(());
         }
-        let install = || {
-            let is_hidden = setting.view.as_ref().is_some_and(|view| view.covers(library));
-            ensure!(!is_hidden, "ranks there see home's files at that path");
+        let install = async {
+            if setting.view.as_ref().is_some_and(|view| view.covers(library)) {
+                let file = causeway_embedded_library::library_under(library);
+                let shown = self.look_in_view(vec![file.into()]).await?;
+                let is_homes = shown.values().any(|it| matches!(it, Shown::Code(_)));
+                ensure!(is_homes, "ranks there see the files of the host of `run`, which lacks it");
+                return Ok(());
+            }
             // The rank's instance of a temporary directory was mounted before it named this path. Later ones show the node's.
             for place in [library, &journal.reach(library)] {
                 causeway_embedded_library::install(&library_directory(place)?)?;
             }
             Ok(())
         };
-        install().with_context(|| {
+        install.await.with_context(|| {
             format!(
                 "the rank's commands need the MPI library in {}; give all agents the same --library",
                 library.display()

@@ -5,7 +5,7 @@ use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 
 use bytes::Bytes;
 use rustix::fs::OFlags;
@@ -22,6 +22,8 @@ use crate::sight::{Sight, is_system};
 pub struct Code {
     /// The canonical paths of the job's programs and of the libraries that they start with.
     shipped: Mutex<HashSet<PathBuf>>,
+    /// The name of the directory in which any agent keeps the job's MPI library.
+    pub library_directory: OnceLock<&'static str>,
     /// Every node asks about the same files, which are read once their version can vouch for them.
     described: Mutex<HashMap<PathBuf, (Option<Stat>, Cargo)>>,
     offered: Mutex<HashMap<BlobId, (PathBuf, Stat)>>,
@@ -33,7 +35,9 @@ impl Code {
     }
 
     pub fn is_shipped(&self, path: &Path) -> bool {
-        self.shipped.lock().unwrap().contains(path)
+        let library = path.parent().zip(self.library_directory.get());
+        library.is_some_and(|(parent, name)| parent.ends_with(name))
+            || self.shipped.lock().unwrap().contains(path)
     }
 
     /// A block, if the file is still the one that was offered.
