@@ -1,6 +1,6 @@
 # A rollback sends a rank's datagrams again, and says nothing of it
 
-- Status: open
+- Status: fixed
 - Group: unserved-pipes
 - Test: `tests/bugs/rollback/a-rollback-repeats-a-datagram-with-no-word`
 - Rank: 3 (model-labelled)
@@ -28,3 +28,7 @@ Every send is now seen, and rules a rollback out unless `--may-repeat` names its
 The unchanged script's last job has made a named pipe outside its directories, and then moves. At the next snapshot the library's own `lstat` of that pipe (`each_pipe`) counts as the
 program's use of a path that is not served, and fails the job. 953f10fe does the same, but only at the job's end, so the stop that the script waits for came first and hid it.
 Such a refusal now keeps the job at once. Leaving out the `lstat` was not tried: a removed pipe would tie its ranks for life. The script's checks of datagrams still hold.
+
+## The fix
+
+A restored rank no longer looks at a pipe that it has made outside the job's directories, and takes it to be there still. So such a pipe goes on tying the ranks that have used it after its removal, which is the safe side.

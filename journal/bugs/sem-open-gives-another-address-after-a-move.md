@@ -1,6 +1,6 @@
 # `sem_open` gives another address after a move
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/sem-open-gives-another-address-after-a-move`
 - Rank: 3 (model-labelled)
 - Group: backing
@@ -10,4 +10,9 @@
 - The tester's cause, not checked: the C library knows an open semaphore by its file's device and inode numbers.
 - Repeats: 2 of 2 runs; the control is right.
 
-It shows at 953f10fe too. [2b934b00](../work-set-aside.md) has a fix, and its cause on this page.
+It shows at 953f10fe too.
+
+## The fix
+
+The cause was that, and the fix is [2b934b00](../work-set-aside.md)'s. The library counts the openings itself, and after a move compares the new mapping's file with those of the open ones. Comparing `stat` of the name was
+rejected: a neighbour may replace the semaphore between the two calls.

@@ -63,6 +63,7 @@ pub use freeze::{Outcome, freeze};
 pub use identity::{DIRECTORIES_VARIABLE, DISKS_VARIABLE, Place, Translation, is_among_moved};
 pub use inventory::{Files, MappedFile, OpenFile, Usage};
 pub use landlock::note_landlock;
+pub use mappings::mappings_of_same_file;
 pub use process::has_moved;
 pub use segments::holdings::{Holding, Role};
 pub use segments::note_inheriting_mutex;

@@ -3,12 +3,13 @@
 pub mod nameless;
 
 use crate::birth::Inode;
+use crate::list::List;
 use crate::procfs::{DELETED, MEMFD};
 use crate::replaced::is_replaced;
 use crate::segments::holdings::{is_named_segment, is_segment};
 use crate::shared::address::RESTORER;
 use crate::shared::image::{self, ADDRESS_END, EXECUTE, Mapping, READ, Span, Vdso, WRITE};
-use crate::shared::sys::{PAGE, each_line};
+use crate::shared::sys::{PAGE, each_line, set_signal_mask};
 use crate::shared::text::{Failure, Lossy, Text, failure, number, words};
 use crate::system_v::{self, SystemV};
 
@@ -48,6 +49,15 @@ pub struct Region<'a> {
 
 pub fn each(mut visit: impl FnMut(&Region) -> Result<(), Failure>) -> Result<(), Failure> {
     each_line(format_args!("/proc/self/maps"), |line| visit(&Region::parse(line)?))
+}
+
+/// Where the mappings start that show the same file as the one at this address. No move renumbers them meanwhile.
+pub fn mappings_of_same_file(address: usize) -> Vec<usize> {
+    let (mut all, mask) = (List::new(), set_signal_mask(!0));
+    let _ = each(|region| all.push((region.span.start, region.inode)));
+    set_signal_mask(mask);
+    let file = all.iter().find(|(start, _)| *start == address).map(|(_, file)| file);
+    all.iter().filter(|(_, other)| Some(other) == file).map(|(start, _)| *start).collect()
 }
 
 pub fn each_of(

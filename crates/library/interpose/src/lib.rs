@@ -20,6 +20,7 @@ mod processes;
 mod raw;
 mod restarts;
 mod segments;
+mod semaphores;
 mod signal_stacks;
 mod system_v;
 mod temporary;

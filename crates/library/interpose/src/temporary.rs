@@ -5,7 +5,7 @@
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::sync::atomic::AtomicPtr;
 
-use causeway_checkpoint::temporary::note_pipe_made;
+use causeway_checkpoint::temporary::{note_links, note_pipe_made};
 use causeway_checkpoint::{note_named, note_opened, note_renamed};
 use causeway_watch::Permit;
 use libc::{AT_FDCWD, FILE, mode_t, off_t};
@@ -22,8 +22,8 @@ macro_rules! wrap {
 
         /// Looking a function up takes locks, and some of these are called in signal handlers.
         pub fn prepare() {
-            // An older C library lacks the first, and keeps the others in a part that may not be loaded.
-            $($(if !matches!(stringify!($name), "renameat2" | "shm_open" | "sem_open") {
+            // An older C library lacks the first, and keeps the other in a part that may not be loaded.
+            $($(if !matches!(stringify!($name), "renameat2" | "shm_open") {
                 $name::hidden();
             })+)*
         }
@@ -53,17 +53,16 @@ macro_rules! wrap {
 }
 
 wrap! {
-    [open open64] (path: Path, flags: c_int, mode: mode_t) -> c_int { filled(path); note_opened }
+    [open open64] (path: Path, flags: c_int, mode: mode_t) -> c_int { filled(path); (|number| opened(number, AT_FDCWD, path)) }
     [shm_open] (name: Path, flags: c_int, mode: mode_t) -> c_int { before_opening("", name, flags); note_opened }
-    [sem_open] (name: Path, flags: c_int, mode: mode_t, value: c_uint) -> *mut c_void { before_opening("sem.", name, flags); ignore }
-    [openat openat64] (at: c_int, path: Path, flags: c_int, mode: mode_t) -> c_int { filled(path); note_opened }
-    [__open_2 __open64_2 creat creat64] (path: Path, flags: c_int) -> c_int { filled(path); note_opened }
-    [__openat_2 __openat64_2] (at: c_int, path: Path, flags: c_int) -> c_int { filled(path); note_opened }
+    [openat openat64] (at: c_int, path: Path, flags: c_int, mode: mode_t) -> c_int { filled(path); (|number| opened(number, at, path)) }
+    [__open_2 __open64_2 creat creat64] (path: Path, flags: c_int) -> c_int { filled(path); (|number| opened(number, AT_FDCWD, path)) }
+    [__openat_2 __openat64_2] (at: c_int, path: Path, flags: c_int) -> c_int { filled(path); (|number| opened(number, at, path)) }
     [mkstemp mkstemp64] (template: Path) -> c_int { {}; note_opened }
     [mkostemp mkostemp64 mkstemps mkstemps64] (template: Path, how: c_int) -> c_int { {}; note_opened }
     [mkostemps mkostemps64] (template: Path, suffix: c_int, flags: c_int) -> c_int { {}; note_opened }
-    [fopen fopen64] (path: Path, mode: Path) -> *mut FILE { filled(path); opened_stream }
-    [freopen freopen64] (path: Path, mode: Path, old: *mut FILE) -> *mut FILE { filled(path); opened_stream }
+    [fopen fopen64] (path: Path, mode: Path) -> *mut FILE { filled(path); (|stream| opened_stream(stream, path)) }
+    [freopen freopen64] (path: Path, mode: Path, old: *mut FILE) -> *mut FILE { filled(path); (|stream| opened_stream(stream, path)) }
     [posix_spawn_file_actions_addopen] (actions: *mut c_void, number: c_int, path: Path, flags: c_int, mode: mode_t) -> c_int { to_be_opened(path, flags); ignore }
     [mkdtemp] (template: Path) -> Path { {}; (|made| named(AT_FDCWD, made)) }
     [mkdir] (path: Path, mode: mode_t) -> c_int { named(AT_FDCWD, path); ignore }
@@ -82,11 +81,21 @@ wrap! {
 fn ignore<T>(_: T) {}
 
 /// # Safety
-/// `stream` must be null or open.
-unsafe fn opened_stream(stream: *mut FILE) {
+/// `path` must be null or a C string, unless the call has failed.
+unsafe fn opened(number: c_int, directory: c_int, path: Path) {
+    note_opened(number);
+    if number >= 0 && !path.is_null() {
+        // SAFETY: the kernel has just read it as one.
+        note_links(number, directory, unsafe { CStr::from_ptr(path) });
+    }
+}
+
+/// # Safety
+/// `stream` must be null or open, and `path` as for [`opened`].
+unsafe fn opened_stream(stream: *mut FILE, path: Path) {
     if !stream.is_null() {
-        // SAFETY: it is open.
-        note_opened(unsafe { libc::fileno(stream) });
+        // SAFETY: the caller vouches for both.
+        unsafe { opened(libc::fileno(stream), AT_FDCWD, path) };
     }
 }
 

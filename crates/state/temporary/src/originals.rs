@@ -59,6 +59,8 @@ impl Journal {
         };
         match original.provenance {
             _ if status.is_some() && !is_jobs => true,
+            // Each name that is delivered into a directory breaks its seal, and has one of its own.
+            _ if status.is_some_and(|it| it.is_dir()) => false,
             Provenance::Staged => !is_jobs && self.unsealed_after(path).is_none(),
             Provenance::LeftIn(attempt) => self.unsealed_after(path).is_none_or(|it| it < attempt),
             Provenance::Unknown => false,

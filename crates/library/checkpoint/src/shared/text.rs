@@ -36,6 +36,12 @@ impl<const N: usize> Text<N> {
         self.length += count;
     }
 
+    pub fn truncate(&mut self, length: usize) {
+        let length = length.min(self.length);
+        self.bytes[length..self.length].fill(0);
+        self.length = length;
+    }
+
     pub fn bytes(&self) -> &[u8] {
         &self.bytes[..self.length]
     }

@@ -10,6 +10,7 @@ mod gate;
 mod journal;
 mod keeper;
 mod ledger;
+mod links;
 mod placing;
 mod roots;
 mod saved;
@@ -31,6 +32,7 @@ pub use self::keeper::{
     ACCESS_LIST, ARRIVING, FOR_IMAGE, RELEASED, SET_ASIDE, UNSEEN_PID, lives_elsewhere,
 };
 pub use self::ledger::{Entry, LEDGER_NAME};
+pub use self::links::note_links;
 pub use self::placing::Unsealed;
 pub(crate) use self::roots::contain as is_temporary;
 pub use self::roots::{Site, environment};

@@ -191,8 +191,8 @@ impl TemporaryFiles {
             let is_linked = name.entry == Entry::Offered
                 && kind(&name.status).is_file()
                 && name.status.st_nlink > 1;
-            let may_follow =
-                !is_linked && (is_wanted || kind(&name.status).is_file() && !is_private);
+            let is_input = kind(&name.status).is_file() || kind(&name.status).is_symlink();
+            let may_follow = !is_linked && (is_wanted || is_input && !is_private);
             if let Some(left) = left.filter(|_| may_follow) {
                 (name.is_carried, room) = (true, left);
                 name.site = name.site.or_else(|| Site::around(&self.bytes[name.path.clone()]));
@@ -313,6 +313,10 @@ impl TemporaryFiles {
     /// carries stays on one node.
     pub fn each_pipe(&self, mut visit: impl FnMut(&[u8], bool)) -> Result<(), Failure> {
         let is_pipe = |path| {
+            // In a cloud, a look at a path that is not served would count as the program's, and fail the job.
+            if crate::has_moved() && !crate::identity::is_in_job(path) {
+                return true;
+            }
             let status = causeway_watch::lstat_unwatched(PathText::from_bytes(path).as_c_str());
             status.is_ok_and(|status| kind(&status) == FileType::Fifo)
         };
