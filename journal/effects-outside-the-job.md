@@ -29,7 +29,7 @@ The call that hands the filter's listener to the keeper is a `sendmsg`, so it ne
 
 A stream counts at its `connect`, since no rank has a socket open at a snapshot. For the same reason a client that keeps its socket gets no new snapshot, and needs `--may-repeat` to roll back at all.
 
-Not seen: `io_uring` in a cloud.
+The effects of `io_uring` would not be seen, so no watched rank has it, at home or in a cloud.
 
 ## What the job takes
 

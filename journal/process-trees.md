@@ -49,5 +49,4 @@ Its ranks start behind five kinds of wrapper, and have helpers in six shapes. Ea
 | A static relative, or one without `LD_PRELOAD` | It lacks the code. Refused |
 | Shared memory, an epoll or namespaces of a relative's own; job control's process groups | Not built. Refused |
 | A command whose parent has ended | It is outside the tree. A move waits for it or is refused |
-| A relative's parent-death signal | It is not carried |
 | Yama's `ptrace_scope` of 1 | Each process names its keeper as the ancestor of its tracers. The test kernel has no Yama, so that is untried |

@@ -74,7 +74,7 @@ leaves the call's number in the context, and a wrapper turns the restart back in
 **A pause.** A node can stop between the keeper's look at the timeline and its answer, and return after a rollback. So a look that took over 2 s is repeated. What remains
 is the few instructions between reading the clock and answering.
 
-**Queues.** `io_uring` and Linux's own AIO would carry writes past the filter. A watched process is told that the kernel lacks them.
+**Queues.** `io_uring` and Linux's own AIO would carry writes past the filter. A watched process is told that the kernel lacks them, and the library [stands in for AIO](bugs/a-snapshot-takes-asynchronous-io-from-a-home-rank.md).
 
 **A shared position.** The keeper is not told when a call ends. Two threads that write through one descriptor can both be let through at the same
 position, so the second is taken to reach as far as both together.

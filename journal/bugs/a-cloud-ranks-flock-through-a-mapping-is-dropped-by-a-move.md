@@ -1,6 +1,6 @@
 # A move drops the shared `flock` that a cloud rank holds through a mapping
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/images/a-cloud-ranks-flock-through-a-mapping-is-dropped-by-a-move`
 - Rank: 2 (model-labelled)
 - Group: survey
@@ -12,3 +12,4 @@
 - The tester's cause: crates/library/checkpoint/src/descriptors/locks.rs:174 reads `/proc/locks`, where a served file's locks never show.
 - The tester's remedy: ask the mount for the locks of each mapped file, as `Lock::of` does for descriptors.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause and fix: As the tester read. The mount now remembers which process locked each opening, and the survey asks it about each mapped file by an extended attribute. Opening the file to ask would have dropped the process's record locks at the `close`. The move is refused, as at home. See [the design](../states-of-a-process.md).

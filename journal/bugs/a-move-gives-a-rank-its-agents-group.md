@@ -1,6 +1,6 @@
 # A move or rollback silently gives a rank its agent's group again
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/images/a-move-gives-a-rank-its-agents-group`
 - Rank: 2 (model-labelled)
 - Group: survey
@@ -12,3 +12,4 @@
 - The tester's cause: crates/library/checkpoint/src/attributes.rs:36 holds no ids, groups or capabilities, and no survey compares them with the keeper's.
 - The tester's remedy: refuse a tree whose credentials differ from its keeper's, or restore them.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause and fix: As the tester read. The agent compares the ids, groups and capabilities of each thread in the tree with the keeper's, and refuses. Restoring them would work only under root, and a kept job may be resumed by other agents. See [the design](../states-of-a-process.md).

@@ -1,6 +1,6 @@
 # A move that a full target refuses makes the job's safe snapshot unusable
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/disks/a-move-refused-for-a-full-target-rules-out-the-rollback`
 - Rank: 2 (model-labelled)
 - Group: single
@@ -12,3 +12,4 @@
 - The tester's cause: crates/state/temporary/src/guard/recording.rs:304 reports a failed record of the arriving copy, which never ran, as the job's irreversible effect. Home's copy is barred too (read).
 - The tester's remedy: A copy that cannot record its arrival fails its own restore. Count effects only of copies that were let go.
 - Repeats at 953f10fe: 2 of 2; control right 1 of 1
+- Cause and fix: As the tester read. The keeper holds the call that it cannot record, ends the arriving copy, and gives the cause as that of a failed start. The job hears of no effect.

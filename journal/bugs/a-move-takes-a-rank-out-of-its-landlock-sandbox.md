@@ -1,6 +1,6 @@
 # A move or rollback silently takes a rank out of its Landlock sandbox
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/images/a-move-takes-a-rank-out-of-its-landlock-sandbox`
 - Rank: 2 (model-labelled)
 - Group: survey
@@ -12,3 +12,4 @@
 - The tester's cause: crates/library/checkpoint/src/survey.rs:110, `check_process`, knows only of seccomp. The new copy is a child of the keeper, with its rights.
 - The tester's remedy: note `landlock_restrict_self` in the library's `syscall` and the watch, and refuse.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause and fix: As the tester read. The library's `syscall` notes the call, and a child finds a wrapper's sandbox by counting how many more it can enter. Both refuse. See [the design](../states-of-a-process.md).

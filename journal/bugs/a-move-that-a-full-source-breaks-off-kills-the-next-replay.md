@@ -1,6 +1,6 @@
 # After a move home fails on a full scratch disk, the next replay is killed
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/disks/a-move-that-a-full-source-breaks-off-kills-the-next-replay`
 - Rank: 2 (model-labelled)
 - Group: single
@@ -12,3 +12,4 @@
 - The tester's cause: The broken move seems to leave the rank's newer files on its first node, where crates/state/temporary/src/left_behind.rs:111 takes them for files that stayed (read).
 - The tester's remedy: Remove what an arriving copy has placed whenever it never runs.
 - Repeats at 953f10fe: 3 of 3; control right 1 of 1
+- Cause and fix: The files that an image places are recorded as staged inputs until the copy runs, and the first node reported them so. Those of a copy that has never run now count as a rank's, in reports and in the census. They are not removed at the refusal, since one may have replaced the original.

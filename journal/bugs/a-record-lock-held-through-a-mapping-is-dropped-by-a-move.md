@@ -1,6 +1,6 @@
 # A move or rollback drops an open-file-description lock that a rank holds through a mapping
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/images/a-record-lock-held-through-a-mapping-is-dropped-by-a-move`
 - Rank: 2 (model-labelled)
 - Group: survey
@@ -12,3 +12,4 @@
 - The tester's cause: crates/library/checkpoint/src/descriptors/locks.rs:179 looks in `/proc/locks` only for `FLOCK` lines with its own pid. An `OFDLCK` has no pid.
 - The tester's remedy: have the library note each mapping whose opening holds a lock, at `mmap`, `flock` and `fcntl`.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause and fix: As the tester read. Any such lock on a file that the process maps as data refuses the move, since the kernel names no owner. Noting calls in the library would miss raw ones and inherited descriptors. Wrappers and children are now checked too. See [the design](../states-of-a-process.md).

@@ -1,6 +1,6 @@
 # A job whose shared memory is larger than its `ulimit -f` is suspended, and can never be resumed
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/images/a-suspended-job-under-a-file-size-limit-can-never-resume`
 - Rank: 2 (model-labelled)
 - Group: survey
@@ -12,3 +12,4 @@
 - The tester's cause: crates/library/checkpoint/src/process.rs:84 restores the limits before segments/window.rs:112 sizes the memfd that stands for anonymous memory.
 - The tester's remedy: restore the program's limits last, after files, segments and timers.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause and fix: As the tester read. The keeper gives the restorer the job's limits too, so a new copy first lifts them all to the target's hard limits, and sets the program's last. See [the design](../states-of-a-process.md).

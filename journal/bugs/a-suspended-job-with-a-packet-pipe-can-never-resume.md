@@ -1,6 +1,6 @@
 # A job with a packet-mode pipe is suspended, and can never be resumed
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/images/a-suspended-job-with-a-packet-pipe-can-never-resume`
 - Rank: 2 (model-labelled)
 - Group: survey
@@ -12,3 +12,4 @@
 - The tester's cause: crates/library/checkpoint/src/descriptors/saved.rs:481 reopens the pipe with `O_DIRECT`, which `open` refuses. The packets' bounds are not saved either (read).
 - The tester's remedy: set the flag by `F_SETFL` and carry the bounds. Have `suspend` try a restore before it ends the job.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause and fix: As the tester read. The flag is set by `F_SETFL`, and each packet is saved and written by itself. See [the design](../states-of-a-process.md).

@@ -1,6 +1,6 @@
 # A thread's own working directory is lost in a move or rollback, so it overwrites another's file
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/images/a-threads-own-working-directory-is-lost-in-a-move`
 - Rank: 2 (model-labelled)
 - Group: survey
@@ -12,3 +12,4 @@
 - The tester's cause: crates/library/checkpoint/src/thread.rs:114 makes every thread with `CLONE_FS | CLONE_FILES`, and only one directory is saved. A thread's own descriptor table goes the same way (read).
 - The tester's remedy: compare each thread's directory and descriptor table with the leader's (`kcmp`), and carry or refuse.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause and fix: As the tester read. A thread with a directory, descriptors, a namespace or a seccomp filter of its own refuses by name. See [the design](../states-of-a-process.md).

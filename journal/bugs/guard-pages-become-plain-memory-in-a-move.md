@@ -1,6 +1,6 @@
 # Guard pages made by `MADV_GUARD_INSTALL` become plain memory in a move or rollback
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/images/guard-pages-become-plain-memory-in-a-move`
 - Rank: 2 (model-labelled)
 - Group: survey
@@ -12,3 +12,4 @@
 - The tester's cause: crates/library/checkpoint/src/dump.rs:201 reads the pagemap's guard bit only to skip the page; nothing installs it again.
 - The tester's remedy: carry guard ranges in the image, and use `PROT_NONE` on a target that lacks them.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Cause and fix: As the tester read. `PAGEMAP_SCAN` finds them, and the new copy installs them, or takes all access from those pages where it cannot. See [the design](../states-of-a-process.md).

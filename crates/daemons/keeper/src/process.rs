@@ -377,7 +377,7 @@ impl Keeper {
         };
         let is_stopped = self.ending.is_some() && self.witness.has_stopped_command();
         if (may_stand == Some(false) || is_stopped) && !self.told.ending {
-            self.ending = Some(Ending::Stopped);
+            self.ending = Some(self.witness.forced_ending());
         } else if may_stand == Some(false) {
             self.has_killed_leftovers = true;
         }

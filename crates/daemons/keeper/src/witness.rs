@@ -18,6 +18,7 @@ use causeway_wire::{MemberId, Timeline};
 use rustix::event::EventfdFlags;
 use serde::{Deserialize, Serialize};
 
+use crate::Ending;
 use crate::pipes::Outputs;
 use crate::protocol::Channel;
 use crate::standing::Standing;
@@ -70,6 +71,8 @@ struct Shared {
     /// Its pid may then be another's.
     has_ended: AtomicBool,
     has_stopped: AtomicBool,
+    /// Why it was ended while it was being rebuilt.
+    arrival_failure: OnceLock<String>,
     has_raised_sigterm: AtomicBool,
     open_copies: Arc<OpenCopies>,
     has_outdated_copy: AtomicBool,
@@ -96,6 +99,7 @@ impl Witness {
             pid: 0.into(),
             has_ended,
             has_stopped,
+            arrival_failure: OnceLock::new(),
             has_raised_sigterm,
             open_copies: Arc::default(),
             has_outdated_copy: false.into(),
@@ -179,6 +183,11 @@ impl Witness {
         self.shared.has_stopped.load(Ordering::Relaxed)
     }
 
+    /// What its ending is called, if its keeper has brought that about.
+    pub fn forced_ending(&self) -> Ending {
+        self.shared.arrival_failure.get().cloned().map_or(Ending::Stopped, Ending::NotStarted)
+    }
+
     /// Whether one of its processes has sent itself a `SIGTERM`, as a handler does when it has done its work.
     pub fn has_raised_sigterm(&self) -> bool {
         self.shared.has_raised_sigterm.load(Ordering::Relaxed)
@@ -218,6 +227,10 @@ impl Shared {
 
     fn stop(&self, text: &str) {
         self.tell(Channel::Notice, text);
+        self.kill();
+    }
+
+    fn kill(&self) {
         let pid = self.pid.load(Ordering::Relaxed);
         assert!(pid > 0, "only a rank that has run is stopped");
         self.has_stopped.store(true, Ordering::Relaxed);
@@ -424,6 +437,12 @@ impl Observer {
     fn heed(&self, verdict: Result<(), Objection>) {
         match verdict {
             Ok(()) => {}
+            // The call is held for good, so the job has nothing to regret, and only this copy fails.
+            Err(Objection::Irreversible(cause)) if self.temporary.is_arriving() => {
+                self.shared.arrival_failure.get_or_init(|| cause);
+                self.shared.kill();
+                hold_caller()
+            }
             Err(Objection::Irreversible(cause)) => self.tell(Channel::Irreversible, &cause),
             Err(Objection::Stop(cause)) => self.stop(&format!("a moved rank is stopped: {cause}")),
         }

@@ -1,5 +1,7 @@
 //! `syscall`, through which Rust's, Perl's and Node's runtimes make some of their calls.
 
+mod queues;
+
 use std::arch::naked_asm;
 use std::ffi::c_long;
 
@@ -13,11 +15,15 @@ unsafe extern "C" fn syscall() {
         ".cfi_startproc",
         ".irp number, {}, {}, {}, {}, {}", "cmp edi, \\number", "je {stat}", ".endr",
         ".irp number, {}, {}, {}", "cmp edi, \\number", "je {clock}", ".endr",
+        ".irp number, {}, {}, {}, {}, {}", "cmp edi, \\number", "je {queue}", ".endr",
         "cmp edi, {confining}", "je {confine}",
         "jmp {other}",
         ".cfi_endproc",
         const NUMBERS[0], const NUMBERS[1], const NUMBERS[2], const NUMBERS[3], const NUMBERS[4],
         const clocks::NUMBERS[0], const clocks::NUMBERS[1], const clocks::NUMBERS[2],
+        const queues::NUMBERS[0], const queues::NUMBERS[1], const queues::NUMBERS[2],
+        const queues::NUMBERS[3], const queues::NUMBERS[4],
+        queue = sym queues::by_number,
         stat = sym by_number,
         clock = sym clocks::by_number,
         confining = const libc::SYS_landlock_restrict_self,

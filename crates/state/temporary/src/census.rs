@@ -9,7 +9,9 @@ use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use causeway_checkpoint::temporary::{Deed, Entry, Gate, INPUT_BYTES_MAX, LEDGER_NAME, Site};
+use causeway_checkpoint::temporary::{
+    Deed, Entry, Gate, INPUT_BYTES_MAX, JournalRecord, LEDGER_NAME, Site,
+};
 
 use crate::counted::{Counted, Kind, PathHash, links, seal, version};
 use crate::journal::{is_users, may_leave_node};
@@ -161,7 +163,7 @@ impl Writers {
         }
         this.of_names.retain(|path, _| !journal.is_untouched(path, began));
         journal.each(|record| {
-            if record.deed != Deed::Placed {
+            if journal.is_ranks(&record, path_of(record.path)) {
                 this.of_names.entry(path_of(record.path).into()).or_default().push(record.member);
             }
         });
@@ -175,6 +177,17 @@ impl Writers {
 }
 
 impl Journal {
+    /// Whether what has this record was not staged. An image brings back what was, but until its copy runs, the rank's
+    /// own files have the same record. They stay so if the move is broken off.
+    pub(crate) fn is_ranks(&self, record: &JournalRecord, path: &Path) -> bool {
+        let record = JournalRecord { path: path.as_os_str().as_bytes(), ..*record };
+        let is_its_file = |status: Metadata| !status.is_dir() && self.covers(&record, &status);
+        record.deed != Deed::Placed
+            || !record.has_run
+                && self.instances.is_empty()
+                && self.reach(path).symlink_metadata().is_ok_and(is_its_file)
+    }
+
     /// Whether a file that it has a record of is still there.
     pub fn has_files(&self) -> bool {
         let is_file =

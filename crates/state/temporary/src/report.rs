@@ -167,12 +167,16 @@ impl Journal {
     /// Says whether it is a directory.
     fn sight(&self, path: &Path, report: &mut Report) -> bool {
         let (name, status) = (PathHash::of(path), self.reach(path).symlink_metadata().ok());
-        let deed = match &status {
-            Some(status) => self.author(path, status).map(|record| record.deed),
-            None => self.read(path).as_deref().and_then(JournalRecord::parse).map(|it| it.deed),
+        let is_ranks = match &status {
+            Some(status) => self.author(path, status).is_some_and(|it| self.is_ranks(&it, path)),
+            None => {
+                let text = self.read(path);
+                text.as_deref()
+                    .and_then(JournalRecord::parse)
+                    .is_some_and(|it| it.deed != Deed::Placed)
+            }
         };
-        // What an image has only brought back is what was staged.
-        if deed.is_some_and(|deed| deed != Deed::Placed) {
+        if is_ranks {
             report.written.push(name);
         } else if let Some(status) = &status {
             let (found, is_users) = (Found::of(status), is_users(status));
