@@ -77,6 +77,10 @@ pub trait Target {
     /// streams, the job's limits and view of files, and a new ticket in `TICKET_VARIABLE`.
     async fn start(&self, passage: Passage, restorer: Restorer) -> io::Result<()>;
 
+    /// For a new copy that has ended without a word. Waits for its keeper's account, and gives the cause if that
+    /// could not start the copy, or has given it up.
+    async fn start_failure(&self, passage: Passage) -> Option<String>;
+
     /// Whether the rank's old copy still lives, as in a move and unlike in a rollback.
     fn is_move(&self) -> bool {
         true

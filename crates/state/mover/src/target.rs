@@ -249,17 +249,14 @@ impl Mover {
         match (delivered, &answer[..]) {
             (Ok(outcome), [READY]) => Ok(outcome),
             (Err(error), _) if !restorer_left(&error) => Err(error.into()),
-            (_, []) => {
-                tokio::time::sleep(KEEPERS_LEAD).await;
-                Err(Refusal::new("its new copy died on the target, perhaps for lack of memory"))
-            }
+            (_, []) => Err(match target.start_failure(passage).await {
+                Some(cause) => Refusal::new(format_args!("its new copy could not start: {cause}")),
+                None => Refusal::new("its new copy died on the target, perhaps for lack of memory"),
+            }),
             (_, reason) => Err(Refusal::new(String::from_utf8_lossy(reason))),
         }
     }
 }
-
-/// A keeper that could not start a copy knows why, and its refusal should come before a guess at the cause.
-const KEEPERS_LEAD: Duration = Duration::from_secs(1);
 
 async fn read_cause(socket: &ImageSocket) -> io::Result<Refusal> {
     let mut cause = Vec::new();

@@ -298,6 +298,15 @@ impl Copier {
         Ok(())
     }
 
+    /// See [`causeway_mover::Target::start_failure`].
+    pub async fn start_failure(&self, copy: CopyId) -> Option<String> {
+        let account = || match self.processes.table().get(&copy) {
+            Some(process) => process.has_ended().then(|| process.start_failure()),
+            None => Some(None),
+        };
+        self.scope.until(account).await
+    }
+
     pub async fn take_note(self: &Rc<Self>, copy: CopyId, note: &[u8]) -> Result<(), String> {
         let Note {
             input_offset,

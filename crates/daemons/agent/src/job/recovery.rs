@@ -338,6 +338,10 @@ impl Target for Restoring {
         self.recovery.copier.start_restorer(self.copy, image.attempt, restorer).await
     }
 
+    async fn start_failure(&self, _: Passage) -> Option<String> {
+        self.recovery.copier.start_failure(self.copy).await
+    }
+
     async fn replaced(&self) -> io::Result<(Vec<u64>, Vec<BootId>)> {
         self.recovery.setup.replaced().await.map(|it| (it.files.clone(), it.boots.clone()))
     }

@@ -76,6 +76,11 @@ impl Target for Arriving {
         job.copier.start_restorer(copy, passage.attempt, restorer).await
     }
 
+    async fn start_failure(&self, passage: Passage) -> Option<String> {
+        let copy = CopyId { member: passage.member, made_by: passage.attempt };
+        self.agent.find(passage.job)?.copier.start_failure(copy).await
+    }
+
     async fn take_note(&self, passage: Passage, note: Vec<u8>) -> Result<(), String> {
         let copy = CopyId { member: passage.member, made_by: passage.attempt };
         let job = self.expected(passage).await?;

@@ -38,6 +38,8 @@ pub struct Conditions {
     pub small_stacks: bool,
     /// This file is moved aside and made anew, just before the restorer starts.
     pub rotates: Option<&'static str>,
+    /// Its keeper starts nothing, and is slow to give this cause.
+    pub start_failure: Option<&'static str>,
 }
 
 pub struct Subject {
@@ -353,7 +355,16 @@ impl Target for Subject {
         Ok(())
     }
 
+    async fn start_failure(&self, _: Passage) -> Option<String> {
+        let cause = self.conditions.start_failure?;
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+        Some(cause.into())
+    }
+
     async fn start(&self, _: Passage, mut restorer: Restorer) -> io::Result<()> {
+        if self.conditions.start_failure.is_some() {
+            return Ok(());
+        }
         if self.conditions.other_kernel {
             restorer.image = with_other_vdso_layout(restorer.image.into())?.into();
         }

@@ -79,3 +79,14 @@ async fn a_moved_process_dies_with_its_restorer() {
     subject.signal(Signal::KILL);
     assert_eq!(std::io::Read::read(&mut subject.agent(), &mut [0]).unwrap(), 0);
 }
+
+#[tokio::test]
+async fn a_slow_keepers_cause_comes_before_any_guess_at_why_a_copy_ended() {
+    let mut subject = Subject::running("counter.c", &[]);
+    subject.conditions.start_failure = Some("cannot enter its namespaces");
+    subject.stage().await.unwrap();
+    let refusal = subject.prepare().await.unwrap_err().0;
+    assert_eq!(refusal, "its new copy could not start: cannot enter its namespaces");
+    subject.release();
+    subject.finish();
+}

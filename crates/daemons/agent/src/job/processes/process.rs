@@ -158,6 +158,11 @@ impl Process {
             .filter(|exit| self.link.is_none() && (self.finished || *exit != Exit::Code(0)))
     }
 
+    pub fn start_failure(&self) -> Option<String> {
+        let Some(Exit::NotStarted(cause)) = &self.ending else { return None };
+        Some(cause.clone())
+    }
+
     pub fn has_ended(&self) -> bool {
         self.ending.is_some()
     }
