@@ -34,4 +34,4 @@ The likely cause, not traced, is the kernel's: of two processes that create one 
 - An elastic job that loses its first rank fails if it had any standard input, even one that was wholly used.
 - An elastic job's ranks at home are [watched](../docs/undo.md#how-changes-are-seen), as those of a job with snapshots are. They pay for that, and lose `io_uring` and set-user-id programs.
 - A keeper does not know the node time-out. With one under 9 s, a rank without an agent runs on for the difference.
-- A node that is cut off from its relays, and still reaches a shared disk, runs on until it hears of its loss. `run` and `cancel` name it.
+- A node that is cut off from its relays, and still reaches a shared disk, runs on until it hears of its loss. `run` and `cancel` name it. Its changes to files [are now held](bugs/a-cut-off-nodes-rank-rewrites-a-result-after-the-job-has-succeeded.md).

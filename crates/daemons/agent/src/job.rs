@@ -92,6 +92,7 @@ impl LocalJob {
         let mount = Mount::new(&scope, &processes);
         let terminal = Terminal::new(&scope, &processes, &mount);
         let keepers = Keepers::new(&scope, &processes, &mount, &terminal);
+        scope.spawn(keepers.clone().tell_of_cuts());
         let ranks = Ranks::new(&scope, &processes, &mount, &terminal);
         let leases = Leases::new(&scope);
         let setup = Setup::new(&scope, &mount, &terminal, &leases);

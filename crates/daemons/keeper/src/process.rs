@@ -284,6 +284,7 @@ impl Keeper {
             ToKeeper::Confirm(pause) => {
                 self.witness.standing().iter().for_each(|it| it.confirm(pause))
             }
+            ToKeeper::CutOff => self.witness.standing().iter().for_each(|it| it.note_cut()),
             ToKeeper::Resume => self.stopped.iter_mut().for_each(Stopped::resume),
             ToKeeper::Kill => {
                 self.is_killed = true;

@@ -156,6 +156,8 @@ pub enum ToKeeper {
     Resume,
     /// The job still had this node after that [`FromKeeper::Paused`].
     Confirm(u32),
+    /// No relay answers this node, which to the job is the same as a pause.
+    CutOff,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

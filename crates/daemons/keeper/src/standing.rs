@@ -1,4 +1,4 @@
-//! Keeps a rank from changing files when its node has stood still, until the job says that it still has the node.
+//! Keeps a rank from changing files when its node has stood still or been cut off, until the job says that it still has the node.
 //!
 //! An elastic job goes on without a silent node, and has no undo journal by which to fence it.
 
@@ -32,6 +32,11 @@ impl Standing {
             pauses.count += u32::from(gap > PAUSE_MIN);
         }
         (pauses.confirmed < pauses.count).then_some(pauses.count)
+    }
+
+    pub fn note_cut(&self) {
+        let mut pauses = self.pauses.lock().unwrap();
+        pauses.count = pauses.count.max(pauses.confirmed + 1);
     }
 
     pub fn confirm(&self, pause: u32) {

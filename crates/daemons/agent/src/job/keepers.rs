@@ -16,6 +16,9 @@ use std::time::Duration;
 /// How long a starting agent waits for its keepers' tags. They renew lost sockets in a tenth of it.
 const RECALL_TIME_MAX: Duration = Duration::from_millis(2500);
 
+/// A busy node's relays seem silent for less. With the time to notice, it stays under the 3 s in which no node is given up.
+const CUT_MIN: Duration = Duration::from_millis(750);
+
 /// What running ranks' keepers know of the log. With an empty or old disk, an agent would otherwise
 /// believe a relay that has not heard of those ranks, and kill them.
 pub async fn recall_bookmarks(state: &State) -> std::io::Result<Vec<Bookmark>> {
@@ -121,6 +124,18 @@ impl Keepers {
             }
             job.processes.with(copy, |process| process.finish_writing(are_home));
         });
+    }
+
+    /// A node that no relay hears is given up, and may still reach the job's disk.
+    pub async fn tell_of_cuts(self: Rc<Self>) {
+        let mut reach = self.scope.node.mesh.reach();
+        let is_elastic = self.scope.replica().await.spec().settings.elastic;
+        while is_elastic && reach.wait_for(|it| it.relays.is_empty()).await.is_ok() {
+            let is_back = reach.wait_for(|it| !it.relays.is_empty());
+            if tokio::time::timeout(CUT_MIN, is_back).await.is_err() {
+                self.processes.tell_keepers(ToKeeper::CutOff);
+            }
+        }
     }
 
     /// This node's own copy of the log may be as old as the pause.
