@@ -220,6 +220,18 @@ impl ReadSet {
         let Ok(()) = self.absorb(later, take_writes);
     }
 
+    /// For an interval that began while ranks ran. A call that the `earlier` have recorded may have filled its name only
+    /// in this one, between two looks. Had there been no new interval, that would not count either.
+    pub fn allow_for_late_calls<R: Records>(&mut self, earlier: &mut R) -> Result<(), R::Error> {
+        for name in self.unsteady.clone() {
+            let was_free = self.answers_about(&name).any(|(_, first)| *first == Answer::Absent);
+            if was_free && earlier.original(&name)? == Some(Original::Absent) {
+                self.unsteady.remove(&name);
+            }
+        }
+        Ok(())
+    }
+
     /// The names that rule a rollback out. Nothing in or below one of the `feeds` does.
     pub fn changed(&self, replay: &impl Replay, feeds: &[PathBuf]) -> BTreeSet<PathBuf> {
         let counts = |name: &Path| !feeds.iter().any(|feed| name.starts_with(feed));

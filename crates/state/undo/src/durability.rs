@@ -26,8 +26,7 @@ pub fn note_lapse(interval: &Interval) -> io::Result<()> {
 
 /// For the snapshot that began this interval. `roots` are the job's directories, if this store has to see to them.
 pub fn sync_before(interval: &Interval, roots: &[PathBuf]) -> io::Result<()> {
-    let has = |interval: &Interval, name| interval.directory.join(name).exists();
-    if has(interval, SYNCED) {
+    if is_synced(interval) {
         return Ok(());
     }
     let store = interval.store();
@@ -36,8 +35,8 @@ pub fn sync_before(interval: &Interval, roots: &[PathBuf]) -> io::Result<()> {
         // A writer may be giving the records up.
         let (changed, has_notes) = (changed_in(earlier), earlier.has_notes());
         names.extend(if has_notes { changed? } else { changed.unwrap_or_default() });
-        let is_recorded = has_notes && !has(earlier, LAPSED);
-        if !is_recorded || has(earlier, SYNCED) {
+        let is_recorded = has_notes && !earlier.directory.join(LAPSED).exists();
+        if !is_recorded || is_synced(earlier) {
             is_all_recorded = is_recorded;
             break;
         }
@@ -62,6 +61,11 @@ pub fn sync_before(interval: &Interval, roots: &[PathBuf]) -> io::Result<()> {
     in_parallel(&Annexes::of(&store)?.links(interval), sync)?;
     disk::sync(&store.notice_path())?;
     note_synced(interval)
+}
+
+/// False if its snapshot was given up, or is still being taken.
+pub fn is_synced(interval: &Interval) -> bool {
+    interval.directory.join(SYNCED).exists()
 }
 
 pub fn note_synced(interval: &Interval) -> io::Result<()> {

@@ -14,7 +14,7 @@ use causeway_wire::Timeline;
 
 use crate::disk::{self, tolerate};
 use crate::identity::FileId;
-use crate::store::{Store, TRANSIT_PREFIX};
+use crate::store::{Store, TRANSIT_PREFIX, overtaken};
 
 const PASSAGE_PREFIX: &str = "passage-";
 
@@ -51,9 +51,7 @@ impl Passage {
 
     /// Comes before a change that cannot pass through. It fails once another console has begun a rollback.
     pub fn confirm(&self) -> io::Result<()> {
-        disk::look(&self.directory)?
-            .map(drop)
-            .ok_or_else(|| io::Error::other("the job has gone on meanwhile"))
+        disk::look(&self.directory)?.map(drop).ok_or_else(overtaken)
     }
 
     /// Replaces one of the store's files.

@@ -12,6 +12,7 @@ use crate::attributes::Attributes;
 use crate::clash::Clash;
 use crate::directory_times::DirectoryTime;
 use crate::disk::{self, Entry, in_parallel, tolerate};
+use crate::durability::is_synced;
 use crate::identity::{FileId, own_kernel};
 use crate::inputs::{self, Notes};
 use crate::interval::Interval;
@@ -182,6 +183,9 @@ impl Past {
         }
         files.retain(|(id, _)| !self.files.contains_key(id));
         let mut reads = inputs::read(interval, &keys)?;
+        if !is_synced(interval) {
+            let Ok(()) = reads.allow_for_late_calls(&mut self.reads);
+        }
         reads
             .edited
             .extend(files.iter().map(|(id, old)| (*id, old.shape.edited(old.name.clone()))));
@@ -405,10 +409,13 @@ pub fn merge(earlier: &Interval, later: &Interval, annexes: &Annexes) -> io::Res
         let linked = std::fs::hard_link(later.path(key), earlier.path(key));
         tolerate(io::ErrorKind::AlreadyExists, linked)
     };
-    let mut reads = inputs::read(later, &theirs)?;
+    let (mut notes, mut reads) = (Notes::new(earlier.clone()), inputs::read(later, &theirs)?);
+    if !is_synced(later) {
+        reads.allow_for_late_calls(&mut notes)?;
+    }
     let named = read_names(later, &theirs)?;
     reads.originals.extend(named.into_iter().map(|(was, name)| (name, was.into())));
-    Notes::new(earlier.clone()).absorb(&reads, |_| {
+    notes.absorb(&reads, |_| {
         theirs.iter().filter(|key| !knows(key) && !key.is_note()).try_for_each(take)
     })?;
     account.save(earlier, &earlier.keys()?)?;

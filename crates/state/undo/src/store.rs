@@ -33,6 +33,10 @@ const ASIDE_PREFIX: &str = "undone-";
 pub const TRANSIT_PREFIX: &str = "in-transit-";
 const REPLACED_PREFIX: &str = "replaced-";
 
+pub fn overtaken() -> io::Error {
+    io::Error::other("the job has gone on meanwhile")
+}
+
 /// What the console tells writers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Notice {
@@ -88,7 +92,7 @@ impl Store {
 
     pub fn confirm(&self, notice: Notice) -> io::Result<()> {
         let is_posted = Notice::read(&File::open(self.notice_path())?)? == Some(notice);
-        if is_posted { Ok(()) } else { Err(io::Error::other("the job has gone on meanwhile")) }
+        if is_posted { Ok(()) } else { Err(overtaken()) }
     }
 
     pub fn interval(&self, timeline: Timeline, snapshot: SnapshotId) -> Interval {
@@ -110,13 +114,32 @@ impl Store {
 
     /// Opens an interval, which a rollback or another console may have made.
     pub fn begin(&self, timeline: Timeline, snapshot: SnapshotId) -> io::Result<()> {
-        if self.intervals()?.0.iter().any(|interval| interval.timeline > timeline) {
-            return Err(io::Error::other("the job has gone on meanwhile"));
-        } else if !self.interval(timeline, snapshot).directory.exists() {
+        let is_later = |it: &Interval| (it.timeline, it.snapshot) > (timeline, snapshot);
+        self.require_none(is_later)?;
+        if !self.interval(timeline, snapshot).directory.exists() {
             self.draft(timeline, snapshot)?.publish()?;
         }
         boots::note(self)?;
-        self.post(Notice { timeline, snapshot: Some(snapshot) })
+        self.post_in_time(Notice { timeline, snapshot: Some(snapshot) }, is_later)
+    }
+
+    fn require_none(&self, is_later: impl Fn(&Interval) -> bool) -> io::Result<()> {
+        if self.intervals()?.0.iter().any(is_later) { Err(overtaken()) } else { Ok(()) }
+    }
+
+    /// Fails if an interval `is_later`. A console that is paused and replaced just after that check puts its successor's
+    /// notice back. Writers may have gone by the wrong one for a moment, so no rollback can then pass the open interval.
+    pub fn post_in_time(
+        &self,
+        notice: Notice,
+        is_later: impl Fn(&Interval) -> bool,
+    ) -> io::Result<()> {
+        self.require_none(&is_later)?;
+        self.post(notice)?;
+        let Some(open) = self.intervals()?.0.pop().filter(is_later) else { return Ok(()) };
+        open.mark_damaged()?;
+        self.post(Notice { timeline: open.timeline, snapshot: Some(open.snapshot) })?;
+        Err(overtaken())
     }
 
     /// That of a rollback which has not been committed, and the interval that has it.
@@ -220,5 +243,26 @@ impl Store {
     pub fn names(&self) -> io::Result<Vec<OsString>> {
         let directory = OwnDirectory::open(&self.directory)?;
         directory.path().read_dir()?.map(|entry| Ok(entry?.file_name())).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replaced_consoles_notice_does_not_stand() {
+        let root = tempfile::tempdir().unwrap();
+        let (store, timeline) = (Store { directory: root.path().join("store") }, Timeline(1));
+        store.make().unwrap();
+        (1..=2).for_each(|it| store.begin(timeline, SnapshotId(it)).unwrap());
+        let open = store.interval(timeline, SnapshotId(2));
+
+        assert!(store.begin(timeline, SnapshotId(1)).is_err());
+        assert!(!open.is_over() && open.has_canaries().unwrap());
+
+        let late = Notice { timeline, snapshot: None };
+        assert!(store.post_in_time(late, |_| store.confirm(late).is_ok()).is_err());
+        assert!(!open.is_over() && !open.has_canaries().unwrap());
     }
 }

@@ -214,7 +214,7 @@ impl Noter {
     /// interval has changed.
     fn refresh(&self) -> io::Result<()> {
         if self.needs_open_interval && self.notes.interval.is_over() {
-            Err(io::Error::other("the job has gone on meanwhile"))
+            Err(crate::store::overtaken())
         } else if self.is_local {
             Ok(())
         } else {

@@ -32,9 +32,14 @@ struct Fence {
 }
 
 impl Fence {
-    fn raise(stores: &[Store], timeline: Timeline) -> io::Result<Self> {
+    fn raise(stores: &[Store], timeline: Timeline, snapshot: SnapshotId) -> io::Result<Self> {
         let open = |store: &Store| {
-            let posted = store.post(Notice { timeline, snapshot: None });
+            let posted = match is_due(store, (timeline, snapshot)) {
+                true => store.post_in_time(Notice { timeline, snapshot: None }, |it| {
+                    it.timeline >= timeline
+                }),
+                false => Ok(()),
+            };
             posted
                 .and_then(|()| Passage::open(store, timeline))
                 .map_err(explain("write in", &store.directory))
@@ -69,7 +74,7 @@ impl Journal {
     pub fn roll_back(&self, timeline: Timeline, snapshot: SnapshotId) -> io::Result<Undone> {
         let mut undone = Undone::default();
         if self.stores.iter().any(|store| is_due(store, (timeline, snapshot))) {
-            let fence = Fence::raise(&self.stores, timeline)?;
+            let fence = Fence::raise(&self.stores, timeline, snapshot)?;
             for target in self.unfinished()?.into_iter().chain([(timeline, snapshot)]) {
                 self.go_back(&fence, target, &mut undone)
                     .map_err(|error| self.explain_stop(error))?;

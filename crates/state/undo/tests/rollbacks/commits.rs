@@ -170,3 +170,24 @@ fn the_journal_gives_way_when_a_record_meets_the_users_quota() {
     job.outside("! ls .causeway-job-*/0-1/kept-*");
     assert!(job.roll_back(1).is_err());
 }
+
+#[test]
+fn a_call_that_runs_only_after_a_spoilt_snapshots_mark_is_the_jobs_own() {
+    for is_merged in [false, true] {
+        let mut job = Job::in_memory("true");
+        let (maker, looker, name) = (Rank::of(&job), Rank::of(&job), job.at("new"));
+        let look = || looker.1.note_seen(&name, Question::Kind, Seen::Unknown).unwrap();
+        maker.call(Call::Create(name.clone()), || {
+            job.mark(2);
+            look();
+            fs::write(&name, "")
+        });
+        look();
+        drop((maker, looker));
+        job.mark(3);
+        if is_merged {
+            job.journal.keep_only(&[1, 3].map(SnapshotId).into()).unwrap();
+        }
+        assert_eq!(job.roll_back(1), Ok(()));
+    }
+}

@@ -3,11 +3,13 @@
 
 use std::fs::{self, File};
 use std::io::Read;
+use std::process::Command;
 
 use causeway_wire::SnapshotId;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
+use rustix::fs::Mode;
 
 use crate::job::Job;
 
@@ -37,12 +39,45 @@ const ARCHIVING: [&str; 6] = [
 ];
 const MEDDLING: [&str; 3] = ["echo mine >> $1", "echo mine > new; mv new $1", "chmod 600 $1"];
 
+/// Set where the job and its console have no privilege over files, and share a group with a colleague.
+const AS_USER: &str = "CAUSEWAY_TEST_AS_USER";
+
+/// Who may lack the right.
+fn by_colleague(deed: &str) -> String {
+    format!("setpriv --reuid 61009 bash -c '{deed}; true'")
+}
+
+#[test]
+fn so_it_does_for_a_user_whose_outsider_is_a_colleague() {
+    // Otherwise the test below has no privilege already, and there can be no colleague.
+    if !rustix::process::geteuid().is_root() {
+        return;
+    }
+    let switching = "+setuid,+setgid";
+    let run = Command::new("setpriv")
+        .args(["--reuid=61001", "--regid=61010", "--clear-groups"])
+        .args(["--inh-caps", switching, "--ambient-caps", switching])
+        // The user may not reach this program by its path.
+        .args(["/proc/self/fd/0", "a_replay_ends_as_an_undisturbed_run_does"])
+        .stdin(File::open("/proc/self/exe").unwrap())
+        .envs([(AS_USER, "1"), ("TMPDIR", "/tmp")])
+        .output()
+        .unwrap();
+    let text = String::from_utf8_lossy(&[run.stdout, run.stderr].concat()).into_owned();
+    assert!(text.contains("ok. 1 passed"), "{text}");
+}
+
 #[test]
 fn a_replay_ends_as_an_undisturbed_run_does_whatever_an_outsider_has_done() {
-    for seed in 0..40 {
+    let has_colleague = std::env::var_os(AS_USER).is_some();
+    if has_colleague {
+        rustix::process::umask(Mode::WOTH);
+    }
+    for seed in if has_colleague { 40..60 } else { 0..40 } {
         let (mut random, mut job, mut steps) =
             (StdRng::seed_from_u64(seed), Job::new(SETUP), STEPS);
         steps.shuffle(&mut random);
+        job.outside("chmod 775 .");
         let writers = Vec::from_iter(
             steps[..6].chunks(3).map(|it| Vec::from_iter(it.iter().map(|it| it.0)).join("; ")),
         );
@@ -64,12 +99,16 @@ fn a_replay_ends_as_an_undisturbed_run_does_whatever_an_outsider_has_done() {
             }
             if random.random_bool(0.7) {
                 let deed = format!("set {name}; {}", ARCHIVING.choose(&mut random).unwrap());
+                let deed =
+                    if has_colleague && random.random() { by_colleague(&deed) } else { deed };
                 job.outside(&deed);
                 story += &format!("\n{deed}");
             }
         }
         let meddling = MEDDLING.choose(&mut random).filter(|_| seed % 4 == 0);
-        meddling.inspect(|deed| job.outside(&format!("set {}; {deed}", steps[0].1)));
+        if let Some(deed) = meddling.map(|deed| format!("set {}; {deed}", steps[0].1)) {
+            job.outside(&if has_colleague { by_colleague(&deed) } else { deed });
+        }
         let undisturbed = job.tree();
 
         if let Err(cause) = job.roll_back(1) {
