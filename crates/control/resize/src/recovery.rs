@@ -40,7 +40,7 @@ pub async fn abandon(
     let ranks = job.map().seats().iter().filter(|seat| domains.contains(&seat.node.domain()));
     let released = NodeList::new(nodes.map(|&node| (node, job.node_name(node).to_owned())));
     let ranks = ranks.count();
-    report.plan_abandonment(ranks, released);
+    report.plan_abandonment(ranks, released, job.spec().settings.elastic);
     if ranks > 0
         && let Some(cause) = find_obstacle(client, job, &domains).await
     {

@@ -157,10 +157,10 @@ impl Report {
     }
 
     /// The leader chooses where these ranks restart.
-    pub fn plan_abandonment(&mut self, ranks: usize, released_nodes: NodeList) {
+    pub fn plan_abandonment(&mut self, ranks: usize, released_nodes: NodeList, is_elastic: bool) {
         let summary = Summary { ranks, released_nodes, ..Summary::default() };
         if !self.json {
-            summary.print("roll back, and restart");
+            summary.print(if is_elastic { "give up" } else { "roll back, and restart" });
         }
         self.plan = Some(summary);
     }

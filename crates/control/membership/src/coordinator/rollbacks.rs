@@ -11,7 +11,7 @@ use super::decide::clip;
 use crate::ending::SIGTERM;
 use crate::planted::{Bug, planted};
 use crate::{
-    Attempt, Blame, Cause, Exit, Finding, Job, NodeEntry, NodeInfo, Protect, Rollback,
+    Attempt, Blame, Cause, Exit, Finding, Incarnation, Job, NodeEntry, NodeInfo, Protect, Rollback,
     RollbackPlan, RollbackStep, Snapshot, Token,
 };
 
@@ -260,11 +260,12 @@ pub(super) fn plan<'a>(
     Ok(RollbackPlan { snapshot: snapshot.id, lost, failed, moves, targets, cause, token })
 }
 
-/// Completes the plan's targets with the agents that its snapshot does not know.
-pub(super) fn with_restorers<'a>(
+/// Completes the plan's targets with the agents that its snapshot does not know. One that is cut off is taken
+/// to be in its last life: with none named, the whole rollback would have to begin again.
+pub(super) fn with_restorers(
     job: &Job,
     mut plan: RollbackPlan,
-    live: impl Fn(NodeId) -> Option<&'a NodeInfo>,
+    life: impl Fn(NodeId) -> Option<Incarnation>,
 ) -> RollbackPlan {
     let sets = job.snapshot(plan.snapshot).into_iter().flat_map(|snapshot| snapshot.sets.iter());
     let owners = sets.map(|set| (set.owner, set.incarnation));
@@ -274,9 +275,9 @@ pub(super) fn with_restorers<'a>(
     let moves = job.attempt().into_iter().flat_map(Attempt::moves).chain(&plan.moves);
     let mut nodes = &BTreeSet::from_iter(seated.chain(moves.map(|&(_, node)| node))) & job.hosts();
     plan.lost.iter().for_each(|node| _ = nodes.remove(node));
-    let unknown =
-        nodes.into_iter().filter_map(live).filter(|it| known.get(&it.id) != Some(&it.incarnation));
-    plan.targets.extend(unknown.map(NodeEntry::from));
+    let entry = |id| Some(NodeEntry { id, name: job.node_name(id).into(), incarnation: life(id)? });
+    let entries = nodes.into_iter().filter_map(entry);
+    plan.targets.extend(entries.filter(|it| known.get(&it.id) != Some(&it.incarnation)));
     plan
 }
 
@@ -374,7 +375,10 @@ impl Coordinator {
             plan => plan,
         };
         let plan = plan.map(|plan| {
-            with_restorers(job, plan, |node| self.domains.node(node, self.vigil.now()))
+            with_restorers(job, plan, |node| {
+                let live = self.domains.node(node, self.vigil.now());
+                live.map(|it| it.incarnation).or_else(|| self.domains.last_life(node))
+            })
         });
         Some(plan.map_err(|impasse| impasse.to_string()))
     }

@@ -158,7 +158,7 @@ impl State {
         let dead = if let Some(Event::Died(dead)) = deaths { &dead[..] } else { &[] };
         let plan = plan(self.job(), loss(self.job(), ballot, lost, dead)?, usable);
         let plan = plan
-            .map(|plan| with_restorers(self.job(), plan, find))
+            .map(|plan| with_restorers(self.job(), plan, |node| Some(find(node)?.incarnation)))
             .map_err(|impasse| impasse.to_string());
         Some(Event::Protect(plan.map_or_else(Protect::Shelve, Protect::RollBack)))
     }
