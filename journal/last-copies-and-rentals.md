@@ -35,4 +35,12 @@ The first version asked for *usable* neighbours, and so never gave way in a `shr
 Eight seeds of `--offers` made no progress. A request for a snapshot starved where each snapshot outlasted the period, since the clock was asked first.
 And `supply` took a machine whose stop was unconfirmed for one that an operator had set aside. All eight pass now, but any change reshuffles seeds, and the two that lacked a spare were not traced.
 Of 40,000 new seeds from 100,000 on, none stalled. Three rolled back once too often, because a new leader planned before it had heard every domain, which it now waits for.
-Two, 118737 and 119990, rented three machines on an offer of two. They are not traced. Our guess is a `grow` that raises the limit to the nodes in use, which the check does not allow for.
+Two, 118737 and 119990, rented three machines on an offer of two. A `grow` had raised its limit to the nodes in use, which it no longer does.
+
+The simulated commands then got the real ones' steps: a claim before each start, `RentAhead`, stops that fail, and `shrink`. They are killed between any two, and machines get notices. Of the first 9,500 seeds five failed:
+
+| Seeds | Cause | Now |
+|---|---|---|
+| 1021, 2266, 5342 | [A second failed stop passed for an operator's drain](bugs/a-machine-runs-for-good-after-two-failed-stops.md) | Fixed |
+| 2958 | A rollback that was planned in a cut named no agent on the far side, and so began again after it | It names the last that was heard |
+| 8755 | Seven queued spawns take about 14 s each, with a snapshot before each, where 10% of the records on a chain of nodes are lost. The job advances, but misses the limit of 90 s | Still fails |

@@ -27,6 +27,8 @@ pub struct Cloud {
     /// The machines that are paid for, by which job, and when each is up.
     rented: BTreeMap<NodeId, (JobId, Duration)>,
     pub off: BTreeSet<NodeId>,
+    /// When the cloud takes each of these back, unless its agent has heard before that it is free.
+    pub notices: BTreeMap<NodeId, Duration>,
 }
 
 impl Cloud {
@@ -63,6 +65,21 @@ impl Context {
     pub fn switch_off(&mut self, node: NodeId) {
         self.trace(|| format!("{node:?} is stopped"));
         self.cloud.rented.remove(&node);
+        self.check_dispensable(node);
+    }
+
+    /// The machine goes at once, as after `drain --self`.
+    pub fn hear_vacated(&mut self, node: NodeId) {
+        let now = self.agenda.now;
+        if let Some(end) = self.cloud.notices.get_mut(&node).filter(|end| **end > now) {
+            *end = now;
+            self.trace(|| format!("{node:?} is called free"));
+            self.checks.summary.vacated += 1;
+            self.check_dispensable(node);
+        }
+    }
+
+    fn check_dispensable(&mut self, node: NodeId) {
         if self.checks.jobs().any(|job| job.held_nodes().contains(&node)) {
             self.checks.fail(format!("{node:?} is stopped while a job holds it"));
         }
@@ -81,6 +98,22 @@ impl Context {
             self.checks.fail(format!("{node:?} is stopped, and {loss}"));
         }
     }
+
+    /// A machine that has been taken back is paid for until it is stopped.
+    fn serve_notice(&mut self, node: NodeId) {
+        let now = self.agenda.now;
+        let Some((_, up)) = self.cloud.rented.get_mut(&node).filter(|(_, up)| now >= *up) else {
+            return;
+        };
+        match self.cloud.notices.get(&node) {
+            Some(&end) if now >= end => *up = Duration::MAX,
+            None if !self.is_calm && self.agenda.chance(0.01) => {
+                self.cloud.notices.insert(node, now + self.agenda.up_to(30_000));
+                self.trace(|| format!("{node:?} has notice"));
+            }
+            _ => {}
+        }
+    }
 }
 
 impl World {
@@ -91,6 +124,7 @@ impl World {
         }
         for id in self.context.cloud.machines.clone() {
             let context = &mut self.context;
+            context.serve_notice(id);
             let is_up =
                 context.cloud.rented.get(&id).is_some_and(|&(_, up)| context.agenda.now >= up);
             if is_up && context.cloud.off.remove(&id) {
@@ -100,6 +134,7 @@ impl World {
                 context.checks.see_outage(id, Duration::from_secs(3600));
                 context.network.crash(id.0, &mut context.agenda);
                 context.archives.wipe(id);
+                context.cloud.notices.remove(&id);
                 self.nodes.entry(id).and_modify(|node| node.lose_power(context));
             }
         }

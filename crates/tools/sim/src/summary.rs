@@ -53,6 +53,9 @@ pub struct Summary {
     /// Machines that were started for standing offers, and moves that took nodes from those offers.
     pub starts: u64,
     pub widenings: u64,
+    /// Commands that were killed between two steps, and machines under notice that were called free.
+    pub interruptions: u64,
+    pub vacated: u64,
     pub delivered: u64,
     pub returned: u64,
     /// Frames that a real link carried.
@@ -70,7 +73,7 @@ impl Summary {
         add!(runs events time faults done refused pending spawns deaths delivered returned linked finished ended_early);
         add!(snapshots rollbacks rollbacks_over_spawns second_losses consoles_replaced);
         add!(revived shelved suspended);
-        add!(starts widenings);
+        add!(starts widenings interruptions vacated);
         add!(moves_by_snapshot moves_by_rollback redirections);
         self.costs.extend(other.costs);
     }

@@ -1,4 +1,4 @@
-//! Standing offers under random faults, with controllers that are killed and machines that never come.
+//! Standing offers under random faults, with controllers that are killed, and machines that never come or have notice.
 
 use causeway_sim::{Scenario, sweep};
 
@@ -10,6 +10,12 @@ fn standing_offers_are_met_and_never_rent_too_much_or_for_too_long() {
         [],
         "replay with `cargo run -p causeway-sim -- --offers --seed N --trace`"
     );
-    let reached = [summary.starts, summary.widenings, summary.rollbacks];
+    let reached = [
+        summary.starts,
+        summary.widenings,
+        summary.rollbacks,
+        summary.interruptions,
+        summary.vacated,
+    ];
     assert!(reached.iter().all(|&count| count > 50), "{summary:?}");
 }

@@ -1,5 +1,7 @@
-//! What tends one job's standing offer: `grow`, the console's part and the supplier, in one process that may be
-//! killed at any moment. It has one request open at a time.
+//! What tends one job's standing offer: `grow`, `shrink`, the console's part and the supplier, in one process that
+//! may be killed at any moment, and above all between two steps. It has one request open at a time.
+
+mod switching;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -10,10 +12,11 @@ use causeway_membership::messages::{Link, ProtectionRequest, Reply, Request};
 use causeway_membership::timing::TICK;
 use causeway_membership::{
     Aim, Amendment, DomainView, Job, Keeping, OfferEvent, OfferView, Outcome, Requester, Resize,
-    Switch, Switched, Terms, Token,
+    Switch, Terms, Token,
 };
 use causeway_wire::{Change, HostId, JobId, MemberId, NodeId};
 use rand::Rng;
+use rand::seq::IteratorRandom;
 
 use super::{Host, typed};
 use crate::cloud::{BOOT_TIME_MAX, CLOUD};
@@ -21,6 +24,9 @@ use crate::network::Wire;
 use crate::world::Context;
 
 const GATHERING_TIME: Duration = Duration::from_secs(10);
+
+/// Of being killed just before, and just after, acting on the answer to a request that has changed the log.
+const DEATH_CHANCE: f64 = 0.04;
 
 pub struct Controller {
     id: HostId,
@@ -34,6 +40,9 @@ pub struct Controller {
     /// What the open resize is for.
     openings: Option<Openings>,
     gathering_since: Option<Duration>,
+    starts: Vec<switching::Start>,
+    /// The start that is a `grow`'s.
+    growing: Option<Token>,
     /// When it last found that the job had all that the offer can give.
     pub content_at: Option<Duration>,
     /// The job has ended, and its machines are stopped.
@@ -55,6 +64,8 @@ impl Controller {
             seen,
             openings,
             gathering_since: None,
+            starts: Vec::new(),
+            growing: None,
             content_at,
             is_done,
         }
@@ -65,13 +76,36 @@ impl Controller {
         context.network.post(self.id, output.posts, Wire::FromCommand, &mut context.agenda);
         for (_, reply) in output.replies {
             let request = self.requests.pop_front().expect("only a request is answered");
+            let is_step = matches!(
+                request,
+                Request::BeginSwitching(..)
+                    | Request::EndSwitching(..)
+                    | Request::Resize(..)
+                    | Request::Offer(_, Some(_))
+            );
+            if is_step && self.dies(context) {
+                return;
+            }
             match reply {
                 // A decision rests on all the answers before it.
                 Err(_) | Ok(Reply::Error(_)) => self.requests.push_front(request),
                 Ok(reply) => self.hear(request, reply, context, now),
             }
+            if is_step && self.dies(context) {
+                return;
+            }
             self.ask(context, now);
         }
+    }
+
+    fn dies(&self, context: &mut Context) -> bool {
+        let dies = !context.is_calm && context.agenda.chance(DEATH_CHANCE);
+        if dies {
+            context.trace(|| format!("the controller of {} is killed between two steps", self.job));
+            context.checks.summary.interruptions += 1;
+            context.network.crash(self.id, &mut context.agenda);
+        }
+        dies
     }
 
     fn ask(&mut self, context: &mut Context, now: Duration) {
@@ -95,17 +129,18 @@ impl Controller {
                 self.decide(view.as_deref(), context, now)
             }
             (Request::Offer(_, Some(OfferEvent::Rent(_, nodes))), Reply::Offer(Some(view))) => {
-                nodes
-                    .intersection(&view.offer.rented)
-                    .for_each(|&at| context.switch_on(at, self.job));
+                self.claim(Switch::Start, &(&nodes & &view.offer.rented), context);
             }
-            (Request::BeginSwitching(token, _, asked), Reply::Nodes(stopped)) => {
-                stopped.iter().for_each(|&node| context.switch_off(node));
+            (Request::Offer(_, Some(OfferEvent::RentAhead(nodes))), _) => {
+                let token = self.growing.expect("only a `grow` rents ahead");
+                self.start_rented(token, nodes, context, now);
+            }
+            (Request::BeginSwitching(token, Switch::Start, _), Reply::Nodes(granted)) => {
+                self.start_claimed(token, granted.into_iter().collect(), context, now);
+            }
+            (Request::BeginSwitching(token, Switch::Stop, asked), Reply::Nodes(granted)) => {
+                self.stop_claimed(token, granted, context);
                 self.supply.stop_ended(asked.iter().map(|&(node, _)| node), now);
-                let returned = OfferEvent::Return(stopped.iter().copied().collect());
-                let switched = Switched { stopped, untouched: Vec::new() };
-                self.requests.push_back(Request::EndSwitching(token, switched));
-                self.log(returned);
             }
             (_, Reply::Outcome(outcome)) => match (self.openings.take(), outcome) {
                 (Some(openings), Outcome::Done { epoch, stall }) => {
@@ -123,16 +158,18 @@ impl Controller {
     fn decide(&mut self, view: Option<&OfferView>, context: &mut Context, now: Duration) {
         let job = self.seen.0.clone().expect("it is asked for first");
         self.gather(&job, context);
-        let is_over = job.is_closed() && job.shelved().is_empty();
+        let domain = self.seen.1.iter().find(|it| it.id == CLOUD).expect("all are listed").clone();
+        self.finish_starts(&job, &domain, context, now);
+        self.leave(&job, &domain, view, context);
+        let is_over = self.starts.is_empty() && job.is_closed() && job.shelved().is_empty();
         let Some(view) = view else {
             (self.is_done, self.content_at) = (is_over, Some(context.agenda.now));
-            return self.grow(&job, context);
+            return self.grow(&job, &domain, context);
         };
         self.is_done = is_over && view.offer.rented.is_empty();
         if view.offer.supplier != Some(self.id) {
             return self.log(OfferEvent::Supply(self.id));
         }
-        let domain = self.seen.1.iter().find(|it| it.id == CLOUD).expect("all are listed").clone();
         let machine = |&id: &NodeId| (id, Machine::of(id, &[id], &domain, view));
         let machines = BTreeMap::from_iter(context.cloud.machines.iter().map(machine));
         if domain.lists_all_nodes {
@@ -140,11 +177,11 @@ impl Controller {
             if !orders.start.is_empty() {
                 self.log(OfferEvent::Rent(self.id, orders.start));
             }
-            if !orders.stop.is_empty() {
-                let named = orders.stop.iter().map(|&node| (node, format!("{node:?}"))).collect();
-                let token = Token(context.agenda.random.random());
-                self.requests.push_back(Request::BeginSwitching(token, Switch::Stop, named));
-            }
+            self.claim(Switch::Stop, &orders.stop, context);
+        }
+        if view.offer.terms.is_empty() && view.offer.rented.is_empty() && context.agenda.chance(0.1)
+        {
+            return self.grow(&job, &domain, context);
         }
         if view.epoch != job.epoch() {
             return;
@@ -159,7 +196,7 @@ impl Controller {
             return self.widening.declined(openings);
         }
         self.openings = Some(openings);
-        self.resize(&job, moves, None);
+        self.resize(&job, moves, Vec::new(), None);
     }
 
     /// Frees the machines of a shelved job. If a fault has left it incomplete, its user would cancel it.
@@ -178,12 +215,55 @@ impl Controller {
         self.requests.push_back(Request::Protect(self.job, ProtectionRequest::Keep(keeping)));
     }
 
-    /// Puts one rank in the cloud, and leaves the rest to the offer.
-    fn grow(&mut self, job: &Job, context: &mut Context) {
-        if context.is_calm || job.ending().is_some() {
+    /// Takes the job off the machines that have had notice, and now and then out of the cloud.
+    fn leave(
+        &mut self,
+        job: &Job,
+        cloud: &DomainView,
+        view: Option<&OfferView>,
+        context: &mut Context,
+    ) {
+        let is_shrink = !context.is_calm && context.agenda.chance(0.01);
+        let is_warned = |id: &NodeId| cloud.nodes.iter().any(|it| it.id == *id && it.is_drained);
+        let is_left = |id: &NodeId| id.domain() == CLOUD && (is_shrink || is_warned(id));
+        let left = Vec::from_iter(job.hosts().iter().copied().filter(is_left));
+        if left.is_empty() || job.ending().is_some() {
             return;
         }
-        let first = context.scenario.node_ids().into_iter().find(|node| node.domain() == CLOUD);
+        let stock = view.and_then(|view| view.stocks.get(&CLOUD)).filter(|_| !is_shrink);
+        let spare = stock.and_then(|stock| Some(stock.idle.first()?.id));
+        let target = spare.unwrap_or(context.scenario.node_ids()[0]);
+        let movers = job.map().seats().iter().filter(|seat| left.contains(&seat.node));
+        let moves = movers.map(|seat| (seat.member, target)).collect();
+        self.resize(job, moves, left, is_shrink.then(|| Amendment::Fix([CLOUD].into())));
+    }
+
+    /// Begins with a machine that it starts, or with a node that is always on.
+    fn grow(&mut self, job: &Job, cloud: &DomainView, context: &mut Context) {
+        if context.is_calm || job.ending().is_some() || self.growing.is_some() {
+            return;
+        }
+        let is_off =
+            |id: &NodeId| !cloud.uses.contains_key(id) && cloud.nodes.iter().all(|it| it.id != *id);
+        let off = context.cloud.machines.iter().copied().filter(is_off);
+        if let Some(machine) = off.choose(&mut context.agenda.random)
+            && context.agenda.chance(0.5)
+        {
+            self.growing = Some(self.claim(Switch::Start, &[machine].into(), context));
+        } else {
+            let first = context.scenario.node_ids().into_iter().find(|node| node.domain() == CLOUD);
+            self.grow_onto(job, first.expect("each domain has a node"), BTreeSet::new(), context);
+        }
+    }
+
+    /// Puts one rank in the cloud, and leaves the rest to the offer.
+    fn grow_onto(
+        &mut self,
+        job: &Job,
+        node: NodeId,
+        started: BTreeSet<NodeId>,
+        context: &mut Context,
+    ) {
         let (limit, random) = (context.cloud.limit, &mut context.agenda.random);
         let terms = Terms {
             limit: Some(limit),
@@ -193,16 +273,22 @@ impl Controller {
             ..Terms::default()
         };
         let (terms, burst) = ([(CLOUD, terms)].into(), Duration::from_secs(3600));
-        let moves = vec![(job.map().seats()[0].member, first.expect("each domain has a node"))];
-        self.resize(job, moves, Some(Amendment::Stand { terms, burst, started: BTreeSet::new() }));
+        let moves = Vec::from_iter(job.map().seats().first().map(|seat| (seat.member, node)));
+        self.resize(job, moves, Vec::new(), Some(Amendment::Stand { terms, burst, started }));
     }
 
-    fn resize(&mut self, job: &Job, moves: Vec<(MemberId, NodeId)>, amendment: Option<Amendment>) {
+    fn resize(
+        &mut self,
+        job: &Job,
+        moves: Vec<(MemberId, NodeId)>,
+        release: Vec<NodeId>,
+        amendment: Option<Amendment>,
+    ) {
         let resize = Resize {
             base: job.epoch(),
             offer: moves.iter().map(|&(_, node)| node).collect(),
             change: Change::Move(moves),
-            release: Vec::new(),
+            release,
             deadline: Duration::from_secs(30),
             amendment,
             by_snapshot: true,

@@ -409,9 +409,16 @@ impl Node {
         for (_, rejection) in output.rejected {
             checks.fail(format!("{:?} rejects a relay: {rejection}", self.id));
         }
+        if output.is_vacated {
+            context.hear_vacated(self.id);
+        }
         if output.is_changed {
             self.bookmark = follower.bookmark();
-            follower.jobs().into_iter().flatten().for_each(|(_, job)| checks.see_version(job));
+            follower
+                .jobs()
+                .into_iter()
+                .flatten()
+                .for_each(|(_, job)| context.checks.see_version(job));
             self.touch(context);
         }
     }
@@ -431,7 +438,7 @@ impl Host for Node {
             cores: 4,
             memory_bytes: 1 << 30,
             cpu_features: Vec::new(),
-            is_drained: false,
+            is_drained: context.cloud.notices.contains_key(&self.id),
             host_name: "node".into(),
         };
         self.follower = Some(Follower::new(info, self.bookmark.clone()));
@@ -443,7 +450,10 @@ impl Host for Node {
     }
 
     fn tick(&mut self, context: &mut Context, now: Duration) {
-        self.follower.iter_mut().for_each(|follower| follower.tick(now));
+        if let Some(follower) = &mut self.follower {
+            follower.set_drained(context.cloud.notices.contains_key(&self.id));
+            follower.tick(now);
+        }
         self.flush(context);
         let cut: Vec<_> = context.network.unreachable(self.id.domain()).collect();
         for key in self.living().collect::<Vec<_>>() {
