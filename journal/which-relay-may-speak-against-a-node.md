@@ -16,5 +16,5 @@ The cluster file has no version, and people edit it. So a host with no relay doe
 
 ## Cost and limits
 
-If a node dies while all its relays are replaced or lose their state, its whole domain counts as cut off until it returns or its jobs give it up.
+If a node dies while all its relays are replaced or lose their state, its whole domain counts as cut off until it returns or its jobs give it up. At home a `drain` of that node, given meanwhile, does that.
 A relay that is removed and listed again, both while it is down, still trusts what it remembers.

@@ -1,6 +1,6 @@
 # With `--wdir` and a relative `$CAUSEWAY_CLUSTER`, a Slurm job fails in its second allocation
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/accounts/a-requeued-job-with-wdir-cannot-find-its-cluster-file`
 - Rank: 3 (model-labelled)
 - Group: slurm
@@ -9,3 +9,4 @@
 - Shows: The job is suspended and queued again. Then: "cannot read the cluster file", and Slurm says FAILED. It can be resumed by hand.
 - Cause: `prepare` in crates/tools/cli/src/batch.rs enters the program's directory before it starts `resume`, which reads the variable there (read).
 - Repeats: 2 of 2 at 85f2a334; the control is right. 953f10fe does not queue such a job again.
+- Fix: `resume` is given the cluster file's absolute path.

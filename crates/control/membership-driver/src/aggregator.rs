@@ -76,7 +76,7 @@ pub async fn run_aggregator(mesh: Mesh, acquaintances: watch::Sender<BTreeSet<No
 fn complain(mesh: &Mesh, strangers: &[&str]) {
     tracing::warn!(
         "{} has never heard {}, which jobs count on. Unless another relay has, the domain counts as cut off. \
-         Give those nodes the current cluster file; if they are gone, use `causeway abandon`",
+         Give those nodes the current cluster file; if they are gone, `drain` them at home, or use `shrink --abandon` for a cloud",
         mesh.name(),
         strangers.join(", ")
     );

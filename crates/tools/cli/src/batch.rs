@@ -32,7 +32,7 @@ use crate::{Arguments, Globals, run};
 const OLD_AGENTS_TIME: Duration = Duration::from_secs(5);
 /// How long the allocation's agents may take to answer.
 const AGENTS_TIME_MAX: Duration = Duration::from_secs(120);
-/// How long Slurm may take to end an allocation whose job it has queued again.
+/// How long Slurm may take to end an allocation whose job it has cancelled or queued again.
 const REQUEUE_TIME_MAX: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -99,15 +99,20 @@ impl Request {
 }
 
 async fn batch(arguments: Vec<OsString>, globals: &Globals) -> anyhow::Result<u8> {
-    let signals = Caught::new(attend::SIGNALS)?;
+    let mut signals = Caught::new(attend::SIGNALS)?;
     let allocation = Allocation::find()?;
     let request = Request::parse(arguments, &allocation)?;
     let cluster = Cluster::load(&std::path::absolute(globals.cluster_file()?)?)?;
     let mut record = Record::open(&allocation)?;
     let turn = record.take_turn(request.identity.clone())?;
-    if let Turn::Finished(status) = turn {
-        eprintln!("causeway: this job has ended in an earlier allocation, with status {status}");
-        return Ok(status);
+    if let Some(cause) = obstacle(turn, &allocation) {
+        eprintln!("causeway: {cause}");
+        // The script's next lines would take another call's files for this one's, whatever its status.
+        allocation.cancel()?;
+        timeout(REQUEUE_TIME_MAX, async { while signals.next().await != libc::SIGTERM {} })
+            .await
+            .ok();
+        return Ok(1);
     }
     let agents = Agents::start(&allocation)?;
     let work = async {
@@ -130,6 +135,22 @@ async fn batch(arguments: Vec<OsString>, globals: &Globals) -> anyhow::Result<u8
         timeout(REQUEUE_TIME_MAX, attendant.unless_ended(std::future::pending::<()>())).await.ok();
     }
     Ok(status)
+}
+
+/// Why the script cannot go on at all.
+fn obstacle(turn: Turn, allocation: &Allocation) -> Option<String> {
+    if turn == Turn::Finished {
+        return Some(
+            "this call has finished in an earlier allocation, and another of the script's has not. It can neither run \
+             again nor give its results again, so the Slurm job is cancelled. Go on with `slurm.sbatch resume NAME` for the \
+             unfinished one, and let the script skip what it has finished".into(),
+        );
+    }
+    let kept = record::kept_by_former_script(allocation)?;
+    Some(format!(
+        "an earlier release has suspended this job, so the Slurm job is cancelled. Go on with `slurm.sbatch resume {}`",
+        kept.display()
+    ))
 }
 
 /// Gives the command line for the job's console, and enters the directory for it.
@@ -156,7 +177,8 @@ async fn prepare(
                 format!("cannot enter the job's directory {}", directory.display())
             })?;
             let own = ["resume".into(), "--same-input".into(), format!("--name={name}").into()];
-            Ok([&own[..], &placement, &["--".into(), source.clone()]].concat())
+            let cluster = ["--cluster".into(), client.mesh().cluster().file.clone().into()];
+            Ok([&own[..], &cluster, &placement, &["--".into(), source.clone()]].concat())
         }
         // A kept job is refused once it has run on.
         _ if line[0] == "resume" => Ok(line),

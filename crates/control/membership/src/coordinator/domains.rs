@@ -30,6 +30,8 @@ pub(super) struct Domains {
     silent_since: BTreeMap<NodeId, Duration>,
     /// How long each of them is waited for, from then on.
     waits: BTreeMap<NodeId, Duration>,
+    /// The strangers at home for whose silence an operator has answered.
+    forsaken: BTreeSet<NodeId>,
     /// The nodes that a relay has stopped listing, and when.
     unlisted: BTreeMap<NodeId, (NodeEntry, Duration)>,
     /// When a relay last said that each node had drained itself.
@@ -175,16 +177,22 @@ impl Domains {
         let now = vigil.now();
         self.unlisted.retain(|_, (_, since)| now < *since + NAME_MEMORY);
         self.drained_at.retain(|_, since| now < *since + NOTICE_TIME_MAX);
-        let suspects = self.aggregators.values().flat_map(|view| &view.silent).filter(|node| {
+        self.forsaken
+            .retain(|node| self.aggregators.values().any(|view| view.strangers.contains(node)));
+        let silent = self.aggregators.values().flat_map(|view| &view.silent);
+        let suspects = silent.chain(&self.forsaken).filter(|node| {
+            let misses = |view: &AggregatorView| {
+                view.silent.contains(node)
+                    || self.forsaken.contains(node) && view.strangers.contains(node)
+            };
             // Otherwise a relay that keeps restarting would start the time-out afresh for all.
             let is_witness = |view: &AggregatorView| {
-                view.silent.contains(node)
-                    || !view.unheard.contains(node) && !view.strangers.contains(node)
+                misses(view) || !view.unheard.contains(node) && !view.strangers.contains(node)
             };
             let mut witnesses =
                 self.live(node.domain(), now).filter(|(_, view)| is_witness(view)).peekable();
             witnesses.peek().is_some()
-                && witnesses.all(|(_, view)| view.silent.contains(node) || planted(Bug::OneWitness))
+                && witnesses.all(|(_, view)| misses(view) || planted(Bug::OneWitness))
         });
         let since = |node| self.silent_since.get(node).copied().unwrap_or(now);
         self.silent_since = suspects.map(|node| (*node, since(node))).collect();
@@ -352,12 +360,23 @@ impl Domains {
             .map(|(&aggregator, view)| (aggregator, view))
     }
 
+    /// Home cannot be abandoned, so a drain is the operator's word that a node which no relay has heard is gone.
+    pub fn forsake(&mut self, node: NodeId, now: Duration) {
+        if self.answering(DomainId::HOME, now).all(|(_, view)| view.strangers.contains(&node))
+            && node.domain() == DomainId::HOME
+        {
+            self.forsaken.insert(node);
+        }
+    }
+
     /// Whether a job counts on a node that none of the answering relays has ever heard. That node has no
     /// relay, dead or alive, so its domain counts as cut off.
     fn lacks_witness(&self, domain: DomainId, now: Duration) -> bool {
         let views = || self.answering(domain, now).map(|(_, view)| view);
         let mut strangers = views().take(1).flat_map(|view| &view.strangers);
-        strangers.any(|node| views().all(|view| view.strangers.contains(node)))
+        strangers.any(|node| {
+            !self.forsaken.contains(node) && views().all(|view| view.strangers.contains(node))
+        })
     }
 
     fn live(

@@ -48,6 +48,7 @@ impl Coordinator {
     }
 
     pub(super) fn drain(&mut self, nodes: &[(NodeId, String)]) -> Option<Reply> {
+        nodes.iter().for_each(|&(node, _)| self.domains.forsake(node, self.vigil.now()));
         let (drained, unconfirmed) = (self.registry.drained(), &self.registry.power().unconfirmed);
         let is_new = |id| !drained.contains_key(id) || unconfirmed.contains_key(id);
         let new = Vec::from_iter(nodes.iter().filter(|(id, _)| is_new(id)).cloned());

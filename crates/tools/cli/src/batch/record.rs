@@ -57,17 +57,11 @@ struct Call {
     is_carried_over: bool,
     /// With which the program has ended by itself.
     status: Option<u8>,
-    /// Its job has ended in another way, and was not kept.
-    is_lost: bool,
 }
 
 impl Call {
     fn new(identity: Identity) -> Self {
-        Self { identity, begun: None, is_carried_over: false, status: None, is_lost: false }
-    }
-
-    fn may_go_on(&self) -> bool {
-        self.status.is_none() && !self.is_lost
+        Self { identity, begun: None, is_carried_over: false, status: None }
     }
 }
 
@@ -90,8 +84,8 @@ struct Script {
 pub enum Turn {
     New,
     Begun,
-    /// It has ended with this status, and the script is on its way to a later call that has not.
-    Finished(u8),
+    /// It has ended, and another call of the script has not.
+    Finished,
 }
 
 impl Script {
@@ -111,8 +105,11 @@ impl Script {
         );
         let ahead = &mut self.calls[self.reached..];
         let Some(at) = find_call(ahead, identity) else {
+            if ahead.iter().any(|call| call.identity == *identity) {
+                return Ok(Turn::Finished);
+            }
             ensure!(
-                ahead.iter().all(|call| call.status.is_some() && call.identity != *identity),
+                ahead.iter().all(|call| call.status.is_some()),
                 "an earlier allocation has begun the job with another --name, directory or arguments, or in another order. {NOT_AGAIN}"
             );
             let succeeded = self.calls.iter().filter(|call| call.status == Some(0));
@@ -124,8 +121,8 @@ impl Script {
             return Ok(Turn::New);
         };
         self.reached += at + 1;
-        ahead[at].is_carried_over |= ahead[at].status.is_none();
-        Ok(ahead[at].status.map_or(Turn::Begun, Turn::Finished))
+        ahead[at].is_carried_over = true;
+        Ok(Turn::Begun)
     }
 
     fn enter(&mut self, allocation: (u32, Option<u32>)) {
@@ -147,16 +144,10 @@ impl Script {
 }
 
 /// A script may skip what it has finished, so an unfinished call goes before a finished one that looks the same.
-/// A call is passed over only on the way to the script's last, and only if that can go on. Otherwise the script may
-/// have come to its end, and mean the next month.
+/// The unfinished call that this one may be. Of several that look the same, the script has left all but the last behind.
 fn find_call(calls: &[Call], identity: &Identity) -> Option<usize> {
-    let same = Vec::from_iter((0..calls.len()).filter(|&at| calls[at].identity == *identity));
-    if let Some(&first) = same.first() {
-        let is_passed = same.iter().all(|&at| calls[at].status == calls[first].status)
-            && calls.last().is_some_and(Call::may_go_on);
-        // An earlier one has been given up for a later.
-        let unfinished = same.last().copied().filter(|&at| calls[at].status.is_none());
-        return unfinished.or(is_passed.then_some(first));
+    if let Some(at) = calls.iter().rposition(|call| call.identity == *identity) {
+        return calls[at].status.is_none().then_some(at);
     }
     let mut namesakes = (0..calls.len()).filter(|&at| calls[at].identity.is_namesake_of(identity));
     namesakes.next().filter(|&at| calls[at].status.is_none() && namesakes.next().is_none())
@@ -200,6 +191,13 @@ fn parents(allocation: &Allocation) -> Vec<PathBuf> {
         all.sort_by_key(|path| own_disks.contains(&disk(path)));
     }
     all
+}
+
+/// 953f10fe's script kept no record, but left a link to a job that it had suspended.
+pub fn kept_by_former_script(allocation: &Allocation) -> Option<PathBuf> {
+    let number = std::env::var("SLURM_JOB_ID").ok().filter(|_| allocation.restarts > 0)?;
+    let stores = OwnDirectory::all_in(".".as_ref(), ".causeway-job-");
+    stores.iter().find_map(|(_, store)| store.join(format!("slurm-{number}")).read_link().ok())
 }
 
 impl Record {
@@ -310,7 +308,6 @@ impl Record {
             let call = &mut script.calls[script.reached - 1];
             (call.begun, call.status) =
                 (Some(begun), has_ended_by_itself(job).then(|| job.exit_code()));
-            call.is_lost = call.status.is_none() && is_over(job);
         })
     }
 }
@@ -350,7 +347,6 @@ mod tests {
         let call = |&(name, status, is_carried_over)| Call {
             is_carried_over,
             status,
-            is_lost: name == "lost",
             ..Call::new(identity(name))
         };
         let mut script = Script {
@@ -366,9 +362,9 @@ mod tests {
     }
 
     #[test]
-    fn a_script_passes_its_finished_calls_and_goes_on_with_the_one_that_was_cut_short() {
+    fn a_finished_call_is_told_from_the_one_that_was_cut_short() {
         let left = [("month 1", Some(0), false), ("month 2", None, false)];
-        let wanted = [Turn::Finished(0), Turn::Begun, Turn::New].map(Some);
+        let wanted = [Turn::Finished, Turn::Begun, Turn::New].map(Some);
         assert_eq!(turns(&left, 1, &["month 1", "month 2", "month 3"]), wanted);
         assert_eq!(turns(&left, 1, &["other"]), [None]);
     }
@@ -398,15 +394,6 @@ mod tests {
     fn only_a_program_that_ends_within_each_allocation_runs_again() {
         assert_eq!(turns(&[("model", Some(0), false)], 1, &["model"]), [Some(Turn::New)]);
         assert_eq!(turns(&[("model", Some(0), true)], 1, &["model"; 2]), [None; 2]);
-    }
-
-    #[test]
-    fn a_call_is_passed_over_only_if_all_like_it_agree_and_the_last_can_go_on() {
-        let [done, failed] = [0, 1].map(|status| ("month", Some(status), false));
-        let [lost, cut] = ["lost", "plot"].map(|name| (name, None, false));
-        for left in [&[done, lost][..], &[done, cut, failed], &[done, failed, cut]] {
-            assert_eq!(turns(left, 1, &["month"]), [None], "{left:?}");
-        }
     }
 
     #[test]

@@ -35,11 +35,15 @@ fn variable(name: &str) -> Option<String> {
 }
 
 fn scontrol(arguments: &[&str]) -> anyhow::Result<String> {
-    let output = Command::new("scontrol").args(arguments).stderr(Stdio::inherit()).output();
-    let output = output.context("cannot run Slurm's scontrol")?;
+    ask("scontrol", arguments)
+}
+
+fn ask(program: &str, arguments: &[&str]) -> anyhow::Result<String> {
+    let output = Command::new(program).args(arguments).stderr(Stdio::inherit()).output();
+    let output = output.with_context(|| format!("cannot run Slurm's {program}"))?;
     // The end of the allocation, which it has asked for, may reach it first.
     let has_failed = output.status.code().is_some_and(|code| code != 0);
-    ensure!(!has_failed, "`scontrol {}` has failed", arguments.join(" "));
+    ensure!(!has_failed, "`{program} {}` has failed", arguments.join(" "));
     Ok(String::from_utf8(output.stdout)?)
 }
 
@@ -83,6 +87,10 @@ impl Allocation {
     /// The value of `--hosts`.
     pub fn hosts(&self) -> String {
         Vec::from_iter(self.nodes.iter().map(|node| format!("{}/{node}", self.domain))).join(",")
+    }
+
+    pub fn cancel(&self) -> anyhow::Result<()> {
+        ask("scancel", &[&self.job]).map(drop)
     }
 
     pub fn requeue(&self) -> anyhow::Result<()> {
