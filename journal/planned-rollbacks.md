@@ -24,7 +24,10 @@ takes plain locks instead. A network's disk says nothing, so there every changed
 An open writer would lose its later lines to a copy, so an older file stays in place for it, and a new one refuses the rollback. The kernel does not say whose a descriptor is, and a paused rank has them too.
 So that refusal needs a second lease, on the notice, to show that no writer of the job lives. A first version also refused under a record lock. An older script showed that this stops a job that shares a table.
 
-Still unseen: an idle writer on a network's disk, and a process there that waits for a lock on a file that goes to a copy.
+On a network's disk, writers on the console's own host are found in `/proc`. Still unseen: an idle writer on another client, and a process that locks a file only after that has gone to a copy.
+
+The price is `tail -f`, which stays with the old file and falls silent, where it used to start over. Nothing tells it from `gzip`: both have the file open for reading, either may stand at its end, and a cut under `gzip`
+loses the archive. Going by a program's name would be a guess, and other clients' readers cannot be seen at all. `tail -F` follows the name.
 
 ## Directories
 
@@ -67,4 +70,4 @@ Not measured: the later safety of a snapshot, and the copies on a network's disk
 ## Tests
 
 `commits.rs` fails each changing call of a mark and of a rollback in turn, under a seccomp filter, or fails all from there on and empties the journal's unsynced files. With shell scripts as writers it took 8 minutes, so it
-calls the recorder itself. `outsiders.rs` draws a day's steps and an outsider's deeds. Its outsider only gives files to another account; the scripts in `tests/bugs/accounts` act as one.
+calls the recorder itself. `outsiders.rs` draws a day's steps and an outsider's deeds. Twenty more seeds run with no privilege, and a colleague does half of their deeds.

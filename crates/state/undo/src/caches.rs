@@ -116,11 +116,7 @@ fn look_afresh(path: &Path) -> io::Result<Option<Found>> {
 /// all have closed it. Other users' descriptors cannot be seen, so a file that they may write counts as open.
 /// The rest are not opened: each host would get delegations that the writer must recall.
 fn drop_pages_of_open_files(names: &HashSet<&Path>) {
-    let entries = |directory: PathBuf| {
-        directory.read_dir().into_iter().flatten().map_while(Result::ok).map(|entry| entry.path())
-    };
-    let descriptors = entries("/proc".into()).flat_map(|process| entries(process.join("fd")));
-    let open = descriptors.filter_map(|descriptor| descriptor.read_link().ok());
+    let open = disk::descriptors().filter_map(|descriptor| descriptor.read_link().ok());
     let open = open.filter(|name| names.contains(name.as_path()));
     let is_others_too = |name: &PathBuf| {
         Found::named(name.clone()).is_ok_and(|it| !it.is_own() || it.stat.stx_mode & 0o022 != 0)

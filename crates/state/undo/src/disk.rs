@@ -19,8 +19,6 @@ use crate::store::is_store;
 /// Files that are worked on at once. Each waits for a disk or a server most of the time.
 const THREADS: usize = 16;
 
-const SMALL_TREE_NAMES_MAX: usize = 2048;
-
 pub fn in_parallel<T: Sync, R: Send>(
     items: &[T],
     work: impl Fn(&T) -> io::Result<R> + Sync,
@@ -152,21 +150,28 @@ pub fn move_to_free_name(from: &Path, to: &Path) -> io::Result<()> {
     }
 }
 
-/// All the paths in a tree but the journal's, unless they are many.
-pub fn small_tree(top: &Path) -> Option<Vec<PathBuf>> {
+/// All the paths in a tree but the journal's, unless they are too many.
+pub fn tree(top: &Path, names_max: usize) -> Option<Vec<PathBuf>> {
     let (mut found, mut next) = (vec![top.to_owned()], 0);
     while let Some(path) = found.get(next) {
-        if found.len() > SMALL_TREE_NAMES_MAX {
+        if found.len() > names_max {
             return None;
         } else if path.symlink_metadata().is_ok_and(|it| it.is_dir()) {
             let entries = path.read_dir().into_iter().flatten().flatten();
-            let entries =
-                entries.filter(|it| !is_store(&it.file_name())).take(SMALL_TREE_NAMES_MAX);
+            let entries = entries.filter(|it| !is_store(&it.file_name())).take(names_max);
             found.extend(entries.map(|entry| entry.path()));
         }
         next += 1;
     }
     Some(found)
+}
+
+/// The links in `/proc` to all that the user's processes have open on this host.
+pub fn descriptors() -> impl Iterator<Item = PathBuf> {
+    let entries = |directory: PathBuf| {
+        directory.read_dir().into_iter().flatten().map_while(Result::ok).map(|entry| entry.path())
+    };
+    entries("/proc".into()).flat_map(move |process| entries(process.join("fd")))
 }
 
 pub fn parent(path: &Path) -> &Path {

@@ -19,6 +19,8 @@ const SYNCED: &str = "synced";
 /// In an interval, it says that the job's changes were not recorded up to its end.
 const LAPSED: &str = "lapsed";
 
+const WALKED_NAMES_MAX: usize = 2048;
+
 /// For when recording stops.
 pub fn note_lapse(interval: &Interval) -> io::Result<()> {
     File::create(interval.directory.join(LAPSED)).map(drop)
@@ -88,5 +90,7 @@ fn walk(root: &Path, names: &mut BTreeSet<PathBuf>) -> bool {
     let may_change = |path: &PathBuf| {
         path.symlink_metadata().is_ok_and(|it| it.uid() == user || it.mode() & 0o022 != 0)
     };
-    disk::small_tree(root).map(|found| names.extend(found.into_iter().filter(may_change))).is_some()
+    disk::tree(root, WALKED_NAMES_MAX)
+        .map(|found| names.extend(found.into_iter().filter(may_change)))
+        .is_some()
 }

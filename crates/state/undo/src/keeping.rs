@@ -10,6 +10,7 @@ use causeway_watch::{ANNEX_PREFIX, Found, KEPT_PREFIX};
 use crate::disk::{self, make_private_directory, tolerate};
 use crate::identity::{FileId, ancestors_on, hash};
 use crate::interval::Interval;
+use crate::locks::note_unlinking;
 use crate::store::Store;
 
 pub fn kept_name(inode: u64) -> String {
@@ -128,7 +129,9 @@ impl Annexes {
 
     /// Removes them. Whoever counts them can follow that, unlike a move of their directory.
     pub fn release(&self, interval: &Interval) -> io::Result<()> {
-        for link in self.links(interval) {
+        let links = self.links(interval);
+        note_unlinking(&interval.store(), &links);
+        for link in links {
             tolerate(io::ErrorKind::NotFound, std::fs::remove_file(link))?;
         }
         self.all().try_for_each(|annex| {

@@ -17,9 +17,10 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::bridge::Bridge;
+pub use self::bridge::{Bridge, note_unlinking};
 pub use self::claims::{Claims, Snag};
 pub use self::left::{follow_names, in_the_way};
+pub use self::probe::has_exclusive_flock;
 pub use self::ranges::{BYTE_MAX, LockLine, overlap};
 
 /// A timeline's claims are in a directory of the first store, which has this and its number for a name.

@@ -1,14 +1,17 @@
-//! Processes outside the job that have one of its files open for writing, and may not have written yet.
+//! Processes outside the job that have one of its files open for writing or locked, and may not have written yet.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
-use causeway_watch::Users;
+use causeway_watch::{Users, is_local};
 
-use crate::disk::in_parallel;
+use crate::disk::{self, in_parallel};
 use crate::ledger::Trust;
+use crate::locks::has_exclusive_flock;
 use crate::past::{OldFile, Past};
 use crate::present::Present;
 use crate::store::Store;
@@ -17,6 +20,32 @@ use crate::store::Store;
 const CLOSING_TIME_MAX: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(20);
 
+/// This host's descriptors, by the names of their files. A network's disk does not say who has a file open.
+#[derive(Default)]
+pub struct OpenHere(OnceLock<HashMap<PathBuf, Vec<PathBuf>>>);
+
+impl OpenHere {
+    fn descriptors(&self, name: &Path) -> impl Iterator<Item = &PathBuf> {
+        let all = self.0.get_or_init(|| {
+            let mut all = HashMap::<_, Vec<_>>::new();
+            for link in disk::descriptors() {
+                all.entry(link.read_link().unwrap_or_default()).or_default().push(link);
+            }
+            all
+        });
+        all.get(name)
+            .into_iter()
+            .flatten()
+            .filter(move |link| link.read_link().is_ok_and(|it| it == name))
+    }
+
+    pub fn has_writer(&self, name: &Path) -> bool {
+        let writes =
+            |link: &PathBuf| link.symlink_metadata().is_ok_and(|it| !it.permissions().readonly());
+        self.descriptors(name).any(writes)
+    }
+}
+
 /// Fails if a rollback would take a new file from such a process, or change an older one under its `flock`.
 pub fn check(
     store: &Store,
@@ -24,17 +53,12 @@ pub fn check(
     present: &Present,
     is_fed: impl Fn(&Path) -> bool + Sync,
 ) -> io::Result<()> {
-    // The kernel does not say who has a file open. But each of the job's writers that lives has the notice open.
-    let has_job_gone = Users::of(&store.notice_path()) == Users::Nobody;
-    if !has_job_gone || past.account.trust < Trust::Local || past.is_half_undone {
-        return Ok(());
-    }
     let deadline = Instant::now() + CLOSING_TIME_MAX;
     let outwait = |name: &Path, is_in_use: &dyn Fn() -> bool| {
         while is_in_use() && !is_fed(name) {
             if Instant::now() > deadline {
                 return Err(io::Error::other(format!(
-                    "another process has {} open for writing; let it close the file",
+                    "another process has {} open for writing, or locked; let it close the file",
                     name.display()
                 )));
             }
@@ -45,6 +69,19 @@ pub fn check(
     let new = present.0.iter().filter(|(_, it)| {
         it.found.kind().is_file() && it.found.stat.stx_nlink == 1 && !past.strays.contains(&it.id)
     });
+    // The kernel does not say who has a file open. But each of the job's writers that lives has the notice open.
+    let (notice, here) = (store.notice_path(), OpenHere::default());
+    if past.is_half_undone {
+        return Ok(());
+    } else if !is_local(&notice) {
+        // These go to copies, since a lost node may yet write to them.
+        let copied = past.account.unflushed.iter().filter_map(|id| Some(&past.files.get(id)?.name));
+        return new.map(|it| it.0).chain(copied).try_for_each(|name| {
+            outwait(name, &|| here.has_writer(name) && here.descriptors(&notice).next().is_none())
+        });
+    } else if Users::of(&notice) != Users::Nobody || past.account.trust < Trust::Local {
+        return Ok(());
+    }
     in_parallel(&Vec::from_iter(new), |(name, _)| {
         outwait(name, &|| Users::of(name) == Users::Writers)
     })?;
@@ -55,7 +92,9 @@ pub fn check(
         };
         // A record lock may be on bytes that the job never touches.
         let is_locked = || File::open(&file.path).is_ok_and(|it| it.try_lock().is_err());
-        outwait(&old.name, &|| Users::of(&file.path) == Users::Writers && is_locked())
+        outwait(&old.name, &|| {
+            has_exclusive_flock(&file) || Users::of(&file.path) == Users::Writers && is_locked()
+        })
     };
     in_parallel(&Vec::from_iter(&past.files), in_older).map(drop)
 }

@@ -16,7 +16,9 @@ use crate::identity::FileId;
 use crate::interval::Interval;
 use crate::keeping::{self, Annexes, kept_name};
 use crate::ledger::{Ledger, Line, Traffic, Trust};
+use crate::locks::has_exclusive_flock;
 use crate::old_bytes::put_back;
+use crate::other_writers::OpenHere;
 use crate::past::Past;
 use crate::plan::Successor;
 use crate::present::Present;
@@ -119,11 +121,15 @@ impl Candidate<'_> {
         Ok((names.len() >= self.untouched).then_some(names))
     }
 
-    /// A process that has it open for writing would lose all its later writes to a copy.
-    fn may_be_read(&self, past: &Past) -> io::Result<bool> {
-        Ok(match past.locate(self.id)?.path().map_or(Users::Unknown, Users::of) {
+    /// A process that has it open for writing would lose all its later writes to a copy, and one that has locked it
+    /// would no longer keep the replay out.
+    fn may_be_read(&self, past: &Past, here: &OpenHere) -> io::Result<bool> {
+        let whereabouts = past.locate(self.id)?;
+        let Some(file) = whereabouts.regular()? else { return Ok(true) };
+        Ok(match Users::of(&file.path) {
             Users::Nobody => false,
-            Users::Readers | Users::Unknown => true,
+            Users::Unknown if here.has_writer(self.name) => past.is_half_undone,
+            Users::Readers | Users::Unknown => past.is_half_undone || !has_exclusive_flock(&file),
             // Unless it is the console that began this rollback, or this host's file server.
             Users::Writers => past.is_half_undone || past.account.trust < Trust::Local,
         })
@@ -159,6 +165,7 @@ pub fn choose(
     retrievals: &Retrievals,
 ) -> io::Result<Vec<Renewal>> {
     let (mapped, maker) = (past.account.still_mapped(), maker(store)?);
+    let here = OpenHere::default();
     let choose = |file: &Candidate| {
         let (id, name) = (file.id, file.name.into());
         let may_change_late = past.files.contains_key(&id)
@@ -166,7 +173,7 @@ pub fn choose(
         let is_required = may_change_late || file.has_new_bytes && file.is_archived;
         if !(is_required
             || file.can_be_owned(maker)
-                && (file.is_archived || file.has_new_bytes && file.may_be_read(past)?))
+                && (file.is_archived || file.has_new_bytes && file.may_be_read(past, &here)?))
         {
             return Ok(None);
         }

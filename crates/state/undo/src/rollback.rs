@@ -30,7 +30,7 @@ use crate::renewal::{self, Renewal};
 use crate::restore::Restorer;
 use crate::retrieval::{Pins, Retrievals};
 use crate::store::Store;
-use crate::{Question, boots, caches, other_writers};
+use crate::{Question, boots, caches, locks, other_writers};
 
 pub struct Rollback<'a> {
     pub store: &'a Store,
@@ -267,9 +267,12 @@ impl<'a> Rollback<'a> {
 
     /// Comes after its commit. `gzip` would refuse a copy that still had the journal's name too.
     pub fn release_successors(&self) {
-        for copy in self.past.plan.iter().flat_map(|plan| plan.successors.values()) {
+        let copies = self.past.plan.iter().flat_map(|plan| plan.successors.values());
+        let links = Vec::from_iter(copies.map(|copy| copy.path().into()));
+        locks::note_unlinking(self.store, &links);
+        for link in links {
             // Otherwise that goes with its interval.
-            let _ = std::fs::remove_file(copy.path());
+            let _ = std::fs::remove_file(link);
         }
     }
 

@@ -101,7 +101,7 @@ impl Journal {
         if !bridge.lapsed.is_empty() {
             let rollbacks = self.survey(snapshot)?;
             let pasts = Vec::from_iter(rollbacks.iter().map(|rollback| &rollback.past));
-            bridge.check(interval.stamp()?, &pasts, |name| self.is_fed(name))?;
+            bridge.check(interval, &pasts, |name| self.is_fed(name))?;
         }
         Ok(bridge)
     }

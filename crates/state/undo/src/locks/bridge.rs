@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 use std::fs::File;
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -14,7 +14,28 @@ use causeway_watch::Found;
 use super::LockKind;
 use super::probe::has_lock;
 use crate::disk::{self, explain};
+use crate::interval::Interval;
 use crate::past::Past;
+use crate::store::Store;
+
+/// In an interval: the inode numbers of the files whose time of change the journal has moved since it began.
+const UNLINKED: &str = "unlinked";
+
+/// Comes before the journal removes these links of its own. If this fails, a rollback is only refused sooner.
+pub fn note_unlinking(store: &Store, links: &[PathBuf]) {
+    let files = links.iter().flat_map(|link| link.symlink_metadata()).filter(|it| it.nlink() > 1);
+    let inodes = Vec::from_iter(files.flat_map(|file| file.ino().to_le_bytes()));
+    for interval in store.intervals().iter().flat_map(|all| &all.0).filter(|_| !inodes.is_empty()) {
+        let list =
+            File::options().create(true).append(true).open(interval.directory.join(UNLINKED));
+        let _ = list.and_then(|mut list| list.write_all(&inodes));
+    }
+}
+
+fn unlinked_since(interval: &Interval) -> HashSet<u64> {
+    let list = std::fs::read(interval.directory.join(UNLINKED)).unwrap_or_default();
+    list.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect()
+}
 
 /// The console's own shared locks. Drop it once the restored ranks have theirs.
 #[derive(Default)]
@@ -47,10 +68,10 @@ impl Bridge {
         Ok(bridge)
     }
 
-    /// Fails if another process has changed a file near a lapsed lock after this `stamp`, which is the snapshot's.
+    /// Fails if another process has changed a file near a lapsed lock since this interval began.
     pub(crate) fn check(
         &self,
-        stamp: u64,
+        interval: &Interval,
         pasts: &[&Past],
         is_fed: impl Fn(&Path) -> bool,
     ) -> io::Result<()> {
@@ -60,16 +81,21 @@ impl Bridge {
             .map(|id| id.inode);
         let logs = ["/proc/self/fd/1", "/proc/self/fd/2"].into_iter().flat_map(std::fs::metadata);
         let own: HashSet<_> = changed.chain(logs.map(|log| log.ino())).collect();
+        let (stamp, unlinked) = (interval.stamp()?, unlinked_since(interval));
         let is_others_work = |path: &&PathBuf| {
             let Ok(file) = path.symlink_metadata() else { return false };
-            i128::from(file.ctime()) * 1_000_000_000 + i128::from(file.ctime_nsec()) > stamp.into()
+            let (seconds, nanoseconds) = match unlinked.contains(&file.ino()) {
+                true => (file.mtime(), file.mtime_nsec()),
+                false => (file.ctime(), file.ctime_nsec()),
+            };
+            i128::from(seconds) * 1_000_000_000 + i128::from(nanoseconds) > stamp.into()
                 && !(file.is_dir() || own.contains(&file.ino()) || is_fed(path))
                 && !pasts.iter().any(|past| past.names.contains_key(*path))
         };
         for name in &self.lapsed {
-            let near = disk::small_tree(if name.is_dir() { name } else { disk::parent(name) });
-            let near = near.ok_or_else(|| refusal(name, "may have changed what it guards"))?;
-            if let Some(file) = near.iter().find(is_others_work) {
+            let near =
+                disk::tree(if name.is_dir() { name } else { disk::parent(name) }, usize::MAX);
+            if let Some(file) = near.iter().flatten().find(is_others_work) {
                 return Err(refusal(name, &format!("has changed {}", file.display())));
             }
         }

@@ -20,6 +20,10 @@ pub(super) fn has_lock(file: &Found, kind: &LockKind) -> bool {
         }
 }
 
+pub fn has_exclusive_flock(file: &Found) -> bool {
+    has_lock(file, &LockKind { records: None, is_exclusive: true })
+}
+
 fn refuses(file: &Found, kind: &LockKind) -> bool {
     let ask = |writes| -> io::Result<bool> {
         let file = File::options().read(true).write(writes).open(&file.path)?;
