@@ -33,3 +33,24 @@ then never fired. A small program that reads as the stop did met that moment 26 
 Nothing else shows whether it runs, so the stop now pauses and reads again: up to 250 ms for a periodic timer, and 5 ms for any other that has no expiry to read. That is what a stopped timer adds to each stop.
 An interrupt that is later still, as on a starved virtual processor, would still lose the timer. With 200 timers the test failed in 11 of 12 runs before, and in none of 24 after.
 Its first version never read them, and passed: the kernel does not run an unread timerfd again.
+
+## Signals during a move
+
+Pending signals are noted before the image crosses, which can take minutes. A job script's `kill -USR1` in that time died with the old copy.
+
+| Option | Verdict |
+|---|---|
+| Refuse the move if one has come | It leaves the time from this node's vote to the decision, while other nodes still send |
+| Keep the noted signals out of the queue, so that all in it are late | A rank that stays would get them behind the later ones |
+| Read the mask in `/proc` | It has no counts, no values, and cannot tell a timer's signal, which the new copy makes for itself |
+| **The keeper reads the queue by `ptrace` just before it kills** (built) | A noted signal has a mark in a word of its `siginfo` that `kill` and `sigqueue` leave unused |
+
+The source's agent hands them to the target's, and reports the old copy's exit only then. So the node is not given back before. The target takes them once, and only from the node that had the rank.
+A signal that the keeper has had too stays behind: it is Slurm's, which `run` passes on, or a shutdown's `SIGTERM`. A move with no late signal costs one reading of `/proc` for each process.
+
+Still lost are a signal in the moment between that reading and the kill, one for a single thread, `SIGURG`, and any that came after the snapshot to which a job rolls back.
+
+## Left as they are
+
+Neither was built. After a rollback a relative wait goes on for the time that it had left. Counting the snapshot's age would make a `poll` for a helper time out before that helper has run again, where it now only ends late, as POSIX allows.
+An edge-triggered watch fires once more. Only taking an epoll's events shows which are due, and a mistake in putting them back would turn a spare edge, which Linux allows, into a lost one.

@@ -1,6 +1,7 @@
 //! Moves of live MPI ranks on a real lab. What one process carries is tested in `crates/state/mover`.
 
 mod groups;
+mod late_signals;
 mod origins;
 mod pids;
 mod refusals;

@@ -61,6 +61,7 @@ use self::temporary::Temporary;
 use self::terminal::Terminal;
 pub use self::turns::SERVICE as TURN_SERVICE;
 use crate::node::Node;
+use crate::services::temporary::Question;
 
 /// How often to repeat what nothing confirms at once: a release, or a look at a rank that has signals to come.
 const REPEAT_DELAY: Duration = Duration::from_millis(100);
@@ -267,10 +268,24 @@ impl LocalJob {
         for action in review.actions {
             repeat |= self.act(job, action);
         }
+        self.hand_on_late_signals(job);
         self.processes.resume_found();
         repeat |= self.processes.pass_signals(job);
         self.ranks.inform(job);
         repeat
+    }
+
+    fn hand_on_late_signals(self: &Rc<Self>, job: &Job) {
+        for (copy, signals) in self.processes.take_late_signals() {
+            let (local, target) = (self.clone(), self.processes.seat_elsewhere(job, copy));
+            self.scope.spawn(async move {
+                if let Some(target) = target {
+                    let question = Question::LateSignals(copy.member, signals);
+                    local.temporary.ask_while_there::<()>(target, question).await;
+                }
+                local.processes.note_handed_on(copy);
+            });
+        }
     }
 
     /// Says whether the action may need repeating.
@@ -289,7 +304,10 @@ impl LocalJob {
                 let process =
                     processes.get_mut(&copy).expect("the review names only listed processes");
                 let had_ended = process.has_ended();
-                process.kill();
+                match self.processes.seat_elsewhere(job, copy) {
+                    Some(_) => process.retire(),
+                    None => process.kill(),
+                }
                 // Only news may ask for a review, or reviews would never end.
                 if process.has_ended() == had_ended {
                     return false;

@@ -11,6 +11,7 @@ mod address;
 mod child;
 mod descendants;
 mod handle;
+mod late_signals;
 mod pids;
 mod pipes;
 mod pmi;
@@ -26,6 +27,7 @@ pub use causeway_undo::{OpenFile, Places, Replaced, forget_undone, note_open_on_
 pub use causeway_watch::{PERMIT_LIFETIME, Watched};
 pub use descendants::{children_of, kill_session, session_of};
 pub use handle::{Keeper, Report, living_tag};
+pub use late_signals::LateSignal;
 pub use pids::PidRule;
 pub use process::keep;
 pub use protocol::{

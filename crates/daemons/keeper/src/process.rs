@@ -17,6 +17,7 @@ use crate::EXTRA_DESCRIPTOR;
 use crate::address::{Address, PROCESS_NAME};
 use crate::child::{self, Child};
 use crate::descendants::{Stopped, signal_descendant};
+use crate::late_signals::{self, LateSignal};
 use crate::pipes::{InputPipe, Outputs};
 use crate::pmi::{self, Pmi};
 use crate::protocol::{Channel, Ending, FromKeeper, Launch, ToKeeper};
@@ -81,6 +82,8 @@ struct Keeper {
     /// Where the process waited for input, as the console was last told, and when the keeper last looked.
     input_awaited: (Option<u64>, Instant),
     flushes_due: u32,
+    last_stop: Instant,
+    late_signals: Vec<LateSignal>,
     told: Told,
 }
 
@@ -142,6 +145,8 @@ impl Keeper {
             input,
             input_awaited: (None, Instant::now()),
             flushes_due: 0,
+            last_stop: Instant::now(),
+            late_signals: Vec::new(),
             told: Told::default(),
         })
     }
@@ -291,6 +296,17 @@ impl Keeper {
                 self.end_child(|child| child.kill().map(Some))?;
                 child::kill_descendants();
             }
+            ToKeeper::Retire(root) => {
+                let late = pid.map(|_| late_signals::collect(root));
+                self.obey(ToKeeper::Kill)?;
+                self.hear_signals();
+                let is_own =
+                    |it: &LateSignal| !self.signals.has_come_since(it.number, self.last_stop);
+                self.late_signals.extend(late.into_iter().flatten().filter(is_own));
+            }
+            ToKeeper::LateSignals(root, signals) => {
+                pid.inspect(|_| late_signals::deliver(root, &signals));
+            }
             ToKeeper::Taken(before) => self.outputs.confirm(before),
             ToKeeper::Hurry(haste) => self.commands.iter_mut().for_each(|it| it.hurry(haste)),
             ToKeeper::Cut(is_cut) => self.commands.iter_mut().for_each(|it| it.is_cut_off = is_cut),
@@ -304,6 +320,7 @@ impl Keeper {
             ToKeeper::Flush => {
                 self.witness.pause();
                 self.flushes_due += 1;
+                self.last_stop = Instant::now();
             }
             ToKeeper::Launch(_) | ToKeeper::Quit => {}
         }
@@ -387,6 +404,8 @@ impl Keeper {
         {
             self.told.ending = true;
             news.extend(self.witness.has_raised_sigterm().then_some(FromKeeper::Reraised));
+            let late = Some(self.late_signals.clone()).filter(|it| !it.is_empty());
+            news.extend(late.map(FromKeeper::LateSignals));
             news.push(FromKeeper::Ended(ending.clone()));
         }
         if self.outputs.is_confirmed() {

@@ -5,7 +5,7 @@ use std::ffi::OsString;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 
-use crate::WatchPlan;
+use crate::{LateSignal, WatchPlan};
 
 /// The most input that a keeper has been given and its process has not read: one piece, and a full pipe.
 pub const INPUT_BYTES_IN_FLIGHT_MAX: usize = 2 << 20;
@@ -158,6 +158,10 @@ pub enum ToKeeper {
     Confirm(u32),
     /// No relay answers this node, which to the job is the same as a pause.
     CutOff,
+    /// As [`Self::Kill`], for a copy that a move has replaced. This is the rank or its wrapper.
+    Retire(u32),
+    /// For the processes from this one down.
+    LateSignals(u32, Vec<LateSignal>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -197,4 +201,6 @@ pub enum FromKeeper {
     Reraised,
     /// The keeper has stood still this many times, and holds changes to files until [`ToKeeper::Confirm`].
     Paused(u32),
+    /// What [`ToKeeper::Retire`] has found. This comes before [`Self::Ended`].
+    LateSignals(Vec<LateSignal>),
 }

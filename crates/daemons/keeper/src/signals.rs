@@ -39,7 +39,8 @@ pub fn is_ignored(signal: i32) -> bool {
 /// The signals that the keeper has had. Under Slurm, its process has had them too.
 pub struct Signals {
     descriptor: OwnedFd,
-    heard: BTreeMap<i32, Instant>,
+    /// When each came last, and whether its echo is still to come.
+    heard: BTreeMap<i32, (Instant, bool)>,
 }
 
 impl Signals {
@@ -64,12 +65,18 @@ impl Signals {
         let mut info = [0; size_of::<libc::signalfd_siginfo>()];
         rustix::io::read(&self.descriptor, &mut info).ok()?;
         let signal = i32::from_ne_bytes(*info.first_chunk()?);
-        self.heard.insert(signal, Instant::now());
+        self.heard.insert(signal, (Instant::now(), true));
         Some(signal)
     }
 
     /// Whether the process has just had this signal from its sender. Each excuses one from `run`.
     pub fn is_echo(&mut self, signal: i32) -> bool {
-        self.heard.remove(&signal).is_some_and(|at| at.elapsed() < ECHO_DELAY_MAX)
+        let heard = self.heard.get_mut(&signal);
+        heard.is_some_and(|(at, is_due)| std::mem::take(is_due) && at.elapsed() < ECHO_DELAY_MAX)
+    }
+
+    /// Whether it has come since about then. Such a signal is either the job's, which `run` passes on, or the node's.
+    pub fn has_come_since(&self, signal: i32, then: Instant) -> bool {
+        self.heard.get(&signal).is_some_and(|&(at, _)| at + ECHO_DELAY_MAX > then)
     }
 }

@@ -16,6 +16,7 @@ pub const GETPID: i64 = 39;
 pub const SOCKETPAIR: i64 = 53;
 pub const WAIT4: i64 = 61;
 pub const KILL: i64 = 62;
+pub const FCNTL: i64 = 72;
 pub const CHDIR: i64 = 80;
 pub const GETEUID: i64 = 107;
 pub const GETEGID: i64 = 108;
@@ -63,6 +64,8 @@ pub const MS_BIND: usize = 0x1000;
 pub const MS_REC: usize = 0x4000;
 pub const MS_SLAVE: usize = 0x8_0000;
 
+pub const F_SETOWN: usize = 8;
+pub const F_GETOWN: usize = 9;
 pub const PR_SET_PDEATHSIG: usize = 1;
 pub const PR_SET_DUMPABLE: usize = 4;
 pub const WNOHANG: usize = 1;

@@ -5,7 +5,8 @@
 //! host name and pid, so it keeps both, in a UTS namespace:
 //!
 //!     keeper ─ warden ─┬─ init     pid 1; its exit kills the rest, so it outlasts the warden and every orphan
-//!                      └─ process  with its old pid, as the leader of a process group; the rank or its wrapper
+//!                      └─ parent   with its first keeper's pid, as the leader of a session; it only waits
+//!                          └─ process  with its old pid, as the leader of a process group; the rank or its wrapper
 //!
 //! The warden is the process that the keeper started. It passes signals in and the exit status out. The keeper
 //! decides how long the commands of an ended process may go on, and then kills init.
@@ -37,10 +38,7 @@ pub fn enter(header: &Header, leads: Clocks) -> Result<bool, Failure> {
     name_host(&header.host_name)?;
     set_action(linux::SIGCHLD, linux::SIG_DFL);
 
-    let mut ends = [0i32; 2];
-    // SAFETY: the kernel writes two descriptors.
-    unsafe { syscall!(linux::PIPE, ends.as_mut_ptr()) }.or_cannot("make a pipe")?;
-    let [watch, lifeline] = ends.map(File);
+    let [watch, lifeline] = pipe()?;
     // SAFETY: the name ends in a zero, and nothing has the number.
     let numbers = unsafe {
         let made = syscall!(linux::MEMFD_CREATE, NUMBERS_NAME.as_ptr()).map(|made| File(made as i32));
@@ -53,25 +51,52 @@ pub fn enter(header: &Header, leads: Clocks) -> Result<bool, Failure> {
         be_init(&watch);
     }
     drop((watch, numbers));
-    let first = header.tree().first().map_or(header.pid as u32, |process| process.pid);
-    let process = fork(Some(first as i32))
-        .or_cannot(format_args!("take pid {first} on the target (see kernel.pid_max)"))?;
-    // Both sides do this, so that the group is there before either goes on.
-    // SAFETY: the call takes no pointer.
-    unsafe { syscall!(linux::SETPGID, process, 0) }.or_cannot("make a process group")?;
-    if process != 0 {
-        be_warden(process, lifeline);
+    let (first, parent) = header.tree().first().map_or((header.pid as u32, 0), |it| (it.pid, it.parent));
+    // An image of an earlier release names no parent.
+    let has_parent = parent > 1;
+    let [nameplate, unnamed] = pipe()?;
+    let child = fork_dependant(if has_parent { parent } else { first })?;
+    if child != 0 {
+        drop(unnamed);
+        be_warden(child, &nameplate, lifeline);
+    }
+    drop(lifeline);
+    if has_parent {
+        // SAFETY: the call takes no pointer.
+        unsafe { syscall!(linux::SETSID) }.or_cannot("make a session")?;
+        let process = fork_dependant(first)?;
+        if process != 0 {
+            drop((nameplate, unnamed));
+            be_parent(process);
+        }
     }
 
     // SAFETY: the strings end in zeros, and the mounts are this namespace's own.
     unsafe {
-        let _ = syscall!(linux::PRCTL, linux::PR_SET_PDEATHSIG, linux::SIGKILL);
+        syscall!(linux::SETPGID, 0, 0).or_cannot("make a process group")?;
+        syscall!(linux::FCNTL, nameplate.0, linux::F_SETOWN, first).or_cannot("reach its warden")?;
         syscall!(linux::MOUNT, 0, c"/".as_ptr(), 0, linux::MS_REC | linux::MS_SLAVE)
             .or_cannot("make mounts private")?;
     }
     mount_proc()?;
     scatter_pids();
     Ok(borrowed_capabilities)
+}
+
+fn pipe() -> Result<[File; 2], Failure> {
+    let mut ends = [0i32; 2];
+    // SAFETY: the kernel writes two descriptors.
+    unsafe { syscall!(linux::PIPE, ends.as_mut_ptr()) }.or_cannot("make a pipe").map(|_| ends.map(File))
+}
+
+/// Forks a child with this pid, which dies with the caller.
+fn fork_dependant(pid: u32) -> Result<usize, Failure> {
+    let child = fork(Some(pid as i32)).or_cannot(format_args!("take pid {pid} on the target (see kernel.pid_max)"))?;
+    if child == 0 {
+        // SAFETY: the call takes no pointer.
+        let _ = unsafe { syscall!(linux::PRCTL, linux::PR_SET_PDEATHSIG, linux::SIGKILL) };
+    }
+    Ok(child)
 }
 
 pub fn is_root() -> bool {
@@ -202,17 +227,29 @@ fn be_init(watch: &File) -> ! {
     sys::exit(0)
 }
 
-fn be_warden(process: usize, lifeline: File) -> ! {
+fn be_parent(process: usize) -> ! {
     close_inherited_descriptors();
+    let _ = sys::drop_capabilities();
+    let mut status = 0i32;
+    // SAFETY: the kernel writes one integer.
+    while unsafe { syscall!(linux::WAIT4, process, &raw mut status) } == Err(Errno::INTERRUPTED) {}
+    end_with(status)
+}
+
+/// The process owns the `nameplate` by the time that pipe ends, and so the kernel tells its pid out here.
+fn be_warden(child: usize, nameplate: &File, lifeline: File) -> ! {
+    close_inherited_descriptors();
+    let _ = nameplate.fill(&mut [0]);
     let mut status = 0i32;
     // SAFETY: the only pointers are to `status` and `info`, which outlive the calls.
     unsafe {
-        while syscall!(linux::WAIT4, process, &raw mut status, linux::WNOHANG) == Ok(0) {
+        while syscall!(linux::WAIT4, child, &raw mut status, linux::WNOHANG) == Ok(0) {
             let info = sys::wait_for_signal(!0);
             // A batch system signals every process, so only the keeper's `kill` is for passing on.
             if info.killer().is_some_and(|killer| Ok(killer) != syscall!(linux::GETPPID)) {
                 continue;
             }
+            let Ok(process @ 1..) = syscall!(linux::FCNTL, nameplate.0, linux::F_GETOWN) else { continue };
             let _ = match (info.signal, info.code) {
                 (linux::SIGCHLD, _) => continue,
                 (signal, SignalInfo::QUEUED) => {

@@ -18,8 +18,8 @@ pub use crate::shared::image::{
 };
 use crate::shared::image::{HOSTS_SYSTEM_V, OWN_SYSTEM_V};
 pub use crate::shared::provisional::{may_be_one_file, provisional_number};
-pub use crate::shared::sys::PAGE;
-pub use crate::verdict::{LIBRARY_THREAD_NAME, children, rank_pid, release};
+pub use crate::shared::sys::{PAGE, SignalInfo};
+pub use crate::verdict::{LIBRARY_THREAD_NAME, children, rank_pid, release, restored_root};
 
 /// A static executable that reads an image from descriptor 3 and becomes that process.
 pub static RESTORER: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/restorer"));

@@ -66,7 +66,7 @@ pub use landlock::note_landlock;
 pub use mappings::mappings_of_same_file;
 pub use process::has_moved;
 pub use segments::holdings::{Holding, Role};
-pub use segments::note_inheriting_mutex;
+pub use segments::{has_shared_memory, note_inheriting_mutex, note_shared_memory};
 pub use stacks::signal_bytes;
 pub use stretching::note_stretched;
 pub use survey::{Review, Survey, review, survey};

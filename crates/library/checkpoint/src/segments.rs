@@ -31,6 +31,18 @@ const NAME: &[u8] = b"/memfd:causeway-segment (deleted)";
 
 static HAS_INHERITING_MUTEX: AtomicBool = AtomicBool::new(false);
 
+static HAS_SHARED_MEMORY: AtomicBool = AtomicBool::new(false);
+
+/// Reports that the process has memory in common with another rank, or is about to.
+pub fn note_shared_memory() {
+    HAS_SHARED_MEMORY.store(true, Ordering::SeqCst);
+}
+
+/// Whether it has ever had, as far as it has said or a stop has found.
+pub fn has_shared_memory() -> bool {
+    HAS_SHARED_MEMORY.load(Ordering::SeqCst)
+}
+
 /// Reports a mutex that other ranks may share, and whose owner the kernel must be able to find.
 pub fn note_inheriting_mutex() {
     HAS_INHERITING_MUTEX.store(true, Ordering::SeqCst);
@@ -84,6 +96,9 @@ impl Segments {
         let mut holdings = holdings::list(&[stream], &[], temporary)?;
         votes::cast(&mut holdings, temporary)?;
         let roles = holdings::declare(stream, &holdings)?;
+        if roles.iter().any(|role| role.sharers > 0) {
+            note_shared_memory();
+        }
         let tally = Tally::of(&holdings, &roles)?;
         tally.adopt_outputs(temporary)?;
         let mut all = List::new();

@@ -94,7 +94,8 @@ pub struct Taken {
 }
 
 impl Taken {
-    fn new(info: SignalInfo) -> Taken {
+    fn new(mut info: SignalInfo) -> Taken {
+        info.mark_as_copied();
         Taken { info, timer: Timer::behind(&info) }
     }
 

@@ -1,5 +1,6 @@
 //! The System V objects that a process has asked for. No descriptor shows them.
 
+mod queues;
 pub mod saved;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -83,6 +84,33 @@ impl SystemV {
         living(self.object(id)).is_some()
     }
 
+    /// The id of the object that has this key.
+    pub fn find(self, key: i32) -> Option<i32> {
+        let call = match self {
+            Self::Semaphores => libc::SYS_semget,
+            Self::Queue => libc::SYS_msgget,
+            Self::Segment => libc::SYS_shmget,
+        };
+        // SAFETY: the calls take no pointer.
+        let find = || unsafe { syscall!(call, key, 0, 0) }.ok();
+        (key != libc::IPC_PRIVATE).then(find)?.map(|id| id as i32)
+    }
+
+    /// For a process that may make its first object after a move. That must go with its copy, and be no stranger's.
+    pub fn expect_use() {
+        HAS_USED.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether a moved process has an IPC namespace that ends with its copy.
+    pub fn has_namespace() -> bool {
+        crate::has_moved() && has_declared_use()
+    }
+
+    /// Reports a POSIX message queue that the process is about to open.
+    pub fn note_queue(name: &std::ffi::CStr) {
+        queues::note(name);
+    }
+
     pub fn remove(self, id: i32) {
         // SAFETY: this request takes no pointer.
         let _ = unsafe {
@@ -154,8 +182,10 @@ pub fn declare_use(needs_namespaces: bool) -> SystemVUse {
 
 /// For the child of a `fork`, which has used none yet.
 pub fn forget_all() {
+    queues::forget_all();
     if HAS_USED.load(Ordering::Relaxed) {
-        OBJECTS.iter().for_each(|slot| slot.store(0, Ordering::Relaxed));
+        let used = OBJECTS.iter().filter(|slot| slot.load(Ordering::Relaxed) != 0);
+        used.for_each(|slot| slot.store(0, Ordering::Relaxed));
     }
 }
 
@@ -199,5 +229,5 @@ pub fn check() -> Result<(), Failure> {
     if HAS_OVERFLOWED.load(Ordering::Relaxed) {
         return Err(failure!("it has used more than {} System V objects at once", OBJECTS.len()));
     }
-    Ok(())
+    queues::check()
 }

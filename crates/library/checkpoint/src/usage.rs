@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicI32, AtomicI64, AtomicU32, AtomicUsize};
 
 use crate::shared::image::{PROCESSES_MAX, Record};
 use crate::shared::sys::{self, syscall};
+use crate::signals::Action;
 
 pub(crate) const THREADS_MAX: usize = 16_384;
 
@@ -77,6 +78,21 @@ pub fn note_collected(child: i32) -> Spent {
     missing
 }
 
+/// The same for all moved children that have been waited for in another way, as by `waitid`, `pclose` or `system`.
+fn collected_unseen() -> Spent {
+    let how = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT;
+    // SAFETY: the call takes no pointer but null ones, and reaps nothing.
+    let look = |pid: i32| unsafe { syscall!(libc::SYS_waitid, libc::P_PID, pid, 0, how, 0) };
+    let is_collected = |pid| {
+        pid != 0
+            && look(pid) == Err(sys::Errno(libc::ECHILD))
+            // The kernel does not count a child that nobody has waited for.
+            && Action::get(libc::SIGCHLD).handler != libc::SIG_IGN
+    };
+    let collected = MOVED_CHILDREN.iter().filter(|entry| is_collected(entry.id.load(SeqCst)));
+    collected.map(Entry::load).fold(Spent::default(), Spent::plus)
+}
+
 /// Whose usage is meant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Account {
@@ -111,11 +127,18 @@ impl Account {
         entries.iter().find(|entry| (entry.who.load(SeqCst), entry.id.load(SeqCst)) == key)
     }
 
+    fn missing(self) -> Spent {
+        match self.entry() {
+            Some(entry) if self == Account::Children => entry.load().plus(collected_unseen()),
+            entry => entry.map(Entry::load).unwrap_or_default(),
+        }
+    }
+
     /// Runs `read`, which asks the kernel, and gives what that same kernel has not seen.
     pub fn with_missing<T>(self, mut read: impl FnMut() -> T) -> (T, Spent) {
         loop {
             let generation = GENERATION.load(SeqCst);
-            let both = (read(), self.entry().map(Entry::load).unwrap_or_default());
+            let both = (read(), self.missing());
             if generation == GENERATION.load(SeqCst) {
                 return both;
             }

@@ -67,9 +67,17 @@ pub fn release(pid: u32, token: u32) -> io::Result<()> {
 
 /// The rank itself, given the process that its keeper started, which may be its wrapper or its restorer.
 pub fn rank_pid(started: u32) -> u32 {
-    let Some(last) = children(started).pop() else { return started };
-    // Without the library's thread it is taken to be a restorer's last child.
-    find_thread(started, &[LIBRARY_THREAD_NAME, THREAD_NAME]).map_or(last, |(process, _)| process)
+    let Some(root) = restored_root(started) else { return started };
+    // Without the library's thread it is taken to be a restorer's.
+    find_thread(started, &[LIBRARY_THREAD_NAME, THREAD_NAME]).map_or(root, |(process, _)| process)
+}
+
+/// The rank or wrapper that a restorer has made. It leads a process group, and so never a session, as its parent does.
+pub fn restored_root(restorer: u32) -> Option<u32> {
+    let last = children(restorer).pop()?;
+    // SAFETY: the call takes no pointer.
+    let is_parent = unsafe { syscall!(libc::SYS_getsid, last) } == Ok(last as usize);
+    if is_parent { children(last).pop() } else { Some(last) }
 }
 
 /// The children of a process's main thread, oldest first.

@@ -43,8 +43,11 @@ pub fn with_passing_sockets<T>(work: impl FnOnce(&mut BTreeMap<u64, UnixDatagram
     work(&mut PASSING_SOCKETS.lock())
 }
 
-/// Lets this rank move only together with `members`, until `reason` is dropped.
+/// Lets this rank move only together with `members`, until `reason` is dropped. They are about to share memory.
 pub fn keep_together(members: Vec<MemberId>, reason: Weak<dyn Any + Send + Sync>) {
+    if !members.is_empty() {
+        causeway_checkpoint::note_shared_memory();
+    }
     let mut ties = TIES.lock();
     ties.retain(|tie| tie.reason.strong_count() > 0 && !tie.reason.ptr_eq(&reason));
     ties.push(Tie { reason, members });

@@ -24,6 +24,7 @@ mod semaphores;
 mod signal_stacks;
 mod system_v;
 mod temporary;
+mod thread_ids;
 mod ties;
 
 pub use causeway_checkpoint::Fork;
@@ -46,6 +47,7 @@ extern "C" fn at_load() {
     next::sigqueue();
     host::card();
     ties::prepare();
+    system_v::prepare();
     listing::prepare();
     temporary::prepare();
     signal_stacks::equip();

@@ -5,12 +5,14 @@
 
 use std::ffi::{c_int, c_ulong, c_void};
 use std::ptr;
+use std::sync::Arc;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use libc::{pthread_attr_t, pthread_key_t, pthread_t, stack_t};
 
 use crate::next::{self, Routine};
+use crate::thread_ids::{Trial, start_unique};
 
 /// A handler of the program's that asks for an alternate stack, and has none, also runs here.
 const STACK_BYTES: usize = 1 << 20;
@@ -120,23 +122,31 @@ unsafe extern "C" fn sigaltstack(new: *const stack_t, old: *mut stack_t) -> c_in
     }
 }
 
-type Start = (Routine, *mut c_void);
+type Start = (Routine, *mut c_void, Option<Arc<Trial>>);
 
-/// Starts a thread with `create`, which returns zero if it did, and equips it before `start` runs.
-fn launch(start: Start, create: impl FnOnce(Routine, *mut c_void) -> c_int) -> c_int {
-    let start = Box::into_raw(Box::new(start));
-    let result = create(begin, start.cast());
-    if result != 0 {
-        // SAFETY: no thread has taken it.
-        drop(unsafe { Box::from_raw(start) });
-    }
-    result
+/// Starts a thread with `create`, which returns zero if it did, and equips it before its routine runs.
+fn launch(
+    (routine, argument): (Routine, *mut c_void),
+    create: impl Fn(Routine, *mut c_void) -> c_int,
+) -> c_int {
+    start_unique(|trial| {
+        let start = Box::<Start>::into_raw(Box::new((routine, argument, trial)));
+        let result = create(begin, start.cast());
+        if result != 0 {
+            // SAFETY: no thread has taken it.
+            drop(unsafe { Box::from_raw(start) });
+        }
+        result
+    })
 }
 
 unsafe extern "C-unwind" fn begin(start: *mut c_void) -> *mut c_void {
     // SAFETY: `launch` passed this box, and its function takes its argument.
     unsafe {
-        let (routine, argument) = *Box::from_raw(start.cast::<Start>());
+        let (routine, argument, trial) = *Box::from_raw(start.cast::<Start>());
+        if trial.is_some_and(|trial| !trial.stand()) {
+            return ptr::null_mut();
+        }
         equip();
         causeway_checkpoint::start_thread_at_zero();
         causeway_cores::bind_new_thread(routine as *const c_void);

@@ -2,13 +2,21 @@
 
 use std::ffi::{CStr, CString, c_char, c_int, c_long, c_void};
 use std::io::Write;
-use std::sync::atomic::{AtomicBool, AtomicPtr, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64, Ordering};
 
-use causeway_checkpoint::SystemV;
+use causeway_checkpoint::temporary::require_unused_key;
+use causeway_checkpoint::{SystemV, has_moved, is_among_moved};
 use causeway_wire::local::{Shared, TieAnswer};
 use libc::{IPC_PRIVATE, key_t, mode_t, mqd_t};
 
 use crate::{host, next, ties};
+
+/// A host's only rank is tied to nobody, so nothing stops its first use after a move.
+pub fn prepare() {
+    if host::card().is_some_and(|host| host.ranks == 1) {
+        SystemV::expect_use();
+    }
+}
 
 /// Returns only if the objects that this process can reach are those that all its host's ranks can.
 fn require_whole_host(call: &str, kind: SystemV) {
@@ -16,7 +24,7 @@ fn require_whole_host(call: &str, kind: SystemV) {
     let is_queue = kind == SystemV::Queue;
     let (is_tied, shared) =
         (&ARE_TIED[usize::from(is_queue)], if is_queue { Shared::Queues } else { Shared::SystemV });
-    let is_whole = match causeway_checkpoint::has_moved() {
+    let is_whole = match has_moved() {
         true => !is_queue && SystemV::is_with_host(),
         false => is_tied.load(Ordering::Relaxed),
     };
@@ -46,6 +54,31 @@ fn salt() -> Option<u32> {
     host::card().filter(|host| host.is_small).map(|host| host.id)
 }
 
+/// Stops the process unless the key means what it would, had no rank moved. Gives an error number if it cannot ask.
+fn require_key(call: &str, kind: SystemV, key: key_t) -> Result<(), c_int> {
+    /// Keys that the process has used are its host's, whatever a lost copy has left on the first node.
+    static USED: [AtomicU64; 1021] = [const { AtomicU64::new(0) }; _];
+    let whole_node = host::card().filter(|host| !host.is_small);
+    let must_be_alone = whole_node.is_some_and(|host| host.ranks == 1)
+        && SystemV::has_namespace()
+        && !SystemV::is_with_host();
+    if !must_be_alone {
+        require_whole_host(call, kind);
+    }
+    let name = (kind as u64) << u32::BITS | u64::from(key as u32);
+    let slot = &USED[name as usize % USED.len()];
+    // On a whole node, it may mean what a job script has made.
+    if whole_node.is_some()
+        && slot.load(Ordering::Relaxed) != name
+        && (has_moved() || is_among_moved())
+        && kind.find(key).is_none()
+    {
+        require_unused_key(kind, key, must_be_alone)?;
+    }
+    slot.store(name, Ordering::Relaxed);
+    Ok(())
+}
+
 /// `make` gets the kernel's key for the host's `key`.
 fn get(
     call: &str,
@@ -54,8 +87,12 @@ fn get(
     make: impl Fn(key_t, c_int) -> c_long,
 ) -> c_int {
     let make = |key, flags| make(key, flags) as c_int;
-    if key != IPC_PRIVATE {
-        require_whole_host(call, kind);
+    if key != IPC_PRIVATE
+        && let Err(error) = require_key(call, kind, key)
+    {
+        // SAFETY: this is the thread's own.
+        unsafe { *libc::__errno_location() = error };
+        return -1;
     }
     let (id, is_made) = kind.obtain(|| {
         if key == IPC_PRIVATE {
@@ -167,7 +204,9 @@ unsafe extern "C" fn mq_open(
     // SAFETY: these are the caller's arguments, for the C library's function of this type.
     unsafe {
         let hidden = std::mem::transmute::<*mut c_void, Function>(next::find(&HIDDEN, "mq_open\0"));
-        hidden(queue_name(name).as_ptr(), flags, mode, how)
+        let name = queue_name(name);
+        SystemV::note_queue(&name);
+        hidden(name.as_ptr(), flags, mode, how)
     }
 }
 

@@ -41,6 +41,9 @@ pub fn tie(shared: Shared) -> TieAnswer {
             },
         }
     };
+    if answer == TieAnswer::Tied && matches!(shared, Shared::Segment | Shared::SystemV) {
+        causeway_checkpoint::note_shared_memory();
+    }
     // SAFETY: as above.
     unsafe { *errno = before };
     answer

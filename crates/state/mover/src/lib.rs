@@ -44,7 +44,9 @@ pub use arrivals::Arrivals;
 pub use baggage::Baggage;
 pub use capture::Buffer;
 use causeway_checkpoint::carrier;
-pub use causeway_checkpoint::carrier::{ABANDONED, ROLLBACK_VARIABLE, children, rollback_value};
+pub use causeway_checkpoint::carrier::{
+    ABANDONED, ROLLBACK_VARIABLE, children, restored_root, rollback_value,
+};
 pub use causeway_checkpoint::carrier::{SHIPPED_DIRECTORY, allows_tracing, needs_ipc_namespace};
 pub use causeway_checkpoint::{Cpu, DIRECTORIES_VARIABLE, Survey, SystemV, SystemVUse, Usage};
 use causeway_program_store::Store;

@@ -38,8 +38,8 @@ pub enum Request {
     Claim(Application, Option<Box<(Origin, Topic)>>),
     /// The rank's message, as [`ACCESS_LIST`](causeway_checkpoint::temporary::ACCESS_LIST) describes that and the answer.
     AccessList(Vec<u8>, Instances),
-    /// The answer says whether this member has a process on any node.
-    Lives(u32),
+    /// The answer says whether this member has a process with this pid, on any node.
+    Lives { member: u32, pid: u32 },
     /// The answer is that of [`change_and_read_owner`](causeway_watch::change_and_read_owner), or its error number.
     Owner(OsString, Option<NewOwner>),
     /// The member's copy that this attempt made is about to signal a process. The answer is a
@@ -51,6 +51,12 @@ pub enum Request {
     HasProcess(Box<Origin>, u32),
     /// The answer is that of [`Journal::find_changed`], or nothing if the first node is switched off.
     Originals(Box<Origin>, Vec<Original>),
+    /// The answer says whether a rank's first node has a System V object of this kind and key, which no rank has made.
+    HasKey(Box<Origin>, u8, i32),
+    /// The answer says whether this member's host has other ranks.
+    HasNeighbours(u32),
+    /// The answer says whether one of those is on this node, and sees a thread with this id.
+    IsNeighboursId { member: u32, id: u32 },
 }
 
 /// What a keeper wants of the console's table.

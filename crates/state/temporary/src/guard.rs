@@ -11,6 +11,7 @@
 //! | `pids` | The pids of the host's other ranks |
 
 mod claiming;
+mod keys;
 mod manifest;
 mod namesakes;
 mod pids;
@@ -28,7 +29,8 @@ use std::sync::Arc;
 
 use causeway_access::{Access, ClaimMode, Grant};
 use causeway_checkpoint::temporary::{
-    ACCESS_LIST, ARRIVING, Entry, FOR_IMAGE, RELEASED, SET_ASIDE, UNSEEN_PID,
+    ACCESS_LIST, ARRIVING, Entry, FOR_IMAGE, NEW_THREAD, RELEASED, SET_ASIDE, UNSEEN_KEY,
+    UNSEEN_PID,
 };
 use causeway_watch::{CallKind, Found, Intent, Naming, is_unwritable};
 use serde::{Deserialize, Serialize};
@@ -202,6 +204,10 @@ impl Guard {
             };
             let _ = fs::read(message).and_then(set_aside).and_then(|()| fs::write(message, ""));
             Some(Ok(()))
+        } else if let Some((message, key)) = announcement(&call.path, UNSEEN_KEY) {
+            Some(self.judge_key(message, key))
+        } else if let Some((answer, id)) = announcement(&call.path, NEW_THREAD) {
+            Some(self.judge_thread(answer, id))
         } else if let Some((message, pid)) = announcement(&call.path, UNSEEN_PID) {
             let origin = self.parted_origin();
             Some(

@@ -73,7 +73,13 @@ impl Keepers {
             if process.has_ended() {
                 return;
             }
-            process.retag(|tag| tag.bookmark = self.scope.node.follower.bookmark());
+            let source = self
+                .scope
+                .known_replica()
+                .and_then(|job| self.processes.seat_elsewhere(&job, copy));
+            process.retag(|tag| {
+                (tag.bookmark, tag.source) = (self.scope.node.follower.bookmark(), source)
+            });
             if process.tag().restored && causeway_mover::needs_ipc_namespace(&launch.arguments) {
                 let arrival = (self.scope.id, copy.made_by, process.tag().instances.host());
                 let name = causeway_wire::Digest::default()

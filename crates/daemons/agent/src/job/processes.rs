@@ -1,7 +1,9 @@
 //! The table of a job's processes on this node.
 
 mod credentials;
+mod late_signals;
 mod link;
+mod neighbours;
 mod process;
 mod settling;
 pub mod sharing;
@@ -17,7 +19,7 @@ use std::rc::Rc;
 
 use causeway_keeper::ToKeeper;
 use causeway_membership::CopyId;
-use causeway_mover::{Baggage, children};
+use causeway_mover::Baggage;
 use causeway_temporary::Instances;
 use causeway_wire::local::Question;
 use causeway_wire::{Digest, MemberId, codec};
@@ -105,13 +107,7 @@ impl Processes {
     pub fn rank_pids(&self) -> Vec<(CopyId, u32)> {
         let processes = self.table();
         let running = processes.iter().filter(|(_, process)| !process.has_ended());
-        let pids = running.filter_map(|(&copy, process)| {
-            let started = process.pid?;
-            // A restorer's last child is the rank.
-            let restored = process.tag().restored.then(|| children(started).pop());
-            Some((copy, restored.flatten().unwrap_or(started)))
-        });
-        pids.collect()
+        running.filter_map(|(&copy, process)| Some((copy, process.root()?))).collect()
     }
 
     pub fn rank_pid(&self, copy: CopyId) -> Option<u32> {

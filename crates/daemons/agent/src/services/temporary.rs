@@ -3,8 +3,10 @@
 use std::rc::Rc;
 
 use anyhow::{Context, ensure};
+use causeway_keeper::LateSignal;
 use causeway_membership::CopyId;
 use causeway_mesh::{MessageReader, Stream};
+use causeway_mover::SystemV;
 use causeway_temporary::{
     Answer, Journal, Original, Piece, Refusal, Request, Sender, Ticket, Topic, serve_owner,
 };
@@ -30,8 +32,12 @@ pub enum Question {
     Name(Ticket, Topic),
     /// The answer is that of [`Journal::receive`].
     Deliver(Ticket, Sender, Vec<Piece>),
-    /// The answer says whether this member has a process on the node.
-    Lives(u32),
+    /// The answer says whether this member has a process with this pid on the node.
+    Lives(MemberId, u32),
+    /// The answer is that of [`has_key`].
+    HasKey(Ticket, u8, i32),
+    /// They have reached the member's old copy during its move. The answer is empty.
+    LateSignals(MemberId, Vec<LateSignal>),
     /// The answer says whether the node has a process with this pid.
     HasProcess(Ticket, u32),
     /// The answer is that of [`Journal::find_changed`].
@@ -42,6 +48,11 @@ pub enum Question {
 pub fn has_process(pid: u32) -> bool {
     ProcessStatus::read(pid)
         .is_ok_and(|status| status.number("Tgid") == Some(pid) && status.field("VmSize").is_some())
+}
+
+/// Whether the node has a System V object of this kind and key. One that goes with a rank's old copy does not count.
+pub fn has_key(kind: u8, key: i32, is_a_ranks: impl FnOnce(i32) -> bool) -> bool {
+    SystemV::from_number(kind).and_then(|kind| kind.find(key)).is_some_and(|id| !is_a_ranks(id))
 }
 
 /// A keeper asks again if it gets no answer.
@@ -55,7 +66,18 @@ pub async fn keeper(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> 
             let (ruling, report) = tokio::join!(job.temporary.apply(application), report);
             codec::frame(&Answer { ruling: ruling?, report })
         }
-        Request::Lives(member) => codec::frame(&job.temporary.lives_anywhere(member).await),
+        Request::Lives { member, pid } => {
+            codec::frame(&job.temporary.lives_anywhere(MemberId(member), pid).await)
+        }
+        Request::HasKey(origin, kind, key) => {
+            codec::frame(&job.temporary.origin_has_key(*origin, kind, key).await)
+        }
+        Request::HasNeighbours(member) => {
+            codec::frame(&!job.processes.neighbours(MemberId(member)).await.is_empty())
+        }
+        Request::IsNeighboursId { member, id } => {
+            codec::frame(&job.processes.is_neighbours_id(MemberId(member), id).await)
+        }
         Request::Signal { member, made_by, shared } => {
             let sender = CopyId { member: MemberId(member), made_by: AttemptId(made_by) };
             codec::frame(&job.processes.tie_by_signal(sender, shared).await)
@@ -133,8 +155,18 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
             let receive = move || journal?.receive(&sender, pieces);
             codec::encode(&spawn_blocking(receive).await?)
         }
-        Question::Lives(member) => {
-            codec::encode(&job.is_some_and(|job| job.temporary.lives_here(member)))
+        Question::Lives(member, pid) => {
+            codec::encode(&job.is_some_and(|job| job.processes.lives(member, pid)))
+        }
+        Question::HasKey(ticket, kind, key) => {
+            let may_ask = ticket.redeem(&agent.node.ticket_key).is_some();
+            let is_a_ranks = |id| job.is_some_and(|job| job.processes.have_made(kind, id));
+            codec::encode(&(may_ask && has_key(kind, key, is_a_ranks)))
+        }
+        Question::LateSignals(member, signals) => {
+            let job = job.context("signals have come for a job that is not here")?;
+            job.processes.accept_late_signals(NodeId(peer), member, signals).await;
+            codec::encode(&())
         }
     };
     Ok(writer.send(&Some(answer)).await?)

@@ -171,7 +171,7 @@ pub const PROCESSES_MAX: usize = 64;
 #[repr(C)]
 pub struct Process {
     pub pid: u32,
-    /// Zero for the first.
+    /// For the first, its first keeper, or zero in an image of an earlier release.
     pub parent: u32,
     /// [`Process::GROUP`], [`Process::SESSION`], or zero if it has its parent's.
     pub leads: u32,

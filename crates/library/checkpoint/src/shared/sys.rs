@@ -250,13 +250,32 @@ impl SignalInfo {
         self.sender[2] = self.overruns().saturating_add(later.overruns()).saturating_add(1);
     }
 
+    /// Marks a signal from `kill` or `sigqueue` as one that an image holds, in a word that the kernel keeps and neither uses.
+    pub fn mark_as_copied(&mut self) {
+        if matches!(self.code, 0 | Self::QUEUED) {
+            self.rest[1] = Self::MARK as u64;
+        }
+    }
+
+    /// Whether it is the program's, has come by one of those calls, and is in no image.
+    pub fn is_late(&self) -> bool {
+        matches!(self.code, 0 | Self::QUEUED)
+            && self.rest[1] != Self::MARK as u64
+            && self.our_value().is_none()
+    }
+
+    /// The value, if `sigqueue` sent it.
+    pub fn queued_value(&self) -> Option<u64> {
+        (self.code == Self::QUEUED).then_some(self.value)
+    }
+
     pub fn ours(signal: i32, value: u64) -> Self {
         Self { signal, mark: Self::MARK, code: Self::QUEUED, value, ..Self::default() }
     }
 
     /// The value, if [`SignalInfo::ours`] made this.
     pub fn our_value(&self) -> Option<u64> {
-        (self.code == Self::QUEUED && self.mark == Self::MARK).then_some(self.value)
+        self.queued_value().filter(|_| self.mark == Self::MARK)
     }
 }
 

@@ -37,6 +37,23 @@ pub fn lives_elsewhere(pid: u32, signal: i32) -> bool {
     super::roots::are_known() && tell(UNSEEN_PID, pid, &[&[signal as u8]]).is_ok_and(is_answered)
 }
 
+/// A System V call has found no object with the token for its key. The message is a byte for its kind, and one that
+/// says whether the rank counts on having no neighbours.
+pub const UNSEEN_KEY: &str = "causeway-unseen-key";
+
+/// Returns only if the key would be unused too, had no rank moved.
+pub fn require_unused_key(kind: crate::SystemV, key: i32, must_be_alone: bool) -> Result<(), i32> {
+    let told = tell(UNSEEN_KEY, key as u32, &[&[kind as u8, must_be_alone.into()]]);
+    told.map(drop).map_err(|error| error.0)
+}
+
+/// A new thread has the token for its id. The keeper answers with any text if one of a neighbour's has that too.
+pub const NEW_THREAD: &str = "causeway-new-thread";
+
+pub fn is_neighbours_id(id: u32) -> bool {
+    tell(NEW_THREAD, id, &[]).is_ok_and(|it| fs::fstat(it).is_ok_and(|status| status.st_size > 0))
+}
+
 /// Only a keeper can stop a restored rank before it misses a file.
 pub fn require_watch() -> Result<(), Failure> {
     let answer = tell(ARRIVING, 0, &[]).and_then(|answer| Ok(fs::fstat(answer)?.st_size));

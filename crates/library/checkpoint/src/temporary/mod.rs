@@ -29,7 +29,8 @@ pub use self::gate::Gate;
 pub(crate) use self::gate::pass as await_neighbours;
 pub use self::journal::{Deed, JournalRecord, UNKNOWN, each_record};
 pub use self::keeper::{
-    ACCESS_LIST, ARRIVING, FOR_IMAGE, RELEASED, SET_ASIDE, UNSEEN_PID, lives_elsewhere,
+    ACCESS_LIST, ARRIVING, FOR_IMAGE, NEW_THREAD, RELEASED, SET_ASIDE, UNSEEN_KEY, UNSEEN_PID,
+    is_neighbours_id, lives_elsewhere, require_unused_key,
 };
 pub use self::ledger::{Entry, LEDGER_NAME};
 pub use self::links::note_links;

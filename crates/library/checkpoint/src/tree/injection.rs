@@ -41,11 +41,11 @@ pub fn note_loaded() {
 }
 
 /// Under Yama only an ancestor may trace a process, unless that names whose descendants may. A keeper leads its rank's
-/// session. In a moved tree that is out of sight, and the first process leads the group. Other kernels refuse the call.
+/// session, and after a move the parent that stands in for it. Other kernels refuse the call.
 pub fn admit_tracers() {
-    // SAFETY: these calls take no pointer.
-    let leaders = unsafe { [syscall!(libc::SYS_getsid, 0), syscall!(libc::SYS_getpgrp)] };
-    let leader = leaders.into_iter().flatten().find_map(|pid| Pid::from_raw(pid as i32));
+    // SAFETY: the call takes no pointer.
+    let leader = unsafe { syscall!(libc::SYS_getsid, 0) };
+    let leader = leader.ok().and_then(|pid| Pid::from_raw(pid as i32));
     let leader = leader.filter(|_| crate::birth::has_launcher());
     let _ = rustix::process::set_ptracer(leader.map_or(PTracer::None, PTracer::ProcessID));
 }

@@ -74,7 +74,8 @@ pub fn describe(
     let read = |pid| procfs::stat(pid, [PARENT, GROUP, SESSION, EXIT_SIGNAL]);
     let gone = || failure!("one of its processes has just ended");
     if pid == root() {
-        return Ok(Process { pid, parent: 0, leads: Process::GROUP, status: Process::ALIVE });
+        let parent = read(pid).ok_or_else(gone)?[0] as u32;
+        return Ok(Process { pid, parent, leads: Process::GROUP, status: Process::ALIVE });
     }
     let [parent, group, session, exit_signal] = read(pid).ok_or_else(gone)?;
     let [_, parents_group, parents_session, ..] = read(parent as u32).ok_or_else(gone)?;

@@ -73,6 +73,16 @@ impl Guard {
         }
     }
 
+    /// See [`NEW_THREAD`](causeway_checkpoint::temporary::NEW_THREAD).
+    pub(super) fn judge_thread(&self, answer: &Path, id: u32) -> Result<(), Objection> {
+        let failed =
+            |error| Objection::Stop(format!("it cannot be told that id {id} is taken: {error}"));
+        match self.plan.agent.ask(&Request::IsNeighboursId { member: self.plan.member, id }) {
+            true => fs::write(answer, "taken").map_err(failed),
+            false => Ok(()),
+        }
+    }
+
     /// Says whether this is a process of another rank's. Waits while that is being copied.
     fn tie_to(&mut self, pid: u32, shared: Shared) -> Result<bool, Objection> {
         let request =
@@ -109,7 +119,9 @@ impl Pids {
     fn absentee(&self, (origin, agent): (&Origin, &AgentPlan), pid: u32) -> Option<Absentee> {
         match origin.pids.get(&pid) {
             _ if self.commands.contains(&pid) => None,
-            Some(&member) => agent.ask::<bool>(&Request::Lives(member)).then_some(Absentee::Rank),
+            Some(&member) => {
+                agent.ask::<bool>(&Request::Lives { member, pid }).then_some(Absentee::Rank)
+            }
             None => {
                 let request = Request::HasProcess(origin.clone().into(), pid);
                 agent.ask::<bool>(&request).then_some(Absentee::Stranger)

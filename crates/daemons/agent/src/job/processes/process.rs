@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::ffi::OsString;
 
-use causeway_keeper::{Ending, FromKeeper, Haste, Keeper, Report, ToKeeper};
+use causeway_keeper::{Ending, FromKeeper, Haste, Keeper, LateSignal, Report, ToKeeper};
 use causeway_membership::{Bookmark, CopyId, Exit, Job};
+use causeway_mover::restored_root;
 use causeway_wire::local::{Question, RankState, SpawnRequest, Stage, ToAgent};
-use causeway_wire::{AttemptId, Change, Epoch, MemberId, WorldId, codec};
+use causeway_wire::{AttemptId, Change, Epoch, MemberId, NodeId, WorldId, codec};
 use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -46,6 +47,8 @@ pub struct Tag {
     pub has_ended_early: bool,
     /// How much of the log the agent had seen when it started the process.
     pub bookmark: Bookmark,
+    /// The node from which it has moved here, until that has handed on the old copy's late signals.
+    pub source: Option<NodeId>,
 }
 
 #[derive(Default)]
@@ -81,6 +84,8 @@ pub struct Process {
     pub questions: Vec<(Question, oneshot::Sender<Vec<u8>>)>,
     pub unasked: Vec<Question>,
     pub backlog: Backlog,
+    /// Present until the new copy has them, and empty once they are on their way.
+    pub(super) late_signals: Option<Vec<LateSignal>>,
     flushes: VecDeque<oneshot::Sender<u64>>,
 }
 
@@ -109,6 +114,7 @@ impl Process {
                     self.tag.own_pid = pid;
                 }
             }
+            Some(FromKeeper::LateSignals(signals)) => self.late_signals = Some(signals),
             Some(FromKeeper::Reraised) => self.shutdown.has_reraised = true,
             Some(FromKeeper::KilledLeftovers) => self.has_killed_leftovers = true,
             Some(FromKeeper::InputBegun) => self.has_input = true,
@@ -135,6 +141,12 @@ impl Process {
         self.end(Exit::Vanished);
     }
 
+    /// The rank, or its wrapper.
+    pub(super) fn root(&self) -> Option<u32> {
+        let started = self.pid?;
+        Some(self.tag.restored.then(|| restored_root(started)).flatten().unwrap_or(started))
+    }
+
     pub fn tag(&self) -> &Tag {
         &self.tag
     }
@@ -155,6 +167,7 @@ impl Process {
     fn exit(&self) -> Option<Exit> {
         self.ending
             .clone()
+            .filter(|_| self.late_signals.is_none())
             .filter(|exit| self.link.is_none() && (self.finished || *exit != Exit::Code(0)))
     }
 
@@ -229,11 +242,22 @@ impl Process {
 
     /// Every review asks again until it has an exit, and only the first time counts.
     pub fn kill(&mut self) {
+        self.kill_by(ToKeeper::Kill);
+    }
+
+    /// Kills a copy whose rank is elsewhere. One that has never run was nobody's receiver.
+    pub fn retire(&mut self) {
+        let root =
+            self.root().filter(|_| self.tag.stopped_for.is_some() && self.tag.holder.is_some());
+        self.kill_by(root.map_or(ToKeeper::Kill, ToKeeper::Retire));
+    }
+
+    fn kill_by(&mut self, order: ToKeeper) {
         if std::mem::replace(&mut self.killed, true) {
             return;
         }
         match &self.keeper {
-            Some(keeper) => keeper.send(ToKeeper::Kill),
+            Some(keeper) => keeper.send(order),
             None => self.end(Exit::Signal(libc::SIGKILL)),
         }
     }

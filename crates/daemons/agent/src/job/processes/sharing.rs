@@ -50,6 +50,11 @@ impl Sharing {
 }
 
 impl Processes {
+    /// Whether this System V object goes when a rank's first copy does.
+    pub fn have_made(&self, kind: u8, id: i32) -> bool {
+        self.table().values().any(|it| it.tag().sharing.made.contains(&(kind, id)))
+    }
+
     /// Answers the rank whose ticket has this secret, and which waits to share something.
     pub async fn tie(&self, secret: u64, shared: Shared) -> TieAnswer {
         self.tie_asker(shared, |_, process| process.tag().secret == secret).await
@@ -242,8 +247,8 @@ fn find_restored<'a>(
     pid: u32,
 ) -> Option<(MemberId, u32)> {
     let candidates = copies.filter(|(_, it)| it.tag().restored).filter_map(|(copy, process)| {
-        let inside = children(process.pid?).pop()?;
-        let status = ProcessStatus::as_seen_by(inside, pid).ok()?;
+        let inside = *children(process.pid?).first()?;
+        let status = ProcessStatus::as_seen_by(process.pid?, pid).ok()?;
         let is_stand_in = status.inner_id("NSpgid") == Some(0);
         let is_rank = process.tag().rank_pid == Some(pid) || process.tag().own_pid == Some(pid);
         let precedence = (is_rank, status.number("Tgid") == Some(pid));
@@ -252,7 +257,7 @@ fn find_restored<'a>(
     candidates.max().map(|(_, member, inside)| (member, inside))
 }
 
-fn ranks_of_host(job: &Job, member: MemberId) -> impl Iterator<Item = MemberId> {
+pub(super) fn ranks_of_host(job: &Job, member: MemberId) -> impl Iterator<Item = MemberId> {
     let host = job.seat_or_joiners(member).map(|seat| seat.host);
     let seats = job.map().seats().iter().chain(job.joiners());
     seats.filter(move |seat| Some(seat.host) == host).map(|seat| seat.member)

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Temporary;
-use crate::services::temporary::{Question, SERVICE, has_process};
+use crate::services::temporary::{Question, SERVICE, has_key, has_process};
 
 /// A node that the job has left may have been switched off. It is taken to be after this silence, which is longer
 /// than a cut takes to show.
@@ -60,19 +60,30 @@ impl Temporary {
         if origin.node == self.scope.node.follower.node() {
             return has_process(pid);
         }
-        let question = Question::HasProcess(origin.ticket, pid);
-        !self.silent.borrow().contains(&origin.node)
-            && self.ask_while_there(origin.node, question).await == Some(true)
+        self.affirms(origin.node, Question::HasProcess(origin.ticket, pid)).await
     }
 
-    pub async fn lives_anywhere(self: &Rc<Self>, member: u32) -> bool {
+    pub async fn origin_has_key(self: &Rc<Self>, origin: Origin, kind: u8, key: i32) -> bool {
+        if origin.node == self.scope.node.follower.node() {
+            return has_key(kind, key, |id| self.processes.have_made(kind, id));
+        }
+        self.affirms(origin.node, Question::HasKey(origin.ticket, kind, key)).await
+    }
+
+    /// A node that is switched off has nothing.
+    async fn affirms(self: &Rc<Self>, node: NodeId, question: Question) -> bool {
+        !self.silent.borrow().contains(&node)
+            && self.ask_while_there(node, question).await == Some(true)
+    }
+
+    pub async fn lives_anywhere(self: &Rc<Self>, member: MemberId, pid: u32) -> bool {
         let ask = async |&node: &NodeId| match node == self.scope.node.follower.node() {
-            true => Some(self.lives_here(member)),
-            false => self.ask_while_there(node, Question::Lives(member)).await,
+            true => Some(self.processes.lives(member, pid)),
+            false => self.ask_while_there(node, Question::Lives(member, pid)).await,
         };
         let places = async || {
             let job = self.scope.replica().await;
-            (job.epoch(), nodes_of(&job, MemberId(member)))
+            (job.epoch(), nodes_of(&job, member))
         };
         loop {
             let asked = places().await;
@@ -84,12 +95,8 @@ impl Temporary {
         }
     }
 
-    pub fn lives_here(&self, member: u32) -> bool {
-        self.processes.rank_pids().iter().any(|(copy, _)| copy.member.0 == member)
-    }
-
     /// Waits through a cut, and for as long as the job counts on the node.
-    pub(super) async fn ask_while_there<T: DeserializeOwned + 'static>(
+    pub async fn ask_while_there<T: DeserializeOwned + 'static>(
         self: &Rc<Self>,
         node: NodeId,
         question: Question,
