@@ -12,3 +12,8 @@
 - The tester's cause: crates/library/interpose/src/system_v.rs:158, `mq_open`, reports no `Made`, and counts as no effect outside the job.
 - The tester's remedy: give every small or restored host an IPC namespace, which goes with its timeline.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## Why it is open
+
+The wrong answer is gone: the replay [has an IPC namespace](../a-moved-ranks-numbers.md#keys), and does not find the queue. But any use of a queue counts as an effect outside the job, so the job is stopped with that cause, and kept,
+unless it has `--may-repeat @message-queues`. To pass over a small host's own queue, a snapshot would have to know that none of the rank's commands has made one.

@@ -229,7 +229,6 @@ fn be_init(watch: &File) -> ! {
 
 fn be_parent(process: usize) -> ! {
     close_inherited_descriptors();
-    let _ = sys::drop_capabilities();
     let mut status = 0i32;
     // SAFETY: the kernel writes one integer.
     while unsafe { syscall!(linux::WAIT4, process, &raw mut status) } == Err(Errno::INTERRUPTED) {}

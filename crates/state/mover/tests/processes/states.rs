@@ -129,7 +129,7 @@ async fn all_that_the_kernel_shows_is_classified_and_what_is_carried_still_holds
         let before = shown(subject.pid());
         for _ in 0..2 {
             subject.relocate().await;
-            let copy = causeway_checkpoint::carrier::children(subject.pid()).pop().unwrap();
+            let copy = causeway_checkpoint::carrier::restored_root(subject.pid()).unwrap();
             assert_eq!(shown(copy), before);
         }
         subject.finish();
