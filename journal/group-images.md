@@ -82,7 +82,7 @@ descriptor, which pinned the rank on purpose. With thousands of ranks some would
 | | Why |
 |---|---|
 | `SEM_UNDO`, and message queues | No call reads what the kernel would undo. Both are refused |
-| A System V key that a job script has made, and that a tied host first asks for after a move | It looks absent. The keys of the first node would have to travel |
+| A System V key that a job script has made, and that a tied host first asks for after a move | It [stops the job](a-moved-ranks-numbers.md#keys) |
 | One descriptor that a rank has sent to another | They share its offset. `kcmp` finds that, and it is refused |
 | A shared mutex with priority inheritance | The kernel looks its owner up in the waiter's pid namespace. Nothing shows that memory holds one, so the library watches the C library's calls that ask for one. That refuses a move, and after a move it stops the job |
 | A process of another account that holds a segment | The agent cannot read its mappings. The page's own count shows it only for a segment that one rank maps once |
