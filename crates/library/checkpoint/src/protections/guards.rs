@@ -77,3 +77,24 @@ fn read(pagemap: &OwnedFd) -> Result<List<Span>, Failure> {
     })?;
     pushed.map(|()| spans)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reading_the_pagemap_finds_what_the_kernels_search_does() {
+        let (mut pages, pagemap) = (List::new(), open_pagemap().unwrap());
+        pages.grow(3 * PAGE).unwrap();
+        let start = pages.as_ptr() as usize + PAGE;
+        let made = guard(Span { start, end: start + PAGE });
+        // An older kernel has nothing to compare.
+        let (Ok(_), Ok(searched)) = (made, scan(&pagemap)) else { return };
+        for found in [searched, read(&pagemap).unwrap()] {
+            assert_eq!(
+                Vec::from_iter(found.iter().map(|it| (it.start, it.length()))),
+                [(start, PAGE)]
+            );
+        }
+    }
+}

@@ -25,6 +25,8 @@ static int guard(int early) {
     if (early) {
         memset(pages = fresh(201 * PAGE, MAP_PRIVATE), 1, 201 * PAGE);
         for (int at = 1; at < 201; at += 2) madvise(pages + at * PAGE, PAGE, GUARD_INSTALL);
+        /* A new copy can install none in locked memory, as on an older kernel. */
+        mlock2(pages, 3 * PAGE, MLOCK_ONFAULT);
     }
     for (int at = 0; at < 201; at++)
         if (at % 2 ? !faults(pages + at * PAGE) : pages[at * PAGE] != 1) return 0;
