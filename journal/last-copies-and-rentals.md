@@ -44,3 +44,11 @@ The simulated commands then got the real ones' steps: a claim before each start,
 | 1021, 2266, 5342 | [A second failed stop passed for an operator's drain](bugs/a-machine-runs-for-good-after-two-failed-stops.md) | Fixed |
 | 2958 | A rollback that was planned in a cut named no agent on the far side, and so began again after it | It names the last that was heard |
 | 8755 | Seven queued spawns take about 14 s each, with a snapshot before each, where 10% of the records on a chain of nodes are lost. The job advances, but misses the limit of 90 s | Still fails |
+
+Of 40,000 seeds from 200,000 on, eight failed, and none of them over a machine:
+
+| Seeds | Cause | Now |
+|---|---|---|
+| 200241 and four more | A spawned rank was killed as it left. That fails the job only at its end, where nothing shelved its snapshots | Fixed |
+| 234267 | The check took the shelving after a death in a job's last moments for a loss of its snapshot | The check is mended |
+| 211478, 238981 | A mover's send to a neighbour, made in the instant before its snapshot, is seen to complete after the move with no frame across. From reading, it completed while they were neighbours, and the simulated program collects that late | Still fail |

@@ -531,7 +531,8 @@ impl Job {
         self.abort("the job ended");
         self.spoil("the job ended");
         self.life = Life::Ending(ending);
-        if self.is_doomed() {
+        // A departing rank's death fails the job only now.
+        if self.is_doomed() || self.was_cut_short() && !self.began_before_format_8() {
             self.put_snapshots_away();
         }
         if let Some(&Attempt { phase: Phase::Adopting(epoch), .. }) = self.attempt()

@@ -308,6 +308,7 @@ impl Checks {
             job.deaths_since(before.death_count()).any(|death| !with_node(&death.cause));
         let has_failed_restore =
             before.rollback().is_some() && (course.has_failed_restore || self.has_killed_in(id));
+        let is_shelved = job.shelved().last().is_some_and(|it| it.id == snapshot.id);
         let has_cause = match job.ending() {
             Some(Ending::Cancelled | Ending::ConsoleLost) => true,
             Some(Ending::Failed) if course.has_failed_console => true,
@@ -317,6 +318,7 @@ impl Checks {
                 let has_no_taker = before.rollback().is_some() && course.has_failed_fetch;
                 is_spent || has_crashed || has_failed_restore || has_no_taker || is_too_late
             }
+            Some(Ending::Finished) if is_shelved && job.deaths().next().is_some() => true,
             // A resize releases holders after one try at a new snapshot.
             Some(Ending::Finished) | None => {
                 is_spent
