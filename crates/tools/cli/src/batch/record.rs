@@ -381,7 +381,7 @@ mod tests {
             assert_eq!(turns(&left, 1, &[call]), [wanted], "{call}");
         }
         let left = [("crashed", None, false), ("month", Some(0), false)];
-        assert_eq!(turns(&left, 1, &["month"]), [None]);
+        assert_eq!(turns(&left, 1, &["month"]), [Some(Turn::Finished)]);
     }
 
     #[test]
