@@ -1,6 +1,6 @@
 # A rank that maps an unlinked file which its neighbour writes is moved alone, and never sees another write
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/images/a-moved-ranks-mapping-of-a-shared-unlinked-file-goes-stale`
 - Rank: 2 (model-labelled)
 - Group: backing
@@ -12,3 +12,7 @@
 - The tester's cause: crates/library/checkpoint/src/mappings.rs:144 makes any deleted read-only shared mapping a private copy. Only descriptors get `is_open_elsewhere`.
 - The tester's remedy: treat every shared mapping of a nameless file as a holding, which ties its users or refuses.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+The cause was that. Such a file now [ties its ranks, and travels once](../deleted-files-in-a-group.md).

@@ -12,3 +12,13 @@
 - The tester's cause: crates/library/checkpoint/src/descriptors/saved.rs:154 lists an open temporary file that does not follow as the target's to have. A snapshot has no target to ask.
 - The tester's remedy: refuse the snapshot, or warn, when it needs a file on the node's own disk; or carry that.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## Why it is open
+
+The job is now kept, with the file's name, so it can be resumed once the file is staged again. These were weighed, and none was built:
+
+| Way | Why not |
+|---|---|
+| Refuse the snapshot | A job that stages its forcing on every node would lose snapshots that are good |
+| Carry the file in the image | Each rank would copy it in each snapshot |
+| Stock it with the holders, as a mapped file is | This looks right. It needs a search for keys in large files, and a way to put the copy in a host's temporary directory and to remove it again |

@@ -1,6 +1,6 @@
 # An unlinked file that two ranks share splits into private copies, if each has opened it twice
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/images/a-shared-unlinked-file-that-is-open-twice-splits`
 - Rank: 2 (model-labelled)
 - Group: backing
@@ -12,3 +12,7 @@
 - The tester's cause: crates/library/checkpoint/src/descriptors/probing.rs:66: a lease cannot tell when the process has two openings, and "cannot tell" counts as not shared.
 - The tester's remedy: have the agent list the holders of deleted files, as it does of segments.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+
+## The fix
+
+The cause was that. Such a file now [ties its ranks, and travels once](../deleted-files-in-a-group.md).

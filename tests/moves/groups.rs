@@ -64,6 +64,34 @@ fn random_groups_see_what_an_undisturbed_run_sees() {
 }
 
 #[test]
+fn every_view_of_a_file_goes_on_showing_it() {
+    let lab = Lab::up_for_faults(
+        "--domain home:2 --domain east:2 --relays 1 --registrars 1 --rtt-ms 4 --private-files .",
+    );
+    let (views, seeds) = (program("views"), std::env::var("GROUP_SEEDS"));
+    for seed in seeds.as_deref().unwrap_or("1,2").split(',') {
+        let job = lab.run(&format!(
+            "--name j{seed} --snapshots 3600 --hosts home-0:3,home-1 -n 3 {views} {seed}"
+        ));
+        job.wait_for("phase 1");
+        lab.resize(&format!("move j{seed} 0-1:east-0 2:east-1")).refused();
+        lab.resize(&format!("move j{seed} 0-2:east-0")).done();
+        next_phase(&job, 2);
+        lab.causeway(&format!("snapshot j{seed}")).succeeded();
+        lab.kill("east-0");
+        lab.start("east-0");
+        job.wait_for("runs again");
+        lab.wait_until_ready();
+        next_phase(&job, 3);
+        lab.resize(&format!("shrink j{seed} east")).done();
+        next_phase(&job, 4);
+        job.write_input("end");
+        job.wait().succeeded();
+    }
+    lab.assert_daemons_survived();
+}
+
+#[test]
 fn a_table_crosses_once_and_its_ranks_are_not_parted() {
     let lab = Lab::up("--domain home:1 --domain east:2 --rtt-ms 10");
     for way in ["window", "segment"] {

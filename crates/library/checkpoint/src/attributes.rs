@@ -38,6 +38,7 @@ pub struct Attributes {
     /// Soft and hard.
     limits: [[u64; 2]; LIMITS],
     bounds: Bounds,
+    executable: PathText,
     auxiliary_vector: [u8; 512],
     /// A process must ask its kernel before it uses AMX.
     may_use_tiles: bool,
@@ -69,6 +70,8 @@ impl Attributes {
             ),
             limits: std::array::from_fn(limit),
             bounds,
+            executable: procfs::link(format_args!("/proc/self/exe"))
+                .or_cannot("name its program")?,
             settings: ProcessSettings::current(),
             auxiliary_vector,
         })
@@ -113,7 +116,12 @@ impl Attributes {
     }
 
     /// Makes /proc/self/exe right, if the process has the capability. This may ask a file server.
-    pub fn name_executable(&self, executable: BorrowedFd) {
+    pub fn name_executable(&self, executable: Option<BorrowedFd>) {
+        let Some(executable) = executable else {
+            let stand_in = crate::executable::stand_in(original_path(self.executable.bytes()));
+            let _ = stand_in.and_then(|file| self.set_bounds(file.0));
+            return;
+        };
         // A program may look for its data beside itself, so a copy of one of the job's does not give its own name.
         let name = procfs::link(format_args!("/proc/self/fd/{}", executable.as_raw_fd()));
         let original = name.ok().and_then(|name| {

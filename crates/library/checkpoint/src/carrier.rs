@@ -11,7 +11,7 @@ pub use crate::freeze::Purpose;
 pub use crate::mappings::{SHIPPED_DIRECTORY, parse_segment};
 pub use crate::replaced::is_on_overlay;
 pub use crate::segments::exchange::{ASK, OFFER, receive_descriptor, send_descriptor};
-pub use crate::segments::holdings::is_segment;
+pub use crate::segments::holdings::{is_deleted_file, is_segment};
 pub use crate::shared::clocks::Clocks;
 pub use crate::shared::image::{
     ABANDONED, ACCEPTED, HOLDINGS, INVENTORY, KEEPER_NAME, READY, REFUSAL, ROLLBACK_VARIABLE, SPARE,
@@ -84,6 +84,11 @@ pub fn restorer_arguments(
 /// Whether a restorer with these arguments must be started in an IPC namespace.
 pub fn needs_ipc_namespace(arguments: &[OsString]) -> bool {
     arguments.first().is_some_and(|mode| mode == OWN_SYSTEM_V || mode == HOSTS_SYSTEM_V)
+}
+
+/// The name in a line of /proc/*/maps.
+pub fn mapped_name(line: &[u8]) -> Option<&[u8]> {
+    Some(crate::shared::image::parse_maps_line(line)?.3)
 }
 
 /// The addresses in a line of /proc/*/maps, if they are private and writable.

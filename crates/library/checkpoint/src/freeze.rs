@@ -118,9 +118,10 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
     let (mut segments, stopped_at) = Segments::divide(stream.as_raw_fd(), &mut temporary)?;
     temporary.note_versions()?;
     let mut inventory = Inventory::begin(directory.path.bytes(), &[], &temporary)?;
-    let descriptors = Descriptors::save(stream.as_raw_fd(), purpose, &temporary, &mut inventory)?;
+    let descriptors =
+        Descriptors::save(stream.as_raw_fd(), purpose, (&temporary, &segments), &mut inventory)?;
     temporary.read_contents()?;
-    let views = Views::save(&descriptors, &temporary)?;
+    let views = Views::save(&descriptors, &temporary, &segments)?;
     segments.load(&temporary)?;
     tree.each_relative().try_for_each(|it| it.add_to(&mut inventory, &temporary))?;
     tree.seal()?;
@@ -243,8 +244,8 @@ fn finish_new_copy(carried: &Carried, parking: &Parking, tree: &Tree, handoff: &
     }
     drop(sys::File(stream));
     // The verdict is on its way meanwhile.
-    if let Some(Ok(executable)) = executable {
-        carried.process.name_executable(executable.as_fd());
+    if let Ok(executable) = executable.transpose() {
+        carried.process.name_executable(executable.as_ref().map(AsFd::as_fd));
     }
     thread::return_capabilities(handoff);
 }

@@ -18,6 +18,7 @@ mod cpu;
 mod descriptors;
 mod directory;
 mod dump;
+mod executable;
 pub mod file_turns;
 mod freeze;
 mod handlers;

@@ -92,7 +92,7 @@ impl ProcessState {
         self.actions.restore()
     }
 
-    pub fn name_executable(&self, executable: BorrowedFd) {
+    pub fn name_executable(&self, executable: Option<BorrowedFd>) {
         self.attributes.name_executable(executable);
     }
 

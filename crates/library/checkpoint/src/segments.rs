@@ -1,4 +1,5 @@
 //! Segments: memory that several processes may hold, by mappings, by descriptors or by its name in /dev/shm.
+//! A deleted file that one rank writes and another holds is one too.
 //!
 //! Each is in the image of one of them, its carrier. On the target the carrier makes it again, and the others take it from
 //! there. journal/group-images.md has the design.
@@ -17,7 +18,7 @@ use self::holdings::{Holding, Role};
 use self::votes::Tally;
 use self::window::Window;
 use crate::birth::Inode;
-use crate::descriptors::{Descriptors, Metadata, Room, open_as_owner, unnamed_file};
+use crate::descriptors::{Descriptors, Metadata, Room, is_served, open_as_owner, unnamed_file};
 use crate::list::List;
 use crate::shared::clocks::Clocks;
 use crate::shared::sys::{Attempt, PAGE, syscall};
@@ -77,15 +78,24 @@ enum Cargo {
     SystemV(system_v::saved::Saved),
 }
 
-/// Those that a stopped process holds, in the order of their inodes.
-pub struct Segments(List<Segment>);
+/// Those that a stopped process holds, in the order of their inodes, and the deleted files that other ranks hold too.
+pub struct Segments(List<Segment>, List<Inode>);
 
 /// A new copy's descriptors for the segments that the program has open, under numbers that the program does not use.
 pub struct Opened(List<(Inode, Option<OwnedFd>)>);
 
 impl Segments {
     pub fn none() -> Segments {
-        Segments(List::new())
+        Segments(List::new(), List::new())
+    }
+
+    /// Whether this deleted file travels as a segment.
+    pub fn has_file(&self, file: Inode) -> bool {
+        self.0.iter().any(|segment| segment.inode == file && segment.holding.is_deleted_file())
+    }
+
+    pub fn is_common_file(&self, file: Inode) -> bool {
+        self.1.contains(&file)
     }
 
     /// Agrees with the process's company on who carries what and, if it may share anything, on when they stopped.
@@ -108,12 +118,19 @@ impl Segments {
             .filter(|(holding, _)| holding.vote().is_none())
             .try_for_each(|(&holding, &role)| all.push((holding, role)))?;
         all.sort_unstable_by_key(|(holding, role)| (holding.segment(), role.carries == 0));
-        let mut segments = List::new();
+        let (mut segments, mut common_files) = (List::new(), List::new());
         for held in all.chunk_by(|one, other| one.0.segment() == other.0.segment()) {
             let (holding, role) = held[0];
             let is_open = held.iter().any(|(holding, _)| holding.descriptor().is_some());
             let is_alone = role.sharers == 0 && held.len() == 1;
-            if let Some((_, id, is_made)) = holding.system_v() {
+            if holding.is_deleted_file() {
+                if role.sharers > 0 {
+                    common_files.push(holding.segment())?;
+                }
+                if role.sharers == 0 || role.key == Role::OWN_COPY {
+                    continue;
+                }
+            } else if let Some((_, id, is_made)) = holding.system_v() {
                 if !system_v::has_declared_use() {
                     return Err(failure!(
                         "it has only just begun to use System V objects; try again"
@@ -138,7 +155,7 @@ impl Segments {
                 cargo: None,
             })?;
         }
-        Ok((Segments(segments), tally.stopped_at()))
+        Ok((Segments(segments, common_files), tally.stopped_at()))
     }
 
     /// Maps what the process carries. Call this once its own mappings have been listed.
@@ -232,8 +249,12 @@ impl Segment {
                 unnamed_file(NAME).or_cannot("make shared memory on the target")?
             }
             Some(Cargo::Unnamed { window, name, .. }) => {
-                let file =
-                    unnamed_file(name.bytes()).or_cannot("make shared memory on the target")?;
+                // Home could not tell the sharers of a served file from other nodes' users at the next stop.
+                let file = match unnamed_file(name.bytes()) {
+                    Ok(file) if is_served(file.as_raw_fd()) => unnamed_file(b"/tmp/"),
+                    file => file,
+                };
+                let file = file.or_cannot("make shared memory on the target")?;
                 window
                     .empty_into(file.as_fd())
                     .or_cannot("fill its shared memory on the target")?;

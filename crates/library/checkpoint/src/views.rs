@@ -10,6 +10,7 @@ use crate::birth::Inode;
 use crate::descriptors::{Descriptors, reopen};
 use crate::list::List;
 use crate::mappings::{self, Kind, Region};
+use crate::segments::Segments;
 use crate::shared::image::{EXECUTE, Mapping, Span};
 use crate::shared::sys::{Attempt, Errno, syscall};
 use crate::shared::text::{Failure, PathText};
@@ -38,7 +39,11 @@ pub struct Views(List<View>);
 impl Views {
     pub const NONE: Views = Views(List::new());
 
-    pub fn save(descriptors: &Descriptors, temporary: &TemporaryFiles) -> Result<Views, Failure> {
+    pub fn save(
+        descriptors: &Descriptors,
+        temporary: &TemporaryFiles,
+        segments: &Segments,
+    ) -> Result<Views, Failure> {
         let mut code = List::new();
         mappings::each(|region| match region.protection & EXECUTE {
             0 => Ok(()),
@@ -59,6 +64,7 @@ impl Views {
             true if matches!(region.classify(), Ok(Kind::Segment)) => {
                 Some(Source::Segment(region.inode))
             }
+            _ if segments.has_file(region.inode) => Some(Source::Segment(region.inode)),
             _ if temporary.carries(region.name) => {
                 Some(Source::Temporary(PathText::from_bytes(region.name)))
             }

@@ -177,7 +177,12 @@ fn program(watched: Watched, Disks { has_mounts, has_nfs }: Disks) -> Vec<sock_f
     program.extend([load(NUMBER_AT), unless(BPF_JGE, FOREIGN_CALLS, 1), show]);
     // A lock on a mount's directory that passes holds for this node alone.
     // The signals that pass are those that a moved rank's warden hands on.
+    // The names that pass are those of a stand-in for a rebuilt program.
     for call in PASSING.into_iter().chain([
+        libc::SYS_mkdirat,
+        libc::SYS_mknodat,
+        libc::SYS_openat,
+        libc::SYS_unlinkat,
         libc::SYS_bind,
         libc::SYS_flock,
         libc::SYS_kill,

@@ -84,10 +84,11 @@ impl Seat {
             return Err(Refusal::new(obstacle));
         }
         let stopped = &company.roll.borrow().stopped;
-        if has_common_opening(stopped, self.pid) {
+        let key = |segment| company.keys.hash_one(segment).max(Role::OWN_COPY + 1);
+        let roles = roles(stopped, self.pid, key);
+        if has_common_opening(stopped, self.pid, &roles) {
             return Err(Refusal::new("it shares an open descriptor of memory with another rank"));
         }
-        let roles = roles(stopped, self.pid, |segment| company.keys.hash_one(segment));
         self.is_sharing = roles.iter().any(|role| role.sharers > 0);
         Ok(roles)
     }
@@ -147,16 +148,22 @@ fn roles(
         }
         let (holders, best) = &choices[&holding.segment()];
         let carries = best.is_some_and(|(.., carrier)| carrier == (pid, at)).into();
-        Role { key: key(holding.segment()), sharers: holders.len() as u64 - 1, carries }
+        let is_unwritten =
+            best.is_some_and(|(_, (holder, at))| stopped[&holder][at].only_reads_file());
+        let key = if is_unwritten { Role::OWN_COPY } else { key(holding.segment()) };
+        Role { key, sharers: holders.len() as u64 - 1, carries }
     };
     stopped[&pid].iter().enumerate().map(role).collect()
 }
 
 /// Each new copy opens a segment for itself, and so has an offset of its own.
-fn has_common_opening(stopped: &BTreeMap<u32, Vec<Holding>>, pid: u32) -> bool {
+fn has_common_opening(stopped: &BTreeMap<u32, Vec<Holding>>, pid: u32, roles: &[Role]) -> bool {
     let rank = crate::scan::rank_pid;
-    let mut open = stopped[&pid].iter().filter(|holding| holding.descriptor().is_some());
-    open.any(|own| {
+    let mut open = stopped[&pid]
+        .iter()
+        .zip(roles)
+        .filter(|(own, role)| own.descriptor().is_some() && role.key != Role::OWN_COPY);
+    open.any(|(own, _)| {
         stopped.range(..pid).any(|(&other, held)| {
             let mut same = held.iter().filter(|it| it.segment() == own.segment());
             same.any(|it| {

@@ -1,15 +1,18 @@
 //! Which of a node's processes hold each segment. No process can see that for itself.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use causeway_checkpoint::carrier::{is_segment, parse_segment};
+use causeway_checkpoint::carrier::{is_deleted_file, is_segment, mapped_name, parse_segment};
 use causeway_checkpoint::{Holding, Survey};
 use causeway_watch::ProcessStatus;
+use rustix::fs::{AtFlags, CWD, Mode, StatxFlags, makedev, statx};
 
 use crate::Mover;
 use crate::scan::rank_pid;
@@ -18,7 +21,11 @@ use crate::scan::rank_pid;
 pub type Segment = (u64, u64);
 
 #[derive(Default)]
-pub struct Holders(HashMap<Segment, BTreeSet<u32>>);
+pub struct Holders {
+    all: HashMap<Segment, BTreeSet<u32>>,
+    /// The descriptors that can write.
+    writers: HashSet<(Segment, u32)>,
+}
 
 /// The last look at the node's processes, and when it began.
 pub type LastLook = tokio::sync::Mutex<Option<(Instant, Arc<Holders>)>>;
@@ -58,13 +65,14 @@ impl Mover {
             return Default::default();
         }
         // Names come first, since whoever opens one meanwhile then shows as a holder.
-        let (named, holders) = (self.named(pid, holdings).await, self.holders().await);
+        let named = self.named(pid, holdings).await.or(self.renamed(pid, holdings).await);
+        let holders = self.holders().await;
         (named.or_else(|| holders.outsider(holdings, company)), holders)
     }
 
     /// The obstacle, if one of the segments has a name that the rank does not carry. It is taken to if the names cannot be listed.
     async fn named(&self, pid: u32, holdings: &[Holding]) -> Option<String> {
-        let doubtful = holdings.iter().filter(|holding| holding.may_have_name());
+        let doubtful = holdings.iter().filter(|it| it.may_have_name() && !it.is_deleted_file());
         let inodes = BTreeSet::from_iter(doubtful.map(|holding| holding.segment().1));
         inodes.first()?;
         let are_absent = move |mut names: fs::ReadDir| {
@@ -76,6 +84,29 @@ impl Mover {
         (!self.blocking(list).await)
             .then(|| "it has a semaphore with a name that cannot follow it".into())
     }
+
+    /// The obstacle, if a file that the rank has mapped as shared has lost its name, and has another beside that.
+    /// Linux lets only root count the links of a file that is merely mapped.
+    async fn renamed(&self, pid: u32, holdings: &[Holding]) -> Option<String> {
+        let doubtful = holdings.iter().filter(|it| it.may_have_name() && it.is_deleted_file());
+        let (files, pid) = (BTreeSet::from_iter(doubtful.map(Holding::segment)), rank_pid(pid));
+        files.first()?;
+        let find = move |line: &[u8]| {
+            let (_, inode) = parse_segment(pid, line).filter(|file| files.contains(file))?;
+            let old = Path::new(OsStr::from_bytes(mapped_name(line)?));
+            let directory = old.parent()?.strip_prefix("/").ok()?;
+            let names = Path::new(&format!("/proc/{pid}/root")).join(directory).read_dir().ok()?;
+            let is_kept =
+                |name: &fs::DirEntry| !is_deleted_file(name.path().as_os_str().as_bytes());
+            let new =
+                names.flatten().find(|name| name.ino() == inode && is_kept(name))?.file_name();
+            Some(format!("it maps {}, which still has another name, {new:?}", old.display()))
+        };
+        let search = move |_: &_| {
+            fs::read(format!("/proc/{pid}/maps")).ok()?.split(|&byte| byte == b'\n').find_map(find)
+        };
+        self.blocking(search).await
+    }
 }
 
 impl Holders {
@@ -85,40 +116,69 @@ impl Holders {
         let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
         // An agent has a segment for as long as it hands it over.
         for pid in pids.filter(|&pid| pid != std::process::id()) {
-            for segment in held_by(pid) {
-                holders.0.entry(segment).or_default().insert(pid);
+            for (segment, writes) in held_by(pid) {
+                holders.all.entry(segment).or_default().insert(pid);
+                holders.writers.extend(writes.then_some((segment, pid)));
             }
         }
         holders
     }
 
     fn of(&self, holding: &Holding) -> impl Iterator<Item = u32> {
-        self.0.get(&holding.segment()).into_iter().flatten().copied()
+        self.all.get(&holding.segment()).into_iter().flatten().copied()
     }
 
     /// The obstacle, if a process holds one of these that is not in the tree of a rank that was started as `company`.
     fn outsider(&self, holdings: &[Holding], company: &[u32]) -> Option<String> {
-        let holders = BTreeSet::from_iter(holdings.iter().flat_map(|it| self.of(it)));
-        let is_outside =
-            |&pid: &u32| !ProcessStatus::ancestors(pid).any(|it| company.contains(&it));
-        holders.into_iter().filter(is_outside).find_map(|pid| {
+        let mut holders = BTreeSet::new();
+        for holding in holdings {
+            let matters = |&pid: &u32| {
+                !holding.only_reads_file() || self.writers.contains(&(holding.segment(), pid))
+            };
+            holders.extend(
+                self.of(holding).filter(matters).map(|pid| (pid, holding.is_deleted_file())),
+            );
+        }
+        // A keeper opens its rank's files on that rank's behalf.
+        let is_keeper = |pid| {
+            company.iter().any(|&it| ProcessStatus::ancestors(it).take(2).any(|it| it == pid))
+        };
+        let is_outside = |&(pid, is_file): &(u32, bool)| {
+            !(ProcessStatus::ancestors(pid).any(|it| company.contains(&it))
+                || is_file && is_keeper(pid))
+        };
+        holders.into_iter().filter(is_outside).find_map(|(pid, is_file)| {
             // One that has ended since holds nothing.
             let status = ProcessStatus::read(pid).ok()?;
             let name = status.field("Name")?.escape_debug();
-            Some(format!("it shares memory with process {pid} ({name}), which would stay behind"))
+            Some(match is_file {
+                true => format!(
+                    "it uses a deleted file, which another process has open: {pid} ({name})"
+                ),
+                false => {
+                    format!("it shares memory with process {pid} ({name}), which would stay behind")
+                }
+            })
         })
     }
 }
 
-/// A process that has ended holds none.
-fn held_by(pid: u32) -> Vec<Segment> {
+/// With each goes whether it is a descriptor's that can write. A process that has ended holds none.
+fn held_by(pid: u32) -> Vec<(Segment, bool)> {
     let maps = fs::read(format!("/proc/{pid}/maps")).unwrap_or_default();
     let mapped = maps.split(|&byte| byte == b'\n').filter_map(|line| parse_segment(pid, line));
     let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-    // Only a segment is examined, since any other file may be on a server that does not answer.
     let open = descriptors.map(|entry| entry.path()).filter_map(|link| {
-        is_segment(fs::read_link(&link).ok()?.as_os_str().as_bytes()).then_some(())?;
-        fs::metadata(link).ok().map(|file| (file.dev(), file.ino()))
+        let name = fs::read_link(&link).ok()?.into_os_string();
+        let is_file = is_deleted_file(name.as_bytes());
+        (is_file || is_segment(name.as_bytes())).then_some(())?;
+        // The link's own mode shows what the descriptor allows. One that only marks a file allows nothing.
+        let access = Mode::from_raw_mode(link.symlink_metadata().ok()?.mode());
+        (!is_file || !access.is_empty()).then_some(())?;
+        // Its server may not answer.
+        let file = statx(CWD, &link, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
+        let device = makedev(file.stx_dev_major, file.stx_dev_minor);
+        Some(((device, file.stx_ino), access.contains(Mode::WUSR)))
     });
-    mapped.chain(open).collect()
+    mapped.map(|segment| (segment, false)).chain(open).collect()
 }

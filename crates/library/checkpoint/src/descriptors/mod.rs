@@ -16,7 +16,7 @@ use causeway_watch::mounted::GROUP;
 use rustix::event::{PollFd, PollFlags};
 use rustix::fs::{FileType, OFlags, StatFs, Timespec};
 
-pub use self::locks::{CREATION_PATIENCE, Lock, WAITING, eviction_byte, in_creation};
+pub use self::locks::{CREATION_PATIENCE, Lock, WAITING, eviction_byte, in_creation, is_served};
 pub use self::mapped_locks::check_mapped_locks;
 use self::objects::ObjectKind;
 pub use self::objects::may_be_pair;
@@ -85,6 +85,13 @@ pub fn is_nodes_own(path: &[u8]) -> bool {
         path.starts_with(b"/") || path.starts_with(b"pipe:") || ObjectKind::of(path).is_some();
     !is_known
         || [&b"/proc/"[..], b"/sys/", b"/dev/"].iter().any(|top| path.starts_with(top)) && !is_plain
+}
+
+/// NFS keeps an open file that was deleted under `.nfs` and 24 digits, until its last user closes it.
+pub fn is_nfs_name(path: &[u8]) -> bool {
+    let digits =
+        path.rsplit(|&byte| byte == b'/').next().and_then(|name| name.strip_prefix(b".nfs"));
+    digits.is_some_and(|digits| digits.len() == 24 && digits.iter().all(u8::is_ascii_hexdigit))
 }
 
 /// Whether a deleted file has another name. On served files, home leaves the undo journal's out.
@@ -230,16 +237,12 @@ impl Descriptor {
             }
     }
 
-    /// NFS keeps an open file that was deleted under `.nfs` and 24 digits, until its last user closes it. A mount
-    /// of such a directory shows that name too.
+    /// A mount of a directory on NFS shows such names too.
     fn is_hidden_by_nfs(&self, path: &[u8]) -> bool {
-        let digits =
-            path.rsplit(|&byte| byte == b'/').next().and_then(|name| name.strip_prefix(b".nfs"));
         let is_remote = |system: StatFs| {
             [libc::NFS_SUPER_MAGIC, libc::FUSE_SUPER_MAGIC].contains(&system.f_type)
         };
-        digits.is_some_and(|digits| digits.len() == 24 && digits.iter().all(u8::is_ascii_hexdigit))
-            && rustix::fs::fstatfs(borrow(self.number)).is_ok_and(is_remote)
+        is_nfs_name(path) && rustix::fs::fstatfs(borrow(self.number)).is_ok_and(is_remote)
     }
 
     fn classify_file(&self, path: &PathText) -> Result<Kind, Failure> {

@@ -43,7 +43,13 @@ impl Users {
 
 /// Only a file's sole opening can have a write lease. Where the process itself has opened it twice,
 /// or it is a memfd or on NFS, this cannot tell. Of a served file, home counts the openings on all mounts.
-pub fn is_open_elsewhere(descriptor: &Descriptor, path: &PathText, all: &[Descriptor]) -> bool {
+/// If other ranks of its company `have_it_too`, only the agent's look at the node's processes can show an outsider.
+pub fn is_open_elsewhere(
+    descriptor: &Descriptor,
+    path: &PathText,
+    all: &[Descriptor],
+    have_it_too: bool,
+) -> bool {
     let mut others = all.iter().filter(|other| other.inode == descriptor.inode);
     let is_first = |one: &&Descriptor| {
         !others.clone().any(|earlier| earlier.number < one.number && are_duplicates(one, earlier))
@@ -61,6 +67,7 @@ pub fn is_open_elsewhere(descriptor: &Descriptor, path: &PathText, all: &[Descri
     let has_leases = fs::fstatfs(borrow(descriptor.number))
         .is_ok_and(|found| found.f_type != libc::NFS_SUPER_MAGIC);
     has_leases
+        && !have_it_too
         && !super::is_viewed(descriptor.number)
         && !path.bytes().starts_with(MEMFD)
         && others.all(is_same_opening)

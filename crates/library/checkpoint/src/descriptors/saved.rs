@@ -19,7 +19,7 @@ use crate::birth::{self, Inode};
 use crate::freeze::Purpose;
 use crate::inventory::Inventory;
 use crate::list::List;
-use crate::segments::Opened;
+use crate::segments::{Opened, Segments};
 use crate::shared::async_syscall::AsyncSyscall;
 use crate::shared::image::{Handoff, OPENINGS_MAX, STREAM_DESCRIPTOR};
 use crate::shared::sys::{self, Attempt, Errno, syscall};
@@ -102,7 +102,7 @@ impl Descriptors {
     pub fn save(
         stream: RawFd,
         purpose: Purpose,
-        temporary: &TemporaryFiles,
+        (temporary, segments): (&TemporaryFiles, &Segments),
         inventory: &mut Inventory,
     ) -> Result<Descriptors, Failure> {
         let (locks, mut spared_bytes) = (Locks::new(purpose), 0);
@@ -126,11 +126,13 @@ impl Descriptors {
         }
         for descriptor in all.iter() {
             let (number, (kind, path)) = (descriptor.number, classify(descriptor)?);
-            if kind == Kind::Deleted && is_open_elsewhere(descriptor, &path, &all) {
+            let is_common = segments.is_common_file(descriptor.inode);
+            if kind == Kind::Deleted && is_open_elsewhere(descriptor, &path, &all, is_common) {
                 return Err(failure!(
                     "descriptor {number} is {path}, which another process has open"
                 ));
             }
+            let kind = if segments.has_file(descriptor.inode) { Kind::Segment } else { kind };
             let lasting_inode = lasting_inode(number, descriptor.inode.1);
             let mut recipe = this.recipe(descriptor, kind, &path, &all)?;
             // Each machine makes its own devices at boot, so there is nothing to compare.

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::window::resident_bytes;
 use crate::birth::Inode;
 use crate::descriptors;
+use crate::identity::is_in_job;
 use crate::list::List;
 use crate::mappings::{self, Kind};
 use crate::procfs::{DELETED, MEMFD};
@@ -29,6 +30,10 @@ const MADE: u64 = 5;
 const USED: u64 = 6;
 /// It is no holding, but one of the [`votes`](super::votes), with its number in place of an offset.
 const VOTE: u64 = 7;
+// A deleted file on a disk. It is a segment only if several ranks hold it, and one of them can write it.
+const FILE_WRITTEN: u64 = 8;
+const FILE_READ: u64 = 9;
+const FILE_MAPPED: u64 = 10;
 
 /// One name, descriptor or mapping of a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,7 +49,7 @@ pub struct Holding {
     pub(super) offset: usize,
     pub resident_bytes: u64,
     /// Nonzero if it was made in /dev/shm. glibc makes a semaphore there under a name that it removes at once, so the
-    /// file may have another.
+    /// file may have another. So may a mapped file of the job's that has lost one name.
     may_have_name: u64,
 }
 
@@ -66,7 +71,17 @@ impl Holding {
     }
 
     pub fn descriptor(&self) -> Option<RawFd> {
-        (self.way == DESCRIPTOR).then_some(self.descriptor as RawFd)
+        matches!(self.way, DESCRIPTOR | FILE_WRITTEN | FILE_READ)
+            .then_some(self.descriptor as RawFd)
+    }
+
+    pub fn is_deleted_file(&self) -> bool {
+        self.way >= FILE_WRITTEN
+    }
+
+    /// If this is true of all the holdings of a file, each holder can do with a copy of its own.
+    pub fn only_reads_file(&self) -> bool {
+        self.way > FILE_WRITTEN
     }
 
     /// Whether this is only a temporary file of the process's, which it may not have open.
@@ -134,6 +149,9 @@ pub struct Role {
 unsafe impl Record for Role {}
 
 impl Role {
+    /// The key of a deleted file that nobody can write. It has no carrier.
+    pub const OWN_COPY: u64 = 0;
+
     pub fn encode_all(roles: &[Role]) -> Vec<u8> {
         roles.iter().flat_map(Record::bytes).copied().collect()
     }
@@ -156,6 +174,14 @@ pub fn is_segment(name: &[u8]) -> bool {
         })
 }
 
+/// Whether a mapping or descriptor with this name in /proc shows a deleted file that is not in memory.
+pub fn is_deleted_file(name: &[u8]) -> bool {
+    name.starts_with(b"/")
+        && !name.starts_with(MEMFD)
+        && !is_segment(name)
+        && (name.ends_with(DELETED) || descriptors::is_nfs_name(name))
+}
+
 const POSIX_DIRECTORY: &[u8] = b"/dev/shm/";
 
 /// All that the process holds, but for these descriptors and the mappings that begin in these ranges.
@@ -172,8 +198,16 @@ pub fn list(
     mappings::each(|region| {
         let (Span { start, end }, offset) = (region.span, region.offset);
         let is_ours = our_ranges.iter().any(|range| range.contains(&start));
-        if is_ours || !matches!(region.classify(), Ok(Kind::Segment)) {
-            return Ok(());
+        match region.classify() {
+            _ if is_ours || !region.is_shared => return Ok(()),
+            Ok(Kind::Segment) => {}
+            Ok(kind) if kind == Kind::Copied || is_deleted_file(region.name) => {
+                // No other directory can be listed in a cloud.
+                let is_jobs = is_in_job(region.name) || temporary::is_temporary(region.name);
+                let file = of(region.inode, FILE_MAPPED, b"");
+                return holdings.push(Holding { may_have_name: is_jobs.into(), ..file });
+            }
+            _ => return Ok(()),
         }
         if system_v::is_attachment(region.name) {
             SystemV::Segment.note(region.inode.1 as i32);
@@ -195,9 +229,15 @@ pub fn list(
     })?;
     let mappings = holdings.len();
     for descriptor in descriptors::list(ours)?.iter() {
-        let Some(path) = descriptor.path().filter(|path| descriptor.is_segment(path)) else {
+        let Some(path) = descriptor.path() else { continue };
+        if descriptor.file_type.is_file() && is_deleted_file(path.bytes()) {
+            let way = if descriptor.writes() { FILE_WRITTEN } else { FILE_READ };
+            let file = of(descriptor.inode, way, b"");
+            holdings.push(Holding { descriptor: descriptor.number.into(), ..file })?;
+        }
+        if !descriptor.is_segment(&path) {
             continue;
-        };
+        }
         let is_mapped = holdings[..mappings].iter().any(|it| it.segment() == descriptor.inode);
         holdings.push(Holding {
             descriptor: descriptor.number.into(),

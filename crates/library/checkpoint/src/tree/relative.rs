@@ -144,10 +144,9 @@ fn copy(
     channel.renew(moved.unwrap_or_else(|failure| parking::abandon(STREAM_DESCRIPTOR, &failure)));
     let finish = || {
         birth::note_launcher();
-        if handoff.executable >= 0 {
-            state.name_executable(borrow(handoff.executable));
-            drop(sys::File(handoff.executable));
-        }
+        let executable = (handoff.executable >= 0).then(|| sys::File(handoff.executable));
+        state.name_executable(executable.as_ref().map(|file| borrow(file.0)));
+        drop(executable);
         take_descriptors(channel, numbers)?;
         next_order(channel);
         let path = &directory.path;

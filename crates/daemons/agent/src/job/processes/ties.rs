@@ -1,7 +1,7 @@
 //! What ties a rank to its node from outside its own process: the commands that it has left running,
 //! and the ranks with which it shares memory or temporary files.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::sync::Arc;
 use std::time::Duration;
@@ -187,8 +187,17 @@ impl Processes {
 /// Makes companions of a node's ranks that share a segment, or a temporary file that one of them writes.
 pub fn tie(surveys: &mut [(MemberId, Survey)]) {
     let mut first_holders = BTreeMap::new();
+    let all = surveys.iter().flat_map(|(_, survey)| &survey.segments);
+    let changeable =
+        BTreeSet::from_iter(all.filter(|it| !it.only_reads_file()).map(|it| it.segment()));
     for at in 0..surveys.len() {
-        for holding in surveys[at].1.segments.clone() {
+        for holding in surveys[at]
+            .1
+            .segments
+            .clone()
+            .into_iter()
+            .filter(|it| changeable.contains(&it.segment()))
+        {
             let first = *first_holders.entry(holding.segment()).or_insert(at);
             for (one, other) in [(first, at), (at, first)].into_iter().filter(|_| first != at) {
                 let other = surveys[other].0;
