@@ -11,6 +11,8 @@ Only its receiver can read a pending signal, and only by taking it. The copy tha
 Now the thread sets the timer for its first missed expiry, which it works out from the overruns and the next one. The kernel then does all three. The timer fires at the next interrupt, so the thread
 waits until `timer_gettime` shows that, and the queue keeps its order. A periodic timer's phase slips by the time between two readings, about a microsecond at each stop that finds its signal pending.
 
+The first version read `/proc/self/timers` for each signal. With 4,000 timers, a script that takes 6 s had not ended after two minutes. It is now read once for each queue.
+
 Two cases still get a plain copy: a periodic timer on processor time, which has no past in a new copy, and a signal that has outlasted its timer's setting, as it can before Linux 6.13.
 
 ## A socket's time-out

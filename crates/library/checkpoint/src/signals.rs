@@ -94,9 +94,9 @@ pub struct Taken {
 }
 
 impl Taken {
-    fn new(mut info: SignalInfo) -> Taken {
+    fn new(mut info: SignalInfo, timers: &[Timer]) -> Taken {
         info.mark_as_copied();
-        Taken { info, timer: Timer::behind(&info) }
+        Taken { info, timer: Timer::behind(&info, timers) }
     }
 
     fn put_back(&self, queue: impl Fn(&SignalInfo) -> Result<(), Errno>) -> Result<(), Errno> {
@@ -171,18 +171,22 @@ pub fn claim_due(mask: u64) -> Option<bool> {
 
 /// Takes the program's signals from one queue, and merges those that the kernel would have.
 fn take_all(queue: &str, taken: &mut List<Taken>) -> Result<(), Failure> {
-    let (mut wanted, mut repeats) = (!0, [0; 64]);
+    let (mut wanted, mut repeats, mut timers) = (!0, [0; 64], List::new());
     while let Some(info) = sys::take_signal(waiting(queue)? & wanted, Some([0, 0])) {
+        if info.timer().is_some() && timers.is_empty() {
+            // Without the list, this signal is still put back.
+            timers = Timer::list().unwrap_or(timers);
+        }
         let is_single = info.signal < FIRST_QUEUED_SIGNAL || info.timer().is_some();
         let is_same =
             |it: &&mut Taken| (it.info.signal, it.info.timer()) == (info.signal, info.timer());
         let Some(earlier) = is_single.then(|| taken.iter_mut().find(is_same)).flatten() else {
-            taken.push(Taken::new(info))?;
+            taken.push(Taken::new(info, &timers))?;
             continue;
         };
         if info.timer().is_some() {
             earlier.info.add_expiries(&info);
-            *earlier = Taken::new(earlier.info);
+            *earlier = Taken::new(earlier.info, &timers);
         }
         let repeats = &mut repeats[info.signal as usize - 1];
         *repeats += 1;

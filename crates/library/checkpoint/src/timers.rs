@@ -101,6 +101,16 @@ pub struct Timer {
 }
 
 impl Timer {
+    /// The process's POSIX timers by their ids, without their settings. A parked thread has little stack for this.
+    pub fn list() -> Result<List<Timer>, Failure> {
+        let (mut all, mut timer) = (List::new(), Timer::default());
+        each_line_in(&mut [0; 1024], format_args!("/proc/self/timers"), |line| {
+            if read_line(&mut timer, line) == Some(true) { all.push(timer) } else { Ok(()) }
+        })?;
+        all.sort_unstable_by_key(|timer| timer.id);
+        Ok(all)
+    }
+
     /// The same timer, with its present setting.
     fn read(self) -> Result<Timer, Errno> {
         Ok(Timer { setting: Setting::read(libc::SYS_timer_gettime, self.id)?, ..self })
@@ -108,14 +118,9 @@ impl Timer {
 
     /// The timer whose signal has just been taken, if it can send that again. Before Linux 6.13 a signal outlasts its
     /// timer's setting. And a new copy's processor time has no past in which periods could have begun.
-    pub fn behind(signal: &SignalInfo) -> Option<Timer> {
-        let id = signal.timer()?;
-        let (setting, mut found) = (Setting::read(libc::SYS_timer_gettime, id).ok()?, None);
-        let note = |timer: Timer| {
-            found = found.or((timer.id == id).then_some(timer));
-            Ok(())
-        };
-        let timer = each_timer(note).ok().and(found)?;
+    pub fn behind(signal: &SignalInfo, listed: &[Timer]) -> Option<Timer> {
+        let timer = listed[listed.binary_search_by_key(&signal.timer()?, |it| it.id).ok()?];
+        let setting = timer.read().ok()?.setting;
         let periods = setting.interval().saturating_mul(i64::from(signal.overruns()) + 1);
         let overdue = periods - setting.value(1);
         (overdue >= 0 && (timer.clock >= 0 || periods == 0)).then_some(Timer {
@@ -170,7 +175,7 @@ impl Timers {
         for (which, setting) in (0..).zip(&mut timers.intervals) {
             *setting = Setting::read(libc::SYS_getitimer, which).or_cannot("read a timer")?;
         }
-        each_timer(|mut timer| {
+        Timer::list()?.iter().copied().try_for_each(|mut timer| {
             if timer.clock < 0 && timer.clock != PROCESS_CPU_CLOCK {
                 return Err(failure!("it has a timer on the CPU time of a thread"));
             }
@@ -183,7 +188,6 @@ impl Timers {
                 read => timers.posix.push(read.or_cannot("read a timer")?),
             }
         })?;
-        timers.posix.sort_unstable_by_key(|timer| timer.id);
         Ok(timers)
     }
 
@@ -255,17 +259,6 @@ impl Timers {
 fn is_own_thread(id: i32) -> bool {
     // SAFETY: the call takes no pointer, and sends no signal.
     unsafe { syscall!(libc::SYS_tgkill, std::process::id(), id, 0) }.is_ok()
-}
-
-/// Visits the POSIX timers, without their settings. A parked thread has little stack.
-fn each_timer(mut visit: impl FnMut(Timer) -> Result<(), Failure>) -> Result<(), Failure> {
-    let mut timer = Timer::default();
-    each_line_in(&mut [0; 128], format_args!("/proc/self/timers"), |line| {
-        match read_line(&mut timer, line) {
-            Some(true) => visit(timer),
-            _ => Ok(()),
-        }
-    })
 }
 
 /// Takes in a line of /proc/self/timers, and says whether it was the timer's last.
