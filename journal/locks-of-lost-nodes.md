@@ -31,3 +31,5 @@ A shared lock that is still held delays nothing. If the replay asks for an exclu
 Holding such a call back until the claimant has gone was not tried.
 
 A lock that only a mapping keeps is not seen. A shared lock on another file server than the journal's may outlast its claimant's own, and a writer is then refused with no word.
+
+A probe showed that `/proc/locks` still lists a `flock` that only a mapping keeps, with its taker's pid. A keeper could claim one from before the first snapshot by that. It is not built.

@@ -103,3 +103,8 @@ Those about inputs and old kernels have pages of their own.
 | A lock that only a mapping keeps is not waited for | Fixed: a claim lasts while its file is mapped. **Left** if its descriptor was closed before the first snapshot | A test of the crate |
 | A paused console's one late call | Fixed for removing, moving and linking. **Left**: making an empty directory or putting a renamed one back, a mode or a time, a name on a disk that has none of the job's directories, and the notice that begins a rollback | A test of the crate |
 | A renamed directory costs a record for each name in it | Only a cost | |
+
+## Swapped lines
+
+Two writers appended a line each, and another process then swapped the lines in place. Its time stamp refused the rollback. With that set back by `touch -r`, the rollback ran, and the swapped file was kept among the undone.
+Checksums cannot tell, since racing appends land in either order. The time of change could, but an archiver's `chmod` or `ln` moves that too. It was left so.

@@ -14,3 +14,5 @@
 ## Why it is open
 
 Only a watch from the start covers them all. It would slow the file calls of every detached job and stop its set-user-id commands, and before Linux 5.19 it cannot hide a name. It was not built.
+
+Elastic jobs now have that watch, and with `--elastic` the script is right. It stays off for the others, since it would take `io_uring` and set-user-id commands from jobs that never walk their directory.

@@ -25,3 +25,6 @@ All ranks may make that at once, so a directory of over 4,096 entries keeps its 
 Linux can neither link a directory nor make one with a given number and birth. So it must never be removed: the keeper would have to park it in the journal and answer the `rmdir` itself. That was tried with `mv` in a shell, and not built.
 A process that works in the parked directory makes its file with no error, where after `rmdir` it gets `ENOENT`, and that file would go with the journal. By reasoning, so would another NFS client that has the directory cached.
 That loses data in runs with no fault, to mend a number after a rollback.
+
+A second try, also with plain calls, gave the parked directory mode 0, so that nothing can be made there. That stops the loss. But a process in it could then not leave by `cd ..`, which works after `rmdir`, and `getcwd` gave it the
+journal's path. A script that removes the directory in which it stands would break with no fault.

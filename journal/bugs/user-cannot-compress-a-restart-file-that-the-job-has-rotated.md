@@ -21,3 +21,6 @@ A file outlasts another process's removal only through a second link, a copy or 
 | A descriptor in the console | Not built. It keeps nothing against another NFS client, and goes with the console |
 
 The console now holds [descriptors of changed files](../archived-output.md). They do not replace this link, for the reasons in the last row.
+
+The first option was built again once rollbacks could read archived files back. With no link, both `gzip` and a move into `archive/` refused the rollback, and the seeded outsider failed at its second seed, by `cp` and `rm`.
+Reading back cannot make up for it: an unpacked file is proved by the checksums of the job's writes, and a file that was only renamed has none. The change was undone.
