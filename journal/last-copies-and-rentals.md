@@ -52,3 +52,5 @@ Of 40,000 seeds from 200,000 on, eight failed, and none of them over a machine:
 | 200241 and four more | A spawned rank was killed as it left. That fails the job only at its end, where nothing shelved its snapshots | Fixed |
 | 234267 | The check took the shelving after a death in a job's last moments for a loss of its snapshot | The check is mended |
 | 211478, 238981 | A mover's send to a neighbour, made in the instant before its snapshot, is seen to complete after the move with no frame across. From reading, it completed while they were neighbours, and the simulated program collects that late | Still fail |
+
+Of 15,000 more from 300,000 on, 311463 rolled back once too often. It is not traced.

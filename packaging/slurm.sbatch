@@ -15,4 +15,5 @@
 # `slurm.sbatch resume --name model DIR` begins with a job that was kept.
 #SBATCH --exclusive
 #SBATCH --no-kill
+#SBATCH --open-mode=append
 exec causeway batch -- "$@"

@@ -206,9 +206,7 @@ impl Offer {
                     (terms.aim, terms.wanted) = (Aim::Replace, kept);
                 }
                 self.terms.retain(|domain, terms| terms.wanted > 0 || !domains.contains(domain));
-                if let Amendment::FixAndReturn(_, returned) = amendment {
-                    self.rented.retain(|node| !returned.contains(node));
-                } else if job.began_before_format_8() {
+                if matches!(amendment, Amendment::Fix(_)) && job.began_before_format_8() {
                     resize.release.iter().for_each(|node| _ = self.rented.remove(node));
                 }
             }

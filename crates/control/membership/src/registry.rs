@@ -196,6 +196,7 @@ impl Registry {
                     **event == Event::Commit || is_decided && !job.began_before_format_8();
                 if has_committed {
                     self.note_releases(&job);
+                    self.note_returns(&job);
                     job.proposed_terms().inspect(|_| _ = self.offers.entry(job.id()).or_default());
                 }
                 self.offers
@@ -245,6 +246,16 @@ impl Registry {
         released.extend(attempt.resize.release.iter().filter(|at| at.domain() == DomainId::HOME));
         let seated = job.map().seats().iter().map(|seat| &seat.node);
         seated.chain(&attempt.resize.offer).for_each(|node| _ = released.remove(node));
+    }
+
+    /// `--no-stop` leaves a machine to the operator, whichever job has started it.
+    fn note_returns(&mut self, job: &Job) {
+        let amendment = job.attempt().and_then(|it| it.resize.amendment.as_ref());
+        if let Some(crate::Amendment::FixAndReturn(_, returned)) = amendment {
+            for offer in self.offers.values_mut() {
+                offer.rented.retain(|node| !returned.contains(node));
+            }
+        }
     }
 
     fn archive(&mut self, job: Arc<Job>) {

@@ -171,6 +171,7 @@ async fn prepare(
         let cause = job.failure().unwrap_or_else(|| "it finished".into());
         bail!("the job has ended in an earlier allocation, and was not kept: {cause}. {NOT_AGAIN}");
     }
+    record.check_output()?;
     match record.begun() {
         Some(Begun { name, directory, source: Some(source), .. }) => {
             std::env::set_current_dir(directory).with_context(|| {

@@ -236,6 +236,8 @@ impl Coordinator {
         }
         let mut lost: Vec<_> =
             self.domains.lost(&self.vigil).filter(|at| job.hosts().contains(at)).collect();
+        // No rollback could end in a pause, so a node that was given up for another job's sake counts after it.
+        lost.retain(|node| !job.is_paused() || job.spec().allocation.contains(node));
         if let Some(redirect) = self.redirect(job, &lost) {
             return Some(redirect);
         }

@@ -33,7 +33,15 @@ impl Coordinator {
         let silent = self.domains.silent().filter(|(node, _)| job.hosts().contains(node));
         let silent = BTreeMap::from_iter(silent);
         if job.is_paused() {
-            return silent.into_keys().map(|node| (node, PAUSE_TIME_MAX)).collect();
+            let is_awaited = |node: &NodeId| {
+                let mut running = self.registry.live().values().filter(|it| !it.is_paused());
+                job.spec().allocation.contains(node) || !running.any(|it| it.hosts().contains(node))
+            };
+            return silent
+                .into_keys()
+                .filter(is_awaited)
+                .map(|node| (node, PAUSE_TIME_MAX))
+                .collect();
         }
         let timeout = self.settings.node_timeout;
         let mut wait = LOSS_GRACE;

@@ -236,8 +236,10 @@ impl Coordinator {
         site: Option<&ConsoleSite>,
         origin: Option<&Arc<Origin>>,
     ) -> Option<Reply> {
-        if let Some(job) = self.registry.created_by(held.token) {
-            return Some(Reply::Job(job.clone()));
+        if let Some(job) = self.registry.created_by(held.token).cloned() {
+            return origin
+                .is_none_or(|it| self.unshelve(&it.job, job.id()))
+                .then_some(Reply::Job(job));
         } else if self.is_creating {
             return None;
         }
@@ -249,6 +251,19 @@ impl Coordinator {
             }
             Err(obstacle) => self.give_up(held, obstacle).map(Reply::Error),
         }
+    }
+
+    /// A job that goes on from another snapshot than its shelf's newest needs its nodes no more. True once it is logged.
+    fn unshelve(&mut self, former: &Job, successor: JobId) -> bool {
+        let logged =
+            self.registry.job(former.id()).filter(|it| it.spec().console == former.spec().console);
+        let Some(job) = logged.filter(|it| it.is_closed() && !it.shelved().is_empty()).cloned()
+        else {
+            return true;
+        };
+        let reason = format!("it was resumed as {successor}");
+        self.append(&job, Event::Protect(crate::Protect::Forfeit(reason)));
+        false
     }
 
     fn creation(

@@ -129,7 +129,7 @@ impl Attendant {
                 None => None,
             };
             match last {
-                Some(job) => record.follow(&job)?,
+                Some(job) => record.follow(&job).and_then(|()| record.note_output())?,
                 None => record.take_back()?,
             }
             settle(&client, record).await
@@ -216,7 +216,7 @@ async fn follow_consoles(
 async fn keep_record(mut versions: watch::Receiver<Arc<Job>>, record: &mut Record) {
     loop {
         let job = versions.borrow_and_update().clone();
-        if record.follow(&job).is_err() {
+        if record.follow(&job).and_then(|()| record.note_output()).is_err() {
             sleep(RETRY_DELAY).await;
         } else if versions.changed().await.is_err() {
             return;

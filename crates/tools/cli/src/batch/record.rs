@@ -57,11 +57,13 @@ struct Call {
     is_carried_over: bool,
     /// With which the program has ended by itself.
     status: Option<u8>,
+    /// The file that has its standard output, and how long that last was.
+    output: Option<(OsString, u64)>,
 }
 
 impl Call {
     fn new(identity: Identity) -> Self {
-        Self { identity, begun: None, is_carried_over: false, status: None }
+        Self { identity, begun: None, is_carried_over: false, status: None, output: None }
     }
 }
 
@@ -292,6 +294,26 @@ impl Record {
         Ok(())
     }
 
+    /// For while the call's console runs.
+    pub fn note_output(&mut self) -> anyhow::Result<()> {
+        self.change(|script| script.calls[script.reached - 1].output = output_file())
+    }
+
+    /// Fails if Slurm or the script has emptied the file that the job has printed to.
+    pub fn check_output(&self) -> anyhow::Result<()> {
+        if let Some((before, (path, size))) =
+            self.call().and_then(|it| it.output.as_ref()).zip(output_file())
+        {
+            ensure!(
+                path != before.0 || size >= before.1,
+                "{} was emptied, and has lost what the job printed in earlier allocations. The job is kept: go on \
+                 with `slurm.sbatch resume NAME`, and use `sbatch --open-mode append` or `>>`",
+                path.display()
+            );
+        }
+        Ok(())
+    }
+
     /// Takes in a version of the call's job.
     pub fn follow(&mut self, job: &Job) -> anyhow::Result<()> {
         let (spec, earlier) = (job.spec(), self.begun().and_then(|begun| begun.source.clone()));
@@ -310,6 +332,12 @@ impl Record {
                 (Some(begun), has_ended_by_itself(job).then(|| job.exit_code()));
         })
     }
+}
+
+fn output_file() -> Option<(OsString, u64)> {
+    let stream = Path::new("/proc/self/fd/1");
+    let size = stream.metadata().ok().filter(|it| it.is_file())?.len();
+    Some((stream.read_link().ok()?.into(), size))
 }
 
 fn is_over(job: &Job) -> bool {
