@@ -6,6 +6,6 @@
 - Group: `single`
 - Found by: a tester (a model)
 - Promise: A rank that maps an input, and holds no lock, can move and have snapshots.
-- Shows: Both are refused for a lock that the rank "may hold". Before that check, both were done.
+- Shows: Both are refused for a lock that the rank "may hold". Before that check, both were done. The manual now names this limit.
 - Cause: `/proc/locks` names no owner of an `OFDLCK`, and `check_mapped_locks` takes each for the rank's, even one that another process's `fdinfo` shows (read).
 - Repeats: 3 of 3 at 47ae5043; the control is right.
