@@ -66,9 +66,6 @@ pub const SHELF_LIFE: Duration = Duration::from_secs(72 * 3600);
 /// A detached job's console that is silent for this long gives way to a standby. Two beats may be late.
 pub const CONSOLE_SUSPECT: Duration = Duration::from_secs(3);
 
-/// How long spawned ranks have to reach `MPI_Init`, not counting cuts.
-pub const SPAWN_DEADLINE: Duration = Duration::from_secs(120);
-
 /// A spawn takes a node, or a domain that the job does not use, for switched off after this much silence.
 pub const SPAWN_PATIENCE: Duration = Duration::from_secs(120);
 

@@ -32,13 +32,12 @@ pub fn start<T>(call: impl FnOnce() -> Result<T>) -> Result<T> {
         crate::launcher::unbuffer_output();
         causeway_interpose::observe_sigterm(causeway_endpoint::tell_of_sigterm);
     });
-    Ok(started)
+    // A rank may be copied while it waits for the others, so by then it must have let go of its launcher.
+    lifecycle::meet_founders().map(|()| started)
 }
 
-/// A rank may be copied while it waits for the others, so by then it must have let go of its launcher.
 fn initialise(level: i32) -> Result<i32> {
-    let provided = start(|| lifecycle::initialise(level))?;
-    lifecycle::meet_founders().map(|()| provided)
+    start(|| lifecycle::initialise(level))
 }
 
 calls! {

@@ -8,9 +8,9 @@ calls! {
 
     fn MPIX_Causeway_pending[no_fortran](flag: Out<Logical>, new_size: Out<i32>, new_ranks: Out<i32>) {
         let (flag, new_size) = (flag.checked()?, new_size.checked()?);
-        let pending = elastic::pending()?;
-        flag.set(pending.is_some().into())?;
-        let Some(pending) = pending else { return Ok(()) };
+        let pending = elastic::pending();
+        flag.set(matches!(pending, Ok(Some(_))).into())?;
+        let Some(pending) = pending? else { return Ok(()) };
         new_size.set(pending.new_size as i32)?;
         let ranks = pending.new_ranks.iter().map(|rank| rank.map_or(UNDEFINED, |rank| rank as i32));
         new_ranks.checked().map_or(Ok(()), |array| array.fill(ranks))

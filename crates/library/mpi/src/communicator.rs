@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
-use causeway_endpoint::Label;
+use causeway_endpoint::{Failure, Label};
 use causeway_wire::{MemberId, RankMap, codec};
 use serde::Serialize;
 
@@ -336,6 +336,12 @@ impl Communicator {
         self.lost.get().is_some()
     }
 
+    /// What a transfer fails with if it cannot end for want of a member.
+    pub(crate) fn loss(&self) -> Option<Failure> {
+        let &lost = self.lost.get()?;
+        Some(self.dead_member().map_or(Failure::Departed(lost), Failure::Unknown))
+    }
+
     pub(crate) fn dead_member(&self) -> Option<MemberId> {
         self.lost.get()?;
         locked(&LIVE).dead.iter().copied().find(|&member| self.contains(member))
@@ -371,7 +377,8 @@ impl Drop for Communicator {
 struct Live {
     by_context: BTreeMap<Context, Weak<Communicator>>,
     dead: Vec<MemberId>,
-    fates: BTreeMap<MemberId, Fate>,
+    /// With the number of members that were lost in earlier epochs.
+    fates: BTreeMap<MemberId, (Fate, usize)>,
 }
 
 /// How a member was lost. One whose world has finished is not: MPI keeps it connected.
@@ -391,9 +398,10 @@ static PREDEFINED: [Mutex<Option<Arc<Communicator>>>; 2] = [const { Mutex::new(N
 pub(crate) fn lose(members: &[MemberId], fate: Fate) -> Vec<Arc<Communicator>> {
     let all: Vec<_> = {
         let mut live = locked(&LIVE);
+        let earlier = live.fates.len();
         for &member in members {
             // A leaver that dies has given up its rank all the same.
-            live.fates.entry(member).or_insert(fate);
+            live.fates.entry(member).or_insert((fate, earlier));
         }
         if fate == Fate::Died {
             live.dead.extend(members);
@@ -415,7 +423,18 @@ pub(crate) fn death_count() -> usize {
 }
 
 pub(crate) fn fate(member: MemberId) -> Option<Fate> {
-    locked(&LIVE).fates.get(&member).copied()
+    locked(&LIVE).fates.get(&member).map(|&(fate, _)| fate)
+}
+
+pub(crate) fn is_anyone_lost() -> bool {
+    !locked(&LIVE).fates.is_empty()
+}
+
+/// Whether `member` was still in the job after the epoch that took `lost`.
+pub(crate) fn has_outlasted(member: MemberId, lost: MemberId) -> bool {
+    let live = locked(&LIVE);
+    let [own, other] = [member, lost].map(|it| live.fates.get(&it).map_or(usize::MAX, |it| it.1));
+    own > other
 }
 
 /// The live communicator whose point-to-point messages have this context.

@@ -14,6 +14,7 @@ use causeway_wire::MemberId;
 pub use self::table::{Outcome, RequestId, Requests};
 pub(crate) use self::table::{Traffic, Unseen, Work};
 use crate::communicator::{Context, Fate};
+use crate::elastic::Recall;
 use crate::{Buffer, Communicator, Result, Status, UNDEFINED, communicator, returned};
 
 pub type Endpoint = causeway_endpoint::Endpoint<Payload>;
@@ -273,7 +274,13 @@ impl Engine<'_> {
                     }
                     Err(Failure::Cancelled) => {
                         history::send_ended(*operation, SendOutcome::Cancelled);
-                        return self.requests.finish(id, Outcome::cancelled());
+                        let outcome = match (request.recall, communicator.check_whole()) {
+                            (Some(Recall::Asked), Err(loss)) => {
+                                Err(loss.on(communicator.scope())).into()
+                            }
+                            _ => Outcome::cancelled(),
+                        };
+                        return self.requests.finish(id, outcome);
                     }
                     Err(_) => history::send_ended(*operation, SendOutcome::Unknown),
                 }

@@ -47,8 +47,14 @@ pub fn initialise(level: i32) -> Result<i32> {
     Ok(thread_level())
 }
 
-/// As in MPICH, `MPI_Init` returns only once every rank has called it. Scripts prepare input before that.
+/// As in MPICH, a process's first `MPI_Init` or `MPI_Session_init` returns only once every rank has called
+/// either. Scripts prepare input before that.
 pub fn meet_founders() -> Result<()> {
+    static MEETING: LazyLock<Result<()>> = LazyLock::new(await_founders);
+    MEETING.clone()
+}
+
+fn await_founders() -> Result<()> {
     let world = communicator::get(communicator::WORLD)?;
     if runtime::lock()?.endpoint().welcome().origin != Origin::Founder || world.size() == 1 {
         return Ok(());

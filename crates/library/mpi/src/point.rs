@@ -231,9 +231,7 @@ fn judge<T>(
             };
             dead.map(|member| Err(Failure::Unknown(member)))
         }
-        Ok(None) if wait == Wait::Yes && communicator.dead_member().is_some() => {
-            engine.stranding(pattern).map(Err)
-        }
+        Ok(None) if wait == Wait::Yes => engine.stranding(communicator, pattern.source?).map(Err),
         // A member that has finished is still connected, and just has nothing to say.
         Err(Failure::Departed(it)) if wait == Wait::No && communicator::fate(it).is_none() => None,
         found => found.transpose(),

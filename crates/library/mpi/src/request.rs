@@ -134,6 +134,16 @@ impl Engine<'_> {
         }
     }
 
+    /// Fails the requests for which a wait would never end. Says whether any of them could come to that.
+    fn fail_stranded(&mut self, handles: &[i32], choice: Choice) -> bool {
+        let active = handles.iter().filter_map(|&handle| self.requests.active(handle).ok()?);
+        let awaited = Vec::from_iter(active.filter(|&id| !self.requests.is_dormant(id)));
+        if choice == Choice::All || awaited.iter().all(|&id| self.is_stranded(id)) {
+            awaited.iter().for_each(|&id| self.fail_if_stranded(id));
+        }
+        awaited.iter().any(|&id| self.can_be_stranded(id))
+    }
+
     /// Ends a wait for a few small receives from neighbours, by watching each sender's ring in turn.
     /// It gives `None` as soon as the wait is for anything else, or is not short.
     #[inline]
@@ -320,14 +330,14 @@ fn make_ready(
         return Ok(true);
     }
     if manner == Manner::Wait {
-        let needs_each = choice == Choice::All || handles.len() == 1;
+        let mut safe_at = None;
         return Ok(library.wait_until(|engine| {
-            if needs_each && engine.requests.may_be_stranded {
-                for &handle in handles {
-                    if let Ok(Some(id)) = engine.requests.active(handle) {
-                        engine.fail_if_stranded(engine.requests.round(id));
-                    }
-                }
+            let standings = Some(engine.requests.standings);
+            if engine.requests.may_be_stranded
+                && safe_at != standings
+                && !engine.fail_stranded(handles, choice)
+            {
+                safe_at = standings;
             }
             ready(engine.requests).then_some(true)
         }));

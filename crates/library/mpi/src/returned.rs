@@ -2,8 +2,8 @@
 //! dead may not have.
 //!
 //! Such an error never costs another call its result, and is never left unsaid. A handler gets it at the end
-//! of the next call. Under `MPI_ERRORS_RETURN` it waits for a call that can [`carry`] it, and what is left
-//! at the end is printed.
+//! of the next call. Under `MPI_ERRORS_RETURN` it waits for a call that can [`carry`] it. That may never come,
+//! and the rank may die meanwhile, so it is printed at once too.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -26,13 +26,33 @@ pub struct Message {
     pub payload: Vec<u8>,
 }
 
+struct Held {
+    error: Error,
+    is_printed: bool,
+}
+
+impl Held {
+    fn print_if_unhandled(&mut self) {
+        if !self.is_printed
+            && !ending::is_leaver()
+            && matches!(handler_of(&self.error), Scope::Return)
+        {
+            self.is_printed = true;
+            report_unheard(runtime::member().unwrap_or_default(), &self.error);
+        }
+    }
+}
+
 struct Late {
-    errors: VecDeque<Error>,
+    errors: VecDeque<Held>,
+    /// This rank, while errors are only printed.
+    finalised: Option<MemberId>,
     /// Present once the program has asked to collect messages.
     messages: Option<VecDeque<Message>>,
 }
 
-static LATE: Mutex<Late> = Mutex::new(Late { errors: VecDeque::new(), messages: None });
+static LATE: Mutex<Late> =
+    Mutex::new(Late { errors: VecDeque::new(), finalised: None, messages: None });
 
 /// How often a leaver's witnesses will print each line if its receiver dies.
 static WITNESSED: Mutex<BTreeMap<String, usize>> = Mutex::new(BTreeMap::new());
@@ -55,19 +75,22 @@ pub(crate) fn defer(mut error: Error) {
         error = Error::new(class, error.message()).on(scope);
     }
     let mut late = locked(&LATE);
-    late.errors.push_back(error);
+    if let Some(member) = late.finalised {
+        let message = error.message();
+        return runtime::report(&format!("for member {member}, which has finalised: {message}"));
+    }
+    let mut held = Held { error, is_printed: false };
+    held.print_if_unhandled();
+    late.errors.push_back(held);
     HELD.store(true, Ordering::Relaxed);
     WAITING.store(true, Ordering::Relaxed);
 }
 
 /// Runs `wait` for a program that has entered `MPI_Finalize`. The errors that come meanwhile are only printed.
 pub(crate) fn print_during(member: MemberId, wait: impl FnOnce()) {
-    let earlier = std::mem::take(&mut locked(&LATE).errors);
+    locked(&LATE).finalised = Some(member);
     wait();
-    let errors = std::mem::replace(&mut locked(&LATE).errors, earlier);
-    for error in errors {
-        runtime::report(&format!("for member {member}, which has finalised: {}", error.message()));
-    }
+    locked(&LATE).finalised = None;
 }
 
 fn describe(bytes: usize, tag: i32) -> String {
@@ -187,10 +210,13 @@ pub fn report_at(call: &str) {
     while can_be_heard() {
         // A handler need not return, so all is in order before each one runs.
         let mut late = locked(&LATE);
-        let mut handlers = late.errors.iter().map(handler_of).enumerate();
+        let mut handlers = late.errors.iter().map(|held| handler_of(&held.error)).enumerate();
         let next = handlers.find(|(_, handler)| !matches!(handler, Scope::Return));
         let next = next.and_then(|(at, handler)| Some((late.errors.remove(at)?, handler)));
-        let Some((error, handler)) = next else { return WAITING.store(false, Ordering::Relaxed) };
+        let Some((Held { error, .. }, handler)) = next else {
+            late.errors.iter_mut().for_each(Held::print_if_unhandled);
+            return WAITING.store(false, Ordering::Relaxed);
+        };
         drop(late);
         handler.invoke(late_code(&error, call));
     }
@@ -234,7 +260,7 @@ pub fn carry(bearer: Bearer, handle: i32) -> Result<()> {
         return Ok(());
     }
     let is_own = |error: &Error| matches!(error.scope(), Some(Scope::Of(it)) if Arc::ptr_eq(it, &communicator.properties));
-    let is_due = |error: &Error| {
+    let is_due = |Held { error, .. }: &Held| {
         bearer.bears(error)
             && (handle == communicator::WORLD || is_own(error))
             && matches!(handler_of(error), Scope::Return)
@@ -242,13 +268,14 @@ pub fn carry(bearer: Bearer, handle: i32) -> Result<()> {
     let errors = &mut locked(&LATE).errors;
     let due = errors.iter().position(is_due).and_then(|at| errors.remove(at));
     HELD.store(!errors.is_empty(), Ordering::Relaxed);
-    due.map_or(Ok(()), Err)
+    due.map_or(Ok(()), |held| Err(held.error))
 }
 
 /// The code of an `MPI_Finalize` that has succeeded. Its error is still printed, since few read this code.
 pub fn last_code() -> i32 {
     let late = locked(&LATE);
-    let first = late.errors.iter().find(|error| Bearer::Finalize.bears(error));
+    let first =
+        late.errors.iter().map(|held| &held.error).find(|error| Bearer::Finalize.bears(error));
     first.filter(|_| can_be_heard()).map_or(0, |error| late_code(error, "MPI_Finalize"))
 }
 
@@ -256,7 +283,13 @@ pub fn last_code() -> i32 {
 pub fn report_unclaimed() {
     let mut late = locked(&LATE);
     let member = runtime::member().unwrap_or_default();
-    late.errors.drain(..).for_each(|error| report_unheard(member, &error));
+    let (printed, unsaid): (Vec<_>, _) = late.errors.drain(..).partition(|held| held.is_printed);
+    if let count @ 1.. = printed.len() {
+        runtime::report(&format!(
+            "member {member} ends with {count} of its errors above unclaimed"
+        ));
+    }
+    unsaid.iter().for_each(|held| report_unheard(member, &held.error));
     for Message { tag, payload, .. } in late.messages.take().unwrap_or_default() {
         let bytes = payload.len();
         runtime::report(&format!(

@@ -9,7 +9,7 @@ use causeway_wire::{Change, DomainId, MemberId, NodeId, ProgramId, Seat, codec};
 
 use super::Coordinator;
 use super::ballot::Ballot;
-use crate::timing::{SPAWN_DEADLINE, SPAWN_PATIENCE};
+use crate::timing::SPAWN_PATIENCE;
 use crate::{
     Drain, Event, Finding, Job, Life, MEMBERS_MAX, Misfit, NodeEntry, Resize, Spawn, Token,
 };
@@ -132,7 +132,8 @@ impl Coordinator {
             amendment: None,
             by_snapshot: false,
             takes_free_nodes: false,
-            deadline: SPAWN_DEADLINE,
+            // Like a job's first ranks, children may take any time to start. Their death or a lost node ends it.
+            deadline: Duration::MAX,
         };
         job.check(&resize, Some(&spawn)).map_err(|misfit| misfit.to_string())?;
         self.refuse_change(job, &resize.change).map_or(Ok(()), Err)?;

@@ -8,7 +8,10 @@ use causeway_endpoint::now;
 use causeway_wire::local::{CallSite, Offer, Stage};
 use causeway_wire::{AttemptId, Change};
 
-use super::{FIRST_WORLD, Membership, Stack, VOTE_AGAIN, make_world, members_of, watch};
+use super::sites::Dead;
+use super::{
+    FIRST_WORLD, Membership, Stack, TELL_OF_DEATH, VOTE_AGAIN, make_world, members_of, watch,
+};
 use crate::runtime::{self, Library};
 use crate::{Communicator, Result, collective, communicator, ending, file};
 
@@ -52,7 +55,7 @@ fn world_barrier(world: &Arc<Communicator>, stack: impl FnOnce() -> Stack) -> Re
     let mut library = runtime::lock()?;
     if library.parts().0.hands_over {
         world.check_admitted()?;
-        return vote(&mut library, None, Wish::None, watch::is_told_of_death).map(drop);
+        return vote(&mut library, None, Wish::None, watch::judge_dead_with_state).map(drop);
     }
     // Python's lock is taken and files are read from here on, so the library's lock is let go.
     if !world.admitted {
@@ -60,7 +63,7 @@ fn world_barrier(world: &Arc<Communicator>, stack: impl FnOnce() -> Stack) -> Re
         return await_admission(library, here);
     }
     library.unlocked(|| watch::note_barrier(stack()));
-    match poll(&mut library, watch::is_at_head, watch::drops_dead, |site| {
+    match poll(&mut library, watch::is_at_head, watch::judge_dead, |site| {
         watch::suits(site, world)
     })? {
         Some(offer) => gather(library, &offer).map(drop),
@@ -72,10 +75,10 @@ fn world_barrier(world: &Arc<Communicator>, stack: impl FnOnce() -> Stack) -> Re
 pub(super) fn poll(
     library: &mut Library,
     is_at_head: impl FnOnce() -> bool,
-    drops_dead: impl FnOnce() -> bool,
+    judge_dead: impl FnOnce() -> Dead,
     suits: impl Fn(Option<CallSite>) -> bool,
 ) -> Result<Option<Offer>> {
-    let drops_dead = LazyCell::new(drops_dead);
+    let dead = LazyCell::new(judge_dead);
     let pushed_aside = library.endpoint().notice().pushed_aside;
     let owes_turn = pushed_aside.is_some() && pushed_aside != library.parts().0.held_for;
     let stays = owes_turn && library.unlocked(is_at_head);
@@ -93,7 +96,7 @@ pub(super) fn poll(
             _ if stays && is_coming => (offer, Wish::Stay),
             _ => (offer, Wish::None),
         };
-        let offer = vote(library, offer, wish, || *drops_dead);
+        let offer = vote(library, offer, wish, || *dead);
         let again = offer.is_ok() && library.parts().0.agreed == VOTE_AGAIN;
         if std::mem::replace(&mut is_held, again) != again {
             library.endpoint().set_stage(if again { Stage::Held } else { Stage::Running });
@@ -110,19 +113,19 @@ pub(super) fn poll(
     }
 }
 
-/// Gives `offer` if every rank names it. The survivors of a death become the world if each says that it `drops_dead`.
+/// Gives `offer` if every rank names it. The survivors of a death become the world if their words from `judge_dead` allow it.
 fn vote(
     library: &mut Library,
     offer: Option<Offer>,
     wish: Wish,
-    drops_dead: impl Fn() -> bool,
+    judge_dead: impl Fn() -> Dead,
 ) -> Result<Option<Offer>> {
     let attempt = offer.as_ref().map_or(AttemptId(0), |offer| offer.attempt);
-    let mut keeps_dead = None;
+    let mut dead = None;
     loop {
         let (furthest, agreed) = library.wait_on_membership(Membership::furthest);
-        if keeps_dead.is_none() && library.parts().0.census.is_some() {
-            keeps_dead = Some(!library.unlocked(&drops_dead));
+        if dead.is_none() && library.parts().0.census.is_some() {
+            dead = Some(library.unlocked(&judge_dead));
             continue;
         }
         let (membership, mut engine) = library.parts();
@@ -140,8 +143,8 @@ fn vote(
         membership.note_voting(&mut engine, true);
         // The greatest of the complements is the complement of the least.
         let named = u64::from(attempt.0);
-        let keeps_dead = keeps_dead.unwrap_or(false);
-        let ballot = collective::words(&[named, !named, wish as u64, keeps_dead.into()]);
+        let dead = dead.unwrap_or(Dead::Drop);
+        let ballot = collective::words(&[named, !named, wish as u64, dead as u64]);
         let result = collective::start_maximum(&mut engine, &voters, ballot.clone())
             .and_then(|request| library.wait(request).into_result());
 
@@ -153,11 +156,13 @@ fn vote(
         }
         result?;
         let word = |at: usize| collective::first_word(&ballot.slice(8 * at, 8));
-        if let Some(census) = membership.census.take_if(|_| word(3) == 0) {
+        let drops_dead = Dead::are_dropped_by(word(3));
+        if let Some(census) = membership.census.take_if(|_| drops_dead) {
             engine.requests.abandon(census.request);
             membership.set_world(voters);
         }
         let outcome = match word(2) {
+            _ if membership.hands_over && !drops_dead => TELL_OF_DEATH,
             _ if named != 0 && word(0) == !word(1) => attempt,
             wish if wish == Wish::Stay as u64 => VOTE_AGAIN,
             _ => AttemptId(0),
@@ -169,13 +174,17 @@ fn vote(
 /// Stays until the offer is decided, and says whether it changed the world. A leaver must then exit.
 pub(super) fn gather(mut library: Library, offer: &Offer) -> Result<bool> {
     let attempt = offer.attempt;
+    // Until the next world is entered.
+    let mut pause = None;
     // The leave would fail an open call here that has succeeded elsewhere. All ranks are in this barrier
     // and drive it on, so it ends if all have started it. Any other could not end, and fails after the leave.
     if let Change::Leave(leavers) = &offer.change {
         let world = library.parts().0.world.clone();
-        library.unlocked(|| file::hand_over_pointers(leavers));
+        let pause = pause.insert(library.unlocked(file::Pause::begin));
         // Only a death fails this, and that may part a call's outcome in any case.
         let started = collective::started_by_all(&mut library, &world, leavers).unwrap_or_default();
+        // All ranks have paused by now.
+        library.unlocked(|| pause.hand_over_pointers(leavers));
         library.wait_on_membership(|_, engine| {
             let is_refused = engine.endpoint.notice().decided >= attempt;
             let is_busy = engine.open_collectives().any(|call| started.includes(&call));

@@ -4,6 +4,7 @@ use causeway_wire::Change;
 use causeway_wire::local::CallSite;
 
 use super::barrier::{await_admission, following_changes, gather, poll};
+use super::{TELL_OF_DEATH, watch};
 use crate::{Group, Result, runtime};
 
 /// Where programs that hand state over admit their joiners, wherever in the code that is.
@@ -16,7 +17,8 @@ pub struct Pending {
     pub new_size: usize,
 }
 
-/// A barrier on the world that shows all ranks the same pending change, and does not make it.
+/// A barrier on the world that shows all ranks the same pending change, and does not make it. It fails on
+/// all survivors of a death, unless each has had an error already.
 pub fn pending() -> Result<Option<Pending>> {
     following_changes(show_pending)
 }
@@ -34,11 +36,14 @@ fn show_pending() -> Result<Option<Pending>> {
     let offer = poll(
         &mut library,
         || true,
-        || true,
+        watch::judge_dead_with_state,
         |site| site.is_none_or(|site| site == HAND_OVER_SITE),
     )?;
     let membership = library.parts().0;
     membership.shown = offer;
+    if membership.agreed == TELL_OF_DEATH {
+        membership.world.check_whole()?;
+    }
     let Some(offer) = &membership.shown else { return Ok(None) };
     let (joiners, leavers) = match &offer.change {
         Change::Join(seats) => (seats.len(), Group::from_iter([])),

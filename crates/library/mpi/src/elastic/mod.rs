@@ -30,6 +30,7 @@ use causeway_wire::{AttemptId, Change, DomainId, MemberId, NodeId, RankMap, Seat
 pub use self::barrier::barrier;
 pub use self::hand_over::{Pending, adopt_pending, pending};
 pub use self::stack::{Frame, Stack};
+pub(crate) use self::stranded::Recall;
 pub(crate) use self::watch::note_error;
 pub use self::watch::{note_call, note_size};
 use crate::communicator::{self, Context, Fate, Properties};
@@ -42,6 +43,8 @@ const FIRST_WORLD: WorldId = WorldId(0);
 
 /// The outcome of a vote that does not end its barrier.
 const VOTE_AGAIN: AttemptId = AttemptId(u32::MAX);
+/// The outcome of a vote in which a program that hands its state over has yet to hear of a death.
+const TELL_OF_DEATH: AttemptId = AttemptId(u32::MAX - 1);
 
 pub(crate) struct Membership {
     pub world: Arc<Communicator>,
@@ -54,7 +57,7 @@ pub(crate) struct Membership {
     elastic: bool,
     /// The votes that have ended since the last join or leave.
     barriers: u64,
-    /// The attempt that all ranks named in the last of those, or [`VOTE_AGAIN`], or zero.
+    /// The attempt that all ranks named in the last of those, or [`VOTE_AGAIN`], [`TELL_OF_DEATH`] or zero.
     agreed: AttemptId,
     /// The latest epoch that changed the first world by a join or a leave.
     resized: Option<Arc<RankMap>>,
@@ -235,7 +238,8 @@ impl Membership {
     /// A rank that has cast its ballot among the survivors cannot pass the barrier before all of them come.
     fn note_voting(&self, engine: &mut Engine, is_voting: bool) {
         let vote = (self.world.context, self.barriers);
-        stranded::note_position(engine, self.census.is_some().then_some((vote, is_voting)));
+        let has_dead = self.census.is_some();
+        stranded::note_standing(engine, stranded::Standing { vote, is_voting, has_dead });
     }
 
     fn set_world(&mut self, world: Arc<Communicator>) {

@@ -87,6 +87,23 @@ pub(super) enum Objection {
     Miscounted,
 }
 
+/// A survivor's word on whether the world may lose its dead at a barrier. The greatest prevails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Dead {
+    Drop,
+    /// This loop may be the program's next main one, or lie inside a step that no error has marked.
+    KeepInDoubt,
+    /// The same loop, after an error. Some survivors may never get one, so this speaks for them.
+    DropInDoubt,
+    Keep,
+}
+
+impl Dead {
+    pub fn are_dropped_by(greatest: u64) -> bool {
+        [Self::Drop, Self::DropInDoubt].iter().any(|&word| word as u64 == greatest)
+    }
+}
+
 /// The world barriers that this rank has been to, in the order of their first visits.
 pub(super) struct Sites {
     visited: Vec<Visited>,
@@ -184,8 +201,10 @@ impl Sites {
 
     /// Whether the world may lose its dead at the barrier that was visited last. In mid-step that would
     /// leave their share out with no error. Ask once a visit.
-    pub fn drops_dead(&mut self, barriers: Option<u64>, is_told: bool) -> bool {
-        let Some(here) = self.current() else { return is_told };
+    pub fn judge_dead(&mut self, barriers: Option<u64>, is_vouched: bool, is_told: bool) -> Dead {
+        let Some(here) = self.current() else {
+            return if is_told { Dead::Drop } else { Dead::Keep };
+        };
         let (site, is_for_recovery) = (here.call.site, !here.is_ordinary);
         let begins_step = match barriers {
             // Survivors that give a step up skip barriers, so a call that comes once a step restarts the count.
@@ -194,23 +213,30 @@ impl Sites {
                 true
             }
             Some(barriers) => self.begins_step(barriers).is_ok(),
-            // A program that has not asked has no size to go wrong by.
-            None if self.first_heeded().is_none() => true,
-            None => match self.releases(false) {
+            None if self.visits == 1 => true,
+            None => match self.releases(is_vouched) {
+                Ok(()) => true,
                 Err(Objection::Mixed) => is_told,
-                Err(Objection::Headless) => is_told || here.is_heeded && !here.is_inner,
-                _ => self.releases(true).is_ok(),
+                Err(_) if self.may_head_a_later_loop(here) => {
+                    self.keeping.clear();
+                    return if is_told { Dead::DropInDoubt } else { Dead::KeepInDoubt };
+                }
+                Err(objection) => is_told && objection == Objection::Headless,
             },
         };
         // A program that recovers in a loop of its own would never reach the next step.
         if begins_step || is_for_recovery && barriers.is_none() || self.keeping.contains(&site) {
             self.keeping.clear();
-            return true;
+            return Dead::Drop;
         }
         if is_told && !(barriers.is_some() && self.is_at_first()) {
             self.keeping.push(site);
         }
-        false
+        Dead::Keep
+    }
+
+    fn may_head_a_later_loop(&self, barrier: &Visited) -> bool {
+        barrier.recurs && !barrier.is_inner && (barrier.is_heeded || self.first_heeded().is_none())
     }
 
     /// Whether ranks may leave at the barrier that was visited last. A step begins at the first barrier
@@ -414,9 +440,22 @@ mod tests {
     #[test]
     fn the_dead_are_dropped_unannounced_only_where_a_step_begins() {
         for count in [None, Some(2)] {
-            let drops = |calls: &[u64]| after(calls).drops_dead(count, false);
+            let drops = |calls: &[u64]| after(calls).judge_dead(count, false, false) == Dead::Drop;
             assert!(drops(&[10]) && drops(&[10, ASK, 20, 10]));
             assert!(!drops(&[10, ASK, 20]) && !drops(&[10, ASK, 20, 10, ASK, 20]));
+            assert!(drops(&[10, 20, 10]), "it never asks the world itself");
+            assert!(!drops(&[10, 20]) && !drops(&[10, 20, 10, 20]));
+        }
+    }
+
+    #[test]
+    fn a_loop_that_may_lie_inside_a_step_drops_the_dead_after_an_error_or_on_the_users_word() {
+        for steps in 1..3 {
+            let calls = [&[10, ASK].repeat(steps)[..], &[20, ASK, 20]].concat();
+            let judge = |is_vouched, is_told| after(&calls).judge_dead(None, is_vouched, is_told);
+            assert_eq!(judge(false, false), Dead::KeepInDoubt);
+            assert_eq!(judge(false, true), Dead::DropInDoubt);
+            assert_eq!(judge(true, false), Dead::Drop);
         }
     }
 
@@ -426,7 +465,7 @@ mod tests {
             let mut sites = after(&[10, ASK, 20, 10]);
             Vec::from_iter(recovery.iter().map(|&call| {
                 sites.visit(stack(call), true, true);
-                sites.drops_dead(count, true)
+                Dead::are_dropped_by(sites.judge_dead(count, false, true) as u64)
             }))
         };
         for count in [None, Some(2)] {

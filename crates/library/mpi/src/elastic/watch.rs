@@ -8,9 +8,9 @@ use std::sync::{Arc, Mutex};
 use causeway_wire::environment::STEP_BARRIERS_VARIABLE;
 use causeway_wire::local::CallSite;
 
-use super::Stack;
-use super::sites::{Objection, Sites};
+use super::sites::{Dead, Objection, Sites};
 use super::source::Source;
+use super::{Stack, stranded};
 use crate::handle::locked;
 use crate::{Class, Communicator, Result, communicator, runtime};
 
@@ -28,6 +28,7 @@ static IS_TOLD: AtomicBool = AtomicBool::new(false);
 
 /// Notes an error that the program is given.
 pub(crate) fn note_error(class: Class) {
+    stranded::note_error(class);
     let is_bereaved = |world: Arc<Communicator>| world.dead_member().is_some();
     if !matches!(class, Class::ReturnedEarlier | Class::UnknownEarlier)
         && communicator::get(communicator::WORLD).is_ok_and(is_bereaved)
@@ -40,13 +41,18 @@ pub(super) fn note_new_world() {
     IS_TOLD.store(false, Relaxed);
 }
 
-pub(super) fn is_told_of_death() -> bool {
+fn is_told_of_death() -> bool {
     IS_TOLD.load(Relaxed)
 }
 
 /// Whether the last barrier may drop the dead.
-pub(super) fn drops_dead() -> bool {
-    locked(&SITES).drops_dead(barriers_per_step(), is_told_of_death())
+pub(super) fn judge_dead() -> Dead {
+    locked(&SITES).judge_dead(barriers_per_step(), is_vouched(), is_told_of_death())
+}
+
+/// The same for a program that hands its state over. It must know that some is lost.
+pub(super) fn judge_dead_with_state() -> Dead {
+    if is_told_of_death() { Dead::Drop } else { Dead::Keep }
 }
 
 /// Notes a call of `MPI_Comm_size`.

@@ -8,6 +8,7 @@ use causeway_wire::MemberId;
 use slab::Slab;
 
 use crate::callback::Callbacks;
+use crate::elastic::Recall;
 use crate::request::{Generalized, Persistent};
 use crate::task::Running;
 use crate::{Buffer, Communicator, Error, Result, Status, communicator, returned};
@@ -81,6 +82,7 @@ pub(crate) struct Request {
     pub unseen: Option<Box<Unseen>>,
     /// The source of a receive that ended because that member sends no more.
     pub departed: Option<MemberId>,
+    pub recall: Option<Recall>,
     /// The count of finished requests when this one ended, or began if it has not.
     stamp: u64,
 }
@@ -132,8 +134,10 @@ pub struct Requests {
     pub(crate) scratch: Buffer,
     /// The version of the placement that the tasks have seen.
     pub(crate) placement_version: u64,
-    /// The world has a dead member, and this rank is not in its barrier.
+    /// The job has lost a member, and this rank is not in the world barrier.
     pub(crate) may_be_stranded: bool,
+    /// It grows whenever more requests may have come to be at that risk.
+    pub(crate) standings: u64,
 }
 
 impl Requests {
@@ -156,6 +160,7 @@ impl Requests {
             returned: None,
             unseen: None,
             departed: None,
+            recall: None,
             stamp,
         };
         RequestId(self.table.insert(request))

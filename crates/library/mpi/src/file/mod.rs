@@ -1,11 +1,11 @@
 //! MPI-IO.
 //!
 //! Each rank reads and writes the file itself, through its `view`. No file locks are taken, since a
-//! lock would stop the rank from moving. The shared pointer and atomic mode use a window on the first rank
-//! that has not left.
+//! lock would stop the rank from moving. The shared pointer and atomic mode use a window on its `keeper`.
 
 mod aggregate;
 mod descriptor;
+mod keeper;
 mod transfer;
 mod view;
 
@@ -14,9 +14,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, Mutex};
 
-use causeway_wire::MemberId;
-
 use self::descriptor::{Descriptor, failure};
+pub(crate) use self::keeper::Pause;
 pub use self::transfer::{Direction, Position, Transfer};
 pub use self::view::{View, register_representation};
 use crate::collective::{Call, agree};
@@ -37,8 +36,6 @@ const DELETE_ON_CLOSE: i32 = 16;
 const EXCLUSIVE: i32 = 64;
 const APPEND: i32 = 128;
 const SEQUENTIAL: i32 = 256;
-
-const SHARED_BYTES: usize = 2 * size_of::<u64>();
 
 pub struct File {
     pub mode: i32,
@@ -141,14 +138,6 @@ pub fn close(handle: i32) -> Result<()> {
     let closed = file.window.close();
     FILES.release(handle)?;
     flushed.and(deleted).and(closed)
-}
-
-/// Goes before a leave, while all ranks are in its barrier. If the leave is refused, the copies are never read.
-pub(crate) fn hand_over_pointers(leavers: &[MemberId]) {
-    for file in FILES.all() {
-        // This fails only if the heir is dead, and then so does each use of the pointer.
-        let _ = file.hand_over_pointer(leavers);
-    }
 }
 
 pub fn delete(name: &[u8]) -> Result<()> {

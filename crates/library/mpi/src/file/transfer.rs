@@ -1,13 +1,9 @@
 //! Reads, writes and the two file pointers.
 
-use causeway_wire::MemberId;
-
 use super::aggregate::{Access, Plan};
-use super::{File, SHARED_BYTES, View, WRITE_ONLY, agree};
-use crate::communicator::{self, Fate};
+use super::{File, View, WRITE_ONLY, agree};
 use crate::datatype::pack::Representation;
 use crate::handle::locked;
-use crate::window::{Action, Place};
 use crate::{Buffer, Datatype, Result, Status, collective};
 
 /// Scattered data is packed, and its runs are listed, this much at a time.
@@ -70,10 +66,7 @@ impl File {
         } else if self.is_atomic() && self.communicator().size() > 1 {
             // A rank that has yet to set the view may need the lock first.
             self.await_view()?;
-            let _alone = locked(&self.window_user);
-            self.window.exclusively(self.keeper(&[]), || {
-                self.move_bytes(direction, &view, visible?, &stored)
-            })?
+            self.at_keeper(|_| self.move_bytes(direction, &view, visible?, &stored))?
         } else {
             self.move_bytes(direction, &view, visible?, &stored)?
         };
@@ -128,44 +121,6 @@ impl File {
             }
         };
         start.map(|position| view.bytes_before(position))
-    }
-
-    /// The rank that has the shared pointer and atomic mode's lock, once `leavers` have gone too.
-    fn keeper(&self, leavers: &[MemberId]) -> i32 {
-        let stays = |it| !leavers.contains(&it) && communicator::fate(it) != Some(Fate::Left);
-        self.communicator().local.iter().position(stays).unwrap_or(0) as i32
-    }
-
-    pub(super) fn hand_over_pointer(&self, leavers: &[MemberId]) -> Result<()> {
-        let (keeper, heir) = (self.keeper(&[]), self.keeper(leavers));
-        if keeper != self.communicator().rank as i32 || heir <= keeper {
-            return Ok(());
-        }
-        let _alone = locked(&self.window_user);
-        let words = self.window.exclusively(keeper, || self.fetch_shared(keeper))?;
-        self.window.exclusively(heir, || self.window.access(shared_place(heir), Action::Put(words)))
-    }
-
-    fn fetch_shared(&self, keeper: i32) -> Result<Buffer> {
-        let words = Buffer::zeroed(SHARED_BYTES);
-        self.window.access(shared_place(keeper), Action::Get(words.clone()))?;
-        self.window.flush(Some(keeper), false).map(|()| words)
-    }
-
-    /// Changes the shared pointer, and gives where it was.
-    pub(super) fn update_shared(&self, change: impl FnOnce(u64) -> Result<u64>) -> Result<u64> {
-        self.await_view()?;
-        let (_alone, views) = (locked(&self.window_user), locked(&self.state).views);
-        let keeper = self.keeper(&[]);
-        self.window.exclusively(keeper, || {
-            let words = self.fetch_shared(keeper)?;
-            let [moved_in, old] = [0, 8].map(|at| collective::first_word(&words.slice(at, 8)));
-            // Each new view sets it to zero.
-            let old = if moved_in == views { old } else { 0 };
-            let moved = collective::words(&[views, change(old)?]);
-            self.window.access(shared_place(keeper), Action::Put(moved))?;
-            Ok(old)
-        })
     }
 
     pub fn position(&self) -> Result<u64> {
@@ -243,10 +198,6 @@ impl File {
         };
         visible.and(moved)
     }
-}
-
-fn shared_place(rank: i32) -> Place {
-    Place { rank, displacement: 0, count: SHARED_BYTES, datatype: Datatype::byte() }
 }
 
 fn offset_of(base: u64, offset: i64) -> Result<u64> {
