@@ -32,7 +32,8 @@ static inline int causeway_is_joiner(int *flag) {
  *
  * `new_ranks`, unless it is NULL, has a place for each present rank, and gets that rank's number after
  * the change, or MPI_UNDEFINED if it leaves. A joiner gets the flag and the size alone, without waiting.
- * Once a program has called this, MPI_Barrier no longer changes its world. */
+ * After a death it fails on all survivors, unless each has had an error already; then it drops the dead.
+ * Once a program has called this, MPI_Barrier admits and releases nobody. */
 static inline int causeway_pending(int *flag, int *new_size, int *new_ranks) {
     CAUSEWAY_FORWARD_("pending", (int *, int *, int *), (flag, new_size, new_ranks));
     *flag = 0;

@@ -15,6 +15,9 @@ Any call that communicated used to. mpi4py raises after `MPI_Mprobe` and drops t
 mpi4py's `pkl5` sends one object in several calls, so a call from mpi4py's own Python modules returns none.
 The cost: a program that makes no blocking send hears of a return at its next barrier, and of class 113 only at `MPI_Finalize`.
 
+That wait lost the error if its rank died meanwhile. Handing it to witnesses would need messages to add and to withdraw each one, so an error that no handler takes is printed as it arrives.
+The cost: a line on standard error even for a program that then reads the code. A rank that has a handler, or collects its messages, and dies before its next call still takes the error with it.
+
 ## Which barrier drops the dead
 
 Any did, so a step could deal its work out to four ranks and add it up over three.
@@ -27,6 +30,16 @@ Any did, so a step could deal its work out to four ranks and add it up over thre
 
 If one call stands for all of a step's barriers and survivors skip some, nothing shows where the next step begins.
 
+Three guesses in the first version were wrong: that a program which never asks the world for its size has none to go wrong by, that `causeway_pending` may always drop the dead, and that a new loop which asks for the size is the next main loop.
+
+| In a loop that may be either | Verdict |
+|---|---|
+| Drop the dead | A sum of 900 for 1200 in a step's first inner loop |
+| Drop them once all survivors have had an error | In a ring only the neighbours ever get one, so a second main loop would never get its new world |
+| **Drop them once any has** | Chosen. Some call of that step has failed, though perhaps not on the rank that has the sum |
+
+Counting a duplicate's size as the world's was rejected: a library's set-up after a set-up barrier would then refuse every leave.
+
 ## Waiting for a survivor that has given up
 
 | Option | Verdict |
@@ -34,6 +47,9 @@ If one call stands for all of a step's barriers and survivors skip some, nothing
 | Fail every receive on a communicator with a dead member | Fails a master's receives from its sound workers |
 | Tell all survivors on entering the barrier | Four million messages at 2,000 ranks |
 | **The waiting rank asks its source** | Chosen. Two notes for each wait that is stuck, and none before a death |
+
+A send asks again before it is taken back, since the answer that it has may be older than its envelope, for which a receive may be waiting. An older communicator lacks its member for good, and other threads may use it while their rank
+is in a barrier. So there a rank answers only after an error, and only the thread that calls barriers asks. Tests never ask: a program may test a receive and keep it open for the next step.
 
 ## Sends that time out
 

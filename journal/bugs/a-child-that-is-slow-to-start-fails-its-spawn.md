@@ -1,6 +1,6 @@
 # A child that takes over 120 s to reach `MPI_Init` fails its spawn and ends the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/clients/a-child-that-is-slow-to-start-fails-its-spawn`
 - Rank: 3 (model-labelled)
 - Group: waits
@@ -12,3 +12,8 @@
 - The tester's cause: control/membership/src/coordinator/spawn.rs:135 gives every spawn a fixed deadline, which counts the children's own set-up.
 - The tester's remedy: Count only silence, as for the first ranks, or take the limit from an info key.
 - Repeats at 953f10fe: 2 of 2; control right 1 of 1
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: a spawn has no deadline. A child's exit or a lost node still fails it. The cost: no resize begins for as long as children start.

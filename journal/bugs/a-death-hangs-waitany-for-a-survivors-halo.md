@@ -1,6 +1,6 @@
 # A death hangs `MPI_Waitany` for the halos of survivors that are in the barrier
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/clients/a-death-hangs-waitany-for-a-survivors-halo`
 - Rank: 2 (model-labelled)
 - Group: waits
@@ -9,3 +9,8 @@
 - Shows: Ranks 0 and 2 give the step up. Rank 1 waits for good for both of their halos. With `MPI_Waitall` the job goes on.
 - Cause: `make_ready` in mpi/src/request.rs asks whether a receive is stranded only in a wait for all requests or for one, and never in a test (read).
 - Repeats: 3 of 3 at 85f2a334; the control is right. It could not be tried at 953f10fe.
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: `MPI_Waitany` and `MPI_Waitsome` fail once all their requests are stranded. An endless loop of tests (`WAIT=test`) still never ends: a program may also test a receive and keep it for the next step, and the library cannot tell the two apart.

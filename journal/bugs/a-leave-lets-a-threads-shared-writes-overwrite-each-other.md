@@ -1,6 +1,6 @@
 # A leave sets a file's shared pointer back under another thread, so confirmed records are overwritten
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/clients/a-leave-lets-a-threads-shared-writes-overwrite-each-other`
 - Rank: 2 (model-labelled)
 - Group: waits
@@ -9,3 +9,8 @@
 - Shows: A survivor's thread logs by `MPI_File_write_shared` while rank 0 leaves. Records whose write succeeded are not in the file, and the job gives 0.
 - Cause: `gather` copies the pointer to its heir before the decision, and `keeper` in mpi/src/file/transfer.rs changes only with the epoch. What other threads add in between is lost (read).
 - Repeats: 3 of 3 at 85f2a334; the control is right. It does not show at 953f10fe.
+
+## The fix
+
+- Cause: as the tester read.
+- Fix: each rank of the world holds its threads back from shared pointers and atomic mode, from before the copy until it has the next world. Spawned ranks that share the file are in no such barrier, and are not held.

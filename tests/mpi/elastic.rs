@@ -103,6 +103,23 @@ fn the_next_barrier_drops_dead_ranks_from_the_world() {
 }
 
 #[test]
+fn each_kind_of_wait_fails_for_survivors_that_have_given_their_step_up() {
+    for dies in [true, false] {
+        let lab = three_domains();
+        let job = start(&lab, program("stranded.c"));
+        job.wait_for("ready");
+        if dies {
+            lab.write("kill", "");
+        } else {
+            // The job may end before the command hears that the leave is done.
+            lab.resize("leave j 3");
+        }
+        job.wait().succeeded().said("stranded: ok");
+        lab.check("h");
+    }
+}
+
+#[test]
 fn a_leavers_sends_are_named_once_though_all_who_saw_it_leave_die_before_their_receiver() {
     let lab = Lab::up("--domain home:3");
     let job = lab.run(&format!("--name j --elastic -n 5 {}", program("unreceived.c")));

@@ -276,7 +276,8 @@ impl Engine<'_> {
                         history::send_ended(*operation, SendOutcome::Cancelled);
                         let outcome = match (request.recall, communicator.check_whole()) {
                             (Some(Recall::Asked), Err(loss)) => {
-                                Err(loss.on(communicator.scope())).into()
+                                let error = returned::taken_back(&loss, *to, buffer.len(), *tag);
+                                Err(error.on(communicator.scope())).into()
                             }
                             _ => Outcome::cancelled(),
                         };

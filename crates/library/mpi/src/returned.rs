@@ -106,6 +106,15 @@ pub(crate) fn explain(failure: Failure, bytes: usize, tag: i32) -> Error {
     }
 }
 
+/// The error of a send whose receiver gave its step up after `loss`.
+pub(crate) fn taken_back(loss: &Error, to: MemberId, bytes: usize, tag: i32) -> Error {
+    let (what, cause) = (describe(bytes, tag), loss.message());
+    Error::new(
+        loss.class(),
+        format!("member {to} went to the world barrier without {what}: {cause}"),
+    )
+}
+
 fn not_received(to: MemberId, bytes: usize, tag: i32) -> Error {
     error!(Returned, "member {to} left the job without receiving {}", describe(bytes, tag))
 }
