@@ -13,4 +13,4 @@
 ## The fix
 
 - Cause: as the tester read.
-- Fix: `MPI_Waitany` and `MPI_Waitsome` fail once all their requests are stranded. An endless loop of tests (`WAIT=test`) still never ends: a program may also test a receive and keep it for the next step, and the library cannot tell the two apart.
+- Fix: `MPI_Waitany` and `MPI_Waitsome` fail once all their requests are stranded. [A loop of tests](a-death-hangs-a-loop-of-tests-for-a-survivors-halo.md) still hangs.

@@ -1,0 +1,10 @@
+# A death hangs a loop of tests for the halos of survivors that are in the barrier
+
+- Status: open
+- Test: `tests/bugs/clients/a-death-hangs-a-loop-of-tests-for-a-survivors-halo`
+- Rank: 2 (model-labelled)
+- Group: waits
+- Found by: a tester (a model)
+- Promise: After a death the job goes on, and the barrier gives all survivors the same world.
+- Shows: Ranks 0 and 2 give the step up. Rank 1 polls for good for their halos. With a wait of any kind the job goes on.
+- Cause: Only waits ask whether a request is stranded. A program may test a receive and keep it open for the next step, so failing a test would cost a sound program its receive. No fix has been tried.
