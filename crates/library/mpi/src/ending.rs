@@ -112,12 +112,16 @@ pub(crate) fn end_if_bystander(class: Class) {
     }
 }
 
+/// Whether this thread runs a leaver's clean-up, and has such an error only for that reason.
+pub(crate) fn cuts_clean_up_short(class: Class) -> bool {
+    GO_ON_EXITING.get().is_some() && !is_bystander() && is_of_leaving(class)
+}
+
 /// An error that has reached the fatal handler. One that a leaver has by leaving is no reason to end the
 /// job: it ends only the part of the clean-up that met it.
 pub(crate) fn fail(class: i32, text: &str) -> ! {
     if let Some(go_on) = GO_ON_EXITING.get()
-        && !is_bystander()
-        && Class::from_number(class).is_some_and(is_of_leaving)
+        && Class::from_number(class).is_some_and(cuts_clean_up_short)
     {
         let member = runtime::member().unwrap_or_default();
         report(&format!("member {member} has left, so part of its clean-up was cut short: {text}"));

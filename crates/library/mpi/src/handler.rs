@@ -174,7 +174,12 @@ impl Scope {
 pub fn raise(call: &str, error: &Error, object: Option<Scope>) -> i32 {
     ending::end_if_bystander(error.class());
     elastic::note_error(error.class());
-    let scope = error.scope().cloned().or(object).unwrap_or_else(Scope::unattached).resolved();
+    let scope = match error.scope().cloned().or(object).unwrap_or_else(Scope::unattached).resolved()
+    {
+        // The program's own handler would take the leave for a failure.
+        Scope::Call(..) if ending::cuts_clean_up_short(error.class()) => Scope::Fatal,
+        scope => scope,
+    };
     // The standard names this very code, and programs compare with it. The statuses hold the details.
     let is_bare = error.class() == Class::InStatus && !matches!(scope, Scope::Fatal);
     scope.invoke(if is_bare { Class::InStatus as i32 } else { error.code(call) })

@@ -34,7 +34,10 @@ struct Interpreter {
     text: unsafe extern "C" fn(Pointer) -> *const c_char,
     release: unsafe extern "C" fn(Pointer),
     clear_error: unsafe extern "C" fn(),
-    run: unsafe extern "C" fn(*const c_char, Pointer) -> i32,
+    print_error: unsafe extern "C" fn(),
+    module: unsafe extern "C" fn(*const c_char) -> Pointer,
+    globals: unsafe extern "C" fn(Pointer) -> Pointer,
+    run: unsafe extern "C" fn(*const c_char, i32, Pointer, Pointer, Pointer) -> Pointer,
     none: usize,
     /// Since 3.11, where a call's own instruction changes as the interpreter specialises it.
     locate: Option<Locate>,
@@ -54,7 +57,10 @@ static INTERPRETER: LazyLock<Option<Interpreter>> = LazyLock::new(|| {
             text: find(c"PyUnicode_AsUTF8")?,
             release: find(c"Py_DecRef")?,
             clear_error: find(c"PyErr_Clear")?,
-            run: find(c"PyRun_SimpleStringFlags")?,
+            print_error: find(c"PyErr_Print")?,
+            module: find(c"PyImport_AddModule")?,
+            globals: find(c"PyModule_GetDict")?,
+            run: find(c"PyRun_StringFlags")?,
             none: find(c"_Py_NoneStruct")?,
             locate: find(c"PyCode_Addr2Location"),
         })
@@ -129,15 +135,24 @@ pub fn code_address() -> Option<usize> {
     INTERPRETER.as_ref().map(|python| python.frame as usize)
 }
 
-/// Runs `script` if there is an interpreter, and says whether nothing failed. This thread keeps the
-/// interpreter's lock, so no other runs any more Python.
+/// Runs `script` in a module of Causeway's own if there is an interpreter, and says whether nothing failed.
+/// This thread keeps the interpreter's lock, so no other runs any more Python.
 pub fn run_last(script: &CStr) -> bool {
+    const FILE_INPUT: i32 = 257;
     let Some(python) = INTERPRETER.as_ref() else { return true };
-    // SAFETY: the first call needs no lock, and the last holds it.
+    // SAFETY: the first call needs no lock, and the rest hold it.
     unsafe {
         (python.is_initialised)() == 0 || {
             (python.lock)();
-            (python.run)(script.as_ptr(), std::ptr::null_mut()) == 0
+            let module = (python.module)(c"_causeway_leaving".as_ptr());
+            let has_run = !module.is_null() && {
+                let (globals, flags) = ((python.globals)(module), std::ptr::null_mut());
+                !(python.run)(script.as_ptr(), FILE_INPUT, globals, globals, flags).is_null()
+            };
+            if !has_run {
+                (python.print_error)();
+            }
+            has_run
         }
     }
 }

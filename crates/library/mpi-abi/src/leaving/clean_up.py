@@ -1,24 +1,68 @@
-# Does for a leaver what the end of its `with` blocks and of the interpreter would have done. This runs among the
-# program's own globals, so it adds few names. A call that needs a message never returns. The stage that it was in is
-# then called again, and goes on with its next part.
-from typing import Callable as _causeway_Callable
+# Does for a leaver what the end of its `with` blocks and of the interpreter would have done. A call that needs a
+# message never returns. The stage that it was in is then called again, and goes on with its next part.
+import atexit
+import contextlib
+import gc
+import io
+import os
+import queue
+import stat
+import sys
+import threading
+from typing import Any, Callable, Iterator, Sequence
 
-_causeway_Stage = _causeway_Callable[[], None]
+Stage = Callable[[], None]
+
+# System calls of x86-64. The transfers are `read`, `write` and their kin, which may be on a pipe or a socket too.
+TRANSFERS = {0, 1, 17, 18, 19, 20, 40, 295, 296, 326, 327, 328}
+# `open` to `lstat`, `access`, `msync`, `fsync` to `lchown`, `getdents64`, `openat` to `faccessat`, and newer kin.
+FILE_CALLS = {*range(2, 7), 21, 26, *range(74, 95), 217, *range(257, 270), 280, 285, 316, 332}
 
 
-def _causeway_threads() -> _causeway_Stage:
+def folder_of(helper: Any) -> str:
+    return f"/proc/{helper.pid}" if hasattr(helper, "terminate") else f"/proc/self/task/{helper.native_id}"
+
+
+def ticks(helper: Any) -> int:
+    """The processor time of a process, or of one thread."""
+    try:
+        with open(f"{folder_of(helper)}/stat", "rb") as figures:
+            return sum(map(int, figures.read().rpartition(b")")[2].split()[11:15]))
+    except (OSError, AttributeError):  # It has ended, or this Python does not tell.
+        return 0
+
+
+def is_in_file_call(helper: Any) -> bool:
+    try:
+        with open(f"{folder_of(helper)}/syscall") as line:
+            call = line.read().split()
+        if int(call[0]) in TRANSFERS:
+            return stat.S_ISREG(os.stat(f"{folder_of(helper)}/fd/{int(call[1], 16)}").st_mode)
+        return int(call[0]) in FILE_CALLS
+    except (OSError, AttributeError, ValueError):  # It has ended, or it runs.
+        return False
+
+
+def owes_work(helper: Any) -> bool:
+    """Whether it is an executor's thread with tasks that have yet to begin, or that other processes run."""
+    tasks = getattr(sys.modules.get("concurrent.futures.thread"), "_threads_queues", {}).get(helper)
+    if tasks is None:
+        return bool(getattr(helper, "pending_work_items", None))
+    frame: Any = sys._current_frames().get(helper.ident)
+    while frame and frame.f_globals.get("__name__") != "subprocess":
+        frame = frame.f_back
+    held = gc.get_referents(tasks)  # The tasks, or a list of them.
+    lists = [it for it in held if isinstance(it, list)]
+    return bool(frame) or any(hasattr(it, "future") and not it.future.done() for it in held + gc.get_referents(*lists))
+
+
+def threads_stage(failures: "list[str]") -> Stage:
     """Gives the function that waits for the program's threads, and bounds all joins."""
-    import gc
-    import os
-    import queue
-    import sys
-    import threading
-    from typing import Any
-
     patience_seconds = idle_seconds = 5
     idle_ticks_a_second = 2
     # Nothing has asked a plain thread to stop, so it may be busy for ever.
     unasked_rounds_max = 6
+    owing_rounds_max = 12
     given_up: "list[Any]" = []
     queues = [it for it in gc.get_objects() if issubclass(type(it), (queue.Queue, queue.SimpleQueue))]
 
@@ -26,31 +70,29 @@ def _causeway_threads() -> _causeway_Stage:
         """A thread that has ended in a call of MPI may hold a queue's lock, so this takes none."""
         return sum(it._qsize() if isinstance(it, queue.Queue) else it.qsize() for it in queues)
 
-    def ticks(helper: Any) -> int:
-        """The processor time of a process, or of one thread."""
-        try:
-            folder = helper.pid if hasattr(helper, "terminate") else f"self/task/{helper.native_id}"
-            with open(f"/proc/{folder}/stat", "rb") as stat:
-                return sum(map(int, stat.read().rpartition(b")")[2].split()[11:15]))
-        except (OSError, AttributeError):  # It has ended, or this Python does not tell.
-            return 0
-
     def wait_while_working(helper: Any, join: Any, busy_rounds: float) -> None:
         """The code that would stop a helper may come after the loop, so only one that works is waited for."""
         nonlocal idle_seconds
-        least = backlog()
+        least, owing_rounds = backlog(), 0
         while busy_rounds > 0:
-            before, seconds = ticks(helper), patience_seconds if least else idle_seconds
+            before, seconds = ticks(helper), patience_seconds if least or owes_work(helper) else idle_seconds
+            was_in_call = is_in_file_call(helper)
             join(helper, seconds)
             if not helper.is_alive():
                 return
             left = backlog()
             if left < least:
                 least = left
-            elif ticks(helper) - before < idle_ticks_a_second * seconds:
-                break
-            else:
+            elif ticks(helper) - before >= idle_ticks_a_second * seconds:
                 busy_rounds -= 1
+            elif was_in_call or is_in_file_call(helper):  # A cut or a slow disk holds it up.
+                continue
+            elif owes_work(helper) and owing_rounds < owing_rounds_max:
+                owing_rounds += 1
+            else:
+                break
+        if owes_work(helper):
+            failures.append(f"{helper.name} had not finished its tasks")
         idle_seconds = 1  # The others have had that time too.
         given_up.append(helper)
         state = "idle" if busy_rounds else "busy"
@@ -83,12 +125,8 @@ def _causeway_threads() -> _causeway_Stage:
     return finish
 
 
-def _causeway_work(finish_threads: _causeway_Stage) -> _causeway_Stage:
+def work_stage(finish_threads: Stage) -> Stage:
     """Gives the first stage: threads and then exit handlers, in the interpreter's own order."""
-    import atexit
-    import sys
-    from typing import Any, Sequence
-
     begun: "list[object]" = []
 
     class Sieve:
@@ -139,16 +177,9 @@ def _causeway_work(finish_threads: _causeway_Stage) -> _causeway_Stage:
     return finish
 
 
-def _causeway_files() -> _causeway_Stage:
+def files_stage(failures: "list[str]") -> Stage:
     """Gives the last stage, which closes each stream after all that write into it, such as archives."""
-    import contextlib
-    import gc
-    import io
-    import os
-    from typing import Any, Iterator
-
     unclosed: "Iterator[Any] | None" = None
-    failures: "list[str]" = []
 
     def is_stream(it: object) -> bool:
         return issubclass(type(it), io.IOBase)
@@ -233,5 +264,7 @@ def _causeway_files() -> _causeway_Stage:
     return write_out
 
 
-_causeway_finish_work = _causeway_work(_causeway_threads())
-_causeway_write_out = _causeway_files()
+gc.unfreeze()  # `gc.get_objects` leaves frozen objects out.
+losses: "list[str]" = []
+finish_work = work_stage(threads_stage(losses))
+write_out = files_stage(losses)

@@ -34,10 +34,6 @@ const FILE_OFFSET: u64 = 104;
 type Flush = unsafe extern "C" fn(usize) -> i32;
 
 unsafe extern "C" {
-    fn _IO_list_lock();
-    fn _IO_list_unlock();
-    fn _IO_iter_begin() -> *mut libc::FILE;
-    fn _IO_iter_next(file: *mut libc::FILE) -> *mut libc::FILE;
     fn __fwritable(file: *mut libc::FILE) -> i32;
     fn __fbufsize(file: *mut libc::FILE) -> usize;
 }
@@ -68,18 +64,12 @@ fn find_class((table, sync): (&CStr, &CStr)) -> Option<(usize, Flush)> {
 /// A `filebuf` writes past its `FILE`, which therefore never gets a buffer.
 fn unbuffered_outputs() -> BTreeSet<usize> {
     let mut files = BTreeSet::new();
-    // SAFETY: no stream is closed while the list is locked, and an iterator is its stream.
-    unsafe {
-        _IO_list_lock();
-        let mut file = _IO_iter_begin();
-        while !file.is_null() {
-            if __fwritable(file) != 0 && __fbufsize(file) == 0 && libc::fileno(file) > 2 {
-                files.insert(file as usize);
-            }
-            file = _IO_iter_next(file);
+    // SAFETY: the stream is open.
+    super::streams::for_each(|file| unsafe {
+        if __fwritable(file) != 0 && __fbufsize(file) == 0 && libc::fileno(file) > 2 {
+            files.insert(file as usize);
         }
-        _IO_list_unlock();
-    }
+    });
     files
 }
 

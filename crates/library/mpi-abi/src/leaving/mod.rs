@@ -1,6 +1,7 @@
 //! The exit of a leaver, in the middle of its program, and the library's part in any exit.
 
 mod file_buffers;
+mod streams;
 
 use std::ffi::CStr;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
@@ -23,7 +24,7 @@ static AT_EXIT: extern "C" fn() = at_exit;
 
 extern "C" fn at_exit() {
     // A leaver's exit handlers may have written more.
-    if STAGES_DONE.load(SeqCst) == STAGES.len() && !file_buffers::flush_all() {
+    if STAGES_DONE.load(SeqCst) == STAGES.len() && !flush_all() {
         note_loss();
         abort::fail_this_exit();
     }
@@ -35,10 +36,10 @@ extern "C" fn at_exit() {
 /// on after the part that it was in.
 const STAGES: [fn() -> bool; 5] = [
     || python::run_last(PYTHON_CLEAN_UP),
-    || python::run_last(c"_causeway_finish_work()"),
+    || python::run_last(c"finish_work()"),
     || lifecycle::tell_libraries().is_ok(),
-    || python::run_last(c"_causeway_write_out()"),
-    file_buffers::flush_all,
+    || python::run_last(c"write_out()"),
+    flush_all,
 ];
 
 static STAGES_DONE: AtomicUsize = AtomicUsize::new(0);
@@ -57,6 +58,10 @@ fn go_on_exiting() -> ! {
         STAGES_DONE.fetch_add(1, SeqCst);
     }
     abort::exit(HAS_LOST_DATA.load(SeqCst).into())
+}
+
+fn flush_all() -> bool {
+    file_buffers::flush_all() & streams::flush_fortran() & streams::flush_c()
 }
 
 fn note_loss() {
