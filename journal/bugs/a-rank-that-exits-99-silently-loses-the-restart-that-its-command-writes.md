@@ -1,6 +1,6 @@
 # A rank that exits with 99 after `MPI_Finalize` silently loses the restart file that its command still writes
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/endings/a-rank-that-exits-99-silently-loses-the-restart-that-its-command-writes`
 - Rank: 2 (model-labelled)
 - Group: closing
@@ -9,3 +9,4 @@
 - Shows: The command is killed after 2 s, and the restart has half its lines. Nothing says so, and the job gives the program's 99. After an exit with 0 the file is whole. The manual allows the 2 s after a failure, but not the silence.
 - Cause: `Commands::after` in keeper/src/process/commands.rs lets commands matter only after an exit with 0, so their killing is neither said nor counted as lost work (read).
 - Repeats: 3 of 3 at 85f2a334; the control is right. It shows at 953f10fe too.
+- Fix: After `MPI_Finalize`, a rank's commands get the same time whatever its status. If they are killed, that is said, and the node is logged as incomplete.

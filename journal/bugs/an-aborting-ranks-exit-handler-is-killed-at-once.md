@@ -1,6 +1,6 @@
 # After `MPI_Abort` an exit handler is killed at once, though it is promised 5 s
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/clients/an-aborting-ranks-exit-handler-is-killed-at-once`
 - Rank: 2 (model-labelled)
 - Group: single
@@ -12,3 +12,4 @@
 - The tester's cause: endpoint/src/abort.rs:101 tells the agent before the handlers run, and the end of the job kills this rank with the rest (read).
 - The tester's remedy: Spare the aborting rank for its grace, or say that handlers race with the end.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: The agent spares a rank that has aborted for 5 s. The other ranks are killed at once, as before.

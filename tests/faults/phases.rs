@@ -176,8 +176,15 @@ fn goes_on_without_the_dead(lab: &Lab, witness: Witness) {
     cluster::settle(lab, "job");
     lab.resize("join job home:1").done();
     witness.has_ranks(lab.seats("job").len());
+    let has_failure_epoch =
+        lab.causeway("--json epochs job").succeeded().stdout.contains("\"failure\"");
     let (ending, testimony) = witness.end();
-    ending.succeeded();
+    // A leaver that has been dismissed may have died with its files unwritten, and no survivor can know.
+    if ending.stderr.contains("failed: departing member") {
+        assert!([1, 137].contains(&ending.code) && !has_failure_epoch, "{ending}");
+    } else {
+        ending.succeeded();
+    }
     assert!(testimony.died <= 1 && testimony.finalised >= 5, "{testimony:?}");
 }
 

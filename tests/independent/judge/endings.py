@@ -63,12 +63,18 @@ def the_exit_status_is_true(facts: Facts) -> Iterator[str]:
     last_nodes = {seat["node"] for seats in facts.seats[-1:] for seat in seats}
     if is_named and (not is_elastic or last_nodes <= struck):
         allowed |= {1, 137}
+    # No survivor learns of the death of a leaver or child that had been dismissed, so that fails the job.
+    named = {word.strip("()") for line in facts.record.stderr if " failed: " in line for word in line.split()}
+    has_lost_dismissed = is_named and any(facts.departure(it) != "failure" for it in named & set(facts.departures))
+    if has_lost_dismissed:
+        allowed |= {1, 137}
     # A lost node outranks the program's own status.
     if is_named and order and 0 not in allowed:
         allowed |= {1}
     if status not in allowed and not facts.account["hang"]:
         yield f"run exited with {status}, not {allowed}: {facts.record.stderr[-3:]}"
     has_finished = status == 0 or (status == 1 and is_reported and allowed == {1} and not order)
+    has_finished |= has_lost_dismissed and is_elastic and 0 in allowed and not last_nodes <= struck
     for client, member in facts.members.items():
         if has_finished and client not in facts.finalised and member not in facts.departures:
             yield f"run exited with {status}, but {facts.logs[client][-1]}"

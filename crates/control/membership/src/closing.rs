@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use causeway_wire::{NodeId, WorldId};
+use causeway_wire::{Epoch, NodeId, WorldId};
 use serde::{Deserialize, Serialize};
 
 use crate::ending::DEATHS_NAMED_MAX;
@@ -47,6 +47,16 @@ impl Job {
             || !self.closing.incomplete.is_empty()
             || self.deaths().any(|death| !death.forgiven && is_loss(&death.cause));
         has_lost && !self.began_before_format_8()
+    }
+
+    /// Whether only the first world can make up for this epoch's dead. No spawned rank stands in for one of that.
+    pub(crate) fn needs_first_world(&self) -> bool {
+        let left = || self.map().world(WorldId(0)).count();
+        // An older map is costly, and matters only beside a spawned world.
+        self.is_in_failure_epoch()
+            && (left() == self.map().seats().len()
+                || (self.map_in(Epoch(self.epoch().0 - 1)))
+                    .is_some_and(|before| before.world(WorldId(0)).count() > left()))
     }
 
     /// For nodes that are being given up. A rank dies once at most, and none dies in a doomed job.

@@ -1,5 +1,6 @@
 //! How processes and jobs end, and what `run` exits with.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use causeway_wire::{MemberId, NodeId, Rank};
@@ -7,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Job, KEPT_STATUS, Life};
 
+const SIGHUP: i32 = 1;
+const SIGINT: i32 = 2;
 const SIGKILL: i32 = 9;
 pub(crate) const SIGTERM: i32 = 15;
 
@@ -125,12 +128,26 @@ impl Job {
         self.signals().any(|signal| signal == SIGTERM)
     }
 
-    /// Whether it has failed, and neither by its program's doing nor at its user's word.
+    /// Whether this signal of the job's has cost it a rank. Many a runtime turns a request to end into an abort.
+    /// An exit is the program's own answer, and often means "saved", unless a terminal has only hung up.
+    pub(crate) fn has_died_of(&self, signal: i32) -> bool {
+        self.deaths().filter(|death| !death.forgiven).any(|death| match death.cause {
+            Cause::Exited(Exit::Signal(it)) => it == signal,
+            Cause::Aborted(_) => [SIGHUP, SIGINT, SIGTERM].contains(&signal),
+            Cause::Exited(Exit::Code(_)) => signal == SIGHUP,
+            _ => false,
+        })
+    }
+
+    fn has_died_of_a_signal(&self) -> bool {
+        BTreeSet::from_iter(self.signals()).into_iter().any(|signal| self.has_died_of(signal))
+    }
+
+    /// Whether it has failed, and neither by its program's doing nor by `cancel`.
     pub(crate) fn was_cut_short(&self) -> bool {
         let is_imposed = |death: &Death| match death.cause {
             // Many a runtime turns SIGTERM into an exit code or an abort.
             _ if self.is_evicted() => true,
-            Cause::Exited(Exit::Signal(signal)) if self.signals().any(|it| it == signal) => false,
             Cause::Exited(Exit::KilledLeftovers) => true,
             ref cause => cause.is_external(),
         };
@@ -138,7 +155,7 @@ impl Job {
             Some(Ending::Cancelled) => false,
             Some(Ending::ConsoleLost) => true,
             _ if self.fault.is_some() || self.recovery_failure().is_some() => true,
-            _ => self.deaths().any(is_imposed),
+            _ => self.deaths().any(is_imposed) || self.has_died_of_a_signal(),
         }
     }
 
@@ -147,12 +164,13 @@ impl Job {
         let fatal = self.deaths().filter(|death| !death.forgiven);
         let code = fatal.map(|death| death.cause.exit_code()).find(|&code| code != 0);
         // As with MPICH. A script that resumed such a job at once might, say, run out of memory for ever.
-        let is_signalled = self.recovery_failure().is_none()
-            && self.deaths().any(|it| match it.cause {
-                Cause::Exited(Exit::Signal(SIGKILL | SIGTERM) | Exit::Terminated) => true,
-                Cause::Exited(Exit::Code(_)) | Cause::Aborted(_) => self.is_evicted(),
-                _ => false,
-            });
+        let was_killed = self.deaths().any(|it| match it.cause {
+            Cause::Exited(Exit::Signal(SIGKILL | SIGTERM) | Exit::Terminated) => true,
+            Cause::Exited(Exit::Code(_)) | Cause::Aborted(_) => self.is_evicted(),
+            _ => false,
+        });
+        let is_signalled =
+            self.recovery_failure().is_none() && (was_killed || self.has_died_of_a_signal());
         let is_kept = self.kept().is_some() || !self.shelved().is_empty();
         match self.ending() {
             Some(Ending::Cancelled) => 128 | SIGTERM as u8,

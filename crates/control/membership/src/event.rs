@@ -502,7 +502,15 @@ impl Job {
         let is_terminated = causes.values().any(|it| *it == Cause::Exited(Exit::Terminated));
         let deaths = causes.into_iter().filter_map(|(member, cause)| {
             let (rank, node) = (self.map().rank(member), self.seat(member)?.node);
-            Some(Death { member, rank, node, forgiven: goes_on && cause.is_external(), cause })
+            // A dismissed member's death makes no epoch, so no survivor could make up for it.
+            let is_told = !self.is_dismissed(member) || self.began_before_format_8();
+            Some(Death {
+                member,
+                rank,
+                node,
+                forgiven: goes_on && is_told && cause.is_external(),
+                cause,
+            })
         });
         let mut deaths: Vec<_> = deaths.collect();
         // An abort's code is the job's, whatever else died in the same moment.

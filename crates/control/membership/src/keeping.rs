@@ -173,12 +173,6 @@ impl Job {
         !self.extends(seen.mark()) && own < seen.safe_snapshot().map(|it| it.id)
     }
 
-    /// A rollback sends again those that followed its snapshot.
-    pub fn take_signals_of(&mut self, later: &Self) {
-        self.signals.clone_from(&later.signals);
-        self.batch = later.batch;
-    }
-
     /// Whether no rank has run since the console began to copy this snapshot.
     pub fn awaits(&self, keeping: &Keeping) -> bool {
         let is_held = self.held_snapshot() == Some(keeping.snapshot);

@@ -321,6 +321,7 @@ impl Reviewer<'_> {
     fn review_members(&mut self) {
         let (job, node) = (self.job, self.facts.node);
         let leavers = job.leavers().map(|leaver| &leaver.seat).filter(|seat| seat.node == node);
+        let needs_first_world = job.needs_first_world();
         for seat in self.seats_here(job.map().seats()).chain(leavers) {
             let copy = self.living_copy(seat.member);
             let is_founder = copy.made_by == AttemptId(0)
@@ -328,7 +329,11 @@ impl Reviewer<'_> {
                     || self.facts.inherits_founders
                     || planted(Bug::StartAgain));
             match self.unclaimed.remove(&copy) {
-                Some(process) => self.review_member(seat, process),
+                Some(process) => self.review_member(
+                    seat,
+                    process,
+                    seat.world == WorldId(0) || !needs_first_world,
+                ),
                 None if is_founder => {
                     self.actions.push(Action::Start(copy, *seat));
                     self.findings.extend([Finding::Active(seat.world), Finding::Occupied]);
@@ -340,7 +345,7 @@ impl Reviewer<'_> {
         }
     }
 
-    fn review_member(&mut self, seat: &Seat, process: &Process) {
+    fn review_member(&mut self, seat: &Seat, process: &Process, may_take_over: bool) {
         let (job, member) = (self.job, seat.member);
         let stage = process.state.map(|state| state.stage);
         let finished = stage.is_some_and(Stage::may_exit);
@@ -349,7 +354,7 @@ impl Reviewer<'_> {
         self.find(Finding::Unsettled, job.can_freeze() && !is_settled(job, process));
         self.find(Finding::UsesMpi, stage.is_some());
         let went_on = process.finalized_in.is_none_or(|epoch| epoch >= job.epoch());
-        self.find(Finding::WentOn, went_on && job.is_in_failure_epoch());
+        self.find(Finding::WentOn, went_on && job.is_in_failure_epoch() && may_take_over);
         match (stage, &process.exit) {
             (Some(Stage::Aborted(code)), _) => self.report_death(member, Cause::Aborted(code)),
             (_, None) => {}

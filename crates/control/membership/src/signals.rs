@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Job, Token};
 
+/// Holds the place of a signal that is never to come again, since images count the signals behind them.
+const VOID: i32 = 0;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct SignalScope {
     /// For each signal, the first member that came too late for it. A replay numbers its spawned ranks alike.
@@ -27,11 +30,22 @@ impl Job {
     pub fn signals_for(&self, member: MemberId, from: usize) -> impl Iterator<Item = DueSignal> {
         let SignalScope { ends, repeats } = &self.signal_scope;
         let all = self.signals().zip(ends).enumerate().skip(from);
-        all.filter(move |&(_, (_, &end))| member < end).map(|(position, (number, _))| DueSignal {
-            position,
-            number,
-            is_repeat: position < *repeats,
-        })
+        all.filter(move |&(_, (number, &end))| member < end && number != VOID).map(
+            |(position, (number, _))| DueSignal {
+                position,
+                number,
+                is_repeat: position < *repeats,
+            },
+        )
+    }
+
+    /// For a job that is kept. Its replay gets the signals that followed its snapshot, but none that has ended it.
+    pub fn take_signals_of(&mut self, later: &Self) {
+        self.signals.clone_from(&later.signals);
+        self.batch = later.batch;
+        self.leave_batch();
+        let fatal = self.signals.iter_mut().filter(|(_, number)| later.has_died_of(*number));
+        fatal.for_each(|(_, number)| *number = VOID);
     }
 
     pub(crate) fn add_signal(&mut self, token: Token, number: i32) {

@@ -216,6 +216,7 @@ impl LocalJob {
         self.mount.doubt_files(self.moves.step().is_some());
         let delivers = self.temporary.deliver(job);
         self.processes.review_sigterms(job);
+        self.processes.note_lost_commands(job);
         let mut processes = self.processes.table_mut();
         for (copy, process) in
             processes.extract_if(.., |_, process| process.forgotten && process.finished)
@@ -306,6 +307,7 @@ impl LocalJob {
                 let had_ended = process.has_ended();
                 match self.processes.seat_elsewhere(job, copy) {
                     Some(_) => process.retire(),
+                    None if process.is_in_grace() => return true,
                     None => process.kill(),
                 }
                 // Only news may ask for a review, or reviews would never end.

@@ -203,10 +203,11 @@ impl Custodian {
         let is_within_reach =
             job.shelved().last().is_some_and(|it| it.survives(|node| !live.contains(&node)));
         let gathered = match last_seen.filter(|_| is_within_reach) {
-            Some(seen) => self
-                .gather(&seen, Source::Shelves, job.shelved(), &job.failure().unwrap_or_default())
-                .await
-                .ok(),
+            Some(mut seen) => {
+                Arc::make_mut(&mut seen).take_signals_of(&job);
+                let cause = job.failure().unwrap_or_default();
+                self.gather(&seen, Source::Shelves, job.shelved(), &cause).await.ok()
+            }
             None => None,
         };
         let Some((snapshot, directory)) = gathered else { return (Some(newest), job) };

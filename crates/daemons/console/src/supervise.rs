@@ -48,7 +48,8 @@ pub async fn until_closed(
     let job = loop {
         let job = versions.borrow_and_update().clone();
         console.follow(&job);
-        if has_reader && job.deaths().any(|death| death.member == READER && death.forgiven) {
+        let has_failed = || job.deaths().any(|death| death.member == READER && !death.forgiven);
+        if has_reader && job.map().seat(READER).is_none() && !has_failed() {
             has_reader = false;
             warnings::fail_at_any_input(tenure);
         }

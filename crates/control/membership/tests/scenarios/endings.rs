@@ -56,6 +56,7 @@ fn died(exit: Exit) -> Event {
 #[test]
 fn only_success_cancel_and_the_programs_own_failure_drop_a_snapshot() {
     let (finished, cancelled) = (Event::End(Ending::Finished), Event::End(Ending::Cancelled));
+    let signal = |number| Event::Signal(Token(1), number);
     let endings = [
         (vec![finished.clone()], false, 0),
         (vec![cancelled.clone()], false, 143),
@@ -63,6 +64,14 @@ fn only_success_cancel_and_the_programs_own_failure_drop_a_snapshot() {
         (vec![died(Exit::Code(3))], false, 3),
         (vec![died(Exit::Signal(11))], false, 139),
         (vec![died(Exit::Signal(9))], true, 137),
+        (vec![signal(1), died(Exit::Signal(1))], true, 129),
+        (vec![signal(1), died(Exit::Code(3))], true, 3),
+        (vec![signal(2), died(Exit::Signal(2))], true, 130),
+        (vec![signal(10), died(Exit::Signal(10))], true, 138),
+        (vec![signal(10), died(Exit::Code(3))], false, 3),
+        (vec![signal(15), died(Exit::Signal(15))], true, 143),
+        (vec![signal(15), Event::Died(vec![(MemberId(1), Cause::Aborted(59))])], true, 59),
+        (vec![signal(15), died(Exit::Code(99))], false, 99),
         (vec![died(Exit::Stopped)], true, KEPT_STATUS),
         (vec![finished, died(Exit::KilledLeftovers)], true, KEPT_STATUS),
         (vec![Event::Fail("a write has failed".into())], true, KEPT_STATUS),

@@ -33,7 +33,7 @@ pub async fn warn_if_unprotected(mut versions: watch::Receiver<Arc<Job>>) {
 /// For an elastic job that has lost the rank with its input. No other can take over what that had read ahead, or
 /// what comes later, and a new rank 0 would take the part for the whole.
 pub fn fail_at_any_input(tenure: &Tenure) {
-    const CAUSE: &str = "the rank that had the job's standard input is dead, and no other can read the rest of it; \
+    const CAUSE: &str = "the rank that had the job's standard input is dead or has left, and no other can read the rest of it; \
         let the program open its input as a file";
     let (book, feeder) = (tenure.book.clone(), tenure.feeder.clone());
     if book.open().effects.has_read_input {

@@ -37,7 +37,7 @@ pub struct Commands {
     running_since: Option<Instant>,
     /// How much output the console had at the first review.
     confirmed_before: Option<usize>,
-    /// Whether the rank's success depends on them.
+    /// Whether the rank's status vouches for their work.
     matter: bool,
     limit: Duration,
     are_announced: bool,
@@ -45,7 +45,7 @@ pub struct Commands {
 
 impl Commands {
     pub fn after(ending: &Ending, deaths: OwnedFd) -> Self {
-        let matter = *ending == Ending::Exited(0);
+        let matter = matches!(ending, Ending::Exited(_));
         Self {
             deaths,
             is_cut_off: false,

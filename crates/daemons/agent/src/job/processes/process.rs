@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ffi::OsString;
+use std::time::{Duration, Instant};
 
 use causeway_keeper::{Ending, FromKeeper, Haste, Keeper, LateSignal, Report, ToKeeper};
 use causeway_membership::{Bookmark, CopyId, Exit, Job};
@@ -15,6 +16,9 @@ use tokio::sync::oneshot;
 use super::link::Link;
 use super::shutdown::Shutdown;
 use super::signals::Backlog;
+
+/// An aborting rank ends itself as soon, unless its program has taken the timer away.
+const ABORT_GRACE: Duration = Duration::from_secs(5);
 
 /// What the agent's next life must know. The keeper holds a copy.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -61,6 +65,7 @@ pub struct Process {
     pub session: Option<Pid>,
     ending: Option<Exit>,
     killed: bool,
+    spared_since: Option<Instant>,
     has_killed_leftovers: bool,
     pub shutdown: Shutdown,
     has_input: bool,
@@ -267,6 +272,28 @@ impl Process {
         self.has_ended() && !self.finished
     }
 
+    /// After `MPI_Finalize`, a status such as 99 often means "saved, start me again".
+    fn has_exited_in_order(&self) -> bool {
+        matches!(self.ending, Some(Exit::Code(_)))
+            && self.tag.state.is_some_and(|it| it.stage.may_exit())
+    }
+
+    /// Whether commands were killed whose work its status vouches for.
+    pub(super) fn has_lost_commands(&self, job: &Job) -> bool {
+        self.has_killed_leftovers
+            && self.has_exited_in_order()
+            && !job.spec().allowances.kill_leftovers
+    }
+
+    /// Whether it has aborted, and its exit handlers still have time.
+    pub fn is_in_grace(&mut self) -> bool {
+        let has_aborted = self.tag.state.is_some_and(|it| matches!(it.stage, Stage::Aborted(_)));
+        has_aborted
+            && self.link.is_some()
+            && !self.has_ended()
+            && self.spared_since.get_or_insert_with(Instant::now).elapsed() < ABORT_GRACE
+    }
+
     /// Shortens the wait for the commands that it has left, if anything but the job's end waits too.
     pub fn hurry_commands(&self, job: &Job, member: MemberId) {
         let stage = self.tag.state.map(|state| state.stage);
@@ -276,9 +303,10 @@ impl Process {
         let is_interrupted = job.signals().any(|it| [libc::SIGINT, libc::SIGTERM].contains(&it));
         // No snapshot or shrink can pass a spawned rank that has ended.
         let is_spawned = job.seat(member).is_some_and(|seat| seat.world != WorldId(0));
-        if job.spec().allowances.kill_leftovers {
+        let has_crashed = self.ending != Some(Exit::Code(0)) && !self.has_exited_in_order();
+        if job.spec().allowances.kill_leftovers || has_crashed {
             self.send(ToKeeper::Hurry(Haste::Great));
-        } else if has_failed || is_leaving || is_interrupted || is_spawned {
+        } else if has_failed || is_leaving || is_interrupted || is_spawned || job.is_doomed() {
             self.send(ToKeeper::Hurry(Haste::Some));
         }
     }

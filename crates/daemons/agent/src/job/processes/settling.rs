@@ -11,6 +11,13 @@ impl Processes {
         self.unsettled.borrow_mut().insert(copy.member);
     }
 
+    /// An exit with 0 waits for the rank's commands, and is judged by their fate. Any other is logged before that.
+    pub fn note_lost_commands(&self, job: &Job) {
+        for (&copy, _) in self.table().iter().filter(|(_, it)| it.has_lost_commands(job)) {
+            self.note_unsettled(copy);
+        }
+    }
+
     /// A keeper that is killed takes its rank's last output with it, and leaves the rank's commands behind.
     pub fn lose_keeper(&self, copy: CopyId) {
         if let Some(process) = self.table().get(&copy).filter(|it| !it.finished)

@@ -2,7 +2,8 @@
 //!
 //! A signal that is older than a process would find it without its handlers. So it waits until the rank catches it,
 //! or has reached `MPI_Init`. One that a rollback repeats came later than that, and waits for the handler alone.
-//! Both waits have a limit, since a program with no handler must still die.
+//! So does a new request to save, while a replay may be in the program's set-up.
+//! All waits have a limit, since a program with no handler must still die.
 
 use std::time::{Duration, Instant};
 
@@ -73,13 +74,29 @@ impl Process {
         // `timeout`, `setsid` and job control take a rank out of its wrapper's group.
         let group = status.as_ref().and_then(|status| status.inner_id("NSpgid"));
         let also = group.filter(|_| group != self.tag().own_pid).map(|_| rank);
+        let is_replay = self.tag().restored && !job.recoveries().is_empty();
         let mut due = job.signals_for(member, passed).peekable();
         for _ in 0..batch {
             let Some(signal) = due.next_if(|signal| {
-                let limit = if signal.is_repeat { REPLAY_TIME_MAX } else { START_TIME_MAX };
-                signal.position >= older
-                    || since.elapsed() > limit
-                    || status.as_ref().is_none_or(|status| self.is_ready_for(signal, status))
+                let Some(rank) = &status else { return true };
+                let is_ignored = |signal: &DueSignal| rank.has_signal("SigIgn", signal.number);
+                let needs_handler = signal.is_repeat || is_replay && is_programs_own(signal);
+                let limit = if needs_handler { REPLAY_TIME_MAX } else { START_TIME_MAX };
+                if signal.position >= older && !needs_handler || since.elapsed() > limit {
+                    return true;
+                }
+                // One that may never get a handler holds up none that would act.
+                let acts = |later: DueSignal| {
+                    rank.has_signal("SigCgt", later.number)
+                        || !later.is_repeat && !is_programs_own(&later)
+                };
+                let is_in_the_way = || job.signals_for(member, signal.position + 1).any(acts);
+                let has_begun = self.tag().holder.is_some();
+                let is_set_up = is_ignored(signal) || !self.tag().restored;
+                let gives_way =
+                    (is_ignored(signal) || !signal.is_repeat) && needs_handler && is_in_the_way();
+                (self.takes(signal.number, rank) || is_set_up && !needs_handler || gives_way)
+                    && has_begun
             }) else {
                 break;
             };
@@ -94,11 +111,15 @@ impl Process {
         passed < count
     }
 
-    fn is_ready_for(&mut self, signal: &DueSignal, rank: &ProcessStatus) -> bool {
+    fn takes(&mut self, signal: i32, rank: &ProcessStatus) -> bool {
         let since = self.backlog.blocked_since.unwrap_or_else(Instant::now);
-        self.backlog.blocked_since = rank.has_signal("SigBlk", signal.number).then_some(since);
-        let takes_it = ["SigCgt", "SigIgn"].iter().any(|set| rank.has_signal(set, signal.number))
-            || self.backlog.blocked_since.is_some_and(|at| at.elapsed() > BLOCKED_TIME_MIN);
-        self.tag().holder.is_some() && (takes_it || !signal.is_repeat && !self.tag().restored)
+        self.backlog.blocked_since = rank.has_signal("SigBlk", signal).then_some(since);
+        rank.has_signal("SigCgt", signal)
+            || self.backlog.blocked_since.is_some_and(|at| at.elapsed() > BLOCKED_TIME_MIN)
     }
+}
+
+/// Nobody sends these to a program that has no handler for them.
+fn is_programs_own(signal: &DueSignal) -> bool {
+    [libc::SIGUSR1, libc::SIGUSR2].contains(&signal.number)
 }
