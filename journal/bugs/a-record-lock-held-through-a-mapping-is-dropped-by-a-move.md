@@ -12,4 +12,4 @@
 - The tester's cause: crates/library/checkpoint/src/descriptors/locks.rs:179 looks in `/proc/locks` only for `FLOCK` lines with its own pid. An `OFDLCK` has no pid.
 - The tester's remedy: have the library note each mapping whose opening holds a lock, at `mmap`, `flock` and `fcntl`.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
-- Cause and fix: As the tester read. Any such lock on a file that the process maps as data refuses the move, since the kernel names no owner. Noting calls in the library would miss raw ones and inherited descriptors. Wrappers and children are now checked too. See [the design](../states-of-a-process.md).
+- Cause and fix: As the tester read. Any such lock on a file that the process maps as data refuses the move if the process has ever asked for one, since the kernel names no owner. A lock from a raw call or an inherited descriptor is missed. The first fix refused for those too, and so for any neighbour's lock, which cost ordinary jobs their snapshots. Wrappers and children are now checked too. See [the design](../states-of-a-process.md).

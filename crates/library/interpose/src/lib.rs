@@ -11,6 +11,7 @@ mod exec;
 mod host;
 mod identity;
 mod listing;
+mod locks;
 mod looks;
 mod mapping;
 mod mutexes;

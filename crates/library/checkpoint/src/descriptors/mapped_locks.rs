@@ -3,6 +3,9 @@
 //! A lock lasts as long as its opening, which a mapping keeps when the descriptor has been closed. A new copy
 //! maps an opening of its own, and would lose the lock.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
 use causeway_watch::mounted::OWN_LOCKS;
 
 use crate::birth::Inode;
@@ -11,6 +14,13 @@ use crate::mappings::{self, Kind};
 use crate::shared::image::EXECUTE;
 use crate::shared::sys::{Attempt, each_line};
 use crate::shared::text::{Failure, PathText, failure, number, words};
+
+static HAS_TAKEN_OWNERLESS: AtomicBool = AtomicBool::new(false);
+
+/// Says that the process asks for an open file description's lock, for which the kernel names no owner.
+pub fn note_ownerless_lock() {
+    HAS_TAKEN_OWNERLESS.store(true, SeqCst);
+}
 
 /// This needs no heap.
 pub fn check_mapped_locks() -> Result<(), Failure> {
@@ -29,7 +39,7 @@ pub fn check_mapped_locks() -> Result<(), Failure> {
         let mut locked = files.iter().filter(|(inode, _)| inode.1 == lock.inode.1);
         locked.try_for_each(|(inode, path)| match lock.kind {
             b"FLOCK" if lock.owner == Some(std::process::id().into()) => held(path),
-            // The kernel names no owner for these.
+            b"OFDLCK" if !HAS_TAKEN_OWNERLESS.load(SeqCst) => Ok(()),
             b"OFDLCK"
                 if *inode == lock.inode && lock.start < super::locks::MARKERS_START as u64 =>
             {

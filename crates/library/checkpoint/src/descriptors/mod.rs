@@ -17,7 +17,7 @@ use rustix::event::{PollFd, PollFlags};
 use rustix::fs::{FileType, OFlags, StatFs, Timespec};
 
 pub use self::locks::{CREATION_PATIENCE, Lock, WAITING, eviction_byte, in_creation, is_served};
-pub use self::mapped_locks::check_mapped_locks;
+pub use self::mapped_locks::{check_mapped_locks, note_ownerless_lock};
 use self::objects::ObjectKind;
 pub use self::objects::may_be_pair;
 pub use self::probing::are_duplicates;

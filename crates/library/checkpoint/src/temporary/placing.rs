@@ -115,12 +115,21 @@ impl Drop for Unsealed {
     }
 }
 
-/// Whether the file at `path` has this content and no more, whenever it was written.
-pub fn holds_just(path: &[u8], content: &[u8]) -> bool {
+/// Whether the file or link at `path` is of the original's kind and has just this content, whenever it was written.
+pub fn holds_just(path: &[u8], original: &Stat, content: &[u8]) -> bool {
     let path = PathText::from_bytes(path);
+    if kind(original).is_symlink() {
+        return leads_to(&path, content);
+    }
     let is_as_long =
         |found: Stat| kind(&found).is_file() && found.st_size as usize == content.len();
     fs::lstat(path.as_c_str()).is_ok_and(is_as_long) && holds(&path, content)
+}
+
+fn leads_to(link: &PathText, text: &[u8]) -> bool {
+    let mut target = [0; PAGE];
+    let length = fs::readlinkat_raw(fs::CWD, link.as_c_str(), &mut target[..]);
+    length.is_ok_and(|length| target[..length] == *text)
 }
 
 /// Whether the file at `path` is of the original's kind, and holds no data.
@@ -193,17 +202,12 @@ fn is_alike(path: &PathText, found: &Stat, original: &Original) -> bool {
     let is_linked = |other| {
         fs::lstat(PathText::from_bytes(other).as_c_str()).is_ok_and(|it| it.st_ino == found.st_ino)
     };
-    let leads_alike = || {
-        let mut target = [0; PAGE];
-        let length = fs::readlinkat_raw(fs::CWD, path.as_c_str(), &mut target[..]);
-        length.is_ok_and(|length| target[..length] == *original.content)
-    };
     kind(found) == kind(original.status)
         && Stamp::of(found).bytes() == Stamp::of(original.status).bytes()
         && original.same_as.is_none_or(is_linked)
         && match kind(found) {
             FileType::RegularFile => holds(path, original.content),
-            FileType::Symlink => leads_alike(),
+            FileType::Symlink => leads_to(path, original.content),
             _ => true,
         }
 }

@@ -193,7 +193,7 @@ impl TemporaryFiles {
         };
         if !claims.is_undone(name)
             && !name.is_written()
-            && (is_original() || placing::holds_just(path, content))
+            && (is_original() || placing::holds_just(path, &name.status, content))
         {
             return Ok(());
         }
