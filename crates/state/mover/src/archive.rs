@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 use crate::Passage;
+use crate::company::Standstill;
 use crate::manifest::Manifest;
 
 /// What stays free on the disk for logs, sockets, the ranks' own files and a registrar's log.
@@ -34,9 +35,16 @@ pub struct Label {
     /// When the rank stopped, by the wall clock of the node that has this label. Only its [age](Label::age)
     /// passes between nodes, whose clocks may differ.
     pub taken: SystemTime,
+    pub standstill: Option<Standstill>,
 }
 
 impl Label {
+    /// One of 953f10fe's ends before its standstill.
+    fn decode(bytes: &[u8]) -> io::Result<Self> {
+        let completed = || [bytes, &codec::encode(&None::<Standstill>)].concat();
+        codec::decode(bytes).or_else(|_| codec::decode(&completed()))
+    }
+
     pub fn age(&self) -> Duration {
         self.taken.elapsed().unwrap_or_default()
     }
@@ -155,7 +163,7 @@ impl Archive {
     }
 
     pub fn open(&self, image: Passage) -> io::Result<(Label, File)> {
-        let label = codec::decode(&fs::read(self.path(image, "label"))?)?;
+        let label = Label::decode(&fs::read(self.path(image, "label"))?)?;
         Ok((label, File::open(self.path(image, "image"))?))
     }
 
@@ -195,6 +203,7 @@ mod tests {
         let manifest = Manifest::describe(&Survey::default(), true, &Store::new("/none".into()));
         let content = Content::of(&file.reopen().unwrap()).unwrap();
         let label = Label {
+            standstill: None,
             manifest: manifest.unwrap(),
             note: vec![],
             image: content,
@@ -218,6 +227,18 @@ mod tests {
 
         assert_eq!(archive.recover(), [whole]);
         assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 2);
+    }
+
+    #[test]
+    fn a_label_of_the_last_release_opens() {
+        let directory = tempfile::tempdir().unwrap();
+        let archive = Archive::new(directory.path().into());
+        let id = keep_one(&archive, archive.incoming(5).unwrap(), 0);
+        let Label { manifest, note, image, shard, stored, taken, .. } = archive.open(id).unwrap().0;
+        let old = codec::encode(&(manifest, note, image, shard, stored, taken));
+        fs::write(archive.path(id, "label"), old).unwrap();
+        assert_eq!(archive.recover(), [id]);
+        assert_eq!(archive.open(id).unwrap().0.taken, taken);
     }
 
     #[test]

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{self, Write};
-use std::sync::{Arc, Mutex, OnceLock, RwLock};
+use std::sync::{Arc, Mutex, RwLock};
 use std::time::Duration;
 
 use causeway_checkpoint::carrier::{Clocks, PAGE, Taken};
@@ -15,6 +15,7 @@ use tokio::sync::{OnceCell, watch};
 use tokio::task::spawn_blocking;
 
 use crate::Refusal;
+use crate::company::Standstill;
 use crate::exchange::Exchange;
 use crate::pages::{Key, Offer, Pool, Seed};
 use crate::transfer::joined;
@@ -37,7 +38,7 @@ pub struct Arrivals {
     offers: watch::Sender<Offers>,
     shares: OnceCell<Shares>,
     supplied: watch::Sender<BTreeSet<MemberId>>,
-    taken_at: OnceLock<Clocks>,
+    dates: Mutex<HashMap<Standstill, Clocks>>,
     pub(crate) pool: Arc<RwLock<Pool>>,
     pub(crate) exchange: Exchange,
 }
@@ -51,16 +52,18 @@ impl Arrivals {
             offers: watch::Sender::default(),
             shares: OnceCell::new(),
             supplied: watch::Sender::default(),
-            taken_at: OnceLock::new(),
+            dates: Mutex::default(),
             pool: Arc::default(),
             exchange: Exchange::default(),
         }
     }
 
-    /// The first image's `age` dates them all, so ranks that had one clock and stopped together have one again.
-    pub(crate) fn date(&self, age: Duration) -> Taken {
+    /// The first image's `age` dates all of its `standstill`, so ranks that had one clock have one again. It must
+    /// date no other: a rank that stopped later would leap ahead by the difference.
+    pub(crate) fn date(&self, age: Duration, standstill: Option<Standstill>) -> Taken {
         let earlier = |now| now - age.as_nanos() as i64;
-        let at = *self.taken_at.get_or_init(|| Clocks(Clocks::read().0.map(earlier)));
+        let own = Clocks(Clocks::read().0.map(earlier));
+        let at = standstill.map_or(own, |it| *self.dates.lock().unwrap().entry(it).or_insert(own));
         let (Clocks([then, _]), Clocks([now, _])) = (at, Clocks::read());
         Taken { at, age: age.min(Duration::from_nanos(now.abs_diff(then))) }
     }
@@ -217,6 +220,16 @@ mod tests {
     fn little_in_common_or_little_memory_means_no_sharing() {
         assert!(divide(&offers(&[0..1000, 990..2000]), usize::MAX).is_empty());
         assert!(divide(&offers(&[0..1000, 0..1000]), 10).is_empty());
+    }
+
+    #[test]
+    fn an_image_dates_only_those_that_stopped_with_it() {
+        let (arrivals, hour) = (Arrivals::new(5), Duration::from_secs(3600));
+        let date = |age, id: Option<u64>| arrivals.date(age, id.map(Standstill)).at.0;
+        let (began, first) = (Clocks::read().0, date(hour, Some(1)));
+        assert!(first < began && date(hour, None) < began);
+        assert_eq!(date(Duration::ZERO, Some(1)), first);
+        assert!([Some(2), None].into_iter().all(|id| date(Duration::ZERO, id) >= began));
     }
 
     #[test]

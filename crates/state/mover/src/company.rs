@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use causeway_checkpoint::{Holding, Role};
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::holders::Segment;
@@ -32,6 +33,10 @@ struct Roll {
     read: BTreeSet<u32>,
     has_failed: bool,
 }
+
+/// Names the instant at which all of one company stood still. Its ranks that may share anything read their clocks then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Standstill(pub(crate) u64);
 
 /// One rank's part in its company. If this is dropped before its image has been read, the others stop waiting.
 pub struct Seat {
@@ -91,6 +96,12 @@ impl Seat {
         }
         self.is_sharing = roles.iter().any(|role| role.sharers > 0);
         Ok(roles)
+    }
+
+    /// Nothing for a rank that has stopped by itself, and waited for nobody.
+    pub fn standstill(&self) -> Option<Standstill> {
+        let has_waited = !self.company.roll.borrow().stopped.get(&self.pid)?.is_empty();
+        has_waited.then(|| Standstill(self.company.keys.hash_one(())))
     }
 
     pub fn note_sealed(&self) {

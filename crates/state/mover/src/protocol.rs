@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+use crate::company::Standstill;
 use crate::manifest::Manifest;
 use crate::{Passage, Refusal};
 
@@ -50,8 +51,12 @@ pub type Wanted = Result<Wishes, Refusal>;
 /// The positions, among the keys, of the pages that the target now holds.
 pub type Held = Result<Vec<usize>, Refusal>;
 
-/// A new manifest, if the rank has opened or mapped more between its last survey and its stop.
-pub type Stopped = Option<Manifest>;
+#[derive(Serialize, Deserialize)]
+pub struct Stopped {
+    /// Present if the rank has opened or mapped more between its last survey and its stop.
+    pub manifest: Option<Manifest>,
+    pub standstill: Option<Standstill>,
+}
 
 pub type Outcome = Result<(), Refusal>;
 

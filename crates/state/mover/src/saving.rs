@@ -16,6 +16,7 @@ use crate::archive::Label;
 use crate::baggage::Inspector;
 use crate::capture::{Buffer, Capture};
 use crate::chunk::Effort;
+use crate::company::Standstill;
 use crate::manifest::{Entry, Manifest};
 use crate::source::{Halted, ImageSocket};
 use crate::{
@@ -42,6 +43,7 @@ pub struct Captured {
     _socket: ImageSocket,
     manifest: Manifest,
     taken: SystemTime,
+    standstill: Option<Standstill>,
     /// In the manifest's order. They stay readable if the rank moves away meanwhile.
     mapped: Vec<File>,
     pub survey: Survey,
@@ -109,7 +111,7 @@ impl Mover {
         let purpose = if source.is_leaving() { Purpose::MoveBySnapshot } else { Purpose::Snapshot };
         let Halted { socket: _socket, image: mut input, files, segments, seat } =
             self.stop(source, purpose).await?;
-        let taken = SystemTime::now();
+        let (taken, standstill) = (SystemTime::now(), seat.standstill());
         let runtime = Handle::current();
         let packing = spawn_blocking(move || {
             image.read(&mut input)?;
@@ -134,7 +136,7 @@ impl Mover {
         };
         let note = async { Ok::<_, Refusal>(source.note().await) };
         let ((manifest, mapped, survey), note) = tokio::try_join!(describe, note)?;
-        Ok(Captured { packing, _socket, manifest, taken, mapped, survey, note })
+        Ok(Captured { packing, _socket, manifest, taken, standstill, mapped, survey, note })
     }
 
     /// Gives the buffer back, for the rank's next capture.
@@ -143,7 +145,8 @@ impl Mover {
         id: Passage,
         captured: Captured,
     ) -> Result<Option<Buffer>, Refusal> {
-        let Captured { packing, _socket, mut manifest, taken, mapped, note, .. } = captured;
+        let Captured { packing, _socket, mut manifest, taken, standstill, mapped, note, .. } =
+            captured;
         let (file, buffer) = transfer::joined(packing).await.map_err(cannot_copy)?;
         let hashed = self.blocking(|_| Content::of(&file.reopen()?).map(|content| (file, content)));
         let (file, image) = hashed.await.map_err(cannot_copy)?;
@@ -169,7 +172,7 @@ impl Mover {
         });
         let manifest = stocked.await.map_err(cannot_copy)?;
         drop(alone);
-        let label = Label { manifest, note, image, shard: None, stored: image, taken };
+        let label = Label { manifest, note, image, shard: None, stored: image, taken, standstill };
         self.keep_synced(id, file, label).await.map(|()| buffer).map_err(cannot_copy)
     }
 
@@ -221,7 +224,8 @@ impl Mover {
         image: Passage,
         report_wait: impl Fn(String),
     ) -> Result<Option<Baggage>, Refusal> {
-        let (Label { mut manifest, note, taken, .. }, file) = self.0.archive.open(image)?;
+        let (Label { mut manifest, note, taken, standstill, .. }, file) =
+            self.0.archive.open(image)?;
         let (files, boots) = target.replaced().await?;
         manifest.accept_copies(&files);
         manifest.accept_reboots(&boots);
@@ -241,9 +245,9 @@ impl Mover {
             };
             Ok((self.blocking(unpack).await?, note))
         };
-        let age = taken.elapsed().unwrap_or_default();
+        let taken = checked.arrivals.date(taken.elapsed().unwrap_or_default(), standstill);
         let baggage =
-            self.run_restorer(target, image, (checked, age), deliver, report_wait).await?;
+            self.run_restorer(target, image, (checked, taken), deliver, report_wait).await?;
         if is_move {
             self.check_waiters(locked).await?;
         }

@@ -162,9 +162,9 @@ impl Mover {
         let Halted { socket: _socket, image, files, seat, .. } =
             self.stop(source, Purpose::Move).await?;
         let locked = files.locked.clone();
-        let mut news: Stopped = None;
+        let mut news = Stopped { manifest: None, standstill: seat.standstill() };
         if !surveyed.cover(&files) {
-            news = Some(self.describe(source, Survey { files, ..survey }, false).await?.0);
+            news.manifest = Some(self.describe(source, Survey { files, ..survey }, false).await?.0);
         }
         protocol::write(&mut stream, &news).await?;
 

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use causeway_checkpoint::carrier::{self, ASK, OFFER, PAGE, READY, SPARE};
+use causeway_checkpoint::carrier::{self, ASK, OFFER, PAGE, READY, SPARE, Taken};
 use causeway_checkpoint::{SystemVUse, WAITING};
 use causeway_program_store::{SHIPPED_BYTES_MAX, Store};
 use causeway_wire::MemberId;
@@ -168,7 +168,8 @@ impl Mover {
         mut checked: Checked,
         stream: &mut (impl AsyncRead + Unpin),
     ) -> Result<Inspector<UnixStream>, Refusal> {
-        if let Some(manifest) = protocol::read::<Stopped>(stream).await? {
+        let Stopped { manifest, standstill } = protocol::read(stream).await?;
+        if let Some(manifest) = manifest {
             checked = self.check(target, passage, manifest).await?;
         }
         let (pool, locked) = (checked.arrivals.pool.clone(), checked.locked.clone());
@@ -177,16 +178,12 @@ impl Mover {
                 transfer::receive(stream, pool, Inspector::new(socket), u64::MAX).await?;
             Ok((inspector, protocol::read(stream).await?))
         };
-        let inspector =
-            self.run_restorer(target, passage, (checked, Duration::ZERO), deliver, drop).await?;
+        let taken = checked.arrivals.date(Duration::ZERO, standstill);
+        let inspector = self.run_restorer(target, passage, (checked, taken), deliver, drop).await?;
         self.blocking(move |_| locks::check_waiters(&locked, 1)).await.map(|()| inspector)
     }
 
-    fn restorer_arguments(
-        &self,
-        checked: Checked,
-        age: Duration,
-    ) -> Result<Vec<OsString>, Refusal> {
+    fn restorer_arguments(&self, checked: Checked, taken: Taken) -> Result<Vec<OsString>, Refusal> {
         let replacements = checked.mapped.into_iter().filter_map(|(entry, found)| match found {
             Found::Same => None,
             Found::SameOr(spare) => {
@@ -203,7 +200,7 @@ impl Mover {
         Ok(carrier::restorer_arguments(
             (self.platform().mode(), checked.system_v),
             TICKET_VARIABLE,
-            checked.arrivals.date(age),
+            taken,
             replacements,
         ))
     }
@@ -213,12 +210,12 @@ impl Mover {
         &self,
         target: &impl Target,
         passage: Passage,
-        (checked, age): (Checked, Duration),
+        (checked, taken): (Checked, Taken),
         deliver: impl AsyncFnOnce(UnixStream) -> io::Result<(T, Vec<u8>)>,
         report_wait: impl Fn(String),
     ) -> Result<T, Refusal> {
         let (arrivals, arguments) =
-            (checked.arrivals.clone(), self.restorer_arguments(checked, age)?);
+            (checked.arrivals.clone(), self.restorer_arguments(checked, taken)?);
         let (socket, theirs) = ImageSocket::pair()?;
         let restorer =
             Restorer { program: self.0.restorer.clone(), arguments, image: theirs.into() };
@@ -279,7 +276,7 @@ async fn take_leave(mut stream: impl AsyncRead + AsyncWrite + Unpin) {
 
 /// A manifest that this node can meet.
 pub(crate) struct Checked {
-    arrivals: Arc<Arrivals>,
+    pub arrivals: Arc<Arrivals>,
     bytes: u64,
     system_v: SystemVUse,
     locked: Vec<OsString>,
