@@ -14,4 +14,4 @@ pub use claims::{
 };
 pub use progress::{Progress, Work};
 pub use read_set::{Edited, Listing, Original, ReadSet, Records, Replay};
-pub use stand_ins::{StandIns, is_numbered};
+pub use stand_ins::{StandIns, may_vary};

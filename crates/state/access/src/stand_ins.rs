@@ -1,7 +1,7 @@
 //! A replay draws other names than the lost course did for its temporary files, as `mkstemp` does. So each name that
 //! only the replay has filled and emptied again stands in for one like it that only the lost course has used.
 //!
-//! It may also give a file another number, as that of a restart which is written by the clock. Such a name stands in
+//! It may also keep such a file, or give a restart that is written by the clock another number. Those names stand in
 //! only for one of the same rank's. A rank that repeats its names makes a new one only after all the old.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -14,9 +14,10 @@ const DRAWN_BYTES_MIN: usize = 6;
 /// As in `tmp` and `sed`.
 const PREFIX_BYTES: usize = 3;
 
-/// Whether it matters which rank makes this name.
-pub fn is_numbered(name: &Path) -> bool {
-    name.file_name().is_some_and(|last| last.as_encoded_bytes().iter().any(u8::is_ascii_digit))
+/// Whether a replay may have another name for this one, so that it matters which rank makes it.
+pub fn may_vary(name: &Path) -> bool {
+    let last = name.file_name().unwrap_or_default().as_encoded_bytes();
+    last.len() >= DRAWN_BYTES_MIN || last.iter().any(u8::is_ascii_digit)
 }
 
 fn letters(name: &Path) -> Vec<u8> {
@@ -63,6 +64,7 @@ impl StandIns<'_> {
         for names in [&mut left, &mut drawn] {
             pair_off(names, lasting, |name| Some((maker(name)?, letters(name))));
         }
+        pair_off(&mut left, lasting, |name| Some((maker(name)?, lengths(name), prefixes(name))));
         // Such a one may be a result, and a name with other digits that of a faster rank.
         let numbered = HashSet::<_>::from_iter(lasting.iter().map(|name| letters(name)));
         drawn.retain(|name| !numbered.contains(&letters(name)));

@@ -217,6 +217,10 @@ impl History {
         self.arrived.keys().copied()
     }
 
+    pub fn departures(&self) -> impl Iterator<Item = Birth> {
+        self.left.keys().copied()
+    }
+
     /// Whether the job has never taken away some file that the name has stood for, at first or by its doing.
     pub fn has_left_a_file(&self, was: Was) -> bool {
         let comparable = self.comparable(None);

@@ -20,6 +20,7 @@ use rustix::fs::FileType;
 
 pub use self::looks::{Seen, is_large, nanoseconds};
 pub use self::notes::{Noter, Notes, read};
+pub use self::own_names::ModeChange;
 pub use self::relay::{Relay, RelayedNote};
 use self::restored::Restored;
 pub use self::walk::walk;

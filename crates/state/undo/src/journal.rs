@@ -420,6 +420,7 @@ impl Journal {
                 staying.push(store.directory.clone());
                 continue;
             }
+            intervals.iter().try_for_each(replay::end)?;
             intervals.iter().chain(&undone).try_for_each(|interval| store.discard(interval))?;
             for aside in store.asides()? {
                 let is_replayed =

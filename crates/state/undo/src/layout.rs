@@ -19,6 +19,7 @@ use crate::past::Past;
 use crate::plan::Stage;
 use crate::present::{Holder, Present};
 use crate::record::{NameId, Shape, Was};
+use crate::remains::Remains;
 use crate::store::{Store, is_store};
 
 /// A name that gets a file after the moves, its path then, and the file.
@@ -141,15 +142,17 @@ impl<'a> Planner<'a> {
 
     fn make_room_for_strangers(&mut self) -> io::Result<()> {
         let past = self.past;
-        let mut shifts = Vec::new();
+        let (remains, mut shifts) = (Remains::of(past), Vec::new());
         for (&name, holder) in
             self.directories.iter().filter(|it| self.homes.get(it.0) != Some(it.0))
         {
             let entry = Entry::reach(name)?;
             for inner in entry.path.read_dir().map_err(explain("list", name))? {
-                let last = inner?.file_name();
+                let inner = inner?;
+                let last = inner.file_name();
                 let stranger = name.join(&last);
                 if past.names.contains_key(&stranger)
+                    || remains.has(&inner)
                     || is_store(&last) && self.homes.contains_key(name)
                 {
                     continue;

@@ -72,6 +72,7 @@ struct OpenCall {
 enum Effect {
     Arrival(Arrival),
     Removal { name: PathBuf, slot: Slot, file: Birth },
+    Deletion { name: PathBuf, slot: Slot, life: Life },
     Edit(FileKey, PathBuf),
     Alteration { name: PathBuf, slot: Slot, life: Life },
 }
@@ -243,17 +244,22 @@ impl Page {
         found: &Found,
     ) -> io::Result<()> {
         let stamp = if self.is_local && found.stat.stx_nlink == 1 { stamp_of(found) } else { 0 };
-        self.note_ending(name, found, stamp)?;
+        if let Some((slot, life)) = self.note_ending(name, found, stamp)?.filter(|_| stamp > 0) {
+            self.expect(caller, Effect::Deletion { name: name.into(), slot, life });
+        }
         self.before_removal(caller, name, entry, found, false)
     }
 
     /// This is the last sight of any bytes that another process has put there.
-    fn note_ending(&mut self, name: &Path, file: &Found, stamp: u64) -> io::Result<()> {
+    fn note_ending(
+        &mut self,
+        name: &Path,
+        file: &Found,
+        stamp: u64,
+    ) -> io::Result<Option<(Slot, Life)>> {
         let (life, size) = (Life::of(self.volumes.identify(file, name), file), file.stat.stx_size);
-        if file.kind().is_file() && size > 0 {
-            self.ledger.add(&Line::Ending(NameId::of(name), life, Extent { size, stamp }))?;
-        }
-        Ok(())
+        let line = Line::Ending(NameId::of(name), life, Extent { size, stamp });
+        (file.kind().is_file() && size > 0).then(|| Ok((self.ledger.add(&line)?, life))).transpose()
     }
 
     fn note_name_of(&mut self, file: &Found, name: &Path) -> io::Result<()> {
@@ -406,7 +412,7 @@ impl Page {
         match edit {
             Edit::Attributes => self.expect_mode(caller, file, &self.files[&key].name.clone()),
             Edit::Resize(size) if size < file.stat.stx_size => {
-                self.note_ending(&self.files[&key].name.clone(), file, 0)
+                self.note_ending(&self.files[&key].name.clone(), file, 0).map(drop)
             }
             _ => Ok(()),
         }
@@ -463,6 +469,13 @@ impl Page {
                 touched.summer.after(&mut self.trail, caller, found.as_ref(), ending)
             }
             Effect::Arrival(arrival) => self.settle_arrival(arrival, has_returned),
+            // If the call has failed, the job may yet give the file an older time.
+            Effect::Deletion { name, slot, life } => match disk::look(&name)? {
+                Some(now) if Life::of(self.volumes.identify(&now, &name), &now) == life => {
+                    self.ledger.erase(slot)
+                }
+                _ => Ok(()),
+            },
             Effect::Alteration { name, slot, life } => {
                 let now = disk::look(&name)?.filter(|it| it.stat.stx_ino == life.id.inode);
                 now.map_or(Ok(()), |now| {

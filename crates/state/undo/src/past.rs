@@ -23,6 +23,7 @@ use crate::listing_order::ListingOrder;
 use crate::plan::{Plan, Successor};
 use crate::present::Present;
 use crate::record::{Key, NameId, Shape, Was};
+use crate::remains::is_hidden;
 
 /// Of several records about one thing, the earliest holds.
 #[derive(Default)]
@@ -77,7 +78,7 @@ impl OldFile {
     }
 
     /// Whether it was changed through a temporary name, or after its removal, for which NFS and Linux make up names.
-    fn is_nameless(&self) -> bool {
+    pub fn is_nameless(&self) -> bool {
         let last = self.name.file_name().unwrap_or_default().as_encoded_bytes();
         self.shape.has_exempt_name || last.starts_with(b".nfs") || last.ends_with(b" (deleted)")
     }
@@ -327,6 +328,9 @@ impl Past {
             return Ok(Whereabouts::New);
         }
         Ok(match Entry::taken(&old.name)? {
+            Some((_, found)) if found.stat.stx_nlink == 1 && is_hidden(&old.name) => {
+                Whereabouts::New
+            }
             Some((entry, found)) if old.is(id, &found) => Whereabouts::InPlace(entry),
             _ if old.is_nameless() => Whereabouts::New,
             _ => Whereabouts::Gone,

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk;
 use crate::identity::FileId;
+use crate::inputs::ModeChange;
 use crate::inputs::replay::StoredGoals;
 use crate::interval::Interval;
 use crate::ledger::stamp_of;
@@ -22,8 +23,9 @@ use crate::passage::Passage;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Plan {
     pub timeline: Timeline,
-    /// These two can be told only from the files as the ranks left them.
+    /// These three can be told only from the files as the ranks left them.
     pub goals: StoredGoals,
+    pub mode_changes: Vec<ModeChange>,
     pub warnings: Vec<String>,
     pub successors: HashMap<FileId, Successor>,
     /// Of the directories that it opens to their owner, and whose modes no record has.

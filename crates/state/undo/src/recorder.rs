@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
-use causeway_access::{Question, is_numbered};
+use causeway_access::{Question, may_vary};
 use causeway_watch::Call;
 use causeway_wire::{MemberId, Timeline};
 
@@ -128,7 +128,7 @@ impl Recorder {
 
     /// Notes which rank puts something under a name.
     pub fn note_maker(&self, name: &Path, member: MemberId) {
-        if is_numbered(name) {
+        if may_vary(name) {
             self.writer().note_maker(name, member);
         }
     }

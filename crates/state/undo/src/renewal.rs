@@ -23,6 +23,7 @@ use crate::past::Past;
 use crate::plan::Successor;
 use crate::present::Present;
 use crate::record::{Key, NameId, Was};
+use crate::remains::is_hidden;
 use crate::retrieval::Retrievals;
 use crate::store::{Store, is_store};
 
@@ -108,8 +109,9 @@ impl Candidate<'_> {
     /// Nothing, if some of its untouched names cannot be found.
     fn find_names(&self, past: &Past, roots: &[PathBuf]) -> io::Result<Option<Vec<PathBuf>>> {
         let is_it = |(_, it): (_, Found)| it.stat.stx_ino == self.id.inode;
-        let is_in_place =
-            !past.names.contains_key(self.name) && Entry::taken(self.name)?.is_some_and(is_it);
+        let is_in_place = !past.names.contains_key(self.name)
+            && !is_hidden(self.name)
+            && Entry::taken(self.name)?.is_some_and(is_it);
         let mut names = Vec::from_iter(is_in_place.then(|| self.name.into()));
         if names.len() < self.untouched && !self.is_archived {
             names = names_of(|inode| inode == self.id.inode, roots);

@@ -13,7 +13,6 @@ use crate::disk::{self, Entry, explain, in_parallel, tolerate};
 use crate::identity::FileId;
 use crate::interval::Interval;
 use crate::layout::{Filling, Layout};
-use crate::listing_order;
 use crate::old_bytes::put_back;
 use crate::parking::Parking;
 use crate::passage::Passage;
@@ -21,6 +20,7 @@ use crate::past::{Past, Whereabouts};
 use crate::plan::Plan;
 use crate::present::Present;
 use crate::record::{Key, NameId, Shape, Was};
+use crate::{listing_order, remains};
 
 pub struct Restorer<'a> {
     pub past: &'a Past,
@@ -47,6 +47,7 @@ impl Restorer<'_> {
         for name in layout.closed.keys() {
             self.change_mode(name, |mode| mode | 0o700)?;
         }
+        remains::remove(past, self.passage)?;
         in_parallel(&layout.clearings, |name| {
             self.clear(name).map_err(explain("set aside", name))
         })?;

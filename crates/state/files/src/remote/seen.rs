@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use causeway_fence::Stamp;
-use causeway_undo::{Question, RelayedNote, Seen, is_numbered};
+use causeway_undo::{Question, RelayedNote, Seen, may_vary};
 use fuser::INodeNo;
 
 use super::agent::Agent;
@@ -82,7 +82,7 @@ impl Volume {
 
     /// A thread is about to put something under a name.
     pub fn tell_making(&self, thread: u32, parent: INodeNo, name: &OsStr) {
-        if is_numbered(name.as_ref())
+        if may_vary(name.as_ref())
             && let Some(member) = self.session.fence.member_of(session_of(thread))
         {
             let path = self.child(parent, name);

@@ -2,14 +2,19 @@
 //! shows only against the ledgers, since a writer cannot tell another rank's change from a stranger's.
 
 use std::collections::{HashMap, HashSet};
+use std::ffi::OsString;
+use std::fs::Permissions;
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
 use causeway_watch::Found;
+use serde::{Deserialize, Serialize};
 
+use crate::disk::{Entry, tolerate};
 use crate::identity::FileId;
 use crate::ledger::{Life, Trust};
-use crate::record::{Key, NameId, Was};
+use crate::record::{Key, NameId, Shape, Was};
 use crate::rollback::Rollback;
 
 /// The group's and the others' right to read.
@@ -39,13 +44,44 @@ pub fn disturbed<'a>(since: &'a Rollback) -> impl Iterator<Item = &'a PathBuf> {
 
 /// The files that another process has closed to some readers, and that a rollback or its replay would open again.
 pub fn closed(since: &Rollback) -> io::Result<Vec<PathBuf>> {
-    let (past, mut closed) = (&since.past, Vec::new());
-    if !can_judge(since) {
-        return Ok(closed);
+    let narrowed = changed_modes(since)?.into_iter().filter(|it| it.left & READERS & !it.now != 0);
+    Ok(narrowed.map(|it| it.name.into()).collect())
+}
+
+/// Another process's `chmod`, which a rollback undoes together with the job's own work.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ModeChange {
+    name: OsString,
+    /// By the job.
+    left: u32,
+    now: u32,
+}
+
+impl ModeChange {
+    /// For when the replay has come as far as the lost course.
+    pub fn repeat(&self) -> io::Result<()> {
+        let is_as_left = |it: &Found| !it.kind().is_symlink() && Shape::of(it).mode == self.left;
+        let repeat = || match Entry::taken(self.name.as_ref())?.filter(|it| is_as_left(&it.1)) {
+            Some((entry, _)) => {
+                std::fs::set_permissions(&entry.path, Permissions::from_mode(self.now))
+            }
+            None => Ok(()),
+        };
+        tolerate(io::ErrorKind::PermissionDenied, repeat())
     }
-    let is_narrowed = |id: FileId, now: &Found, old: Option<u32>| {
-        let left = past.account.lives.last_mode(Life::of(id, now)).or(old);
-        left.is_some_and(|left| left & READERS & !u32::from(now.stat.stx_mode) != 0)
+}
+
+pub fn changed_modes(since: &Rollback) -> io::Result<Vec<ModeChange>> {
+    let (past, mut changes) = (&since.past, Vec::new());
+    if !can_judge(since) {
+        return Ok(changes);
+    }
+    let change = |name: &PathBuf, id: FileId, file: &Found, old: Option<u32>| {
+        // A call that has not returned has left none.
+        let left =
+            past.account.lives.last_mode(Life::of(id, file)).or(old).filter(|&it| it != 0)?;
+        let (left, now) = (left & 0o7777, Shape::of(file).mode);
+        (left != now).then(|| ModeChange { name: name.into(), left, now })
     };
     let old_modes = past.names.values().filter_map(|was| match *was {
         Was::Directory { mode, id, .. } => Some((id, (mode, was))),
@@ -55,15 +91,13 @@ pub fn closed(since: &Rollback) -> io::Result<Vec<PathBuf>> {
     // An older file keeps its mode, unless the job has changed an attribute.
     for (name, holder) in since.present.0.iter().filter(|it| !past.kept.contains_key(&it.1.id)) {
         let old = old_modes.get(&holder.id).filter(|it| it.1.may_be(&holder.birth));
-        closed.extend(
-            is_narrowed(holder.id, &holder.found, old.map(|it| it.0)).then(|| name.clone()),
-        );
+        changes.extend(change(name, holder.id, &holder.found, old.map(|it| it.0)));
     }
     for (&id, old) in
         past.files.iter().filter(|it| past.attributes.contains_key(&Key::Attributes(*it.0)))
     {
         let now = past.locate(id)?.regular()?;
-        closed.extend(now.filter(|now| is_narrowed(id, now, None)).map(|_| old.name.clone()));
+        changes.extend(now.and_then(|now| change(&old.name, id, &now, None)));
     }
-    Ok(closed)
+    Ok(changes)
 }

@@ -44,16 +44,20 @@ fn excuse_drawn_names(since: &Rollback, (goals, makers): (&Goals, &Makers), left
         return;
     }
     let stand_ins = StandIns { passing, lasting };
-    let maker = |name: &Path| {
-        let known = |id| makers.get(&id).or(past.account.makers.get(&id));
-        name.ancestors().map(NameId::of).find_map(known).map(|member| member.0)
-    };
     let is_unused = |name: &PathBuf, _: &mut _| {
         !past.names.contains_key(name) && matches!(looks::look(name), Ok(None))
     };
     let unused = Goals::from_iter(left.extract_if(.., is_unused));
     let (mut passing, mut lasting) =
         unused.keys().map(PathBuf::as_path).partition(|name| unused[*name].turns.is_multiple_of(2));
+    // What a directory holds has come with it.
+    let maker = |name: &Path| {
+        let varies = |it: &&Path| {
+            unused.contains_key(*it) || past.names.contains_key(*it) && !goals.contains_key(*it)
+        };
+        let known = |id| makers.get(&id).or(past.account.makers.get(&id));
+        name.ancestors().take_while(varies).map(NameId::of).find_map(known).map(|member| member.0)
+    };
     stand_ins.excuse(&mut passing, &mut lasting, maker);
     left.extend(passing.union(&lasting).map(|&name| (name.into(), unused[name])));
 }
@@ -71,7 +75,7 @@ fn sum(since: &Rollback, start: Progress) -> Progress {
 /// All that a rollback undoes, followed by what was `left` of an earlier replay.
 pub fn goals(rollback: &Rollback, left: &Goals) -> io::Result<Goals> {
     let past = &rollback.past;
-    let edited = past.files.values().filter(|old| !old.shape.has_exempt_name).map(|old| &old.name);
+    let edited = past.files.values().filter(|old| !old.is_nameless()).map(|old| &old.name);
     let names = BTreeSet::from_iter(past.names.keys().chain(edited).chain(left.keys()));
     let goals = in_parallel(&Vec::from_iter(names), |&name| {
         let rest = left.get(name).copied().unwrap_or_default();

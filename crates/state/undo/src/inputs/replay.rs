@@ -11,7 +11,7 @@ use causeway_watch::Found;
 use serde::{Deserialize, Serialize};
 
 use super::progress::{self, Goals};
-use super::{Noter, Notes, Seen, hold, looks};
+use super::{ModeChange, Noter, Notes, Seen, hold, looks, own_names};
 use crate::account::Makers;
 use crate::disk::{in_parallel, tolerate};
 use crate::identity::{FileId, own_kernel};
@@ -34,6 +34,8 @@ pub struct Course {
     listed: HashSet<NameId>,
     #[serde(deserialize_with = "crate::record::or_unknown")]
     makers: Makers,
+    #[serde(deserialize_with = "crate::record::or_unknown")]
+    mode_changes: Vec<ModeChange>,
 }
 
 fn place(interval: &Interval) -> PathBuf {
@@ -66,6 +68,9 @@ pub fn is_replay(interval: &Interval) -> bool {
 }
 
 pub fn end(interval: &Interval) -> io::Result<()> {
+    if let Ok((Course { mode_changes, .. }, _)) = link_record::read(&place(interval)) {
+        mode_changes.iter().try_for_each(ModeChange::repeat)?;
+    }
     [hold::counter(interval), place(interval)]
         .iter()
         .try_for_each(|it| tolerate(io::ErrorKind::NotFound, std::fs::remove_file(it)))
@@ -75,6 +80,7 @@ pub fn end(interval: &Interval) -> io::Result<()> {
 pub struct Legacy {
     goals: Goals,
     makers: Makers,
+    pub mode_changes: Vec<ModeChange>,
     reads: ReadSet,
     /// Which hosts have which names on their own disks.
     disks: Vec<Key>,
@@ -103,10 +109,20 @@ impl Legacy {
         let disks = disks.map(|(&name, &kernel)| Key::OnDisk(name, kernel)).collect();
         let taken = past.names.iter().filter(|(_, was)| **was != Was::Absent).map(|(name, _)| name);
         let away = taken.filter(|name| past.new_directory_above(name).is_some()).cloned().collect();
-        let courses = Course::all(rollback.store)?.into_iter();
-        let mut makers = Makers::from_iter(courses.flat_map(|(_, course)| course.makers));
+        let mut mode_changes = match &past.plan {
+            Some(plan) => plan.mode_changes.clone(),
+            None => own_names::changed_modes(rollback)?,
+        };
+        let mut makers = Makers::new();
+        for (interval, course) in Course::all(rollback.store)? {
+            makers.extend(course.makers);
+            if past.plan.is_none() && interval >= *rollback.first_interval() {
+                mode_changes.extend(course.mode_changes);
+            }
+        }
         makers.extend(&past.account.makers);
         Ok(Self {
+            mode_changes,
             makers,
             goals,
             reads,
@@ -180,7 +196,13 @@ impl Legacy {
             Ok(NameId::of(directory))
         })?;
         let (names, listed) = (HashSet::from_iter(names), HashSet::from_iter(listed));
-        let course = Course { goals: self.goals(), names, listed, makers: self.makers };
+        let course = Course {
+            goals: self.goals(),
+            names,
+            listed,
+            makers: self.makers,
+            mode_changes: self.mode_changes,
+        };
         link_record::write(&place(interval), &course, Path::new("/"))
     }
 }

@@ -158,7 +158,7 @@ impl Journal {
         let mut preparations = Vec::new();
         for ((rollback, passage), legacy) in rollbacks.iter_mut().zip(&passages).zip(&legacies) {
             locks::follow_names(&self.stores[0], timeline, &rollback.past)?;
-            preparations.push(rollback.prepare(timeline, legacy.goals(), passage)?);
+            preparations.push(rollback.prepare(timeline, legacy, passage)?);
         }
         let layouts = Vec::from_iter(preparations.into_iter().map(|it| it.accept()));
         for ((rollback, passage), layout) in rollbacks.iter().zip(&passages).zip(&layouts) {

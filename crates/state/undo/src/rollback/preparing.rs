@@ -9,7 +9,7 @@ use causeway_wire::Timeline;
 
 use super::Rollback;
 use crate::disk::{self, explain, in_parallel};
-use crate::inputs::replay::StoredGoals;
+use crate::inputs::replay::Legacy;
 use crate::layout::Layout;
 use crate::parking::Parking;
 use crate::passage::Passage;
@@ -54,7 +54,7 @@ impl Rollback<'_> {
     pub fn prepare<'p>(
         &mut self,
         timeline: Timeline,
-        goals: StoredGoals,
+        legacy: &Legacy,
         passage: &'p Passage,
     ) -> io::Result<Preparation<'p>> {
         let is_first = self.past.plan.is_none();
@@ -66,8 +66,13 @@ impl Rollback<'_> {
         if is_first {
             old_bytes::set_aside(&self.past, &self.aside(timeline), &preparation.made)?;
         }
-        let new =
-            || Plan { timeline, goals, warnings: self.warnings().collect(), ..Plan::default() };
+        let new = || Plan {
+            timeline,
+            goals: legacy.goals(),
+            mode_changes: legacy.mode_changes.clone(),
+            warnings: self.warnings().collect(),
+            ..Plan::default()
+        };
         let mut plan = self.past.plan.clone().unwrap_or_else(new);
         self.make_successors(&mut plan, &preparation.made)?;
         self.past.plan = Some(plan.clone());

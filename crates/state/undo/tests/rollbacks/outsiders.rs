@@ -155,3 +155,15 @@ fn a_file_in_one_of_several_directories_of_one_name_stops_the_rollback() {
     job.outside("echo mine > day/notes");
     assert!(job.roll_back(1).unwrap_err().contains("/day/notes has been put"));
 }
+
+#[test]
+fn another_processs_chmod_comes_back_once_the_replay_has_caught_up() {
+    let (mut job, script) = (Job::new("true"), "umask 77; mkdir day; echo 1 | tee a > day/b");
+    job.run(script);
+    job.outside("chmod a-w a; chmod -R g+rX day");
+    let undisturbed = job.tree();
+    (0..2).for_each(|_| job.roll_back(1).unwrap());
+    job.run(script);
+    job.journal.end_replay(job.timeline).unwrap();
+    assert_eq!(job.tree(), undisturbed);
+}
