@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Job;
 use crate::ending::SIGTERM;
+use crate::signals::VOID;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Batch {
@@ -29,7 +30,8 @@ impl Job {
     /// For a job that is resumed. Its replay must not repeat the signal that has ended its last allocation.
     pub(crate) fn leave_batch(&mut self) {
         if self.batch.take().is_some() {
-            self.signals.truncate(self.signals().take_while(|&it| it != SIGTERM).count());
+            let late = self.signals.iter_mut().skip_while(|(_, number)| *number != SIGTERM);
+            late.for_each(|(_, number)| *number = VOID);
         }
     }
 }

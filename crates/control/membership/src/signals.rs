@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Job, Token};
 
 /// Holds the place of a signal that is never to come again, since images count the signals behind them.
-const VOID: i32 = 0;
+pub(crate) const VOID: i32 = 0;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct SignalScope {
