@@ -73,3 +73,58 @@ and for the coupler's sends to be confirmed; the shares of those were not separa
 
 [The full size](../docs/performance/burst.md#the-reference-cycle), timed at `083da49`, gave the same ratio and a larger share of the ceiling. Size and commit both changed, so the
 two do not show what either gains. It also timed the habits, and forcing, which we had named as a cause, cost under 1% of the burst there.
+
+## Against the baseline
+
+    bench/burst --burst-only --home-seconds 5 --burst-seconds 20
+
+The baseline, `a06cbdf`, is the first commit on which the main job ran. It and `862f1c7` were timed in turn, on a cycle of half the length.
+
+| | Baseline | `862f1c7` |
+|---|---|---|
+| Steps an hour | 18,480, 18,120, 18,720 | 25,560, 25,680, 25,920 |
+| Steps a second in the burst | 7.92, 7.97, 8.13 | 10.14, 10.23, 10.30 |
+| Longest step on the way out, s | 2.09, 2.03, 2.15 | 0.73, 0.76, 0.77 |
+| On the way back, s | 2.31, 3.36, 2.34 | 0.79, 0.58, 0.61 |
+
+## The reference cycle against 0.3.0
+
+    CAUSEWAY=BINARY bench/burst --reference --burst-only
+
+Release 0.3.0 (`24a86b7`) and `083da49` in turn, both under the later one's script. Settings are the defaults, so the later one takes snapshots. All six runs gave an undisturbed run's bits
+and files. Never bursting and stop-and-restart were not timed on this cycle.
+
+| | 0.3.0 | `083da49` | Ceiling, timed in `083da49`'s runs |
+|---|---|---|---|
+| **Steps an hour** | 7,140, 7,140, 7,060 | **19,320, 19,480, 20,120** | 28,242, 29,100, 29,223 |
+| Share of the same run's ceiling | 25, 26, 27% | 68, 67, 69% | |
+| Steps a second at home | 0.92, 0.89, 0.90 | 2.55, 2.55, 2.55 | 2.80, 2.88, 2.89 |
+| In the burst | 2.73, 2.69, 2.64 | 7.53, 7.62, 7.88 | 10.49, 10.80, 10.85 |
+| At home again | 0.91, 0.94, 0.93 | 2.34, 2.32, 2.41 | |
+| Started in the clouds and never moved | 2.73, 2.76, 2.69 | 7.31, 7.28, 7.53 | |
+
+The medians differ 2.7 times. The aim of 90% of the ceiling is missed. In 0.3.0's runs the ceiling came to 28,294, 27,211 and 26,438.
+
+| Resizes | 0.3.0 | `083da49` |
+|---|---|---|
+| `grow`, s | 9.28, 9.18, 9.18 | 9.07, 10.12, 9.80 |
+| Its stall, and the forecast, s | 2.93, 2.98, 2.82; 13.02 each time | 3.70, 4.61, 4.18; 4.06, 4.12, 4.05 |
+| Longest step on the way out, s | 4.01, 4.10, 3.68 | 4.36, 5.21, 4.83 |
+| MB across | 1,539, 1,567, 1,531 | 1,030, 999, 1,012 |
+| `shrink`, s | 4.69, 4.53, 3.94 | 12.08, 12.92, 11.92 |
+| Its stall, and the forecast, s | 3.73, 3.38, 2.91; 4.00, 4.01, 3.95 | 3.55, 2.91, 3.97; 2.14, 1.83, 1.82 |
+| Longest step on the way back, s | 6.28, 3.67, 3.53 | 3.58, 5.86, 6.59 |
+| MB across | 1,822, 1,782, 1,774 | 1,169, 1,130, 1,145 |
+
+A third fewer bytes cross than in 0.3.0, but `grow` stalls for longer, and stalls are 2.7 to 4.3 times the ceiling's. `shrink` takes 2.7 times as long: it ends only with a safe snapshot.
+
+A habit's cost is what the three steps after it take beyond the median step, as a share of the phase. At home every share is under 1%.
+
+| In the burst | 0.3.0 | `083da49` |
+|---|---|---|
+| The median step, ms | 293, 294, 296 | 117, 117, 114 |
+| Daily output and coupling, which are not timed apart | 22.4, 22.7, 23.0% | 7.1, 8.0, 7.7% |
+| Forcing | 2.6, 2.2, 2.2% | 0.6, 0.7, 0.4% |
+| Restart dumps | The run ends before the first | 3.4, 1.6, 1.8% |
+| All other steps | -5.0, -3.9, -3.5% | 0.4, 0.7, 0.4% |
+| The median step at home, ms | 1,086, 1,102, 1,114 | 387, 389, 389 |
