@@ -35,6 +35,7 @@ pub(crate) struct Horizons {
     seats: [Seat; SEATS],
 }
 
+/// The library in a stored image relies on its size, and on the places of `member` and `heard`.
 #[repr(C)]
 struct Seat {
     /// One more than the member's number, or zero.
@@ -42,7 +43,9 @@ struct Seat {
     /// The session of its processes, or zero.
     session: AtomicU32,
     heard: AtomicU64,
-    waits: AtomicU64,
+    waits: AtomicU32,
+    /// That of its keeper, which opens files for it. The two differ after a move or a `setsid`.
+    keepers_session: AtomicU32,
     waited_nanos: AtomicU64,
 }
 
@@ -54,9 +57,18 @@ pub struct Waits {
 }
 
 impl Seat {
+    fn sessions(&self) -> [u32; 2] {
+        [self.session.load(SeqCst), self.keepers_session.load(SeqCst)]
+    }
+
+    fn set_sessions(&self, [own, keepers]: [u32; 2]) {
+        self.session.store(own, SeqCst);
+        self.keepers_session.store(keepers, SeqCst);
+    }
+
     fn waits(&self) -> Waits {
         let time = Duration::from_nanos(self.waited_nanos.load(SeqCst));
-        Waits { count: self.waits.load(SeqCst), time }
+        Waits { count: self.waits.load(SeqCst).into(), time }
     }
 }
 
@@ -125,7 +137,7 @@ impl Fence {
 
     fn seat_of(&self, session: Option<u32>) -> Option<&Seat> {
         let own = session.filter(|&session| session != 0)?;
-        self.horizons().seats.iter().find(|seat| seat.session.load(SeqCst) == own)
+        self.horizons().seats.iter().find(|seat| seat.sessions().contains(&own))
     }
 
     pub fn count_wait(&self, session: Option<u32>, time: Duration) {
@@ -153,20 +165,19 @@ impl Fence {
         self.horizon(None).admits(stamp)
     }
 
-    /// The agent names the node's ranks, each with its session.
-    pub fn seat(&self, ranks: &[(MemberId, u32)]) {
+    /// The agent names the node's ranks, each with its session and its keeper's.
+    pub fn seat(&self, ranks: &[(MemberId, [u32; 2])]) {
         let Horizons { heard, seats, .. } = self.horizons();
-        let holder = |seat: &Seat| {
-            (MemberId(seat.member.load(SeqCst).wrapping_sub(1)), seat.session.load(SeqCst))
-        };
+        let holder =
+            |seat: &Seat| (MemberId(seat.member.load(SeqCst).wrapping_sub(1)), seat.sessions());
         for seat in seats
             .iter()
             .filter(|seat| seat.member.load(SeqCst) != 0 && !ranks.contains(&holder(seat)))
         {
-            seat.session.store(0, SeqCst);
+            seat.set_sessions([0; 2]);
             seat.member.store(0, SeqCst);
         }
-        for &(member, session) in ranks {
+        for &(member, sessions) in ranks {
             let is_seated = seats.iter().any(|seat| holder(seat).0 == member);
             let Some(seat) = seats.iter().find(|seat| !is_seated && seat.member.load(SeqCst) == 0)
             else {
@@ -177,7 +188,7 @@ impl Fence {
             // In this order, the seat has all that its rank acquired before it could find the seat.
             seat.member.store(member.0 + 1, SeqCst);
             seat.heard.fetch_max(heard.load(SeqCst), SeqCst);
-            seat.session.store(session, SeqCst);
+            seat.set_sessions(sessions);
         }
     }
 }

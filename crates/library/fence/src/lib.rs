@@ -251,12 +251,13 @@ mod tests {
     #[test]
     fn news_reaches_a_rank_at_its_next_call_and_a_stranger_at_once() {
         let (mount, rank) = mount_and_rank();
-        mount.seat(&[(MemberId(0), 10), (MemberId(1), 11)]);
+        mount.seat(&[(MemberId(0), [10, 20]), (MemberId(1), [11, 21])]);
         let before = mount.stamp();
         rank.hear();
         rank.acquire(MemberId(1), &mut Horizon::default());
         let admits = |session| mount.horizon(Some(session)).admits(before);
         assert_eq!([10, 11, 12].map(admits), [true, false, false]);
+        assert_eq!([20, 21].map(admits), [true, false], "a keeper knows what its rank does");
         mount.doubt();
         assert!(!admits(10));
     }

@@ -19,7 +19,7 @@ use crate::watchlist::Touch;
 /// Some of `/proc` waits for a process that is inside `exec`, which waits for our answer.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-/// Each keeper, and so each rank, has a session of its own.
+/// Each keeper has a session of its own, which its rank shares unless that has moved.
 pub fn session_of(thread: u32) -> Option<u32> {
     // Zero, as a thread or as a session, stands for one outside this process's namespace.
     let thread = Some(thread).filter(|&thread| thread != 0)?;

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use causeway_fence::{Fence, Mark};
 use causeway_membership::CopyId;
-use rustix::process::Pid;
 
 use super::Mount;
 use crate::job::processes::Process;
@@ -72,12 +71,13 @@ impl Mount {
             let news = (job.epoch(), job.signals().len(), ranks, moving);
             fence.doubt_at_version(BuildHasherDefault::<DefaultHasher>::default().hash_one(news));
         }
-        let session_of = |(copy, process): (&CopyId, &Process)| {
+        let sessions_of = |(copy, process): (&CopyId, &Process)| {
             // A start script has no use for its neighbours' messages either.
-            let holder = process.tag().holder.or(process.pid.map(|pid| pid as i32));
-            let holder = holder.filter(|_| !process.has_ended()).and_then(Pid::from_raw)?;
-            Some((copy.member, rustix::process::getsid(Some(holder)).ok()?.as_raw_pid() as u32))
+            let holder = process.tag().holder.map(|pid| pid as u32).or_else(|| process.root());
+            let own = causeway_keeper::session_of(holder.filter(|_| !process.has_ended())?)?;
+            let sessions = [own, process.session.unwrap_or(own)];
+            Some((copy.member, sessions.map(|leader| leader.as_raw_pid() as u32)))
         };
-        fence.seat(&processes.iter().filter_map(session_of).collect::<Vec<_>>());
+        fence.seat(&processes.iter().filter_map(sessions_of).collect::<Vec<_>>());
     }
 }

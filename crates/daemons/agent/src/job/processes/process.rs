@@ -147,7 +147,7 @@ impl Process {
     }
 
     /// The rank, or its wrapper.
-    pub(super) fn root(&self) -> Option<u32> {
+    pub fn root(&self) -> Option<u32> {
         let started = self.pid?;
         Some(self.tag.restored.then(|| restored_root(started)).flatten().unwrap_or(started))
     }
