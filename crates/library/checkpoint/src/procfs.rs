@@ -102,10 +102,13 @@ pub fn status(name: &str, radix: u32) -> Option<u64> {
 }
 
 pub fn link(path: fmt::Arguments) -> Result<PathText, Errno> {
-    let mut buffer = [0; PAGE];
+    let mut text = PathText::EMPTY;
+    link_into(&mut text, path).map(|()| text)
+}
+
+pub fn link_into(text: &mut PathText, path: fmt::Arguments) -> Result<(), Errno> {
     let path = Text::<64>::format(path);
-    let length = causeway_watch::read_link_unwatched(path.as_c_str(), &mut buffer)?;
-    Ok(Text::from_bytes(&buffer[..length]))
+    Ok(text.rewrite(|room| causeway_watch::read_link_unwatched(path.as_c_str(), room))?)
 }
 
 /// As [`link`], for a name by which a new copy finds the file.

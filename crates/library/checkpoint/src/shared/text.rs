@@ -36,10 +36,20 @@ impl<const N: usize> Text<N> {
         self.length += count;
     }
 
-    pub fn truncate(&mut self, length: usize) {
-        let length = length.min(self.length);
-        self.bytes[length..self.length].fill(0);
-        self.length = length;
+    pub fn set(&mut self, bytes: &[u8]) {
+        self.bytes[..core::mem::take(&mut self.length)].fill(0);
+        self.push(bytes);
+    }
+
+    /// Lets `write` use all of its room, in place, and say the new length. If that fails, the text is empty.
+    pub fn rewrite<E>(
+        &mut self,
+        write: impl FnOnce(&mut [u8]) -> Result<usize, E>,
+    ) -> Result<(), E> {
+        let written = write(&mut self.bytes[..N - 1]);
+        self.length = *written.as_ref().unwrap_or(&0);
+        self.bytes[self.length..].fill(0);
+        written.map(drop)
     }
 
     pub fn bytes(&self) -> &[u8] {

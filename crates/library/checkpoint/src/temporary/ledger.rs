@@ -18,7 +18,7 @@ use super::keeper::{self, RELEASED};
 use crate::list::List;
 use crate::procfs;
 use crate::shared::sys::{self, Attempt};
-use crate::shared::text::{Failure, PathText, Text, failure};
+use crate::shared::text::{Failure, Text, failure};
 
 /// The pid of the process that made the ledger, and its descriptor there.
 pub const VARIABLE: &str = "CAUSEWAY_LEDGER";
@@ -30,6 +30,9 @@ const DESCRIPTOR_MIN: i32 = 300;
 
 /// Each time that the ledger doubles from this size, the names that have gone are dropped.
 const COMPACTED_BYTES_MIN: u64 = 1 << 18;
+
+/// Between the entry and the zero. They are not joined, which would take a page of the program's stack.
+const PARTS_MAX: usize = 8;
 
 static PLACE: OnceLock<(u32, i32)> = OnceLock::new();
 
@@ -133,13 +136,13 @@ fn open_at((pid, number): (u32, i32)) -> Option<OwnedFd> {
 
 /// For a process that has no descriptor left. Its threads and commands share this one's lock, so nothing may be
 /// compacted through it.
-fn append_through_inherited(record: &[u8]) -> Option<()> {
+fn append_through_inherited(record: &[IoSlice]) -> Option<()> {
     let &(_, number) =
         PLACE.get().filter(|place| name_in(std::process::id(), place.1).is_some())?;
     // SAFETY: it is the ledger, which nothing of this library closes.
     let file = unsafe { BorrowedFd::borrow_raw(number) };
     let _ = fs::flock(file, FlockOperation::LockExclusive);
-    let written = rustix::io::pwritev2(file, &[IoSlice::new(record)], 0, ReadWriteFlags::APPEND);
+    let written = rustix::io::pwritev2(file, record, 0, ReadWriteFlags::APPEND);
     let _ = fs::flock(file, FlockOperation::Unlock);
     written.ok().map(drop)
 }
@@ -162,18 +165,21 @@ pub fn note(entry: Entry, path: &[u8]) {
 
 /// With signals blocked, neither a handler nor a move finds this thread holding the file's lock.
 pub fn append(entry: Entry, parts: &[&[u8]]) -> Result<(), Failure> {
-    let mut record = PathText::from_bytes(&[entry as u8]);
-    parts.iter().for_each(|part| record.push(part));
-    let record = record.as_c_str().to_bytes_with_nul();
+    let (entry, mut record) = ([entry as u8], [IoSlice::new(&[0]); PARTS_MAX + 2]);
+    let record = &mut record[..parts.len() + 2];
+    for (slice, part) in record.iter_mut().zip([&entry[..]].iter().chain(parts)) {
+        *slice = IoSlice::new(part);
+    }
+    let length: usize = record.iter().map(|slice| slice.len()).sum();
     let mask = sys::set_signal_mask(!0);
     let appended = open().and_then(|file| {
         let _ = fs::flock(&file, FlockOperation::LockExclusive);
         let before = fs::fstat(&file).map_or(0, |status| status.st_size as u64);
-        let doubles = (before + record.len() as u64).checked_ilog2() > before.checked_ilog2();
+        let doubles = (before + length as u64).checked_ilog2() > before.checked_ilog2();
         if doubles && before >= COMPACTED_BYTES_MIN {
             let _ = compact(&file);
         }
-        let written = rustix::io::write(&file, record);
+        let written = rustix::io::writev(&file, record);
         // A child that was forked meanwhile shares the lock, which closing would not end.
         let _ = fs::flock(&file, FlockOperation::Unlock);
         written.or_cannot("list a temporary file").map(drop)
@@ -184,6 +190,7 @@ pub fn append(entry: Entry, parts: &[&[u8]]) -> Result<(), Failure> {
 }
 
 /// Drops repeats, and all but the newest of the names that have gone. Those may be about to be made.
+#[inline(never)]
 fn compact(file: &OwnedFd) -> Result<(), Failure> {
     const NEWEST_BYTES: usize = 16 << 10;
     let old = Records::of(file)?;
@@ -191,10 +198,10 @@ fn compact(file: &OwnedFd) -> Result<(), Failure> {
     let mut kept = List::new();
     for record in old.distinct()?.iter() {
         let is_needed = record[0] >= Entry::Version as u8 || record.as_ptr() >= newest;
-        if is_needed
-            || causeway_watch::lstat_unwatched(PathText::from_bytes(&record[1..]).as_c_str())
-                .is_ok()
-        {
+        let path = CStr::from_bytes_until_nul(
+            &old.0[record.as_ptr().addr() - old.0.as_ptr().addr() + 1..],
+        );
+        if is_needed || path.is_ok_and(|path| causeway_watch::lstat_unwatched(path).is_ok()) {
             kept.extend(record)?;
             kept.push(0)?;
         }

@@ -1,68 +1,92 @@
 //! Notes the temporary links through which a file was opened, so that they follow the process as its inputs do.
 
+use std::convert::Infallible;
 use std::ffi::CStr;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::os::fd::RawFd;
 
 use super::ledger::{self, Entry};
-use super::{path_of, roots, spell_out, split};
-use crate::shared::sys::PAGE;
-use crate::shared::text::PathText;
+use super::{path_of, roots, spell_out, with_path};
 
 /// The kernel's limit for one path.
 const LINKS_MAX: usize = 40;
 
 /// Reports the name by which a descriptor has just been opened, relative to `directory` as for `openat`.
-#[inline(never)]
 pub fn note_links(descriptor: RawFd, directory: RawFd, name: &CStr) {
-    if !roots::are_known() {
-        return;
-    }
-    let Some(path) = &mut spell_out(directory, name.to_bytes()) else { return };
-    if !has_path(descriptor, path) {
-        (0..LINKS_MAX).take_while(|_| follow_first_link(path)).for_each(drop);
-    }
+    let hash = |path: &[u8]| BuildHasherDefault::<DefaultHasher>::default().hash_one(path);
+    with_path(|path| {
+        let found = path_of(path, descriptor).map(|()| hash(path.bytes()));
+        spell_out(path, directory, name.to_bytes())?;
+        (found != Some(hash(path.bytes()))).then(|| {
+            let length = path.bytes().len();
+            let Ok(()) = path.rewrite::<Infallible>(|room| {
+                let mut walk = Walk::new(room, length);
+                (0..LINKS_MAX).try_for_each(|_| walk.follow_next_link());
+                Ok(0)
+            });
+        })
+    });
 }
 
-/// A path takes a page of stack, and this may run in a signal handler.
-#[inline(never)]
-fn has_path(descriptor: RawFd, path: &PathText) -> bool {
-    path_of(descriptor).is_some_and(|found| found.bytes() == path.bytes())
+/// A path that is resolved in place. Each part begins with its slash, and a link's text is read into the gap.
+struct Walk<'a> {
+    room: &'a mut [u8],
+    /// The parts that have been walked lie before this.
+    walked: usize,
+    /// The others lie from here on.
+    rest: usize,
 }
 
-/// Says whether there was one. No name outside the temporary directories is looked at, since that may wait for home.
-#[inline(never)]
-fn follow_first_link(path: &mut PathText) -> bool {
-    let (mut walked, mut text) = (PathText::EMPTY, [0; PAGE]);
-    let mut parts = path.bytes().split(|&byte| byte == b'/');
-    let length = loop {
-        match parts.next() {
-            None => return false,
-            Some(b"" | b".") => continue,
-            Some(b"..") => leave(&mut walked),
-            Some(part) => enter(&mut walked, part),
+impl<'a> Walk<'a> {
+    /// `room` begins with an absolute path of this length.
+    fn new(room: &'a mut [u8], length: usize) -> Self {
+        let rest = room.len() - length;
+        room.copy_within(..length, rest);
+        Self { room, walked: 0, rest }
+    }
+
+    /// Nothing if there is none. No name outside the temporary directories is looked at, since that may wait for home.
+    fn follow_next_link(&mut self) -> Option<()> {
+        let length = loop {
+            self.step()?;
+            let (name, gap) = self.room[..self.rest].split_at_mut_checked(self.walked + 1)?;
+            name[self.walked] = 0;
+            let name = CStr::from_bytes_with_nul(name).ok()?;
+            if roots::contain(name.to_bytes())
+                && let Ok(length) = causeway_watch::read_link_unwatched(name, gap)
+            {
+                ledger::note(Entry::Read, name.to_bytes());
+                break (length < gap.len()).then_some(length)?;
+            }
+        };
+        let text = self.walked + 1;
+        if self.room[text] == b'/' {
+            self.walked = 0
+        } else {
+            self.leave()
         }
-        if roots::contain(walked.bytes())
-            && let Ok(length) = causeway_watch::read_link_unwatched(walked.as_c_str(), &mut text)
-        {
-            break length;
-        }
-    };
-    ledger::note(Entry::Read, walked.bytes());
-    if text[0] == b'/' {
-        walked.truncate(0)
-    } else {
-        leave(&mut walked)
+        self.rest -= 1 + length;
+        self.room.copy_within(text..text + length, self.rest + 1);
+        self.room[self.rest] = b'/';
+        Some(())
     }
-    [&text[..length]].into_iter().chain(parts).for_each(|part| enter(&mut walked, part));
-    *path = walked;
-    true
-}
 
-fn enter(path: &mut PathText, name: &[u8]) {
-    path.push(b"/");
-    path.push(name);
-}
+    fn step(&mut self) -> Option<()> {
+        let name = self.room.get(self.rest + 1..)?.split(|&byte| byte == b'/').next()?;
+        let part = self.rest..self.rest + 1 + name.len();
+        self.rest = part.end;
+        match name {
+            b"" | b"." => {}
+            b".." => self.leave(),
+            _ => {
+                self.room.copy_within(part.clone(), self.walked);
+                self.walked += part.len();
+            }
+        }
+        Some(())
+    }
 
-fn leave(path: &mut PathText) {
-    path.truncate(path.bytes().len().saturating_sub(split(path.bytes()).1.len() + 1));
+    fn leave(&mut self) {
+        self.walked = self.room[..self.walked].iter().rposition(|&byte| byte == b'/').unwrap_or(0);
+    }
 }

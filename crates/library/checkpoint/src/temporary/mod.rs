@@ -60,12 +60,23 @@ extern "C" fn at_load() {
     }
 }
 
+/// Lends `work` room for one path. A report runs on the program's stack, and the smallest has no room for a second.
+#[inline(never)]
+fn with_path(work: impl FnOnce(&mut PathText) -> Option<()>) {
+    if roots::are_known() {
+        let mut path = PathText::EMPTY;
+        work(&mut path);
+    }
+}
+
 /// Reports a descriptor that has just been opened. Like `open`, this is safe in a signal handler.
 pub fn note_opened(descriptor: RawFd) {
-    if descriptor < 0 || !roots::are_known() {
-        return;
+    if descriptor >= 0 {
+        with_path(|path| path_of(path, descriptor).map(|()| note_opened_at(descriptor, path)));
     }
-    let Some(path) = path_of(descriptor) else { return };
+}
+
+fn note_opened_at(descriptor: RawFd, path: &PathText) {
     // SAFETY: the caller has not handed it to the program yet.
     let file = unsafe { BorrowedFd::borrow_raw(descriptor) };
     if roots::contain(path.bytes()) && !path.bytes().ends_with(DELETED) {
@@ -97,21 +108,29 @@ fn pipe_end(file: BorrowedFd) -> Option<Entry> {
 
 /// Reports a named pipe that has just been made, relative to `directory` as for `openat`.
 pub fn note_pipe_made(directory: RawFd, name: &CStr) {
-    let path = locate(directory, name).filter(|path| !roots::contain(path.bytes()));
-    path.inspect(|path| ledger::note(Entry::PipeMade, path.bytes()));
+    with_path(|path| {
+        locate(path, directory, name)?;
+        (!roots::contain(path.bytes())).then(|| ledger::note(Entry::PipeMade, path.bytes()))
+    });
 }
 
 /// Reports a name that is about to be made or changed, relative to `directory` as for `openat`.
 pub fn note_named(directory: RawFd, name: &CStr) {
-    resolve(directory, name).inspect(|path| ledger::note(Entry::Written, path.bytes()));
+    with_path(|path| {
+        resolve(path, directory, name).map(|()| ledger::note(Entry::Written, path.bytes()))
+    });
 }
 
 /// The same for the new name of `old`, which may be a directory with files in it.
 pub fn note_renamed(old: (RawFd, &CStr), directory: RawFd, name: &CStr) {
-    let Some(path) = resolve(directory, name) else { return };
-    let status = rustix::fs::statat(borrow(old.0), old.1, rustix::fs::AtFlags::SYMLINK_NOFOLLOW);
-    let is_tree = status.is_ok_and(|status| FileType::from_raw_mode(status.st_mode).is_dir());
-    ledger::note(if is_tree { Entry::Tree } else { Entry::Written }, path.bytes());
+    with_path(|path| {
+        resolve(path, directory, name)?;
+        let status =
+            rustix::fs::statat(borrow(old.0), old.1, rustix::fs::AtFlags::SYMLINK_NOFOLLOW);
+        let is_tree = status.is_ok_and(|status| FileType::from_raw_mode(status.st_mode).is_dir());
+        ledger::note(if is_tree { Entry::Tree } else { Entry::Written }, path.bytes());
+        Some(())
+    });
 }
 
 /// Whether a listing is to leave this name out, as the keeper does once it watches the process.
@@ -137,49 +156,49 @@ pub(crate) fn is_locating() -> bool {
     LOCATING.load(Ordering::SeqCst) > 0
 }
 
-/// The whole path of a name, if it is in a temporary directory.
-fn resolve(directory: RawFd, name: &CStr) -> Option<PathText> {
-    locate(directory, name).filter(|path| roots::contain(path.bytes()))
+/// Finds the whole path of a name, if it is in a temporary directory.
+fn resolve(path: &mut PathText, directory: RawFd, name: &CStr) -> Option<()> {
+    locate(path, directory, name).filter(|()| roots::contain(path.bytes()))
 }
 
-/// The whole path of a name, with no link above its last part.
-fn locate(directory: RawFd, name: &CStr) -> Option<PathText> {
-    if !roots::are_known() {
-        return None;
-    }
+/// Finds the whole path of a name, with no link above its last part.
+fn locate(path: &mut PathText, directory: RawFd, name: &CStr) -> Option<()> {
     let (parent, last) = split(name.to_bytes());
-    let parent = PathText::from_bytes(parent);
+    path.set(parent);
     let (how, mode) = (OFlags::PATH | OFlags::CLOEXEC, rustix::fs::Mode::empty());
     LOCATING.fetch_add(1, Ordering::SeqCst);
-    let found = rustix::fs::openat(borrow(directory), parent.as_c_str(), how, mode)
-        .map(|opened| path_of(opened.as_raw_fd()));
+    let found = rustix::fs::openat(borrow(directory), path.as_c_str(), how, mode)
+        .map(|opened| path_of(path, opened.as_raw_fd()));
     LOCATING.fetch_sub(1, Ordering::SeqCst);
-    let mut path = match found {
-        Ok(path) => path?,
-        Err(rustix::io::Errno::MFILE) => spell_out(directory, parent.bytes())?,
+    match found {
+        Ok(found) => found?,
+        Err(rustix::io::Errno::MFILE) => spell_out(path, directory, parent)?,
         Err(_) => return None,
-    };
+    }
     path.push(if path.bytes() == b"/" { b"" } else { b"/" });
     path.push(last);
-    (!matches!(last, b"" | b"." | b"..")).then_some(path)
+    (!matches!(last, b"" | b"." | b"..")).then_some(())
 }
 
-fn path_of(descriptor: RawFd) -> Option<PathText> {
-    procfs::link(format_args!("/proc/thread-self/fd/{descriptor}")).ok()
+fn path_of(path: &mut PathText, descriptor: RawFd) -> Option<()> {
+    procfs::link_into(path, format_args!("/proc/thread-self/fd/{descriptor}")).ok()
 }
 
-/// The whole path of a directory, for a process that has no descriptor left to resolve it with.
-fn spell_out(base: RawFd, directory: &[u8]) -> Option<PathText> {
-    let mut path = match base {
-        _ if directory.starts_with(b"/") => return Some(PathText::from_bytes(directory)),
-        0.. => path_of(base)?,
-        _ => procfs::directory().ok()?,
-    };
-    if directory != b"." {
-        path.push(b"/");
-        path.push(directory);
+/// Makes a name absolute, with no descriptor to resolve it with.
+fn spell_out(path: &mut PathText, base: RawFd, name: &[u8]) -> Option<()> {
+    if name.starts_with(b"/") {
+        path.set(name);
+        return Some(());
     }
-    Some(path)
+    match base {
+        0.. => path_of(path, base)?,
+        _ => procfs::link_into(path, format_args!("/proc/self/cwd")).ok()?,
+    }
+    if name != b"." {
+        path.push(b"/");
+        path.push(name);
+    }
+    Some(())
 }
 
 /// A path's directory and its last part.
