@@ -19,6 +19,7 @@ The keeper asked whether a *member* lives, which stays true while its wrapper or
 | **A waiting process with the first keeper's pid, which leads the session** (built) | One more process for each moved rank |
 
 The pid travels in a field that was zero, so an older image gets no such parent. The warden no longer forks the rank, and learns its outer pid as the owner of a pipe (`F_GETOWN`).
+The target's `kernel.pid_max` must now allow the keeper's pid too. That is higher than the rank's only if the counter wrapped between the two.
 
 ## Thread ids
 
@@ -27,6 +28,8 @@ The pid travels in a field that was zero, so an older image gets no such parent.
 | A range or a remainder for each rank | Only root can set the counter, so a thread would cost up to 128 tries. Threads from before the move obey no rule |
 | The keeper looks into the neighbours' `/proc` | Without root it is in another user namespace, and may not |
 | **The agent looks, and a thread whose id is taken ends before its routine runs** (built) | Each new thread waits for its agent, also while that restarts. So only a moved rank that has shared memory asks |
+
+With its agent down for 4 s, such a rank's `pthread_create` took 4.15 s, and none of 400 failed.
 
 A forked child, a thread that the C library starts for itself, and threads that began while their ranks were on different nodes are not checked. Two of those have the same id once in `kernel.pid_max` pairs.
 
