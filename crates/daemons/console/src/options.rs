@@ -37,7 +37,7 @@ pub struct Options {
     /// When a send to another domain completes
     #[arg(long, value_enum, default_value_t = Sends::Confirmed)]
     pub sends: Sends,
-    /// Fail a send to another domain that is not confirmed in this time [default: wait]
+    /// Fail a send that one known cut has held up for this long [default: wait]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub send_timeout: Option<Duration>,
     /// Serve this directory from home too, like the working directory

@@ -35,7 +35,7 @@ pub enum Command {
         #[arg(long, value_name = "SECONDS", default_value_t = NODE_TIMEOUT.as_secs())]
         #[arg(value_parser = value_parser!(u64).range(5..=86_400))]
         node_timeout: u64,
-        /// A job whose `run` command is silent for this long is ended
+        /// A job whose `run` command is silent for this long is ended, and kept if it has a snapshot
         #[arg(long, value_name = "SECONDS", default_value_t = CONSOLE_TIMEOUT.as_secs())]
         #[arg(value_parser = value_parser!(u64).range(5..=86_400))]
         run_timeout: u64,
