@@ -1,6 +1,6 @@
 # While nobody reads a job's output, `shrink` waits out its deadline and says that "ranks are still being copied"
 
-- Status: open
+- Status: fixed
 - Group: paused-pager
 - Test: `tests/bugs/operations/a-paused-pager-blocks-shrink-which-blames-the-copy`
 - Rank: 2 (model-labelled)
@@ -19,6 +19,8 @@
 - Fix: the node reports that wait, so `status` and the refusal name the output.
 - Not done: setting the output aside so that the move succeeds. A node's one stream is blocked by its other ranks' output too, so the console would have to hold all that the keepers do, 2 GB at 2,000 ranks.
 
-## Open again, now and then
+## Wrong again, now and then
 
-The unchanged script was wrong in one of three full runs on a busy machine. The refusal said that "a node has not reported" in each domain, and did not name the unread output. The cause is not traced.
+The unchanged script was wrong in one of three full runs on a busy machine. The refusal said that "a node has not reported" in each domain, and did not name the unread output.
+The first guess was an event that came just before the deadline by chance. But the same words come each time that `shrink` meets a snapshot which waits for the output, and this script leaves that to timing.
+See [that bug](shrink-names-no-cause-while-a-snapshot-waits-for-a-pager.md).

@@ -60,6 +60,9 @@ pub(super) struct AttemptTimers {
     /// When each domain said that its ranks stood still, and that they ran again. Both words take
     /// the same path, so its delay cancels.
     stalls: BTreeMap<DomainId, (Duration, Option<Duration>)>,
+    /// The domains whose last whole report had [`Finding::Unread`]. An event voids all reports, and may come
+    /// just before the deadline.
+    pub unread: BTreeSet<DomainId>,
 }
 
 impl Timers {
@@ -101,9 +104,13 @@ impl Timers {
         self.attempt.take_if(|timers| attempt.is_none_or(|attempt| attempt.id != timers.id));
         let Some(attempt) = attempt else { return };
         self.reserved.take_if(|_| attempt.spawn.is_none());
-        let (held_since, spawn_since, stalls) = Default::default();
-        let fresh = AttemptTimers { id: attempt.id, since: now, held_since, spawn_since, stalls };
-        let AttemptTimers { spawn_since, stalls, .. } = self.attempt.get_or_insert(fresh);
+        let (held_since, spawn_since, stalls, unread) = Default::default();
+        let fresh =
+            AttemptTimers { id: attempt.id, since: now, held_since, spawn_since, stalls, unread };
+        let AttemptTimers { spawn_since, stalls, unread, .. } = self.attempt.get_or_insert(fresh);
+        let unheard = ballot.holdouts(|_| false).filter(|domain| unread.contains(domain));
+        let told = ballot.findings().filter(|(_, finding)| **finding == Finding::Unread);
+        *unread = unheard.chain(told.map(|(domain, _)| domain)).collect();
         if ballot.findings().any(|(_, finding)| matches!(finding, Finding::Spawn(..))) {
             spawn_since.get_or_insert(now);
         }
@@ -156,7 +163,7 @@ impl Coordinator {
             }
             let snapshot = self.step_snapshots(job, &ballot, &timers.snapshots).map(Event::Protect);
             if job.stands_still() {
-                return snapshot;
+                return snapshot.or_else(|| self.abort_if_late(job, timers.attempt.as_ref()?));
             }
             let step = job.attempt().and_then(|at| self.step(job, at, &ballot, &mut timers, cut));
             step.or(snapshot).or_else(|| next_of_life(job, &ballot)).or_else(|| {
@@ -294,7 +301,6 @@ impl Coordinator {
             let waits = may_pass || attempt.spawn.is_some();
             return (!waits).then(|| Event::Abort(self.describe_cut(cut)));
         }
-        let is_late = age > deadline;
         let spawn_since = timers.attempt.as_ref().and_then(|at| at.spawn_since);
         let gives_way = attempt.is_gathering()
             && spawn_since.is_some_and(|since| self.vigil.watched(since) > GATHERING_WAIT_MAX);
@@ -306,12 +312,16 @@ impl Coordinator {
             return step;
         }
         step.and_then(|step| self.after_snapshot(job, ballot, timers.attempt.as_mut()?, step))
-            .or_else(|| {
-                (is_late && !attempt.is_decided()).then(|| {
-                    let (seconds, waits) = (deadline.as_secs_f64(), self.waits(job).join("; "));
-                    Event::Abort(format!("its deadline of {seconds:.1} s passed: {waits}"))
-                })
-            })
+            .or_else(|| self.abort_if_late(job, timers.attempt.as_ref()?))
+    }
+
+    fn abort_if_late(&self, job: &Job, timers: &AttemptTimers) -> Option<Event> {
+        let deadline = job.undecided()?.resize.deadline;
+        (self.vigil.watched(timers.since) > deadline).then(|| {
+            let (seconds, waits) =
+                (deadline.as_secs_f64(), self.waits(job, Some(timers)).join("; "));
+            Event::Abort(format!("its deadline of {seconds:.1} s passed: {waits}"))
+        })
     }
 }
 

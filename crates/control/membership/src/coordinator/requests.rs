@@ -416,7 +416,9 @@ impl Coordinator {
         let patience = attempt.resize.deadline.saturating_add(ADOPTION_GRACE);
         let reason = match self.domains.cut(&job.domains(), &self.vigil) {
             Some(cut) => self.describe_cut(cut),
-            None if self.vigil.watched(held.since) > patience => self.waits(job).join("; "),
+            None if self.vigil.watched(held.since) > patience => {
+                self.waits(job, self.attempt_timers(job)).join("; ")
+            }
             None => return None,
         };
         Some(Outcome::Pending { epoch: Some(epoch), reason })

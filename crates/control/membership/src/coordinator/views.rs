@@ -1,9 +1,11 @@
 //! What the leader tells people about the cluster.
 
+use std::collections::BTreeSet;
+
 use causeway_wire::{Change, DomainId};
 
 use super::Coordinator;
-use super::decide::blocks;
+use super::decide::{AttemptTimers, blocks};
 use crate::{
     Attempt, DomainView, EndedJob, Finding, Job, JobView, Life, Overview, Phase, RollbackStep,
 };
@@ -14,9 +16,9 @@ const SET_BACK: &str =
 impl Coordinator {
     pub(super) fn overview(&self) -> Overview {
         let jobs = self.registry.live().values().map(|job| {
-            let timers = self.timers.get(&job.id()).and_then(|timers| timers.attempt.as_ref());
+            let timers = self.attempt_timers(job);
             let attempt_age = timers.map(|timers| self.vigil.now().saturating_sub(timers.since));
-            JobView { job: job.clone(), attempt_age, waits: self.waits(job) }
+            JobView { job: job.clone(), attempt_age, waits: self.waits(job, timers) }
         });
         let ended = self.registry.ended().map(|job| EndedJob {
             id: job.id(),
@@ -73,10 +75,14 @@ impl Coordinator {
         ))
     }
 
+    pub(super) fn attempt_timers(&self, job: &Job) -> Option<&AttemptTimers> {
+        self.timers.get(&job.id())?.attempt.as_ref()
+    }
+
     /// What a job's rollback, its attempt, or else its ending, waits for in each domain.
-    pub(super) fn waits(&self, job: &Job) -> Vec<String> {
+    pub(super) fn waits(&self, job: &Job, timers: Option<&AttemptTimers>) -> Vec<String> {
         let ballot = self.ballot(job, &job.domains());
-        let (holdouts, step): (Vec<_>, _) = match job.attempt() {
+        let (mut holdouts, step): (BTreeSet<_>, _) = match job.attempt() {
             _ if let Some(cause) = job.stranded_by() => return vec![cause.into()],
             _ if let Some(rollback) = job.rollback() => match rollback.step {
                 RollbackStep::Stopping => (
@@ -91,6 +97,10 @@ impl Coordinator {
                     "ranks are still being restored",
                 ),
             },
+            Some(Attempt { phase: Phase::Staging, .. }) if job.stands_still() => (
+                ballot.holdouts(|at| matches!(at, Finding::Unsaved(_))).collect(),
+                "ranks are still being stopped for a snapshot",
+            ),
             Some(attempt) => {
                 (ballot.holdouts(|at| blocks(attempt, at)).collect(), awaited(attempt))
             }
@@ -100,6 +110,8 @@ impl Coordinator {
             }
         };
         let unheard: Vec<_> = ballot.holdouts(|_| false).collect();
+        let unread = timers.map(|timers| timers.unread.clone()).unwrap_or_default();
+        holdouts.extend(&unread);
         let sentence = |domain| {
             let name = self.settings.domain_name(domain);
             let hosts = job.hosts().range(crate::job::span(domain));
@@ -110,12 +122,12 @@ impl Coordinator {
                     format!("{name} is cut off")
                 }
                 Some(&node) => format!("in {name}, {} does not answer", job.node_name(node)),
-                None if unheard.contains(&domain) => format!("in {name}, a node has not reported"),
-                None if ballot.findings().any(|found| found == (domain, &Finding::Unread)) => {
+                None if unread.contains(&domain) => {
                     format!(
                         "in {name}, a rank waits for the job's output to be read; is a pager or terminal paused?"
                     )
                 }
+                None if unheard.contains(&domain) => format!("in {name}, a node has not reported"),
                 None => format!("in {name}, {step}"),
             }
         };
