@@ -1,6 +1,6 @@
 # A detached job ends with its console if the directory that it was started from is gone
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/endings/a-detached-job-ends-with-its-console-if-the-directory-of-its-start-is-gone`
 - Rank: 3 (model-labelled)
 - Group: single
@@ -12,3 +12,4 @@
 - The tester's cause: Each new console resolves the options again (console/src/start.rs:215, allowed.rs:30), in its working directory, though the log has the result.
 - The tester's remedy: Let a standby take all that it can from the log, and let none of its preparations be fatal.
 - Repeats at 953f10fe: 2 of 2; control right 2 of 2
+- Fix: The tester's cause was right. A console that takes over has its job's terms from the log. The console also failed to recruit further standbys, since it could not name its own directory. One that cannot enter that directory now works in the job's spool. A `--cluster` that is relative to the directory still needs it.

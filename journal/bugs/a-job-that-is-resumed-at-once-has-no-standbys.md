@@ -1,6 +1,6 @@
 # A detached job that is resumed within 3 s of `suspend` begins with no standbys
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/kept/a-job-that-is-resumed-at-once-has-no-standbys`
 - Rank: 2 (model-labelled)
 - Group: single
@@ -12,3 +12,4 @@
 - The tester's cause: The old job's standbys linger for 3 s, under the same socket name (console/src/daemon.rs:247,351). Each new one takes that for its own job's, reports ready and exits (daemon.rs:153-156) (read).
 - The tester's remedy: Name a standby's socket for the job's id, not for its journal.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
+- Fix: The tester's cause was right. The socket is named for the job's first console, which a resumed job has anew. The job's id would not do, since two clusters on one machine both count from one.

@@ -82,7 +82,12 @@ impl Duty {
     #[allow(unsafe_code)]
     pub fn assume() -> anyhow::Result<Self> {
         let Invocation { environment, directory, input } = codec::read(&mut io::stdin())?;
+        let duty: Self = codec::decode(&input)?;
+        // A job outlives the directory of its start. In the spool, a relative name finds nothing either.
         std::env::set_current_dir(&directory)
+            .or_else(|error| {
+                duty.job.map_or(Err(error), |_| std::env::set_current_dir(&duty.spool))
+            })
             .with_context(|| format!("cannot enter {}", directory.display()))?;
         // A name may begin with `=`, but cannot be set so.
         for (name, value) in
@@ -91,14 +96,14 @@ impl Duty {
             // SAFETY: no thread exists yet when a command starts.
             unsafe { std::env::set_var(name, value) };
         }
-        Ok(codec::decode(&input)?)
+        Ok(duty)
     }
 
     /// Has a node start a console or standby in this process's directory and environment.
     pub async fn assign(&self, client: &Client, node: &(NodeId, String)) -> io::Result<Outcome> {
         let invocation = Invocation {
             environment: std::env::vars_os().collect(),
-            directory: std::env::current_dir()?.into(),
+            directory: std::env::current_dir().unwrap_or_default().into(),
             input: codec::encode(&Self { node: Some(node.clone()), ..self.clone() }),
         };
         let (mut reader, mut writer) =
@@ -160,8 +165,8 @@ impl Daemon {
         let input = File::open(spool::input_path(spool)).context(UNSEEN)?;
         let mut inherited = None;
         if let Some(id) = daemon.duty.job {
-            let post = free_post(&store).context("it cannot look for another standby")?;
             let job = client.job_by_id(id).await?;
+            let post = free_post(&job).context("it cannot look for another standby")?;
             report_ready(id)?;
             let Some(post) = post else { return Ok(None) };
             inherited = tokio::select! {
@@ -350,8 +355,9 @@ impl Daemon {
 }
 
 /// The socket that shows a job's standby on this machine, unless it has one already.
-fn free_post(store: &str) -> io::Result<Option<UnixListener>> {
-    let stem = Stem::new(&format!("standby{store}"));
+fn free_post(job: &Job) -> io::Result<Option<UnixListener>> {
+    // A resumed job has its predecessor's journal, and another cluster's job may have its id.
+    let stem = Stem::new(&format!("standby-{:016x}", job.spec().console.0));
     let listen = || UnixListener::from_std(stem.listen(rand::random())?);
     stem.connect()?.is_none().then(listen).transpose()
 }

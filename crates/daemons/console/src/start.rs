@@ -212,30 +212,30 @@ async fn run(
     };
     let console = Console::start(client, context, files.clone(), served, tenure);
 
-    let sends = SendMode::from(options.sends);
-    let spec = JobSpec {
-        snapshots: options.snapshots,
-        allocation,
-        allowances: options.allowances()?.into(),
-        name: options.name.clone().unwrap_or_else(|| default_name(&programs[0])),
-        console: client.mesh().id(),
-        settings: RankSettings {
-            elastic: options.elastic.is_some(),
-            sends,
-            send_timeout: options.send_timeout,
-            ranks_per_host: options.ranks_per_host,
-            history,
-        },
-        programs,
-    };
-    // `set` may have changed what the options say.
-    let spec = match &resumed {
-        Some(kept) => {
-            let JobSpec { name, console, allocation, .. } = spec;
+    let name = options.name.clone().unwrap_or_else(|| default_name(&programs[0]));
+    let own = client.mesh().id();
+    // Only a new job's options count: `set` may have changed them since, and what they name may be gone.
+    let spec = match (&tenure.inherited, &resumed) {
+        (Some(job), _) => job.spec().clone(),
+        (None, Some(kept)) => {
             let allowances = kept.allowances().clone().into();
-            JobSpec { name, console, allocation, allowances, ..kept.job().spec().clone() }
+            JobSpec { name, console: own, allocation, allowances, ..kept.job().spec().clone() }
         }
-        None => spec,
+        (None, None) => JobSpec {
+            snapshots: options.snapshots,
+            allocation,
+            allowances: options.allowances()?.into(),
+            name,
+            console: own,
+            settings: RankSettings {
+                elastic: options.elastic.is_some(),
+                sends: SendMode::from(options.sends),
+                send_timeout: options.send_timeout,
+                ranks_per_host: options.ranks_per_host,
+                history,
+            },
+            programs,
+        },
     };
     let (custodian, calls) = Custodian::new(client, tenure, invocation, resumed);
     // A daemon that is told to end does so, and a standby takes over.

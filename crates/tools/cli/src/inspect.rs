@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use causeway_fleet::Fleets;
-use causeway_membership::{Token, Verdict};
+use causeway_membership::{Ending, Token, Verdict};
 use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
 use causeway_resize::{PENDING, REFUSED};
@@ -166,7 +166,7 @@ async fn cancel(
     if !force || job.is_closed() || job.shelved().is_empty() {
         client.cancel(job.id()).await?;
     }
-    let job = client.job_by_id(job.id()).await?;
+    let (before, job) = (job.clone(), client.job_by_id(job.id()).await?);
     let kept = job.keeping_advice().map(|advice| format!("had already ended, and is {advice}"));
     let (id, mut watch) = (job.id(), client.watch(job));
     let abandon = async {
@@ -176,9 +176,15 @@ async fn cancel(
         std::future::pending().await
     };
     let closed = tokio::select! {
-        closed = tokio::time::timeout(CANCEL_WAIT, watch.wait_for(|job| job.is_closed())) => closed,
+        closed = tokio::time::timeout(CANCEL_WAIT, watch.wait_for(|job| job.is_closed())) => {
+            closed.map(|found| found.map(|job| job.clone()))
+        }
         never = abandon => never,
     };
+    // A closed job has no nodes, so none hears of this from the log.
+    if closed.iter().flatten().any(|job| job.ending() == Some(Ending::Cancelled)) {
+        causeway_console::ShelvedJob::discard(client.mesh(), &before).await;
+    }
     let silent = closed.iter().flatten().find_map(|job| job.incomplete_nodes());
     let unconfirmed = silent.map(|nodes| {
         format!("is cancelled, but {nodes} stopped answering first, and may still have its ranks")

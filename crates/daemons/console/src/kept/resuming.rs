@@ -140,8 +140,14 @@ impl KeptJob {
     #[allow(unsafe_code)]
     pub fn assume(&self) -> anyhow::Result<&[OsString]> {
         let Invocation { arguments, environment, working_directory, .. } = self.invocation();
-        std::env::set_current_dir(working_directory)
-            .with_context(|| format!("cannot enter {}", working_directory.display()))
+        // With `--wdir`, the job outlives the directory of its start.
+        let is_needed =
+            self.job.spec().programs.iter().any(|it| it.directory == *working_directory);
+        let start = Path::new(working_directory);
+        let directory =
+            if is_needed || start.is_dir() { start } else { self.invocation().journal()? };
+        std::env::set_current_dir(directory)
+            .with_context(|| format!("cannot enter {}", directory.display()))
             .with_context(|| refusal(&self.directory.path))?;
         // A name may begin with `=`, but cannot be set so.
         let is_plain = |name: &OsString| !name.as_encoded_bytes().contains(&b'=');

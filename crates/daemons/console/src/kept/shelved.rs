@@ -72,6 +72,11 @@ impl ShelvedJob {
         Ok((!is_gathered(name, &journal)).then(|| Self { journal, place: name.clone(), chosen }))
     }
 
+    /// Frees the nodes' disks of a job that has been cancelled since this version. A silent node keeps its images.
+    pub async fn discard(mesh: &Mesh, job: &Job) {
+        images::clear_shelves(mesh, job, job.shelved()).await;
+    }
+
     /// A failure changes nothing.
     pub async fn gather(&self, client: &Client) -> anyhow::Result<()> {
         self.try_to_gather(client).await.with_context(|| super::resuming::refusal(&self.journal))

@@ -112,7 +112,7 @@ impl Temporary {
             return false;
         }
         let sent = async {
-            let setting = self.patiently(host.node, self.setup.setting()).await?;
+            let setting = self.await_console(host.node, self.setup.setting()).await?;
             let setting = setting.map_err(|error| Refusal::Failed(format!("{error:#}")))?;
             if instances.is_empty() {
                 self.tell_of_stand_ins(setting, here).await?;
@@ -158,7 +158,7 @@ impl Temporary {
     pub(super) async fn say_kept(&self, text: String, is_loss: bool) {
         tracing::warn!("{text}");
         let (node, news) = (self.scope.node.follower.node(), ToTable::Kept { text, is_loss });
-        let _ = self.patiently(node, self.ask_table::<()>(&news)).await;
+        let _ = self.await_console(node, self.ask_table::<()>(&news)).await;
     }
 
     /// For ranks that began here, in directories that a job script would not find.
@@ -257,7 +257,7 @@ impl Temporary {
             let names = all.keys().filter_map(|path| journal.name_here(origin, path));
             let question = ToTable::Outdated(names.collect());
             let outdated: Vec<TemporaryName> =
-                self.patiently(node, self.ask_table(&question)).await?;
+                self.await_console(node, self.ask_table(&question)).await?;
             outdated.iter().for_each(|name| _ = all.remove(name.path()));
         }
         Ok(all)
@@ -280,6 +280,21 @@ impl Temporary {
         let answer =
             self.patiently(origin.node, self.ask_while_there(origin.node, question)).await?;
         answer.unwrap_or(Err(Refusal::Homeless))
+    }
+
+    /// As [`Self::patiently`], but not for a console that the log has given up.
+    async fn await_console<T>(
+        &self,
+        node: NodeId,
+        work: impl Future<Output = T>,
+    ) -> Result<T, Refusal> {
+        tokio::select! {
+            biased;
+            outcome = self.patiently(node, work) => outcome,
+            _ = self.scope.replica_when(Job::has_lost_console) => {
+                Err(Refusal::Failed("the job has lost its console".into()))
+            }
+        }
     }
 
     /// Waits for what needs home and this node.
