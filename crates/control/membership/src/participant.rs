@@ -64,6 +64,8 @@ pub struct Facts<'a> {
     pub incarnation: Incarnation,
     /// Whether an earlier life of the agent was to start the job's founders, and is known not to have.
     pub inherits_founders: bool,
+    /// Whether `processes` is known to have each of the attempt's joiners that an earlier life has started.
+    pub inherits_joiners: bool,
     pub processes: &'a [Process],
     /// The move that this life of the agent works on.
     pub moving: Option<(AttemptId, &'a MoveStep)>,
@@ -192,7 +194,7 @@ impl Reviewer<'_> {
             };
         }
         for seat in self.seats_here(job.joiners()) {
-            self.review_joiner(attempt, seat, restarted);
+            self.review_joiner(attempt, seat, restarted && !self.facts.inherits_joiners);
         }
         if attempt.needs_barrier() {
             for seat in self.seats_here(job.map().seats()).filter(|seat| seat.world == WorldId(0)) {

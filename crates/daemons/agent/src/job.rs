@@ -241,6 +241,7 @@ impl LocalJob {
             incarnation: self.scope.node.follower.incarnation(),
             inherits_founders: (job.founding_agent(self.scope.node.follower.node()))
                 .is_some_and(|life| self.scope.node.starts.is_unstarted(self.scope.id, life)),
+            inherits_joiners: self.keepers.knows_all_joiners(job),
             processes: &known,
             moving: moving.as_ref().map(|(attempt, step)| (*attempt, step)),
             unwritten,

@@ -34,6 +34,11 @@ impl Starts {
         self.lives.borrow().iter().any(|&(life, highest)| life == since && highest < Some(job))
     }
 
+    /// Whether the machine has run, and the state directory has lasted, since this life.
+    pub fn recalls(&self, since: Incarnation) -> bool {
+        self.lives.borrow().iter().any(|&(life, _)| life == since)
+    }
+
     /// Call this before a job's first ranks start.
     pub fn note(&self, job: JobId) {
         if self.lives.borrow().iter().any(|&(_, highest)| highest < Some(job)) {

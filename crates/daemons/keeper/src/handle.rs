@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use tokio::sync::mpsc;
 
-use crate::address::{running_keepers, title};
+use crate::address::{running_keepers, title, unlaunched_mark};
 use crate::protocol::{FromKeeper, Launch, ToKeeper};
 
 /// A keeper without an agent renews its socket four times a second.
@@ -30,7 +30,7 @@ pub struct Keeper {
 impl Keeper {
     /// Starts a keeper that listens at `socket`, by running this program's `keeper` command.
     ///
-    /// The socket's file is the caller's to remove. While it exists, a second start fails.
+    /// The socket's file is the caller's to [remove](Self::remove_socket). While it exists, a second start fails.
     pub fn start(
         socket: &Path,
         launch: Launch,
@@ -39,6 +39,10 @@ impl Keeper {
     ) -> io::Result<Self> {
         let mut command = tokio::process::Command::new("/proc/self/exe");
         command.arg0(title(socket)).arg("keeper").current_dir("/");
+        if !socket.exists() {
+            // Without it, the agent's next life only takes the process for lost.
+            let _ = std::fs::File::create(unlaunched_mark(socket));
+        }
         command.stdin(OwnedFd::from(UnixListener::bind(socket)?));
         // If the agent dies from here on, the keeper finds this connection closed, and does not wait for a launch.
         let connection = std::os::unix::net::UnixStream::connect(socket)?;
@@ -53,6 +57,16 @@ impl Keeper {
         let keeper = Self::over(async { connection }, report);
         keeper.send(ToKeeper::Launch(launch));
         Ok(keeper)
+    }
+
+    /// Whether a keeper that is gone is known never to have started its process.
+    pub fn never_launched(socket: &Path) -> bool {
+        unlaunched_mark(socket).exists()
+    }
+
+    pub fn remove_socket(socket: &Path) {
+        let _ = std::fs::remove_file(socket);
+        let _ = std::fs::remove_file(unlaunched_mark(socket));
     }
 
     /// Connects to a keeper that runs already. The first report is its hello, or that it is gone.

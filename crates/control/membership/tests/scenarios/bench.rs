@@ -232,6 +232,7 @@ impl Bench {
             job,
             Facts {
                 inherits_founders: false,
+                inherits_joiners: false,
                 node,
                 incarnation,
                 processes: &[process],

@@ -101,6 +101,7 @@ fn an_agent_that_a_rollback_does_not_name_restores_nothing() {
         let images = [(ImageId { snapshot, member: MemberId(1) }, Progress::Done)].into();
         let facts = Facts {
             inherits_founders: false,
+            inherits_joiners: false,
             node: node(1).id,
             incarnation,
             processes: &[],

@@ -7,7 +7,7 @@ use crate::job::scope::{RECONNECT_DELAY, Scope};
 use crate::job::terminal::Terminal;
 use crate::state::{Kept, State};
 use causeway_keeper::{FromKeeper, Keeper, Launch, Report, ToKeeper};
-use causeway_membership::{Bookmark, CopyId, Exit};
+use causeway_membership::{Bookmark, CopyId, Exit, Job};
 use causeway_wire::codec;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
@@ -55,9 +55,23 @@ impl Keepers {
 
     pub fn dismiss(&self, copy: CopyId, process: &Process) {
         process.send(ToKeeper::Quit);
-        let _ = std::fs::remove_file(
-            self.scope.node.state.keeper_socket(self.scope.id, Kept::Rank(copy)),
-        );
+        Keeper::remove_socket(&self.socket(copy));
+    }
+
+    fn socket(&self, copy: CopyId) -> std::path::PathBuf {
+        self.scope.node.state.keeper_socket(self.scope.id, Kept::Rank(copy))
+    }
+
+    /// Whether each process that was ever started here for the job's attempt has a keeper's socket to show for it.
+    pub fn knows_all_joiners(&self, job: &Job) -> bool {
+        let node = &self.scope.node;
+        job.attempt_agent(node.follower.node()).is_some_and(|life| node.starts.recalls(life))
+    }
+
+    /// Whether an earlier life of the agent died as it started this copy's keeper, which is gone.
+    fn is_unstarted(&self, copy: CopyId) -> bool {
+        self.processes.table().get(&copy).is_some_and(|process| process.unknown)
+            && Keeper::never_launched(&self.socket(copy))
     }
 
     /// Starts a listed process under a keeper, unless it was killed meanwhile.
@@ -68,7 +82,7 @@ impl Keepers {
         extra: Option<OwnedFd>,
         input_offset: Option<u64>,
     ) {
-        let socket = self.scope.node.state.keeper_socket(self.scope.id, Kept::Rank(copy));
+        let socket = self.socket(copy);
         self.processes.with(copy, |process| {
             if process.has_ended() {
                 return;
@@ -107,7 +121,7 @@ impl Keepers {
         // All that a rank says or prints, and its end, waits for its writes.
         let keeper = Keeper::find_after(
             async move { mount.until_fence_is_known().await },
-            self.scope.node.state.keeper_socket(self.scope.id, Kept::Rank(copy)),
+            self.socket(copy),
             self.listener(copy),
         );
         self.processes.table_mut().insert(copy, Process::found(keeper));
@@ -174,6 +188,11 @@ impl Keepers {
                 return self.processes.hear_sigterms(copy, count);
             }
             Some(FromKeeper::Paused(pause)) => return self.confirm_standing(copy, pause),
+            None if self.is_unstarted(copy) => {
+                Keeper::remove_socket(&self.socket(copy));
+                self.processes.table_mut().remove(&copy);
+                return self.scope.touch();
+            }
             None => self.processes.lose_keeper(copy),
             _ => {}
         }

@@ -271,9 +271,7 @@ impl Mount {
             mount.keeper.send(ToKeeper::Quit);
             mount.fence.fail();
             let _ = std::fs::remove_file(self.scope.node.state.fence(self.scope.id));
-            let _ = std::fs::remove_file(
-                self.scope.node.state.keeper_socket(self.scope.id, Kept::Mount),
-            );
+            Keeper::remove_socket(&self.scope.node.state.keeper_socket(self.scope.id, Kept::Mount));
         }
     }
 

@@ -308,6 +308,7 @@ impl Node {
             job,
             Facts {
                 inherits_founders: false,
+                inherits_joiners: false,
                 node,
                 incarnation,
                 processes: &processes,

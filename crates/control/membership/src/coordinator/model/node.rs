@@ -166,6 +166,7 @@ impl Node {
                 moving,
                 unwritten: false,
                 inherits_founders: false,
+                inherits_joiners: false,
                 images: &self.images,
             },
         );
