@@ -1,0 +1,11 @@
+# A suspended Slurm job fails if its script rotates its log
+
+- Status: open
+- Test: `tests/bugs/accounts/a-suspended-slurm-job-fails-if-its-script-rotates-its-log`
+- Rank: 3 (model-labelled)
+- Group: single
+- Found by: a tester (a model)
+- Promise: A job can outlast its time limit.
+- Shows: A script renames the last allocation's log, and appends to a new one. After a suspension the Slurm job fails, since the log "was emptied". No line is lost, and the job stays kept.
+- Cause: `check_output` in crates/tools/cli/src/batch/record.rs compares only the path and the size, so it takes a new file for the old one emptied (read).
+- Repeats: 3 of 3 on a build that has 0a27e7be; the control is right, and so is 85f2a334.
