@@ -22,3 +22,5 @@ Gaps:
   The wait for the agent also rests on a guessed cause.
 
 `counts-that-differ-hang-a-long-broadcast-with-no-error` is unchanged and open, so it is not judged here.
+
+What has been [made strict again](replaced-tests-made-strict.md) has a page of its own.

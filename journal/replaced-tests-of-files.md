@@ -14,3 +14,5 @@ Scripts that now source `fed.sh` have the feeds that `lab.sh` gave them before.
 | `a-resumed-job-leaves-a-stale-temporary-file-on-its-first-node` | Stricter | It requires the exact result, status 1 for the file that cannot get home, and that file's place |
 | `a-rollback-destroys-an-edit-of-a-temporary-file` | Stricter | The last edit must stay under its own name. The other five must still be kept and announced |
 | `status-answers-done-for-a-pending-shrink-that-was-lost` | Stricter | The old condition stays, and the advised inquiry's status must agree with where the rank is. While the rank is in the cloud, any failure of the inquiry passes, even a usage error |
+
+What has been [made strict again](replaced-tests-made-strict.md) has a page of its own.

@@ -6,17 +6,27 @@ use std::time::{Duration, SystemTime};
 use causeway_harness::{Lab, compile};
 
 fn lab_with_program() -> Lab {
-    let lab = Lab::up("--domain home:1 --domain east:2 --rtt-ms 150 --private-files .");
+    lab_at(150)
+}
+
+fn lab_at(round_trip_ms: u32) -> Lab {
+    let lab = Lab::up(&format!(
+        "--domain home:1 --domain east:2 --rtt-ms {round_trip_ms} --private-files ."
+    ));
     fs::copy(&*compile("tests/files/programs/waits.c"), lab.path("waits")).unwrap();
     lab.write("forcing", &"f".repeat(2 << 20));
     lab
 }
 
 /// Each case makes hundreds of calls. A snapshot would add waits of its own.
-fn waits_seldom(lab: &Lab, case: &str) {
+fn waits_of(lab: &Lab, case: &str) -> u64 {
     let finished =
         lab.run(&format!("--snapshots off --on east:2 -n 2 ./waits {case}")).wait().succeeded();
-    let waits: u64 = finished.stdout.trim().parse().unwrap();
+    finished.stdout.trim().parse().unwrap()
+}
+
+fn waits_seldom(lab: &Lab, case: &str) {
+    let waits = waits_of(lab, case);
     assert!(waits < 40, "it waited {waits} times");
 }
 
@@ -44,6 +54,21 @@ fn a_log_that_stays_open_holds_up_no_message() {
     let lab = lab_with_program();
     waits_seldom(&lab, "steps");
     assert_eq!(lab.read("log.0"), lab.read("log.1"));
+}
+
+/// No lease covers these. Each case has 200 turns, and would reach its bound with one more wait in each.
+#[test]
+fn calls_that_need_home_wait_a_bounded_number_of_times() {
+    let lab = lab_at(10);
+    lab.write("table", "t");
+    for (case, bound) in [("drafts", 1300), ("reread", 600), ("reopened", 400)] {
+        let waits = waits_of(&lab, case);
+        assert!(waits < bound, "{case} waited {waits} times");
+    }
+    for number in 0..200_i32 {
+        let field = fs::read(lab.path(format!("field.{number}.1"))).ok();
+        assert_eq!(field, (number % 2 == 0).then(|| number.to_le_bytes().into()));
+    }
 }
 
 #[test]

@@ -55,6 +55,19 @@ def invent(*lines: str) -> Forgery:
     return forge
 
 
+def fail_after_a_strike(cause: str, status: int) -> Forgery:
+    """A rank exits with 9, and a node is struck as the job ends."""
+
+    def forge(record: Record) -> None:
+        invent("obeying exit")(record)
+        record.account["faults"].append({"kind": "kill", "hosts": ["east-0"], "began": 0, "lethal": True})
+        record.stderr.append(f"causeway: job j failed: rank 4 (m4) on east-0 exited with status 9{cause}")
+        record.account["status"] = status
+        record.account["epochs"] = record.account["epochs"][:1]
+
+    return forge
+
+
 def repeat(kind: str) -> Forgery:
     return lambda record: record.entries.append(first(record, kind))
 
@@ -331,6 +344,8 @@ OF_A_DRAWN_JOB: Forgeries = [
     (endings.the_exit_status_is_true, lambda record: record.account.update(status=1)),
     (endings.the_exit_status_is_true, drop("finalised")),
     (endings.the_exit_status_is_true, invent("obeying crash")),
+    (endings.the_exit_status_is_true, fail_after_a_strike("", 1)),
+    (endings.the_exit_status_is_true, fail_after_a_strike("; what ranks last wrote on east-0 may be missing", 9)),
     (endings.a_death_is_known_in_time, lose_a_node_unnoticed),
     (endings.the_dead_are_fenced, hear_from_the_dead),
 ]

@@ -45,11 +45,19 @@ class Plan:
     snapshots: str = "off"
     loses_nodes: bool = False
     plays_scenes: bool = False
+    is_steered_by_files: bool = True
 
     @property
     def has_input(self) -> bool:
         """Rank 0 can leave only a job that has none."""
         return not (self.is_elastic and "hand-over" in self.features)
+
+    def without_feeds(self) -> "Plan":
+        """A new file would be a changed input, which rightly stops a replay. So a signal ends a job that has one."""
+        if not self.loses_nodes:
+            return self
+        ending = "cancel" if self.ending == "cancel" else "finish"
+        return replace(self, is_steered_by_files=False, murmurs=False, ending=ending)
 
     @staticmethod
     def draw(draws: random.Random, extras: random.Random, nodes_each: int) -> "Plan":
@@ -309,13 +317,14 @@ class Job:
             threading.Timer(draws.uniform(0, 0.4), self.run.send_signal, [signal.SIGUSR1]).start()
             self.resize("move", f"0:{target}", expected=None if "spawn" in self.plan.features else DONE)
             self.wait_for_steps()
-            (self.logs / "linger").touch()
+            if self.plan.is_steered_by_files:
+                (self.logs / "linger").touch()
             time.sleep(1)
             outcome = None if "spawn" in self.plan.features else REFUSED
             way = draws.choice([[], ["--one-way"]])
             with self.faults.cutting(target, way):
                 self.resize("move", "0:home", expected=outcome)
-            (self.logs / "linger").unlink()
+            (self.logs / "linger").unlink(missing_ok=True)
             self.settle()
         if self.plan.is_elastic and not self.has_ended():
             self.resize("join", "east:2", expected=DONE)
@@ -359,7 +368,10 @@ class Job:
                     # After a resize the registrars forget what they can. The job's status must outlast that.
                     wait(last)
                     self.resize("join", "home:1")
-            self.order("finish")
+            if self.plan.is_steered_by_files:
+                self.order("finish")
+            else:
+                self.run.send_signal(signal.SIGUSR2)
         for trouble in last:
             trouble.result()
         eventually("run exits", self.has_ended)

@@ -191,6 +191,18 @@ fn a_mapping_that_is_made_writable_after_a_snapshot_goes_back() {
 }
 
 #[test]
+fn stores_through_a_mapping_that_is_no_feed_stop_the_rollback_and_stay() {
+    let world = World::start("home-0,home-1", 2, "unprotects");
+    world.lab.causeway("snapshot j").succeeded();
+    world.look();
+    let table = world.lab.read("table");
+    world.lab.kill("home-0");
+    let stopped = world.job.wait().said("as through a mapping");
+    assert_eq!(stopped.code, 75, "{stopped}");
+    assert_eq!(world.lab.read("table"), table);
+}
+
+#[test]
 fn a_watched_rank_seldom_wakes_its_keeper_for_a_stat() {
     let world = World::start("home-0,home-1", 2, "polls");
     world.lab.causeway("snapshot j").succeeded();

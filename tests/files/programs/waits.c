@@ -4,6 +4,7 @@
 #include <mpi.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 #include <time.h>
@@ -81,6 +82,41 @@ static void steps(void) {
     }
 }
 
+/* Each file is made with `O_EXCL` and renamed. After a message all are read, and half removed. */
+static void drafts(void) {
+    char name[32], draft[32];
+    for (int number = 0; number < COUNT; number++) {
+        sprintf(name, "field.%d.%d", number, rank), sprintf(draft, "draft.%04d.%d", number, rank);
+        FILE *file = fopen(draft, "wx");
+        REQUIRE(fwrite(&number, sizeof number, 1, file) == 1 && fclose(file) == 0 && rename(draft, name) == 0);
+    }
+    meet();
+    for (int number = 0, found; number < COUNT; number++) {
+        sprintf(name, "field.%d.%d", number, rank);
+        FILE *file = fopen(name, "r");
+        REQUIRE(fread(&found, sizeof found, 1, file) == 1 && found == number && fclose(file) == 0);
+        if (number % 2) REQUIRE(unlink(name) == 0 && access(name, F_OK) == -1);
+    }
+}
+
+/* Each step reads its forcing, which stays open, and a mapped table, and exchanges messages. */
+static void reread(void) {
+    char byte;
+    int forcing = open("forcing", O_RDWR);
+    volatile char *table = mmap(NULL, 1, PROT_READ, MAP_SHARED, open("table", O_RDONLY), 0);
+    for (int step = 0; step < COUNT; step++, meet())
+        REQUIRE(pread(forcing, &byte, 1, step) == 1 && byte == 'f' && *table == 't');
+}
+
+/* Each step opens its forcing, reads the next record, and exchanges messages. */
+static void reopened(void) {
+    char byte;
+    for (long step = 0; step < COUNT; step++, meet()) {
+        int forcing = open("forcing", O_RDONLY);
+        REQUIRE(pread(forcing, &byte, 1, step << 12) == 1 && byte == 'f' && close(forcing) == 0);
+    }
+}
+
 /* The others take steps until their logs are leased. Rank 0 then looks at one, when the test gives it a line. */
 static void onlooker(void) {
     struct stat status;
@@ -153,7 +189,7 @@ int main(int argc, char **argv) {
 #define CASE(name) {#name, name}
     struct { const char *name; void (*run)(void); } cases[] = {CASE(small_files), CASE(records), CASE(steps), CASE(onlooker),
         CASE(outsider), CASE(replaced), CASE(eager), CASE(since_start),
-        CASE(overwritten)};
+        CASE(overwritten), CASE(drafts), CASE(reread), CASE(reopened)};
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);

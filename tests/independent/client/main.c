@@ -1,8 +1,8 @@
 /* client FOLDER BYTES_MAX [hand-over] [collect] [ping-pong] [halo] [parts] [thread] [window] [spawn] [baton] [notes]
  *        [trees] [forcing]
  *
- * Logs to FOLDER, and steps until the file FOLDER/order says how to end. A step that meets an error is given up,
- * and the next barrier begins a new one. */
+ * Logs to FOLDER, and steps until the file FOLDER/order says how to end, or SIGUSR2 says to finish. A step that meets
+ * an error is given up, and the next barrier begins a new one. */
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -18,7 +18,7 @@ enum { SILENCE_SCENE = 6, BUFFERED_SCENE, BACKLOG_SCENE };
 
 struct world world;
 static char **words;
-static volatile sig_atomic_t signals;
+static volatile sig_atomic_t signals, is_to_finish;
 
 static int has(const char *option) {
     for (char **word = words; *word; word++)
@@ -43,6 +43,8 @@ static int named_scene(void) {
 
 static void count_signal(int number) { signals += number == SIGUSR1; }
 
+static void finish_soon(int number) { is_to_finish = 1; }
+
 static void record_exit(void) {
     record_open_receives();
     record("exit %d", signals);
@@ -51,6 +53,7 @@ static void record_exit(void) {
 /* Says whether all are to finish. Any other order is for the last rank alone. */
 static int obey_order(void) {
     char path[4096], order[32] = "";
+    if (is_to_finish) return 1;
     snprintf(path, sizeof path, "%s/order", words[1]);
     FILE *file = fopen(path, "r");
     if (!file) return 0;
@@ -168,6 +171,7 @@ int main(int count, char **arguments) {
     MPI_Comm parent;
     words = arguments;
     signal(SIGUSR1, count_signal);
+    signal(SIGUSR2, finish_soon);
     open_log(words[1]);
     int level;
     MPI_Init_thread(&count, &arguments, has("thread") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &level);

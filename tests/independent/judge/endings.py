@@ -1,5 +1,6 @@
 """Promise 7: deaths, exit statuses, time limits and hangs."""
 
+import re
 from collections.abc import Iterator
 from errno import EROFS
 
@@ -10,6 +11,7 @@ from .messages import ledger
 
 DEATH_KNOWN_SECONDS = 20
 STATUSES = {"abort": 7, "crash": 139, "kill": 137, "exit": 9, "vanish": 1}
+LOSS = re.compile(r" on (\S+) (?:was lost with its node|is gone)| on ([^;]+) may be missing")
 
 
 def nothing_hangs(facts: Facts) -> Iterator[str]:
@@ -68,13 +70,15 @@ def the_exit_status_is_true(facts: Facts) -> Iterator[str]:
     has_lost_dismissed = is_named and any(facts.departure(it) != "failure" for it in named & set(facts.departures))
     if has_lost_dismissed:
         allowed |= {1, 137}
-    # A lost node outranks the program's own status.
-    if is_named and order and 0 not in allowed:
-        allowed |= {1}
-    if status not in allowed and not facts.account["hang"]:
-        yield f"run exited with {status}, not {allowed}: {facts.record.stderr[-3:]}"
     has_finished = status == 0 or (status == 1 and is_reported and allowed == {1} and not order)
     has_finished |= has_lost_dismissed and is_elastic and 0 in allowed and not last_nodes <= struck
+    # A lost node outranks a rank's own code or signal. Only a cancel outranks it.
+    failures = "; ".join(line for line in facts.record.stderr if " failed: " in line)
+    lost = {node for found in LOSS.findall(failures) for node in "".join(found).split(", ")}
+    if lost & struck and allowed != {0}:
+        allowed = allowed & {143} if "it was cancelled" in failures else {1} if order else allowed & {1}
+    if status not in allowed and not facts.account["hang"]:
+        yield f"run exited with {status}, not {allowed}: {facts.record.stderr[-3:]}"
     for client, member in facts.members.items():
         if has_finished and client not in facts.finalised and member not in facts.departures:
             yield f"run exited with {status}, but {facts.logs[client][-1]}"

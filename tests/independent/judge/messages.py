@@ -15,8 +15,9 @@ UNSEEN_TIME_OUT = re.compile(r"member (m\d+): .*the send to member (m\d+) timed 
 UNKNOWN = re.compile(r"with tag (\d+)")
 LEAVER = re.compile(r"(m\d+) (?:left the job|both left)")
 PARTITIONED = -2
-# What a client can have matched without having written it down: four open receives, and one that it waits in.
-UNRECORDED_RECEIPTS = 5
+OPEN_RECEIVES = 4
+# What a client can have matched without having written it down: its open receives, and one that it waits in.
+UNRECORDED_RECEIPTS = OPEN_RECEIVES + 1
 # How long after a fault's repair its hosts may still be silent.
 REDIAL_SECONDS = 10
 
@@ -277,10 +278,14 @@ def a_receive_fails_only_for_cause(facts: Facts) -> Iterator[str]:
 
 def a_synchronous_send_waits_for_its_receive(facts: Facts) -> Iterator[str]:
     matched_by_a_leaver = {(entry.values[0], entry.values[2]) for entry in facts.of["held"]}
+    # A leaver lists what its open receives hold as it exits, so one that was killed has not.
+    killed, unlisted = facts.leavers - {entry.client for entry in facts.of["exit"]}, Counter[int]()
     for tag, message in ledger(facts).items():
         is_complete = message.is_synchronous and message.completion and not message.error
         if is_complete and message.returns and (tag, message.digest) not in matched_by_a_leaver:
-            yield f"{message.completion}, but {message.returns}"
+            unlisted[message.receiver] += 1
+            if unlisted[message.receiver] > OPEN_RECEIVES * (message.receiver in killed):
+                yield f"{message.completion}, but {message.returns}"
 
 
 def sends_into_cuts(facts: Facts) -> Iterator[tuple[Message, float]]:
