@@ -73,6 +73,8 @@ fn a_changed_answer_stops_a_rollback_unless_it_is_a_feeds() {
         ("./tool | !cp /bin/false tool", "tool", "tool"),
         // `cat` calls `fstat`, and so learns the file's times.
         ("cat day | !cp day new; mv new day", "day", "day"),
+        ("cat day | !cp -l day 2", "day", "day"),
+        ("cat day | !echo tuesday > day; echo monday > day", "day", "day"),
         ("stat - 0>>day | !echo friday >> day", "day", "day"),
         ("stat 1 | !chmod 700 1", "1", "1"),
         ("stat day | !chmod 600 day | echo 1 >> day", "day", "day"),

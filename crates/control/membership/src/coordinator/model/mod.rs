@@ -102,7 +102,12 @@ impl State {
             Event::Protect(event) => self.judge_protection(event, &job),
             Event::Lost(nodes) => self.ghost.lost.extend(nodes),
             Event::Settle { .. } | Event::SettleAndForget { .. } => {
-                self.ghost.is_thinned |= !self.job().departing_holders().is_empty();
+                if let Some(snapshot) = job.safe_snapshot()
+                    && !self.job().departing_holders().is_empty()
+                {
+                    let is_sole = |&holder: &NodeId| !snapshot.survives(|node| node == holder);
+                    self.ghost.sole_holders.extend(snapshot.holders().filter(is_sole));
+                }
                 self.ghost.judge_done(&self.log[self.log.len() - 1].0, &job, &self.nodes);
             }
             _ => {}
@@ -266,6 +271,11 @@ impl Model for Protocol {
         );
         let is_protected = before.faults == 0 && before.job().safe_snapshot().is_some();
         state.ghost.is_excused |= is_fault && (!is_protected || matches!(step, Step::Kill(..)));
+        if let Step::Lose(at) | Step::LosePower(at) = step
+            && is_protected
+        {
+            state.ghost.wiped.insert(before.nodes[at].id);
+        }
         match step {
             Step::Ask => state.ask(self.script[state.asked])?,
             Step::Log(event) | Step::Misjudge(event) => state.append(&event)?,
@@ -329,7 +339,7 @@ impl Model for Protocol {
                     let is_long =
                         model.script.iter().any(|ask| matches!(ask, Ask::MoveBySnapshot(_)));
                     state.ghost.is_excused
-                        || is_long && state.ghost.is_thinned && state.faults > 0
+                        || is_long && !state.ghost.sole_holders.is_disjoint(&state.ghost.wiped)
                         || state.job().exit_code() == 0
                 },
             ),

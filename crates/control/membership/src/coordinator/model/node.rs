@@ -41,8 +41,10 @@ pub struct Ghost {
     pub images: Images,
     /// Whether there has been a fault that the job need not outlive.
     pub is_excused: bool,
-    /// Whether a move has let holders go. The snapshot that a real leader takes first is not modelled.
-    pub is_thinned: bool,
+    /// Those that a move has left with an image's only copy. The snapshot that a real leader takes first is not modelled.
+    pub sole_holders: BTreeSet<NodeId>,
+    /// The nodes whose disks a fault has taken.
+    pub wiped: BTreeSet<NodeId>,
     pub broken: Option<&'static str>,
 }
 
