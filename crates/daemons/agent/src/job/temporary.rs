@@ -20,7 +20,7 @@ use causeway_membership::{CopyId, Job, KEPT_STATUS};
 use causeway_temporary::{
     AgentPlan, COMMON, Census, Closing, Directories, Instances, Journal, Ledger,
 };
-use causeway_wire::{AttemptId, MemberId};
+use causeway_wire::{AttemptId, MemberId, NodeId};
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared};
 use rustix::fs::{Mode, OFlags};
@@ -271,8 +271,13 @@ impl Temporary {
     /// While the job runs elsewhere, a rollback may yet need the records, and other nodes may share them.
     pub fn discard_journal(&self) {
         self.claim_log().discard();
+        let node = self.scope.node.follower.node();
         // A rollback may take a finished job back.
-        let is_over = |job: &Arc<Job>| job.ending().is_some() && !self.scope.is_abandoned();
+        let is_over = |job: &Arc<Job>| {
+            job.ending().is_some()
+                && !self.scope.is_abandoned()
+                && !is_released_before_deliveries(job, node)
+        };
         if let Some((setting, job)) =
             self.setup.known_setting().zip(self.scope.known_replica().filter(is_over))
         {
@@ -282,11 +287,20 @@ impl Temporary {
                     .then(|| self.idle_since.get().unwrap_or_else(SystemTime::now)),
                 timeline: job.timeline().0,
                 delivered: self.deliveries.confirmed_hosts(),
-                elsewhere: deliveries::members_elsewhere(&job, self.scope.node.follower.node()),
+                elsewhere: deliveries::members_elsewhere(&job, node),
             };
             spawn_blocking(move || journal.discard(&closing));
         }
     }
+}
+
+/// Whether a leave has released the node from a finishing job, in which ranks that began there have yet to end.
+fn is_released_before_deliveries(job: &Job, node: NodeId) -> bool {
+    let stayers = job.map().seats();
+    let is_released = stayers.iter().all(|seat| seat.node != node)
+        && (job.leavers().any(|it| it.seat.node == node) || !job.hosts().contains(&node));
+    let is_finishing = !job.is_doomed();
+    is_released && is_finishing && stayers.iter().any(|seat| seat.host.node == node)
 }
 
 fn ledgers(pids: &[(CopyId, u32)]) -> Vec<(u32, Ledger)> {
