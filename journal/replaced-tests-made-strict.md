@@ -42,6 +42,7 @@ A leaver with no record of its exit is now allowed as many such messages as it h
 | `open-overflows-a-small-threads-stack` | Stricter | Less stack, and more calls |
 | The rollbacks' `job.rs` and `outsiders.rs` | Stricter | The old seeds draw as before, and 20 are new |
 | `a-dropped-ssh-session...`, `a-cut-makes-a-python-leaver-drop...` | As strict | A wait that must end, and a variable of the set-up |
+| `a_spawn_outlives_the_node_that_was_to_start_its_children` | As strict, with its new twin | It no longer demands a rollback, which a slow spawn rightly avoids. The twin does |
 | `phases.rs` and `endings.py`, a killed leaver | Weaker | The old demand for 0 was the bug. Both now accept a failure that names the leaver, but neither demands it. Only the bug's script does |
 
 ## Are these bugs?
