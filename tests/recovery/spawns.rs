@@ -19,9 +19,9 @@ struct Brood<'a> {
 impl<'a> Brood<'a> {
     fn start(lab: &'a Lab) -> Self {
         fs::create_dir(lab.path("out")).unwrap();
-        let options =
-            "--name job --history history --snapshots 1000 --feed out/turn-1 --feed out/turn-2";
-        let job = lab.run(&format!("{options} {PLACES} {} out", compile(PROGRAM)));
+        let options = "--name job --history history --snapshots 1000";
+        let feeds = "--feed out/turn-1 --feed out/turn-2 --feed out/hold";
+        let job = lab.run(&format!("{options} {feeds} {PLACES} {} out", compile(PROGRAM)));
         job.wait_for("step ");
         lab.causeway("snapshot job").succeeded();
         Self { lab, job, worlds: 1 }
@@ -49,11 +49,17 @@ impl<'a> Brood<'a> {
         seats.filter(|seat| seat.domain == "east").map(|seat| seat.node).collect()
     }
 
-    /// Ends the job after a rollback, and requires the output and files of an undisturbed run.
+    /// The node that gets the next child at home, unless it is silent by then.
+    fn idle_node_at_home(&self) -> String {
+        let used = self.lab.seats("job");
+        let mut nodes = (0..3).map(|number| format!("home-{number}"));
+        nodes.find(|node| used.iter().all(|seat| seat.node != *node)).unwrap()
+    }
+
+    /// Ends the job, and requires the output and files of an undisturbed run.
     #[track_caller]
     fn finish(self) {
         let lab = self.lab;
-        self.job.wait_for("the job runs again");
         self.wait_for_children();
         lab.write("out/stop", "");
         let ending = self.job.wait().succeeded();
@@ -93,17 +99,30 @@ fn a_rollback_goes_back_over_spawns_and_ends_of_worlds() {
     brood.job.wait_until("two worlds have left", || brood.count_epochs("leave") == 2);
     [first_childs, parents].iter().for_each(|node| lab.kill(node));
     brood.job.wait_until("two spawns are repeated", || brood.count_epochs("spawn") >= 5);
+    brood.job.wait_for("the job runs again");
     brood.finish();
 }
 
+/// A prompt spawn counts on the node, and is rolled back. A slow one finds it silent, and goes elsewhere.
 #[test]
 fn a_spawn_outlives_the_node_that_was_to_start_its_children() {
     let lab = lab();
     let mut brood = Brood::start(&lab);
-    let used = lab.seats("job");
-    let mut nodes = (0..3).map(|number| format!("home-{number}"));
-    let idle = nodes.find(|node| used.iter().all(|seat| seat.node != *node)).unwrap();
-    lab.pause(&idle);
+    lab.pause(&brood.idle_node_at_home());
     brood.turn();
+    brood.finish();
+}
+
+#[test]
+fn a_spawn_is_rolled_back_if_a_node_is_lost_while_its_child_starts() {
+    let lab = lab();
+    let mut brood = Brood::start(&lab);
+    let node = brood.idle_node_at_home();
+    lab.write("out/hold", "");
+    brood.turn();
+    brood.job.wait_until("a child is on the node", || lab.signal_named(&node, "brood", "0"));
+    lab.pause(&node);
+    fs::remove_file(lab.path("out/hold")).unwrap();
+    brood.job.wait_for("the job runs again");
     brood.finish();
 }

@@ -4,7 +4,7 @@
  * parents'. Whenever the file DIRECTORY/turn-N exists, the Nth world finishes and the next is spawned.
  * Every process appends its steps to a file of its own, and every child prints a line at each end of its
  * life. DIRECTORY/turns lists the steps of the turns, so that a run with STEPS can repeat them.
- * Without STEPS it runs until DIRECTORY/stop exists. */
+ * Without STEPS it runs until DIRECTORY/stop exists. Children do not enter MPI while DIRECTORY/hold exists. */
 #include <mpi.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -86,9 +86,10 @@ static void be_parent(char *program, int rank, long steps) {
 int main(int argc, char **argv) {
   MPI_Comm parents;
   int rank;
+  directory = argv[1];
+  while (argc > 2 && exists("hold", 0)) usleep(10000);
   MPI_Init(&argc, &argv);
   setvbuf(stdout, NULL, _IOLBF, 0);
-  directory = argv[1];
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_get_parent(&parents);
   if (parents == MPI_COMM_NULL)
