@@ -9,4 +9,4 @@
 - Shows: A delete function on `MPI_COMM_SELF` calls `MPI_Allreduce`. The program's handler gets the error and aborts, and the job gives 7. With the default handler it gives 0.
 - Cause: Only `ending::fail`, behind the fatal handler, cuts a part short. `end_if_bystander` covers every handler, but only in other threads (read).
 - Repeats: 3 of 3 at 85f2a334; the control is right. It shows at 953f10fe too.
-- Fix: In the clean-up's thread an error of leaving does not reach a handler of the program's. `MPI_ERRORS_RETURN` still returns it: files have that by default, and the code after a failed close may save more. So code that checks the result and aborts still ends the job.
+- Fix: In the clean-up's thread a handler that calls `MPI_Abort` for an error of leaving ends only that part. `MPI_ERRORS_RETURN` still returns it: files have that by default, and the code after a failed close may save more. So code that checks the result and aborts still ends the job.

@@ -7,7 +7,7 @@ use causeway_wire::{Epoch, NodeId, WorldId};
 use serde::{Deserialize, Serialize};
 
 use crate::ending::DEATHS_NAMED_MAX;
-use crate::{Cause, Ending, Exit, Job};
+use crate::{Cause, Ending, Exit, Job, READER};
 
 /// What the log knows of a job's last steps. A rollback takes all of it back.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -47,6 +47,15 @@ impl Job {
             || !self.closing.incomplete.is_empty()
             || self.deaths().any(|death| !death.forgiven && is_loss(&death.cause));
         has_lost && !self.began_before_format_8()
+    }
+
+    /// Whether the rank with the job's input has died or left. One whose whole world has finished wanted no more.
+    pub fn goes_on_without_reader(&self) -> bool {
+        let map = self.map();
+        match self.deaths().find(|death| death.member == READER) {
+            Some(death) => death.forgiven,
+            None => map.seat(READER).is_none() && map.world(WorldId(0)).next().is_some(),
+        }
     }
 
     /// Whether only the first world can make up for this epoch's dead. No spawned rank stands in for one of that.

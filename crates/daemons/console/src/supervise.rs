@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use causeway_membership::messages::ConsoleRequest;
-use causeway_membership::{Job, KEPT_STATUS, READER};
+use causeway_membership::{Job, KEPT_STATUS};
 use causeway_membership_driver::{Client, JOB_FORGOTTEN, NoLeader};
 
 use super::book::describe_break;
@@ -48,8 +48,7 @@ pub async fn until_closed(
     let job = loop {
         let job = versions.borrow_and_update().clone();
         console.follow(&job);
-        let has_failed = || job.deaths().any(|death| death.member == READER && !death.forgiven);
-        if has_reader && job.map().seat(READER).is_none() && !has_failed() {
+        if has_reader && job.goes_on_without_reader() {
             has_reader = false;
             warnings::fail_at_any_input(tenure);
         }

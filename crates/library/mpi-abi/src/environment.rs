@@ -1,9 +1,9 @@
-//! Starting and ending, versions, time and memory.
+//! Starting and handler, versions, time and memory.
 
 use std::ffi::c_char;
 use std::sync::Once;
 
-use causeway_mpi::{Result, ending, info, lifecycle, returned, runtime};
+use causeway_mpi::{Result, handler, info, lifecycle, returned, runtime};
 
 use crate::argument::{Comm, Out, items};
 
@@ -55,7 +55,7 @@ calls! {
     }
 
     fn MPI_Abort(_comm: Comm, status: i32) {
-        ending::abort(status, format_args!("the program called MPI_Abort with code {status}"))
+        handler::abort(status)
     }
 
     fn MPI_Initialized(flag: Out<Logical>) {

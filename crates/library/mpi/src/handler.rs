@@ -1,5 +1,6 @@
 //! Error handlers.
 
+use std::cell::Cell;
 use std::sync::{Arc, Mutex};
 
 use crate::communicator::Properties;
@@ -174,13 +175,28 @@ impl Scope {
 pub fn raise(call: &str, error: &Error, object: Option<Scope>) -> i32 {
     ending::end_if_bystander(error.class());
     elastic::note_error(error.class());
-    let scope = match error.scope().cloned().or(object).unwrap_or_else(Scope::unattached).resolved()
-    {
-        // The program's own handler would take the leave for a failure.
-        Scope::Call(..) if ending::cuts_clean_up_short(error.class()) => Scope::Fatal,
-        scope => scope,
-    };
+    let scope = error.scope().cloned().or(object).unwrap_or_else(Scope::unattached).resolved();
     // The standard names this very code, and programs compare with it. The statuses hold the details.
     let is_bare = error.class() == Class::InStatus && !matches!(scope, Scope::Fatal);
-    scope.invoke(if is_bare { Class::InStatus as i32 } else { error.code(call) })
+    let code = if is_bare { Class::InStatus as i32 } else { error.code(call) };
+    if !ending::cuts_clean_up_short(error.class()) || !matches!(scope, Scope::Call(..)) {
+        return scope.invoke(code);
+    }
+    let outer = CODE_OF_LEAVING.replace(Some(code));
+    let code = scope.invoke(code);
+    CODE_OF_LEAVING.set(outer);
+    code
+}
+
+thread_local! {
+    /// The error that a handler of the program's is running for, if the leave alone has caused it.
+    static CODE_OF_LEAVING: Cell<Option<i32>> = const { Cell::new(None) };
+}
+
+/// `MPI_Abort`. A handler that takes the leave for a failure ends only its part of the clean-up, as the fatal one does.
+pub fn abort(status: i32) -> ! {
+    if let Some(code) = CODE_OF_LEAVING.take() {
+        Scope::Fatal.invoke(code);
+    }
+    ending::abort(status, format_args!("the program called MPI_Abort with code {status}"))
 }

@@ -17,6 +17,7 @@ Stage = Callable[[], None]
 TRANSFERS = {0, 1, 17, 18, 19, 20, 40, 295, 296, 326, 327, 328}
 # `open` to `lstat`, `access`, `msync`, `fsync` to `lchown`, `getdents64`, `openat` to `faccessat`, and newer kin.
 FILE_CALLS = {*range(2, 7), 21, 26, *range(74, 95), 217, *range(257, 270), 280, 285, 316, 332}
+OPEN, OPENAT = 2, 257
 
 
 def folder_of(helper: Any) -> str:
@@ -32,13 +33,28 @@ def ticks(helper: Any) -> int:
         return 0
 
 
+def opens_fifo(folder: str, call: "list[str]") -> bool:
+    """That waits for the other end, which may never come."""
+    if int(call[0]) not in (OPEN, OPENAT):
+        return False
+    base, address = (f"fd/{int(call[1], 16)}", call[2]) if int(call[0]) == OPENAT else ("cwd", call[1])
+    if not os.path.lexists(f"{folder}/{base}"):  # It is `AT_FDCWD`.
+        base = "cwd"
+    try:
+        with open(f"{folder}/mem", "rb") as memory:
+            name = os.pread(memory.fileno(), 4096, int(address, 16)).partition(b"\0")[0]
+        return stat.S_ISFIFO(os.stat(os.path.join(folder, base, os.fsdecode(name))).st_mode)
+    except OSError:
+        return False
+
+
 def is_in_file_call(helper: Any) -> bool:
     try:
         with open(f"{folder_of(helper)}/syscall") as line:
             call = line.read().split()
         if int(call[0]) in TRANSFERS:
             return stat.S_ISREG(os.stat(f"{folder_of(helper)}/fd/{int(call[1], 16)}").st_mode)
-        return int(call[0]) in FILE_CALLS
+        return int(call[0]) in FILE_CALLS and not opens_fifo(folder_of(helper), call)
     except (OSError, AttributeError, ValueError):  # It has ended, or it runs.
         return False
 

@@ -23,12 +23,16 @@ const PYTHON_CLEAN_UP: &CStr =
 static AT_EXIT: extern "C" fn() = at_exit;
 
 extern "C" fn at_exit() {
+    let has_left = STAGES_DONE.load(SeqCst) == STAGES.len();
     // A leaver's exit handlers may have written more.
-    if STAGES_DONE.load(SeqCst) == STAGES.len() && !flush_all() {
+    if has_left && !flush_all() {
         note_loss();
         abort::fail_this_exit();
     }
     let _ = std::panic::catch_unwind(lifecycle::at_exit);
+    if has_left {
+        streams::check_fortran_at_close();
+    }
 }
 
 /// What a leaver does before C's `exit`, which knows nothing of other languages. Whatever may write comes
@@ -61,7 +65,7 @@ fn go_on_exiting() -> ! {
 }
 
 fn flush_all() -> bool {
-    file_buffers::flush_all() & streams::flush_fortran() & streams::flush_c()
+    file_buffers::flush_all() & streams::flush_c()
 }
 
 fn note_loss() {

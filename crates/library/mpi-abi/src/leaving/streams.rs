@@ -1,6 +1,6 @@
-//! Flushes a leaver's C streams and Fortran units. `exit` would do that too, but it ignores errors.
+//! Checks the last writes of a leaver's C streams and Fortran units, whose errors `exit` ignores.
 
-use std::ffi::c_void;
+use causeway_endpoint::abort;
 
 unsafe extern "C" {
     fn _IO_list_lock();
@@ -10,6 +10,7 @@ unsafe extern "C" {
     fn __fpending(file: *mut libc::FILE) -> usize;
     fn ftrylockfile(file: *mut libc::FILE) -> i32;
     fn funlockfile(file: *mut libc::FILE);
+    fn on_exit(handler: extern "C" fn(i32, usize), argument: usize) -> i32;
 }
 
 /// Visits the C library's open streams.
@@ -39,16 +40,20 @@ pub fn flush_c() -> bool {
     is_written
 }
 
-/// Says whether no write failed, which gfortran's `FLUSH` shows only in `errno`.
-pub fn flush_fortran() -> bool {
-    type Flush = unsafe extern "C" fn(unit: *const i32);
-    // SAFETY: that is the function's type, no unit means all, and `errno` is the thread's own.
+/// For the end of this library's destructor, which comes before gfortran's. That closes all units, and shows a
+/// failed write only in `errno`. `FLUSH` would wait for ever if the rank has left inside a `WRITE` statement.
+pub fn check_fortran_at_close() {
+    extern "C" fn check(_: i32, _: usize) {
+        if has_disk_failed() {
+            super::note_loss();
+            abort::exit(1);
+        }
+    }
+    // SAFETY: the library is never unloaded, and `errno` is the thread's own.
     unsafe {
-        let flush = libc::dlsym(libc::RTLD_DEFAULT, c"_gfortran_flush_i4".as_ptr());
-        flush.is_null() || {
+        if !libc::dlsym(libc::RTLD_DEFAULT, c"_gfortran_st_write".as_ptr()).is_null() {
+            on_exit(check, 0);
             *libc::__errno_location() = 0;
-            std::mem::transmute::<*mut c_void, Flush>(flush)(std::ptr::null());
-            !has_disk_failed()
         }
     }
 }

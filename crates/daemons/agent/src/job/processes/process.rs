@@ -94,6 +94,12 @@ pub struct Process {
     flushes: VecDeque<oneshot::Sender<u64>>,
 }
 
+/// Whether the user has said that the work of a rank's commands does not matter.
+fn gives_commands_up(job: &Job) -> bool {
+    job.spec().allowances.kill_leftovers
+        || job.ending() == Some(causeway_membership::Ending::Cancelled)
+}
+
 impl Process {
     pub fn new(tag: Tag) -> Self {
         Self { tag, ..Self::default() }
@@ -280,9 +286,7 @@ impl Process {
 
     /// Whether commands were killed whose work its status vouches for.
     pub(super) fn has_lost_commands(&self, job: &Job) -> bool {
-        self.has_killed_leftovers
-            && self.has_exited_in_order()
-            && !job.spec().allowances.kill_leftovers
+        self.has_killed_leftovers && self.has_exited_in_order() && !gives_commands_up(job)
     }
 
     /// Whether it has aborted, and its exit handlers still have time.
@@ -304,7 +308,7 @@ impl Process {
         // No snapshot or shrink can pass a spawned rank that has ended.
         let is_spawned = job.seat(member).is_some_and(|seat| seat.world != WorldId(0));
         let has_crashed = self.ending != Some(Exit::Code(0)) && !self.has_exited_in_order();
-        if job.spec().allowances.kill_leftovers || has_crashed {
+        if gives_commands_up(job) || has_crashed {
             self.send(ToKeeper::Hurry(Haste::Great));
         } else if has_failed || is_leaving || is_interrupted || is_spawned || job.is_doomed() {
             self.send(ToKeeper::Hurry(Haste::Some));
