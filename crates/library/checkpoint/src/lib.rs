@@ -34,6 +34,7 @@ mod parking;
 mod process;
 mod procfs;
 mod protections;
+mod renamed;
 mod replaced;
 mod scheduling;
 mod segments;

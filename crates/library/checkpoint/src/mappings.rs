@@ -5,6 +5,7 @@ pub mod nameless;
 use crate::birth::Inode;
 use crate::list::List;
 use crate::procfs::{DELETED, MEMFD};
+use crate::renamed::new_name;
 use crate::replaced::is_replaced;
 use crate::segments::holdings::{is_named_segment, is_segment};
 use crate::shared::address::RESTORER;
@@ -45,10 +46,12 @@ pub struct Region<'a> {
     /// The same for whether it has pages that no longer show its file.
     pub is_written: bool,
     pub is_shared: bool,
+    /// Its name is not the kernel's, but one that is known to lead to its file.
+    is_renamed: bool,
 }
 
 pub fn each(mut visit: impl FnMut(&Region) -> Result<(), Failure>) -> Result<(), Failure> {
-    each_line(format_args!("/proc/self/maps"), |line| visit(&Region::parse(line)?))
+    each_line(format_args!("/proc/self/maps"), |line| visit(&Region::parse_own(line)?))
 }
 
 /// Where the mappings start that show the same file as the one at this address. No move renumbers them meanwhile.
@@ -93,7 +96,7 @@ pub fn each_with_advice(
         };
         let advice = words(flags).map(bit).sum();
         let is_written = is_swapped || has_own_pages;
-        visit(&Region { advice, is_swapped, is_written, ..Region::parse(heading.bytes())? })
+        visit(&Region { advice, is_swapped, is_written, ..Region::parse_own(heading.bytes())? })
     })
 }
 
@@ -156,6 +159,15 @@ impl Region<'_> {
             is_swapped: false,
             is_written: false,
             is_shared,
+            is_renamed: false,
+        })
+    }
+
+    fn parse_own(line: &[u8]) -> Result<Region<'_>, Failure> {
+        let region = Region::parse(line)?;
+        Ok(match region.is_shared.then(|| new_name(region.inode)).flatten() {
+            Some(name) => Region { name, is_renamed: true, ..region },
+            None => region,
         })
     }
 
@@ -176,7 +188,10 @@ impl Region<'_> {
             Ok(Kind::Segment)
         } else if self.is_shared && may_change {
             Err(failure!("it has shared memory ({shown})"))
-        } else if name == b"[vdso]" || name.ends_with(DELETED) || is_replaced(self.inode) {
+        } else if name == b"[vdso]"
+            || name.ends_with(DELETED)
+            || is_replaced(self.inode) && !self.is_renamed
+        {
             Ok(Kind::Copied)
         } else if name == b"[stack]" || name.is_empty() && self.advice & Mapping::GROWS_DOWN != 0 {
             // Advice splits the stack, and only its top part keeps the name.

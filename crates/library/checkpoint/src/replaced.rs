@@ -10,6 +10,7 @@ use std::sync::Mutex;
 use crate::birth::Inode;
 use crate::list::List;
 use crate::mappings::{self, Kind};
+use crate::renamed;
 use crate::shared::async_syscall::AsyncSyscall;
 use crate::shared::sys;
 use crate::shared::text::Failure;
@@ -29,6 +30,7 @@ pub fn is_replaced(inode: Inode) -> bool {
 /// Looks up the name of every mapped file. One that goes later is caught by the restorer.
 pub fn review() -> Result<(), Failure> {
     REPLACED.lock().unwrap().clear();
+    let searches = renamed::withdraw();
     let (mut files, mut shipped) = (Vec::new(), Vec::new());
     mappings::each(|region| {
         if let (Ok(Kind::File { .. }), Ok(name)) = (region.classify(), CString::new(region.name)) {
@@ -56,7 +58,7 @@ pub fn review() -> Result<(), Failure> {
             REPLACED.lock().unwrap().push(*inode);
         }
     }
-    Ok(())
+    renamed::review(&searches)
 }
 
 /// The file that each name leads to. A zero follows each. This uses no heap.

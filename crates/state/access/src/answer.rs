@@ -66,6 +66,13 @@ fn agree<T: PartialEq>(one: Option<T>, other: Option<T>) -> Option<bool> {
     Some(one? == other?)
 }
 
+impl Answer {
+    /// Whether the two tell of files that different hosts have on their own disks.
+    pub fn has_other_host_than(&self, other: &Self) -> bool {
+        matches!((self, other), (Self::File(one), Self::File(other)) if agree(one.host, other.host) == Some(false))
+    }
+}
+
 impl Version {
     pub fn has_stamp_of(&self, other: &Self) -> bool {
         (self.size, self.modified) == (other.size, other.modified)

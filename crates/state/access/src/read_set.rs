@@ -62,6 +62,9 @@ pub trait Records {
 
     fn mark_unsteady(&mut self, name: &Path) -> Result<(), Self::Error>;
 
+    /// Says that two hosts have different files under a name, each on its own disk.
+    fn mark_uneven(&mut self, name: &Path) -> Result<(), Self::Error>;
+
     /// Says whether the job has found a name of the write set free since it last put a file there.
     fn set_missed(&mut self, name: &Path, is_missed: bool) -> Result<(), Self::Error>;
 
@@ -119,7 +122,13 @@ pub trait Records {
             other => other,
         };
         let first = self.offer_answer(name, question, answer)?;
-        if question.is_same(&first, &answer) { Ok(()) } else { self.mark_unsteady(name) }
+        if question.is_same(&first, &answer) {
+            Ok(())
+        } else if first.has_other_host_than(&answer) {
+            self.mark_uneven(name)
+        } else {
+            self.mark_unsteady(name)
+        }
     }
 
     /// The job has been told something else than the name gives `now`, by a cache or a moment ago.
@@ -170,6 +179,7 @@ pub trait Records {
         for name in &later.unsteady {
             self.mark_unsteady(name)?;
         }
+        later.uneven.iter().try_for_each(|name| self.mark_uneven(name))?;
         for (name, &original) in &later.originals {
             self.note_change(name, original)?;
             self.set_missed(name, later.missed.contains(name))?;
@@ -185,6 +195,8 @@ pub struct ReadSet {
     pub answers: BTreeMap<(PathBuf, Question), Answer>,
     pub listings: BTreeMap<PathBuf, Listing>,
     pub unsteady: BTreeSet<PathBuf>,
+    /// Hosts disagree about these. The caller knows where they may.
+    pub uneven: BTreeSet<PathBuf>,
     /// Only the ledgers tell whether the job has freed these itself.
     pub missed: BTreeSet<PathBuf>,
     pub originals: BTreeMap<PathBuf, Original>,
@@ -338,6 +350,11 @@ impl Records for ReadSet {
 
     fn mark_unsteady(&mut self, name: &Path) -> Result<(), Infallible> {
         self.unsteady.insert(name.into());
+        Ok(())
+    }
+
+    fn mark_uneven(&mut self, name: &Path) -> Result<(), Infallible> {
+        self.uneven.insert(name.into());
         Ok(())
     }
 

@@ -24,7 +24,7 @@ pub use self::own_names::ModeChange;
 pub use self::relay::{Relay, RelayedNote};
 use self::restored::Restored;
 pub use self::walk::walk;
-use crate::places::Places;
+use crate::places::{Places, is_software};
 use crate::retrieval::Pins;
 use crate::rollback::Rollback;
 
@@ -49,6 +49,9 @@ pub fn changed(
     for since @ Rollback { past, store, .. } in rollbacks {
         let restored = Restored::survey(past, store, &Pins::of(places), &roots)?;
         let names = past.reads.changed(&restored, &feeds).into_iter();
+        let nodes_own = nodes_own(since)?;
+        let names = names.filter(|name| !nodes_own.contains(name));
+        changed.extend(past.reads.uneven.difference(&nodes_own).cloned());
         // This host cannot look at another's disk. The replay does, and its answer is held against the first.
         changed.extend(names.filter(|name| match past.is_out_of_reach(name) {
             true => past.reads.unsteady.contains(name),
@@ -67,6 +70,19 @@ pub fn changed(
     let logs: HashSet<_> = logs.map(identity).collect();
     changed.retain(|name| !Found::at(name.clone()).is_ok_and(|it| logs.contains(&identity(it))));
     Ok(changed)
+}
+
+/// The system's files in which the job's nodes differ, though nobody has changed them. They are no inputs. But a replay
+/// must find what all the nodes of its lost course have agreed on.
+fn nodes_own(Rollback { past, store, .. }: &Rollback) -> io::Result<BTreeSet<PathBuf>> {
+    let uneven = past.reads.uneven.difference(&past.reads.unsteady);
+    let mut names = BTreeSet::from_iter(uneven.filter(|name| is_software(name)).cloned());
+    if !names.is_empty() {
+        for (_, course) in replay::Course::all(store)? {
+            names.retain(|name| !course.has_asked_about(name));
+        }
+    }
+    Ok(names)
 }
 
 /// Why a changed name rules a rollback out, and what the user can do.

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::bridge::{Bridge, note_unlinking};
 pub use self::claims::{Claims, Snag};
+pub use self::held::has_own_flock;
 pub use self::left::{follow_names, in_the_way};
 pub use self::probe::has_exclusive_flock;
 pub use self::ranges::{BYTE_MAX, LockLine, overlap};

@@ -11,7 +11,7 @@ use causeway_watch::{Users, is_local};
 
 use crate::disk::{self, in_parallel};
 use crate::ledger::Trust;
-use crate::locks::has_exclusive_flock;
+use crate::locks::{has_exclusive_flock, has_own_flock};
 use crate::past::{OldFile, Past};
 use crate::present::Present;
 use crate::store::Store;
@@ -93,7 +93,11 @@ pub fn check(
         // A record lock may be on bytes that the job never touches.
         let is_locked = || File::open(&file.path).is_ok_and(|it| it.try_lock().is_err());
         outwait(&old.name, &|| {
-            has_exclusive_flock(&file) || Users::of(&file.path) == Users::Writers && is_locked()
+            match has_exclusive_flock(&file) {
+                // One around the whole job guards the job's own work, so the file goes back in place, under that lock.
+                true => !has_own_flock(&file),
+                false => Users::of(&file.path) == Users::Writers && is_locked(),
+            }
         })
     };
     in_parallel(&Vec::from_iter(&past.files), in_older).map(drop)

@@ -44,6 +44,8 @@ pub enum Key {
     Answer(NameId, Question),
     /// Says that the job has had another one too.
     Unsteady(NameId),
+    /// Says that another host's own disk has given another one.
+    Uneven(NameId),
     /// The first [`Listing`](causeway_access::Listing) of a directory.
     Listing(NameId),
     /// The first name that the job has taken from a file.
@@ -82,6 +84,7 @@ impl Key {
             self,
             Self::Answer(..)
                 | Self::Unsteady(_)
+                | Self::Uneven(_)
                 | Self::Listing(_)
                 | Self::FirstName(_)
                 | Self::Missed(_)
@@ -104,6 +107,7 @@ impl Key {
                 *Question::ALL.iter().find(|&&it| it as u128 == question)?,
             ),
             ("unsteady", &[hash]) => Self::Unsteady(NameId(hash)),
+            ("uneven", &[hash]) => Self::Uneven(NameId(hash)),
             ("missed", &[hash]) => Self::Missed(NameId(hash)),
             ("listing", &[hash]) => Self::Listing(NameId(hash)),
             ("first", &[volume, inode]) => Self::FirstName(id(volume, inode)),
@@ -130,6 +134,7 @@ impl fmt::Display for Key {
                 write!(f, "answer-{hash:x}-{:x}", *question as u8)
             }
             Self::Unsteady(NameId(hash)) => write!(f, "unsteady-{hash:x}"),
+            Self::Uneven(NameId(hash)) => write!(f, "uneven-{hash:x}"),
             Self::Missed(NameId(hash)) => write!(f, "missed-{hash:x}"),
             Self::Listing(NameId(hash)) => write!(f, "listing-{hash:x}"),
             Self::Order(NameId(hash)) => write!(f, "order-{hash:x}"),

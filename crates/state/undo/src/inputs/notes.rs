@@ -96,6 +96,10 @@ impl Records for Notes {
         self.interval.offer(Key::Unsteady(NameId::of(name)), (), name)
     }
 
+    fn mark_uneven(&mut self, name: &Path) -> io::Result<()> {
+        self.interval.offer(Key::Uneven(NameId::of(name)), (), name)
+    }
+
     fn set_missed(&mut self, name: &Path, is_missed: bool) -> io::Result<()> {
         let key = Key::Missed(NameId::of(name));
         match is_missed {
@@ -127,6 +131,7 @@ pub fn read(interval: &Interval, keys: &[Key]) -> io::Result<ReadSet> {
         answers: answers.into_iter().collect(),
         listings: listings.into_iter().collect(),
         unsteady: names(those(|key| matches!(key, Key::Unsteady(_))))?,
+        uneven: names(those(|key| matches!(key, Key::Uneven(_))))?,
         missed: names(those(|key| matches!(key, Key::Missed(_))))?,
         ..ReadSet::default()
     })
@@ -290,13 +295,23 @@ impl Noter {
         let Some(source) = self.notes.source(name, &answer)? else { return Ok(()) };
         // Of 2,000 ranks that open one file, only the first reads it for its hash.
         let is_known = |first: Version| first.host == version.host && first.has_stamp_of(&version);
-        if self.first_version(&source, question)?.is_some_and(is_known) {
+        let first = self.first_version(&source, question)?;
+        if first.is_some_and(is_known) {
             return Ok(());
         }
         let hash = looks::needs_hash(&version, question)
             .then(|| looks::hash(&found.path, version.size))
             .flatten();
-        self.notes.note_answer(name, question, Answer::File(Version { hash, ..version }))
+        let answer = Answer::File(Version { hash, ..version });
+        // A writer looks again only if its own host's file has changed, so the hosts do not merely disagree.
+        let differs =
+            |first| answer.has_other_host_than(&first) && !question.is_same(&first, &answer);
+        if self.noted.contains_key(&(NameId::of(name), Some(question)))
+            && first.map(Answer::File).is_some_and(differs)
+        {
+            self.notes.mark_unsteady(name)?;
+        }
+        self.notes.note_answer(name, question, answer)
     }
 
     /// For a file that a rank had open at the snapshot, and has been able to read since.

@@ -56,8 +56,12 @@ impl Course {
         progress::left(&Rollback::survey_notes(store, interval.snapshot)?, &goals, &course.makers)
     }
 
-    pub fn covers(&self, name: &Path) -> bool {
+    pub(super) fn has_asked_about(&self, name: &Path) -> bool {
         self.names.contains(&NameId::of(name))
+    }
+
+    pub fn covers(&self, name: &Path) -> bool {
+        self.has_asked_about(name)
             || name.parent().is_some_and(|parent| self.listed.contains(&NameId::of(parent)))
     }
 }
@@ -98,8 +102,10 @@ impl Legacy {
             None => progress::goals(rollback, &Course::left(rollback.store)?)?,
         };
         let (past, mut reads) = (&rollback.past, rollback.past.reads.clone());
+        let nodes_own = super::nodes_own(rollback)?;
         let counts = |name: &Path, question| {
-            !(may_differ_between_nodes(name, question) && past.is_out_of_reach(name))
+            !(may_differ_between_nodes(name, question) && past.is_out_of_reach(name)
+                || nodes_own.contains(name))
         };
         reads.answers.retain(|(name, question), _| counts(name, Some(*question)));
         reads.listings.retain(|name, _| counts(name, None));

@@ -39,10 +39,22 @@ fn processes() -> Vec<PathBuf> {
     processes
 }
 
-/// It takes a look at each descriptor, since a lock goes wherever its opening is passed.
 pub(super) fn held_locks() -> Vec<(Found, LockKind)> {
+    held_by(processes())
+}
+
+/// Whether this process has an opening with the file's exclusive `flock`, as `flock FILE COMMAND` leaves it one.
+pub fn has_own_flock(file: &Found) -> bool {
+    held_by(vec!["/proc/self".into()]).iter().any(|(it, kind)| {
+        (it.device(), it.stat.stx_ino) == (file.device(), file.stat.stx_ino)
+            && matches!(kind, LockKind { records: None, is_exclusive: true })
+    })
+}
+
+/// It takes a look at each descriptor, since a lock goes wherever its opening is passed.
+fn held_by(processes: Vec<PathBuf>) -> Vec<(Found, LockKind)> {
     let mut held = Vec::new();
-    for process in processes() {
+    for process in processes {
         for details in entries(process.join("fdinfo")) {
             let descriptor = process.join("fd").join(details.file_name().unwrap_or_default());
             let with_file = |kind| Some((Found::at(descriptor.clone()).ok()?, kind));
