@@ -30,10 +30,10 @@ pub fn start<T>(call: impl FnOnce() -> Result<T>) -> Result<T> {
         crate::forking::prepare();
         crate::launcher::release();
         crate::launcher::unbuffer_output();
-        causeway_interpose::observe_sigterm(match crate::call_site::python::code_address() {
+        causeway_interpose::observe_sigterm(match crate::call_site::python::is_running() {
             // Python's handler only notes the signal. Nothing shows whether the program's own ever returns.
-            Some(_) => |_| causeway_endpoint::tell_of_sigterm(true),
-            None => causeway_endpoint::tell_of_sigterm,
+            true => |_| causeway_endpoint::tell_of_sigterm(true),
+            false => causeway_endpoint::tell_of_sigterm,
         });
     });
     // A rank may be copied while it waits for the others, so by then it must have let go of its launcher.

@@ -130,6 +130,12 @@ impl Drop for Object<'_> {
     }
 }
 
+/// A program may link an interpreter that it has not started.
+pub fn is_running() -> bool {
+    // SAFETY: this call needs no lock.
+    INTERPRETER.as_ref().is_some_and(|python| unsafe { (python.is_initialised)() != 0 })
+}
+
 /// An address in the interpreter's own file.
 pub fn code_address() -> Option<usize> {
     INTERPRETER.as_ref().map(|python| python.frame as usize)

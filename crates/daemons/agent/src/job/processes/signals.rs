@@ -75,12 +75,15 @@ impl Process {
         let group = status.as_ref().and_then(|status| status.inner_id("NSpgid"));
         let also = group.filter(|_| group != self.tag().own_pid).map(|_| rank);
         let is_replay = self.tag().restored && !job.recoveries().is_empty();
+        let is_wrapped = self.tag().rank_pid != self.tag().own_pid;
         let mut due = job.signals_for(member, passed).peekable();
         for _ in 0..batch {
             let Some(signal) = due.next_if(|signal| {
                 let Some(rank) = &status else { return true };
                 let is_ignored = |signal: &DueSignal| rank.has_signal("SigIgn", signal.number);
-                let needs_handler = signal.is_repeat || is_replay && is_programs_own(signal);
+                let is_for_wrapper = is_wrapped && is_ignored(signal);
+                let needs_handler =
+                    signal.is_repeat || is_replay && is_programs_own(signal) && !is_for_wrapper;
                 let limit = if needs_handler { REPLAY_TIME_MAX } else { START_TIME_MAX };
                 if signal.position >= older && !needs_handler || since.elapsed() > limit {
                     return true;
