@@ -1,6 +1,6 @@
 # A Python leaver hangs for a thread that waits at a named pipe
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/clients/a-python-leaver-hangs-for-a-thread-at-a-named-pipe`
 - Rank: 2 (model-labelled)
 - Group: single
@@ -9,3 +9,4 @@
 - Shows: A thread waits for commands in `open` of a named pipe. The leave and the job never end, and the file is empty.
 - Cause: clean_up.py takes any `open` for a slow disk, and waits with no limit (read).
 - Repeats: 3 of 3 in a build with afb50396; the control is right. A build from before that series is right, as is 953f10fe.
+- Fix: A thread that opens a FIFO is idle. The path is read from its memory.
