@@ -9,5 +9,5 @@
 - Shows: For each month the script runs `slurm.sbatch --name month-N ... >printed.N` and `cp history archive/history.N`. Slurm preempts it in month 2. In the next allocation month 1 is passed over with 0: `printed.1` is left empty, and month 2's unfinished history is copied over month 1's archive. Slurm says COMPLETED. Any other MPI would have made both again.
 - Cause: `Turn::Finished` in crates/tools/cli/src/batch.rs repeats only the status. Nothing checks that the call's files and output are still as it left them (read). Refusing to pass over a call would do.
 - Repeats: 2 of 2 at 85f2a334; the control is right, and so is 953f10fe.
-- Fix: no call is passed over. Such a call cancels the Slurm job, since a script need not heed a status. The unfinished job stays kept.
-- Cost: a script with several calls must skip the finished ones itself. The shell empties the file of a `>` before Causeway runs, and nothing brings that back.
+- Fix: only [a call whose results are intact](a-slurm-script-that-prepares-and-then-runs-is-cancelled-at-its-time-limit.md) is passed over. Any other cancels the Slurm job, since a script need not heed a status. The unfinished job stays kept.
+- Cost: a script that runs one program several times must skip the finished calls itself.

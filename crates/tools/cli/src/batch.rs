@@ -6,6 +6,7 @@
 mod attend;
 mod node;
 mod record;
+mod results;
 mod slurm;
 
 use std::ffi::OsString;
@@ -105,7 +106,7 @@ async fn batch(arguments: Vec<OsString>, globals: &Globals) -> anyhow::Result<u8
     let cluster = Cluster::load(&std::path::absolute(globals.cluster_file()?)?)?;
     let mut record = Record::open(&allocation)?;
     let turn = record.take_turn(request.identity.clone())?;
-    if let Some(cause) = obstacle(turn, &allocation) {
+    if let Some(cause) = obstacle(turn, &record, &allocation) {
         eprintln!("causeway: {cause}");
         // The script's next lines would take another call's files for this one's, whatever its status.
         allocation.cancel()?;
@@ -113,6 +114,12 @@ async fn batch(arguments: Vec<OsString>, globals: &Globals) -> anyhow::Result<u8
             .await
             .ok();
         return Ok(1);
+    }
+    if turn == Turn::Finished {
+        eprintln!(
+            "causeway: this call has succeeded in an earlier allocation, and does not run again"
+        );
+        return Ok(0);
     }
     let agents = Agents::start(&allocation)?;
     let work = async {
@@ -129,6 +136,12 @@ async fn batch(arguments: Vec<OsString>, globals: &Globals) -> anyhow::Result<u8
     let outcome = work.await;
     agents.end(record.may_be_on_nodes()).await;
     let (Ended { status, is_kept }, mut attendant) = outcome?;
+    let is_all_of_script = allocation.step == Some(std::os::unix::process::parent_id());
+    if !is_all_of_script && let Err(error) = record.note_results() {
+        eprintln!(
+            "causeway: cannot list this call's files ({error:#}), so the script must skip it if it is queued again"
+        );
+    }
     if is_kept && attendant.wants_another_allocation() {
         allocation.requeue()?;
         // The rest of the job's script must not run now.
@@ -138,13 +151,14 @@ async fn batch(arguments: Vec<OsString>, globals: &Globals) -> anyhow::Result<u8
 }
 
 /// Why the script cannot go on at all.
-fn obstacle(turn: Turn, allocation: &Allocation) -> Option<String> {
+fn obstacle(turn: Turn, record: &Record, allocation: &Allocation) -> Option<String> {
     if turn == Turn::Finished {
-        return Some(
+        let cause = record.pass_over().err()?;
+        return Some(format!(
             "this call has finished in an earlier allocation, and another of the script's has not. It can neither run \
-             again nor give its results again, so the Slurm job is cancelled. Go on with `slurm.sbatch resume NAME` for the \
-             unfinished one, and let the script skip what it has finished".into(),
-        );
+             again nor give its results again ({cause:#}), so the Slurm job is cancelled. Go on with \
+             `slurm.sbatch resume NAME` for the unfinished one, and let the script skip what it has finished"
+        ));
     }
     let kept = record::kept_by_former_script(allocation)?;
     Some(format!(

@@ -13,6 +13,7 @@ use causeway_wire::{HostId, JobId};
 use serde::{Deserialize, Serialize};
 
 use super::NOT_AGAIN;
+use super::results::{STANDARD_OUTPUT, SeenFile};
 use super::slurm::Allocation;
 
 /// Like a job's hidden directories, it is out of the reach of ranks and clouds.
@@ -20,6 +21,9 @@ const PREFIX: &str = ".causeway-job-slurm-";
 
 /// Slurm does not say whether a script has queued itself again, or was preempted after its last call.
 const CHAIN_VARIABLE: &str = "CAUSEWAY_CHAIN";
+
+/// The most that is stored of what a finished call has printed.
+const PRINTED_BYTES_MAX: u64 = 16 << 20;
 
 /// What makes a call of `slurm.sbatch` the same as one in an earlier allocation.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -46,6 +50,9 @@ pub struct Begun {
     /// The argument for `resume`, in that directory. None, if it is still the script's own.
     pub source: Option<OsString>,
     is_on_nodes: bool,
+    /// It has ended, and was not kept.
+    is_over: bool,
+    programs: Vec<OsString>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -57,13 +64,22 @@ struct Call {
     is_carried_over: bool,
     /// With which the program has ended by itself.
     status: Option<u8>,
-    /// The file that has its standard output, and how long that last was.
-    output: Option<(OsString, u64)>,
+    /// The file that has its standard output.
+    output: Option<SeenFile>,
+    /// The files that changed below its directory while it ran. Known only if it succeeded within one allocation.
+    written: Option<Vec<SeenFile>>,
 }
 
 impl Call {
     fn new(identity: Identity) -> Self {
-        Self { identity, begun: None, is_carried_over: false, status: None, output: None }
+        Self {
+            identity,
+            begun: None,
+            is_carried_over: false,
+            status: None,
+            output: None,
+            written: None,
+        }
     }
 }
 
@@ -107,7 +123,8 @@ impl Script {
         );
         let ahead = &mut self.calls[self.reached..];
         let Some(at) = find_call(ahead, identity) else {
-            if ahead.iter().any(|call| call.identity == *identity) {
+            if let Some(at) = ahead.iter().position(|call| call.identity == *identity) {
+                self.reached += at + 1;
                 return Ok(Turn::Finished);
             }
             ensure!(
@@ -125,6 +142,17 @@ impl Script {
         self.reached += at + 1;
         ahead[at].is_carried_over = true;
         Ok(Turn::Begun)
+    }
+
+    /// Whether the finished call that the script has reached only leads up to its last, which can go on. Otherwise
+    /// the script may have come to its end, and mean the next month. A program that has run again may have rewritten
+    /// its files anywhere.
+    fn is_preparing(&self) -> bool {
+        let jobs = self.calls[self.reached - 1..].iter().map(|call| call.begun.as_ref());
+        let jobs: Option<Vec<_>> = jobs.collect();
+        let Some([this, later @ ..]) = jobs.as_deref() else { return false };
+        later.last().is_some_and(|last| !last.is_over)
+            && later.iter().flat_map(|job| &job.programs).all(|it| !this.programs.contains(it))
     }
 
     fn enter(&mut self, allocation: (u32, Option<u32>)) {
@@ -164,6 +192,10 @@ pub struct Record {
     script: Script,
     /// This call, while it is not in the script.
     unbegun: Option<Identity>,
+    /// The record as this call began, if it did in this allocation. It gives that time by the disk's clock.
+    beginning: Option<SeenFile>,
+    /// Whether this call found its output file empty, as after `>`.
+    has_own_output: bool,
 }
 
 /// Another user could make a directory first whose name can be foreseen.
@@ -213,6 +245,8 @@ impl Record {
             allocation: (allocation.restarts, allocation.step),
             script,
             unbegun: None,
+            beginning: None,
+            has_own_output: SeenFile::output().is_some_and(|file| file.size == 0),
         };
         for (path, directory) in parents.iter().flat_map(|it| OwnDirectory::all_in(it, PREFIX)) {
             match directory.read_trusted(&name).and_then(|text| Ok(serde_json::from_slice(&text)?))
@@ -280,6 +314,7 @@ impl Record {
             script.reached += 1;
         })?;
         self.unbegun = None;
+        self.beginning = SeenFile::at(&self.path);
         Ok(())
     }
 
@@ -296,22 +331,74 @@ impl Record {
 
     /// For while the call's console runs.
     pub fn note_output(&mut self) -> anyhow::Result<()> {
-        self.change(|script| script.calls[script.reached - 1].output = output_file())
+        self.change(|script| script.calls[script.reached - 1].output = SeenFile::output())
     }
 
     /// Fails if Slurm or the script has emptied the file that the job has printed to.
     pub fn check_output(&self) -> anyhow::Result<()> {
-        if let Some((before, (path, size))) =
-            self.call().and_then(|it| it.output.as_ref()).zip(output_file())
+        if let Some((before, now)) =
+            self.call().and_then(|it| it.output.as_ref()).zip(SeenFile::output())
         {
             ensure!(
-                path != before.0 || size >= before.1,
+                now.path != before.path || now.size >= before.size || before.is_rotated(),
                 "{} was emptied, and has lost what the job printed in earlier allocations. The job is kept: go on \
                  with `slurm.sbatch resume NAME`, and use `sbatch --open-mode append` or `>>`",
-                path.display()
+                now.path.display()
             );
         }
         Ok(())
+    }
+
+    /// For the end of a call after which the script may go on. Stores what [`Self::pass_over`] needs.
+    pub fn note_results(&mut self) -> anyhow::Result<()> {
+        let succeeded = self.call().filter(|call| call.status == Some(0)).and(self.begun());
+        let Some((begun, beginning)) = succeeded.zip(self.beginning.as_ref()) else {
+            return Ok(());
+        };
+        let mut written = Vec::new();
+        let roots = vec![begun.directory.clone().into(), std::env::current_dir()?];
+        beginning.find_newer(roots, &mut written)?;
+        let output = SeenFile::output();
+        let is_stored =
+            self.has_own_output && output.as_ref().is_some_and(|it| it.size <= PRINTED_BYTES_MAX);
+        let printed = if is_stored { std::fs::read(STANDARD_OUTPUT)? } else { Vec::new() };
+        publish(&self.directory.path(), &self.printed_name(), &printed)?;
+        self.change(|script| {
+            let call = &mut script.calls[script.reached - 1];
+            (call.output, call.written) = (output, Some(written));
+        })
+    }
+
+    fn printed_name(&self) -> String {
+        format!("{}.printed-{}", self.name, self.script.reached)
+    }
+
+    /// Gives the script a finished call's output and files as that left them, or says why it cannot.
+    pub fn pass_over(&self) -> anyhow::Result<()> {
+        let call = &self.script.calls[self.script.reached - 1];
+        if let Some((before, now)) = call.output.as_ref().zip(SeenFile::output()) {
+            let printed = self.directory.read_trusted(&self.printed_name()).unwrap_or_default();
+            let is_shared = self.script.calls[self.script.reached..]
+                .iter()
+                .any(|later| later.output.as_ref().is_some_and(|it| it.path == before.path));
+            // The later call answers for a file that both have printed to.
+            if !is_shared && now.size < before.size {
+                ensure!(now.size == 0 && !printed.is_empty(), "its output is gone");
+                io::stdout().write_all(&printed).and_then(|()| io::stdout().flush())?;
+            }
+        } else {
+            let stream = Path::new(STANDARD_OUTPUT).read_link()?;
+            ensure!(stream == Path::new("/dev/null"), "its output went to no file");
+        }
+        ensure!(
+            self.script.is_preparing(),
+            "a later call has run the same program, or cannot go on"
+        );
+        let written = call.written.as_ref().context("its files are not known")?;
+        match written.iter().find(|file| !file.is_unchanged()) {
+            Some(file) => bail!("{} has changed since", file.path.display()),
+            None => Ok(()),
+        }
     }
 
     /// Takes in a version of the call's job.
@@ -325,6 +412,8 @@ impl Record {
             directory: spec.programs[0].directory.clone(),
             source: job.kept().map(|kept| kept.directory.clone()).or(running).or(earlier),
             is_on_nodes: !job.is_closed() || !job.shelved().is_empty(),
+            is_over: is_over(job),
+            programs: spec.programs.iter().map(|it| it.path.clone()).collect(),
         };
         self.change(|script| {
             let call = &mut script.calls[script.reached - 1];
@@ -332,12 +421,6 @@ impl Record {
                 (Some(begun), has_ended_by_itself(job).then(|| job.exit_code()));
         })
     }
-}
-
-fn output_file() -> Option<(OsString, u64)> {
-    let stream = Path::new("/proc/self/fd/1");
-    let size = stream.metadata().ok().filter(|it| it.is_file())?.len();
-    Some((stream.read_link().ok()?.into(), size))
 }
 
 fn is_over(job: &Job) -> bool {
