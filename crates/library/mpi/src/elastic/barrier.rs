@@ -67,6 +67,8 @@ fn world_barrier(world: &Arc<Communicator>, stack: impl FnOnce() -> Stack) -> Re
         watch::suits(site, world)
     })? {
         Some(offer) => gather(library, &offer).map(drop),
+        // A loop with no other call would leave the dead rank's share out for good.
+        None if library.parts().0.agreed == TELL_OF_DEATH => library.parts().0.world.check_whole(),
         None => Ok(()),
     }
 }
@@ -163,6 +165,7 @@ fn vote(
         }
         let outcome = match word(2) {
             _ if membership.hands_over && !drops_dead => TELL_OF_DEATH,
+            _ if word(3) == Dead::KeepInDoubt as u64 => TELL_OF_DEATH,
             _ if named != 0 && word(0) == !word(1) => attempt,
             wish if wish == Wish::Stay as u64 => VOTE_AGAIN,
             _ => AttemptId(0),

@@ -43,7 +43,7 @@ const FIRST_WORLD: WorldId = WorldId(0);
 
 /// The outcome of a vote that does not end its barrier.
 const VOTE_AGAIN: AttemptId = AttemptId(u32::MAX);
-/// The outcome of a vote in which a program that hands its state over has yet to hear of a death.
+/// The outcome of a vote that keeps the dead only because the program has yet to hear of them.
 const TELL_OF_DEATH: AttemptId = AttemptId(u32::MAX - 1);
 
 pub(crate) struct Membership {
