@@ -203,6 +203,14 @@ Two tests passed on e5adb7ec on a quiet machine, and failed in CI. Both had met 
 One pass had said little. Six labs on two cores showed the first in 12 of 12 runs, and a longer round trip at once. The second needed a loop in C in place of the shell's.
 So repeat a new test under load, and at another round trip.
 
+## A failure that the log did not name
+
+CI failed on 85f2a334. Only the log's end was kept, and that held the stages that had passed, so by elimination one of the bugs' scripts failed. `scripts/test` now ends with the stages and scripts that failed.
+
+It has not been found. On that commit all 885 fixed scripts passed twice, at a load of 35 to 60. One wrong guess was that other accounts could not enter CI's checkout: on later code all scripts pass in one that only root can enter.
+Runs at a load of 100 to 160 did show other unsteady tests: [a clock's leap](bugs/a-restored-ranks-clock-leaps-by-another-ranks-head-start.md), [a timer that was just due](bugs/a-move-stops-a-timerfd-that-is-just-due.md),
+a judge that needed a killed leaver's last record, and a spawn that raced with its node's silence.
+
 ## The last long runs
 
 They ran side by side, at a load of 100 to 340. The product's code last changed in 1dc7519a.
