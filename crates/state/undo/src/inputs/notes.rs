@@ -15,8 +15,8 @@ use super::looks::{self, Seen, nanoseconds};
 use crate::disk::{in_parallel, tolerate};
 use crate::identity::{Volumes, own_kernel};
 use crate::interval::Interval;
-use crate::listing_order;
 use crate::record::{Key, NameId, Shape, Was};
+use crate::{link_record, listing_order};
 
 /// Past this many answers a writer forgets what it has noted, and asks the store again.
 pub const REMEMBERED_MAX: usize = 1 << 16;
@@ -101,12 +101,11 @@ impl Records for Notes {
     }
 
     fn set_missed(&mut self, name: &Path, is_missed: bool) -> io::Result<()> {
-        let key = Key::Missed(NameId::of(name));
+        let record = self.interval.path(Key::Missed(NameId::of(name)));
+        // Another writer may take the record away at once, so it is not read back.
         match is_missed {
-            true => self.interval.offer(key, (), name),
-            false => {
-                tolerate(io::ErrorKind::NotFound, std::fs::remove_file(self.interval.path(key)))
-            }
+            true => tolerate(io::ErrorKind::AlreadyExists, link_record::write(&record, &(), name)),
+            false => tolerate(io::ErrorKind::NotFound, std::fs::remove_file(record)),
         }
     }
 }
@@ -362,5 +361,24 @@ mod tests {
 
         assert!(noter.note(root.path(), Question::Kind, Seen::Unknown).is_err());
         assert_eq!(interval.keys().unwrap(), []);
+    }
+
+    #[test]
+    fn one_writer_may_miss_a_name_while_another_finds_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let interval = Interval {
+            directory: directory.path().into(),
+            timeline: Timeline(0),
+            snapshot: SnapshotId(1),
+        };
+        std::thread::scope(|scope| {
+            for is_missed in [true, true, true, false] {
+                let mut notes = Notes::new(interval.clone());
+                scope.spawn(move || {
+                    (0..20_000)
+                        .for_each(|_| notes.set_missed("/latest".as_ref(), is_missed).unwrap())
+                });
+            }
+        });
     }
 }
