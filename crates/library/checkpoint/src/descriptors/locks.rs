@@ -3,6 +3,9 @@
 //! A shared lock is taken by the new copy while the old still holds it, so it never lapses. For an
 //! exclusive one the new copy waits in the kernel's queue, and gets it as the old copy dies. An earlier
 //! waiter would win instead, so that is done only for HDF5 files, and only while agents see no waiter.
+//!
+//! No agent sees a waiter on another NFS client. There an `flock` is a record lock on all bytes, so the old copy
+//! first hands one byte to the new, and nobody else can have the whole file in between.
 
 use std::cell::Cell;
 use std::os::fd::RawFd;
@@ -195,6 +198,21 @@ impl Held {
         (libc::SYS_flock, [self.number as usize, self.lock.operation() | flags as usize, 0])
     }
 
+    fn on_byte(&self, l_start: i64, command: i32, kind: i32) -> (i64, [usize; 3]) {
+        let (l_type, l_whence) = (kind as i16, libc::SEEK_SET as i16);
+        self.range.set(libc::flock { l_type, l_whence, l_start, l_len: 1, l_pid: 0 });
+        (libc::SYS_fcntl, [self.number as usize, command as usize, self.range.as_ptr() as usize])
+    }
+
+    /// It keeps readers out too, if the lock does and the descriptor allows that.
+    fn new_marker_kind(&self) -> i32 {
+        let flags = rustix::fs::fcntl_getfl(borrow(self.number));
+        match self.lock == Lock::Exclusive && flags.is_ok_and(|it| it.contains(OFlags::RDWR)) {
+            true => libc::F_WRLCK,
+            false => libc::F_RDLCK,
+        }
+    }
+
     /// In a rollback the lock is not an old copy's, but for a moment. A viewer may have the file, which the job had
     /// closed since the snapshot, and only the user can end that.
     fn await_release(&self, stream: RawFd) -> Result<(), Errno> {
@@ -274,6 +292,12 @@ impl Locks {
 
     /// In the old copy, before it is copied.
     pub fn offer(&self) {
+        if let Some(byte) = self.marker(Owner::New) {
+            // An NFS client tells its server only of the end of a record lock that it knows.
+            for kind in [libc::F_RDLCK, libc::F_UNLCK] {
+                on_each(self.exclusive(), |held| held.on_byte(byte, libc::F_OFD_SETLK, kind));
+            }
+        }
         self.on_markers(Owner::Old, libc::F_OFD_SETLK, libc::F_RDLCK);
     }
 
@@ -284,7 +308,9 @@ impl Locks {
 
     /// In the new copy, before the verdict. It may tell its agent, on `stream`, what it waits for.
     pub fn claim(&self, stream: RawFd) -> Result<(), Failure> {
-        self.on_markers(Owner::New, libc::F_OFD_SETLK, libc::F_RDLCK);
+        if let Some(byte) = self.marker(Owner::New) {
+            on_each(self.held.iter(), |it| it.on_byte(byte, libc::F_OFD_SETLK, it.new_marker_kind()));
+        }
         on_each(self.exclusive(), Held::stat);
         for held in self.exclusive() {
             held.syscall.finish().or_cannot(format_args!("examine {}", held.path()))?;
@@ -328,11 +354,11 @@ impl Locks {
 
     /// Waits until the other copy's locks are gone, so that the program does not find them in its way.
     fn outlive(&self, own: Owner, other: Owner) {
-        let Some(markers) = self.markers.get() else { return };
+        let Some(marker) = self.marker(other) else { return };
         let is_marked = |held: &Held| {
             let range = held.range.get();
             held.syscall.finish().is_ok()
-                && (range.l_type, range.l_start) == (libc::F_RDLCK as i16, markers + other as i64)
+                && range.l_type != libc::F_UNLCK as i16 && range.l_start == marker
         };
         self.on_markers(own, libc::F_OFD_SETLK, libc::F_UNLCK);
         let goes_within = |patience| {
@@ -347,7 +373,7 @@ impl Locks {
             false
         };
         if !goes_within(EVICTION_DELAY) {
-            let eviction = markers + other as i64 + EVICTION_OFFSET;
+            let eviction = marker + EVICTION_OFFSET;
             self.on_byte(eviction, libc::F_OFD_SETLK, libc::F_RDLCK);
             goes_within(WATCH_PATIENCE);
             self.on_byte(eviction, libc::F_OFD_SETLK, libc::F_UNLCK);
@@ -358,21 +384,18 @@ impl Locks {
         self.held.iter().filter(|held| held.lock == Lock::Exclusive)
     }
 
-    /// Where a file system refuses this, the copies just do not wait for each other.
-    fn on_markers(&self, owner: Owner, command: i32, kind: i32) {
-        let Some(markers) = self.markers.get() else { return };
-        self.on_byte(markers + owner as i64, command, kind);
+    fn marker(&self, owner: Owner) -> Option<i64> {
+        Some(self.markers.get()? + owner as i64)
     }
 
-    fn on_byte(&self, l_start: i64, command: i32, kind: i32) {
-        on_each(self.held.iter(), |held| {
-            let (l_type, l_whence) = (kind as i16, libc::SEEK_SET as i16);
-            held.range.set(libc::flock { l_type, l_whence, l_start, l_len: 1, l_pid: 0 });
-            (
-                libc::SYS_fcntl,
-                [held.number as usize, command as usize, held.range.as_ptr() as usize],
-            )
-        });
+    /// Where a file system refuses this, the copies just do not wait for each other.
+    fn on_markers(&self, owner: Owner, command: i32, kind: i32) {
+        let Some(marker) = self.marker(owner) else { return };
+        self.on_byte(marker, command, kind);
+    }
+
+    fn on_byte(&self, byte: i64, command: i32, kind: i32) {
+        on_each(self.held.iter(), |held| held.on_byte(byte, command, kind));
     }
 }
 

@@ -47,7 +47,7 @@ struct Holder {
     /// The one through which it first locked.
     handle: Handle,
     file: File,
-    /// It is the handle's own open file, since the file's mode allows no other.
+    /// It is the handle's own open file, since the file's mode allows no other, or it holds a move's marker.
     is_borrowed: bool,
 }
 
@@ -73,6 +73,16 @@ impl Locks {
         Ok(Holder { handle, file: file.map_err(|_| Errno::NOLCK)?, is_borrowed })
     }
 
+    /// On NFS a marker is a part of the handle's `flock`, and any other open file's would conflict with that.
+    fn new_marker_holder(&mut self, handle: Handle, open: &OpenFile) -> io::Result<Holder> {
+        // A new copy's wait for its `flock` may outlast the handle, so it needs a file that the caches do not keep open.
+        if !self.granted.contains_key(&handle) && lock_lines(&open.file)?.is_empty() {
+            self.granted.extend(open_again(open).ok().map(|file| (handle, file)));
+        }
+        let file = self.granted.get(&handle).unwrap_or(&open.file).try_clone()?;
+        Ok(Holder { handle, file, is_borrowed: true })
+    }
+
     pub fn set(
         &mut self,
         handle: Handle,
@@ -90,10 +100,11 @@ impl Locks {
             return Ok(rustix::fs::flock(file, operation)?);
         };
         self.waiting.remove(&owner);
-        if let Some(byte) = causeway_checkpoint::eviction_byte(*bytes.start()) {
+        let eviction_byte = causeway_checkpoint::eviction_byte(*bytes.start());
+        if let Some(byte) = eviction_byte {
             match lock {
-                Lock::Shared => self.moving.insert(handle, Records { owner, bytes: byte..=byte }),
-                Lock::Exclusive | Lock::None => self.moving.remove(&handle),
+                Lock::None => self.moving.remove(&handle),
+                _ => self.moving.insert(handle, Records { owner, bytes: byte..=byte }),
             };
         }
         let key = (locked_file(open), owner);
@@ -101,7 +112,13 @@ impl Locks {
             if lock == Lock::None {
                 return Ok(());
             }
-            self.holders.insert(key, self.new_holder(handle, open)?);
+            let holder = match eviction_byte {
+                Some(_) if !rustix::fs::fcntl_getfl(&open.file)?.contains(OFlags::WRONLY) => {
+                    self.new_marker_holder(handle, open)?
+                }
+                _ => self.new_holder(handle, open)?,
+            };
+            self.holders.insert(key, holder);
         }
         match fcntl(&self.holders[&key].file, FcntlArg::F_OFD_SETLK(&region(lock, &bytes)?)) {
             // Either error may mean that another holds the lock.
@@ -156,7 +173,9 @@ impl Locks {
         if taken.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
             // Changing a lock's kind gives the old one up first.
             self.set(handle, open, Lock::None, None)?;
-            self.queued.extend(wait_for(open, lock).map(|place| (handle, place)));
+            let marked = self.granted.get(&handle).filter(|_| self.moving.contains_key(&handle));
+            let file = marked.map_or_else(|| open_again(open), File::try_clone);
+            self.queued.extend(file.ok().and_then(|file| Some((handle, wait_for(file, lock)?))));
         }
         taken
     }
@@ -224,7 +243,8 @@ impl Locks {
     pub fn drop_handle(&mut self, handle: Handle, open: &OpenFile) {
         self.waiting.retain(|_, (through, _)| *through != handle);
         self.queued.remove(&handle);
-        self.granted.remove(&handle);
+        // A marker's holder may keep it open.
+        let _ = self.granted.remove(&handle).map(|file| file.unlock());
         self.moving.remove(&handle);
         // The caches may go on reading through this descriptor, so closing it would not be enough.
         let _ = open.file.unlock();
@@ -246,10 +266,8 @@ fn open_again(open: &OpenFile) -> io::Result<File> {
     reopen(&open.file, rustix::fs::fcntl_getfl(&open.file)? & OFlags::RWMODE)
 }
 
-fn wait_for(open: &OpenFile, lock: Lock) -> Option<Receiver<File>> {
-    let file = open_again(open)
-        .ok()
-        .filter(|_| WAITING_THREADS.load(Ordering::Relaxed) < WAITING_THREADS_MAX)?;
+fn wait_for(file: File, lock: Lock) -> Option<Receiver<File>> {
+    (WAITING_THREADS.load(Ordering::Relaxed) < WAITING_THREADS_MAX).then_some(())?;
     let (sender, place) = mpsc::channel();
     let wait = move || {
         WAITING_THREADS.fetch_add(1, Ordering::Relaxed);
