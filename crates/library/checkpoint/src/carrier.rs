@@ -86,11 +86,6 @@ pub fn needs_ipc_namespace(arguments: &[OsString]) -> bool {
     arguments.first().is_some_and(|mode| mode == OWN_SYSTEM_V || mode == HOSTS_SYSTEM_V)
 }
 
-/// The name in a line of /proc/*/maps.
-pub fn mapped_name(line: &[u8]) -> Option<&[u8]> {
-    Some(crate::shared::image::parse_maps_line(line)?.3)
-}
-
 /// The addresses in a line of /proc/*/maps, if they are private and writable.
 pub fn writable_range(line: &[u8]) -> Option<Range<usize>> {
     let (span, flags, ..) = crate::shared::image::parse_maps_line(line)?;

@@ -61,10 +61,12 @@ extern "C" fn at_load() {
 
 /// Whether a path is, or is in, one of the job's directories.
 pub(crate) fn is_in_job(path: &[u8]) -> bool {
-    let holds = |root: &CString| {
-        path.strip_prefix(root.as_bytes()).is_some_and(|rest| matches!(rest, [] | [b'/', ..]))
-    };
-    DIRECTORIES.get().into_iter().flatten().any(holds)
+    job_directories()
+        .any(|root| path.strip_prefix(root).is_some_and(|rest| matches!(rest, [] | [b'/', ..])))
+}
+
+pub(crate) fn job_directories() -> impl Iterator<Item = &'static [u8]> {
+    DIRECTORIES.get().into_iter().flatten().map(CString::as_bytes)
 }
 
 /// Shows all mounts of home's files as one device. Their inode numbers differ anyway, and once two of them

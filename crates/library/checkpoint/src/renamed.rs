@@ -1,19 +1,28 @@
-//! Finds the other name of a file of the job's that is mapped as shared, and has lost its first.
+//! Finds the other name of a file that is mapped as shared, and has lost its first.
 //!
-//! The kernel follows only a rename on its own node. Under that other name, the mapping goes on showing its file.
+//! The kernel follows only a rename on its own node, and lets only root count the links of a file that is merely
+//! mapped. So the job's directories and the temporary ones are searched. Under a name of the job's, the mapping goes
+//! on showing its file.
 
-use std::ffi::{CStr, CString};
-use std::os::fd::AsFd;
+mod walk;
+
+use std::ffi::CStr;
 use std::sync::Mutex;
+use std::time::Duration;
 
-use causeway_watch::{list_unwatched, lstat_unwatched};
-use rustix::fs::{Mode, OFlags};
+use causeway_watch::lstat_unwatched;
 
+use self::walk::Walk;
 use crate::birth::Inode;
-use crate::descriptors::is_nfs_name;
-use crate::identity::is_in_job;
+use crate::identity::{is_in_job, job_directories};
 use crate::mappings::{self, Kind};
-use crate::shared::text::Failure;
+use crate::procfs::DELETED;
+use crate::shared::text::{Failure, Lossy, failure};
+use crate::temporary::{is_temporary, temporary_directories};
+use crate::{clock, descriptors};
+
+/// A search that takes longer refuses this copy, and goes on at the next.
+const SEARCH_TIME_MAX: Duration = Duration::from_secs(2);
 
 pub struct Search {
     /// A forked child has its parent's, and does not keep them up to date.
@@ -22,6 +31,7 @@ pub struct Search {
     old_name: Vec<u8>,
     /// It is never freed, since a stopped process borrows it with no lock.
     new_name: Option<&'static CStr>,
+    walk: Walk,
 }
 
 /// Only the thread that surveys and freezes changes this.
@@ -38,42 +48,66 @@ pub fn withdraw() -> Vec<Search> {
     std::mem::take(&mut SEARCHES.lock().unwrap())
 }
 
-/// A listing in a cloud counts as an input of the job's, so none is repeated while an `earlier` outcome holds.
-pub fn review(earlier: &[Search]) -> Result<(), Failure> {
-    let mut lost = Vec::new();
+/// A file with no name never gets one again, so no search is repeated while its `earlier` outcome holds.
+pub fn review(mut earlier: Vec<Search>) -> Result<(), Failure> {
+    let mut searches = Vec::<Search>::new();
+    earlier.retain(Search::holds);
     mappings::each(|region| {
+        let is_lost =
+            matches!(region.classify(), Ok(Kind::Copied)) || descriptors::is_nfs_name(region.name);
         if region.is_shared
-            && matches!(region.classify(), Ok(Kind::Copied))
-            && is_in_job(region.name)
+            && is_lost
+            && (is_in_job(region.name) || is_temporary(region.name))
+            && searches.iter().all(|it| it.file != region.inode)
         {
-            lost.push((region.inode, region.name.to_vec()));
+            let old_name = region.name.strip_suffix(DELETED).unwrap_or(region.name);
+            let is_its = |it: &mut Search| it.file == region.inode && it.old_name == old_name;
+            searches.push(match earlier.extract_if(.., is_its).next() {
+                Some(known) => known,
+                None => Search::new(region.inode, old_name)?,
+            });
         }
         Ok(())
     })?;
-    lost.dedup();
-    let search = |(file, old_name): (Inode, Vec<u8>)| {
-        let known = earlier.iter().find(|it| it.file == file && it.old_name == old_name);
-        let leads_to_it = |name| lstat_unwatched(name).is_ok_and(|it| it.st_ino == file.1);
-        let new_name = match known {
-            Some(known) if known.new_name.is_none_or(leads_to_it) => known.new_name,
-            _ => find_beside(&old_name, file.1).map(|name| &*Box::leak(name.into_boxed_c_str())),
-        };
-        Search { process: std::process::id(), file, old_name, new_name }
-    };
-    let searches = lost.into_iter().map(search).collect();
+    let deadline = clock::now() + SEARCH_TIME_MAX;
+    let outcome = searches.iter_mut().try_for_each(|search| search.finish(deadline));
     *SEARCHES.lock().unwrap() = searches;
-    Ok(())
+    outcome
 }
 
-fn find_beside(old_name: &[u8], inode: u64) -> Option<CString> {
-    let directory = &old_name[..=old_name.iter().rposition(|&byte| byte == b'/')?];
-    let opened = rustix::fs::open(directory, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
-    let mut found = None;
-    let visit = |name: &CStr, number| {
-        if number == inode && !is_nfs_name(name.to_bytes()) {
-            found = CString::new([directory, name.to_bytes()].concat()).ok();
+impl Search {
+    fn new(file: Inode, old_name: &[u8]) -> Result<Self, Failure> {
+        // A descriptor tells its file's links, and refuses the copy if there are any.
+        let walk = match descriptors::list(&[])?.iter().any(|it| it.inode == file) {
+            true => Walk::default(),
+            false => Walk::new(old_name, job_directories().chain(temporary_directories())),
+        };
+        let (process, old_name) = (std::process::id(), old_name.into());
+        Ok(Self { process, file, old_name, new_name: None, walk })
+    }
+
+    fn holds(&self) -> bool {
+        let leads_to_it = |name| lstat_unwatched(name).is_ok_and(|it| it.st_ino == self.file.1);
+        self.process == std::process::id() && self.new_name.is_none_or(leads_to_it)
+    }
+
+    fn finish(&mut self, deadline: Duration) -> Result<(), Failure> {
+        let old = Lossy(&self.old_name);
+        while self.new_name.is_none() && !self.walk.has_ended() {
+            if clock::now() > deadline {
+                return Err(failure!(
+                    "it maps {old}, which was removed, and is still looking for another name of it; try again"
+                ));
+            }
+            let found = self.walk.search_next(self.file.1);
+            self.new_name = found.map(|name| &*Box::leak(name.into_boxed_c_str()));
         }
-    };
-    list_unwatched(opened.ok()?.as_fd(), visit).ok()?;
-    found
+        match self.new_name.map(CStr::to_bytes).filter(|new| is_temporary(new)) {
+            // No image would carry that file.
+            Some(new) => {
+                Err(failure!("it maps {old}, which still has another name, {}", Lossy(new)))
+            }
+            None => Ok(()),
+        }
+    }
 }

@@ -58,7 +58,7 @@ pub fn review() -> Result<(), Failure> {
             REPLACED.lock().unwrap().push(*inode);
         }
     }
-    renamed::review(&searches)
+    renamed::review(searches)
 }
 
 /// The file that each name leads to. A zero follows each. This uses no heap.

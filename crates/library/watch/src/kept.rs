@@ -157,7 +157,7 @@ fn count(parent: impl AsFd, name: &std::ffi::CStr, prefixes: &[&str], inode: u64
     let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
     let directory = rustix::fs::openat(parent, name, flags, Mode::empty()).ok()?;
     let mut found = 0;
-    let listed = list_unwatched(directory.as_fd(), |entry, number| {
+    let listed = list_unwatched(directory.as_fd(), |entry, number, _| {
         let name = entry.to_bytes();
         if name.starts_with(prefix.as_bytes()) && !matches!(name, b"." | b"..") {
             found += match deeper {

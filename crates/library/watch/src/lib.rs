@@ -51,6 +51,6 @@ pub use shield::{is_shielded, shield_from_signals};
 pub use thread::Progress;
 pub use unwatched::{
     OWN_SEND, PASS, bind_unwatched, fstat_unwatched, list_unwatched, lstat_unwatched,
-    protect_watched, read_link_unwatched, stat_unwatched, unwatched,
+    open_directory_unwatched, protect_watched, read_link_unwatched, stat_unwatched, unwatched,
 };
 pub use users::Users;

@@ -4,7 +4,7 @@
 use std::ffi::{CStr, c_long};
 use std::mem::offset_of;
 use std::net::SocketAddr;
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 
 use rustix::fs::Stat;
 use rustix::io::Errno;
@@ -110,12 +110,21 @@ pub fn read_link_unwatched(path: &CStr, text: &mut [u8]) -> Result<usize, Errno>
     }
 }
 
-/// Visits each name in a directory, with its inode's number. A keeper leaves stores out of its rank's ordinary listings,
+/// It follows no link at the path's end.
+#[allow(unsafe_code)]
+pub fn open_directory_unwatched(path: &CStr) -> Result<OwnedFd, Errno> {
+    let flags = libc::O_DIRECTORY | libc::O_NOFOLLOW | libc::O_CLOEXEC;
+    let arguments = [libc::AT_FDCWD as usize, path.as_ptr() as usize, flags as usize, 0, 0];
+    // SAFETY: the kernel only reads the path, and the descriptor is new.
+    unsafe { unwatched(libc::SYS_openat, arguments).map(|it| OwnedFd::from_raw_fd(it as i32)) }
+}
+
+/// Visits each name in a directory, with its inode's number and its type. A keeper leaves stores out of its rank's ordinary listings,
 /// and counts those as inputs.
 #[allow(unsafe_code)]
 pub fn list_unwatched(
     directory: BorrowedFd,
-    mut visit: impl FnMut(&CStr, u64),
+    mut visit: impl FnMut(&CStr, u64, u8),
 ) -> Result<(), Errno> {
     let mut buffer = [0u8; 4096];
     loop {
@@ -131,7 +140,8 @@ pub fn list_unwatched(
             let size_at = offset_of!(libc::dirent64, d_reclen);
             let size = u16::from_ne_bytes([entries[size_at], entries[size_at + 1]]);
             let name = CStr::from_bytes_until_nul(&entries[offset_of!(libc::dirent64, d_name)..]);
-            visit(name.unwrap_or_default(), u64::from_ne_bytes(inode));
+            let kind = entries[offset_of!(libc::dirent64, d_type)];
+            visit(name.unwrap_or_default(), u64::from_ne_bytes(inode), kind);
             entries = &entries[size.into()..];
         }
     }

@@ -1,15 +1,13 @@
 //! Which of a node's processes hold each segment. No process can see that for itself.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
-use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use causeway_checkpoint::carrier::{is_deleted_file, is_segment, mapped_name, parse_segment};
+use causeway_checkpoint::carrier::{is_deleted_file, is_segment, parse_segment};
 use causeway_checkpoint::{Holding, Survey};
 use causeway_watch::ProcessStatus;
 use rustix::fs::{AtFlags, CWD, Mode, StatxFlags, makedev, statx};
@@ -65,14 +63,14 @@ impl Mover {
             return Default::default();
         }
         // Names come first, since whoever opens one meanwhile then shows as a holder.
-        let named = self.named(pid, holdings).await.or(self.renamed(pid, holdings).await);
+        let named = self.named(pid, holdings).await;
         let holders = self.holders().await;
         (named.or_else(|| holders.outsider(holdings, company)), holders)
     }
 
     /// The obstacle, if one of the segments has a name that the rank does not carry. It is taken to if the names cannot be listed.
     async fn named(&self, pid: u32, holdings: &[Holding]) -> Option<String> {
-        let doubtful = holdings.iter().filter(|it| it.may_have_name() && !it.is_deleted_file());
+        let doubtful = holdings.iter().filter(|it| it.may_have_name());
         let inodes = BTreeSet::from_iter(doubtful.map(|holding| holding.segment().1));
         inodes.first()?;
         let are_absent = move |mut names: fs::ReadDir| {
@@ -83,29 +81,6 @@ impl Mover {
         };
         (!self.blocking(list).await)
             .then(|| "it has a semaphore with a name that cannot follow it".into())
-    }
-
-    /// The obstacle, if a file that the rank has mapped as shared has lost its name, and has another beside that.
-    /// Linux lets only root count the links of a file that is merely mapped.
-    async fn renamed(&self, pid: u32, holdings: &[Holding]) -> Option<String> {
-        let doubtful = holdings.iter().filter(|it| it.may_have_name() && it.is_deleted_file());
-        let (files, pid) = (BTreeSet::from_iter(doubtful.map(Holding::segment)), rank_pid(pid));
-        files.first()?;
-        let find = move |line: &[u8]| {
-            let (_, inode) = parse_segment(pid, line).filter(|file| files.contains(file))?;
-            let old = Path::new(OsStr::from_bytes(mapped_name(line)?));
-            let directory = old.parent()?.strip_prefix("/").ok()?;
-            let names = Path::new(&format!("/proc/{pid}/root")).join(directory).read_dir().ok()?;
-            let is_kept =
-                |name: &fs::DirEntry| !is_deleted_file(name.path().as_os_str().as_bytes());
-            let new =
-                names.flatten().find(|name| name.ino() == inode && is_kept(name))?.file_name();
-            Some(format!("it maps {}, which still has another name, {new:?}", old.display()))
-        };
-        let search = move |_: &_| {
-            fs::read(format!("/proc/{pid}/maps")).ok()?.split(|&byte| byte == b'\n').find_map(find)
-        };
-        self.blocking(search).await
     }
 }
 

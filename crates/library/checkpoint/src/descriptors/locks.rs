@@ -309,7 +309,9 @@ impl Locks {
     /// In the new copy, before the verdict. It may tell its agent, on `stream`, what it waits for.
     pub fn claim(&self, stream: RawFd) -> Result<(), Failure> {
         if let Some(byte) = self.marker(Owner::New) {
-            on_each(self.held.iter(), |it| it.on_byte(byte, libc::F_OFD_SETLK, it.new_marker_kind()));
+            on_each(self.held.iter(), |it| {
+                it.on_byte(byte, libc::F_OFD_SETLK, it.new_marker_kind())
+            });
         }
         on_each(self.exclusive(), Held::stat);
         for held in self.exclusive() {
@@ -358,7 +360,8 @@ impl Locks {
         let is_marked = |held: &Held| {
             let range = held.range.get();
             held.syscall.finish().is_ok()
-                && range.l_type != libc::F_UNLCK as i16 && range.l_start == marker
+                && range.l_type != libc::F_UNLCK as i16
+                && range.l_start == marker
         };
         self.on_markers(own, libc::F_OFD_SETLK, libc::F_UNLCK);
         let goes_within = |patience| {

@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use super::window::resident_bytes;
 use crate::birth::Inode;
 use crate::descriptors;
-use crate::identity::is_in_job;
 use crate::list::List;
 use crate::mappings::{self, Kind};
 use crate::procfs::{DELETED, MEMFD};
@@ -49,7 +48,7 @@ pub struct Holding {
     pub(super) offset: usize,
     pub resident_bytes: u64,
     /// Nonzero if it was made in /dev/shm. glibc makes a semaphore there under a name that it removes at once, so the
-    /// file may have another. So may a mapped file of the job's that has lost one name.
+    /// file may have another.
     may_have_name: u64,
 }
 
@@ -202,10 +201,7 @@ pub fn list(
             _ if is_ours || !region.is_shared => return Ok(()),
             Ok(Kind::Segment) => {}
             Ok(kind) if kind == Kind::Copied || is_deleted_file(region.name) => {
-                // No other directory can be listed in a cloud.
-                let is_jobs = is_in_job(region.name) || temporary::is_temporary(region.name);
-                let file = of(region.inode, FILE_MAPPED, b"");
-                return holdings.push(Holding { may_have_name: is_jobs.into(), ..file });
+                return holdings.push(of(region.inode, FILE_MAPPED, b""));
             }
             _ => return Ok(()),
         }

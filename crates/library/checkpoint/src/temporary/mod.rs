@@ -35,8 +35,8 @@ pub use self::keeper::{
 pub use self::ledger::{Entry, LEDGER_NAME};
 pub use self::links::note_links;
 pub use self::placing::Unsealed;
-pub(crate) use self::roots::contain as is_temporary;
 pub use self::roots::{Site, environment};
+pub(crate) use self::roots::{all as temporary_directories, contain as is_temporary};
 pub use self::saved::INPUT_BYTES_MAX;
 pub(crate) use self::saved::TemporaryFiles;
 pub use self::store::{RECORDS, USES, each_store, find_store};

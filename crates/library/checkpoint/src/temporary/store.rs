@@ -39,7 +39,7 @@ pub fn each_store(root: &[u8], name: &[u8], mut visit: impl FnMut(&PathText)) ->
         return Ok(());
     }
     match fs::open(root.as_c_str(), OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()) {
-        Ok(directory) => list_unwatched(directory.as_fd(), |entry, _| {
+        Ok(directory) => list_unwatched(directory.as_fd(), |entry, _, _| {
             let entry = entry.to_bytes();
             let ending = entry.strip_prefix(name).and_then(|rest| rest.strip_prefix(b"-"));
             ending.and_then(|digits| number(digits, 10)).and_then(|_| visit(entry));
