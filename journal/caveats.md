@@ -38,7 +38,7 @@ A caveat *breaks no promise* if it only costs time, ends the job with its cause,
 | 22 | A thread's stacks need room for the stop signal | Ran with alternate stacks of 2, 4 and 8 KiB: no byte was overwritten, since the library's stack serves for one that is too small. A waiting thread with no room refuses the move |
 | 23 | A temporary file that stayed may look absent | Fixed for [links](bugs/link-to-a-temporary-file-that-stayed-looks-absent.md), [later files](bugs/temporary-file-made-after-a-move-looks-absent.md) and [nodes that cannot watch](bugs/temporary-file-that-stayed-looks-absent-on-a-node-without-seccomp.md). Ran: known issues for [a later file behind a link](bugs/a-link-to-a-temporary-file-made-after-a-move-looks-absent.md). Fixed for [a shared scratch disk](bugs/a-write-is-unseen-on-the-shared-scratch-disk-that-its-rank-has-left.md) |
 | 24 | A static command's temporary files count only as staged | Has [a bug of its own](bugs/file-that-a-static-command-wrote-stays-behind.md) |
-| 25 | Another process can take an HDF5 file's lock in a move | [Fixed](bugs/reader-gets-a-locked-hdf5-file-half-written-in-a-move.md) for waiters that a host can see. Ran: a lab's hosts share a kernel, so even a waiter on a third node refuses the move. On separate machines it is a **known issue with no script**: a reader may get a half-written file. A writer ends the job with the cause |
+| 25 | Another process can take an HDF5 file's lock in a move | [Fixed](bugs/reader-gets-a-locked-hdf5-file-half-written-in-a-move.md) for waiters that a host can see. Ran: a lab's hosts share a kernel, so even a waiter on a third node refuses the move. On separate machines it is [fixed for NFS](bugs/a-reader-on-a-third-machine-gets-a-locked-hdf5-file-in-a-move.md) |
 | 26 | OpenMP's bindings are removed | Breaks no promise: a team keeps its size, so only speed changes |
 
 ## Files and paths

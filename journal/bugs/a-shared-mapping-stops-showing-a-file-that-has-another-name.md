@@ -16,4 +16,4 @@
 ## The fix
 
 The agent looks for the file's number in the directory of its old name, and refuses the copy if it is there, as for a descriptor.
-[A name in another directory](a-shared-mapping-stops-showing-a-file-that-is-linked-into-another-directory.md) is still missed.
+[A name in another directory](a-shared-mapping-stops-showing-a-file-that-is-linked-into-another-directory.md) was missed, until the rank took that search over.

@@ -14,4 +14,4 @@
 
 The kernel gives a lock to the earliest waiter. The source's agent now looks for waiters in /proc/locks before the stop, and both agents look again once the new copy has queued. For a served file the rank asks the console to look. A waiter refuses the move by name. Later waiters queue behind the new copy.
 
-Handing the open file over, as the tester proposed, works only inside one kernel, and an `flock` cannot pass between two NFS clients. So a process that only tries the lock can still get it in the instant between the copies, and a waiter on a host that is neither source, target nor the console's is not seen.
+Handing the open file over, as the tester proposed, works only inside one kernel, and an `flock` cannot pass between two NFS clients. So a process that only tries the lock can still get it in the instant between the copies, and a waiter on a host that is neither source, target nor the console's is not seen. [On NFS both are now kept out](a-reader-on-a-third-machine-gets-a-locked-hdf5-file-in-a-move.md).

@@ -1,11 +1,11 @@
-//! Reports the files that a program opens and makes, so that its temporary ones can follow it.
+//! Reports the files that a program opens, makes and closes, so that its temporary ones can follow it.
 //!
 //! On x86-64 a variadic call passes its arguments as a plain one does, so `open` is declared with its mode.
 
 use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::sync::atomic::AtomicPtr;
 
-use causeway_checkpoint::temporary::{note_links, note_pipe_made};
+use causeway_checkpoint::temporary::{before_closing, note_closed, note_links, note_pipe_made};
 use causeway_checkpoint::{note_named, note_opened, note_renamed};
 use causeway_watch::Permit;
 use libc::{AT_FDCWD, FILE, mode_t, off_t};
@@ -43,8 +43,9 @@ macro_rules! wrap {
                 // SAFETY: these are the caller's arguments, for the C library's function of this type.
                 unsafe {
                     $before;
+                    let after = $after;
                     let result = std::mem::transmute::<*mut c_void, Function>(hidden())($($argument),*);
-                    $after(result);
+                    after(result);
                     result
                 }
             }
@@ -53,22 +54,24 @@ macro_rules! wrap {
 }
 
 wrap! {
-    [open open64] (path: Path, flags: c_int, mode: mode_t) -> c_int { filled(path); (|number| opened(number, AT_FDCWD, path)) }
+    [open open64] (path: Path, flags: c_int, mode: mode_t) -> c_int { filled(path); |number| opened(number, AT_FDCWD, path) }
     [shm_open] (name: Path, flags: c_int, mode: mode_t) -> c_int { before_opening("", name, flags); note_opened }
-    [openat openat64] (at: c_int, path: Path, flags: c_int, mode: mode_t) -> c_int { filled(path); (|number| opened(number, at, path)) }
-    [__open_2 __open64_2 creat creat64] (path: Path, flags: c_int) -> c_int { filled(path); (|number| opened(number, AT_FDCWD, path)) }
-    [__openat_2 __openat64_2] (at: c_int, path: Path, flags: c_int) -> c_int { filled(path); (|number| opened(number, at, path)) }
+    [openat openat64] (at: c_int, path: Path, flags: c_int, mode: mode_t) -> c_int { filled(path); |number| opened(number, at, path) }
+    [__open_2 __open64_2 creat creat64] (path: Path, flags: c_int) -> c_int { filled(path); |number| opened(number, AT_FDCWD, path) }
+    [__openat_2 __openat64_2] (at: c_int, path: Path, flags: c_int) -> c_int { filled(path); |number| opened(number, at, path) }
     [mkstemp mkstemp64] (template: Path) -> c_int { {}; note_opened }
     [mkostemp mkostemp64 mkstemps mkstemps64] (template: Path, how: c_int) -> c_int { {}; note_opened }
     [mkostemps mkostemps64] (template: Path, suffix: c_int, flags: c_int) -> c_int { {}; note_opened }
-    [fopen fopen64] (path: Path, mode: Path) -> *mut FILE { filled(path); (|stream| opened_stream(stream, path)) }
-    [freopen freopen64] (path: Path, mode: Path, old: *mut FILE) -> *mut FILE { filled(path); (|stream| opened_stream(stream, path)) }
+    [fopen fopen64] (path: Path, mode: Path) -> *mut FILE { filled(path); |stream| opened_stream(stream, path) }
+    [freopen freopen64] (path: Path, mode: Path, old: *mut FILE) -> *mut FILE { filled(path); |stream| opened_stream(stream, path) }
     [posix_spawn_file_actions_addopen] (actions: *mut c_void, number: c_int, path: Path, flags: c_int, mode: mode_t) -> c_int { to_be_opened(path, flags); ignore }
-    [mkdtemp] (template: Path) -> Path { {}; (|made| named(AT_FDCWD, made)) }
+    [close] (number: c_int) -> c_int { {}; closing(number) }
+    [fclose] (stream: *mut FILE) -> c_int { {}; closing(descriptor_of(stream)) }
+    [mkdtemp] (template: Path) -> Path { {}; |made| named(AT_FDCWD, made) }
     [mkdir] (path: Path, mode: mode_t) -> c_int { named(AT_FDCWD, path); ignore }
     [mkdirat] (at: c_int, path: Path, mode: mode_t) -> c_int { named(at, path); ignore }
-    [mkfifo] (path: Path, mode: mode_t) -> c_int { named(AT_FDCWD, path); (|result| made_pipe(result, AT_FDCWD, path)) }
-    [mkfifoat] (at: c_int, path: Path, mode: mode_t) -> c_int { named(at, path); (|result| made_pipe(result, at, path)) }
+    [mkfifo] (path: Path, mode: mode_t) -> c_int { named(AT_FDCWD, path); |result| made_pipe(result, AT_FDCWD, path) }
+    [mkfifoat] (at: c_int, path: Path, mode: mode_t) -> c_int { named(at, path); |result| made_pipe(result, at, path) }
     [truncate truncate64] (path: Path, size: off_t) -> c_int { named(AT_FDCWD, path); ignore }
     [link symlink] (old: Path, new: Path) -> c_int { named(AT_FDCWD, new); ignore }
     [symlinkat] (old: Path, at: c_int, new: Path) -> c_int { named(at, new); ignore }
@@ -79,6 +82,29 @@ wrap! {
 }
 
 fn ignore<T>(_: T) {}
+
+/// Comes before the call, after which the number may be another file's. Gives what is to follow it.
+fn closing(number: c_int) -> impl Fn(c_int) + Copy {
+    let is_temporary = before_closing(number);
+    move |_| {
+        if is_temporary {
+            note_closed()
+        }
+    }
+}
+
+/// It is negative for a stream that has none, and keeps `errno`.
+///
+/// # Safety
+/// `stream` must be open.
+unsafe fn descriptor_of(stream: *mut FILE) -> c_int {
+    // SAFETY: the caller vouches for the stream, and `errno` is the thread's own.
+    unsafe {
+        let (error, number) = (*libc::__errno_location(), libc::fileno(stream));
+        *libc::__errno_location() = error;
+        number
+    }
+}
 
 /// # Safety
 /// `path` must be null or a C string, unless the call has failed.

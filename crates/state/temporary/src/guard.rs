@@ -29,7 +29,7 @@ use std::sync::Arc;
 
 use causeway_access::{Access, ClaimMode, Grant};
 use causeway_checkpoint::temporary::{
-    ACCESS_LIST, ARRIVING, Entry, FOR_IMAGE, NEW_THREAD, RELEASED, SET_ASIDE, UNSEEN_KEY,
+    ACCESS_LIST, ARRIVING, CLOSED, Entry, FOR_IMAGE, NEW_THREAD, RELEASED, SET_ASIDE, UNSEEN_KEY,
     UNSEEN_PID,
 };
 use causeway_watch::{CallKind, Found, Intent, Naming, is_unwritable};
@@ -196,6 +196,12 @@ impl Guard {
         } else if let Some((answer, _)) = announcement(&call.path, ARRIVING) {
             let _ = fs::write(answer, "watched");
             Some(Ok(()))
+        } else if announcement(&call.path, CLOSED).is_some() {
+            Some(
+                self.open_copies
+                    .check_closed(call.thread, &self.plan.agent)
+                    .map_err(Objection::Stop),
+            )
         } else if let Some((message, _)) = announcement(&call.path, SET_ASIDE) {
             // No other process uses a host's own instance.
             let set_aside = |path: Vec<u8>| match self.plan.instances.is_empty() {
@@ -283,7 +289,8 @@ impl Guard {
     ) {
         let provenance = if is_written { Provenance::Unknown } else { Provenance::Staged };
         let otherwise = (reported.or(self.staged.counted_seal(name)), provenance);
-        self.open_copies.add(origin, self.seals.original((name, origin.site(root)), otherwise));
+        let original = self.seals.original((name, origin.site(root)), otherwise);
+        self.open_copies.add(origin, original, is_written);
     }
 
     /// Whether the rank began with another directory at this path, in which a job script may have files.
@@ -429,6 +436,7 @@ impl Guard {
         } else if (opens || is_written) && name.is_file() {
             let reported = reported.filter(|_| !is_written);
             self.hold_against_original(origin, (&root, name), reported.is_none(), reported);
+            self.open_copies.note_opener(name, call.thread);
         }
         if one.access == Access::Write && !name.is_dir() {
             self.staged.settle(name);

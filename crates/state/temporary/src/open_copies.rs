@@ -2,12 +2,15 @@
 //!
 //! A keeper sees no `read` and no load from a mapping. So it asks after the fact: at intervals, and before the rank's
 //! image or its success counts. A file is forgotten only after an answer to a question that followed its closing.
+//! The closing of an input waits for that answer, since a script may change the file as soon as it hears of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::sync::{Condvar, Mutex};
 use std::time::Duration;
+
+use causeway_watch::Progress;
 
 use crate::open_files::open_files;
 use crate::{AgentPlan, Origin, Original, Request};
@@ -37,17 +40,46 @@ struct OpenCopy {
     original: Original,
     /// The latest check that had begun when it was last opened.
     opened_in: u64,
+    /// The rank's own files are opened and closed with no wait.
+    is_written: bool,
+    /// The threads whose `open` has been allowed, and may not have run yet.
+    openers: BTreeSet<u32>,
 }
 
 impl OpenCopies {
-    pub(crate) fn add(&self, origin: &Origin, original: Original) {
+    pub(crate) fn add(&self, origin: &Origin, original: Original, is_written: bool) {
         let mut state = self.state.lock().unwrap();
         state.origin.get_or_insert_with(|| origin.clone());
         let (path, opened_in) = (original.path.clone().into(), state.begun);
         if state.copies.is_empty() {
             self.changed.notify_one();
         }
-        state.copies.entry(path).or_insert(OpenCopy { original, opened_in }).opened_in = opened_in;
+        let new = OpenCopy { original, opened_in, is_written, openers: BTreeSet::new() };
+        let copy = state.copies.entry(path).or_insert(new);
+        (copy.opened_in, copy.is_written) = (opened_in, is_written);
+    }
+
+    pub(crate) fn note_opener(&self, path: &Path, thread: u32) {
+        self.state.lock().unwrap().copies.get_mut(path).map(|it| it.openers.insert(thread));
+    }
+
+    /// Checks and forgets the inputs that are no longer open, while `thread` waits in its `close`. No file may be added meanwhile.
+    pub(crate) fn check_closed(&self, thread: u32, agent: &AgentPlan) -> Result<(), String> {
+        let mut state = self.state.lock().unwrap();
+        let mut closed = BTreeMap::new();
+        for (path, copy) in state.copies.iter_mut().filter(|(_, it)| !it.is_written) {
+            copy.openers.retain(|&it| it != thread && Progress::of(it) != Progress::Returned);
+            closed.extend(copy.openers.is_empty().then(|| (path.clone(), copy.original.clone())));
+        }
+        let Some(origin) = state.origin.as_ref().filter(|_| !closed.is_empty()).cloned() else {
+            return Ok(());
+        };
+        drop(state);
+        let open = open_files(std::process::id(), |path| closed.contains_key(path));
+        closed.retain(|path, _| !open.contains_key(path));
+        check(agent, &origin, &closed)?;
+        self.state.lock().unwrap().copies.retain(|path, _| !closed.contains_key(path));
+        Ok(())
     }
 
     pub(crate) fn has(&self, path: &Path) -> bool {
@@ -71,22 +103,21 @@ impl OpenCopies {
 
     /// Waits until a check is due, and makes it. An error is a clause about the rank, which must be stopped.
     pub fn check_next(&self, agent: &AgentPlan) -> Result<(), String> {
-        let (origin, originals) = self.begin_check();
+        let (origin, mut originals) = self.begin_check();
         let is_asked = |path: &Path| originals.contains_key(path);
         let open = open_files(std::process::id(), is_asked);
-        for some in Vec::from_iter(originals.values().cloned()).chunks(ASKED_MAX) {
-            let request = Request::Originals(origin.clone().into(), some.into());
-            if let Some(path) = agent.ask::<Option<OsString>>(&request) {
-                return Err(format!(
-                    "it used {path:?}, which another process has changed or removed on the node \
-                     that it has left; put that in the job's directory or under --files"
-                ));
+        while let Err(cause) = check(agent, &origin, &originals) {
+            // The file may have been closed in time, while this question was on its way.
+            let known = originals.len();
+            originals.retain(|path, _| self.has(path));
+            if originals.len() == known {
+                return Err(cause);
             }
         }
         let mut state = self.state.lock().unwrap();
         let (check, stands_still) = (state.begun, state.demanded == state.begun);
         for path in originals.keys() {
-            let copy = state.copies.get(path).expect("only a check forgets a file");
+            let Some(copy) = state.copies.get(path) else { continue };
             // Unless the rank stands still, an `open` that was allowed just before this check may not have run yet.
             if !open.contains_key(path) && copy.opened_in + u64::from(!stands_still) < check {
                 state.copies.remove(path);
@@ -106,4 +137,21 @@ impl OpenCopies {
         let originals = state.copies.iter().map(|(path, it)| (path.clone(), it.original.clone()));
         (state.origin.clone().expect("it came with the first file"), originals.collect())
     }
+}
+
+fn check(
+    agent: &AgentPlan,
+    origin: &Origin,
+    originals: &BTreeMap<PathBuf, Original>,
+) -> Result<(), String> {
+    for some in Vec::from_iter(originals.values().cloned()).chunks(ASKED_MAX) {
+        let request = Request::Originals(origin.clone().into(), some.into());
+        if let Some(path) = agent.ask::<Option<OsString>>(&request) {
+            return Err(format!(
+                "it used {path:?}, which another process has changed or removed on the node \
+                 that it has left; put that in the job's directory or under --files"
+            ));
+        }
+    }
+    Ok(())
 }
