@@ -261,12 +261,12 @@ pub(super) fn plan<'a>(
 }
 
 /// Completes the plan's targets with the agents that its snapshot does not know. One that is cut off is taken
-/// to be in its last life: with none named, the whole rollback would have to begin again.
-pub(super) fn with_restorers(
+/// to be in its last life: with none named, the whole rollback would have to begin again. Gives the nodes that have none.
+pub(super) fn name_restorers(
     job: &Job,
-    mut plan: RollbackPlan,
+    plan: &mut RollbackPlan,
     life: impl Fn(NodeId) -> Option<Incarnation>,
-) -> RollbackPlan {
+) -> BTreeSet<NodeId> {
     let sets = job.snapshot(plan.snapshot).into_iter().flat_map(|snapshot| snapshot.sets.iter());
     let owners = sets.map(|set| (set.owner, set.incarnation));
     let known =
@@ -276,9 +276,10 @@ pub(super) fn with_restorers(
     let mut nodes = &BTreeSet::from_iter(seated.chain(moves.map(|&(_, node)| node))) & job.hosts();
     plan.lost.iter().for_each(|node| _ = nodes.remove(node));
     let entry = |id| Some(NodeEntry { id, name: job.node_name(id).into(), incarnation: life(id)? });
-    let entries = nodes.into_iter().filter_map(entry);
+    let entries = nodes.iter().copied().filter_map(entry);
     plan.targets.extend(entries.filter(|it| known.get(&it.id) != Some(&it.incarnation)));
-    plan
+    nodes.retain(|&node| life(node).is_none() && !known.contains_key(&node));
+    nodes
 }
 
 /// For each member that must be restored with others, the seat of one of those. A move may have parted them since they
@@ -374,13 +375,17 @@ impl Coordinator {
             Err(Impasse::NoNode(_)) => plan(job, loss, |domain| self.occupied(job, domain)),
             plan => plan,
         };
-        let plan = plan.map(|plan| {
-            with_restorers(job, plan, |node| {
-                let live = self.domains.node(node, self.vigil.now());
-                live.map(|it| it.incarnation).or_else(|| self.domains.last_life(node))
-            })
+        let mut plan = match plan {
+            Ok(plan) => plan,
+            Err(impasse) => return Some(Err(impasse.to_string())),
+        };
+        let unnamed = name_restorers(job, &mut plan, |node| {
+            let live = self.domains.node(node, self.vigil.now());
+            live.map(|it| it.incarnation).or_else(|| self.domains.last_life(node))
         });
-        Some(plan.map_err(|impasse| impasse.to_string()))
+        // No rollback ends during a cut. But the user may be giving up one domain after another.
+        let is_cut_off = |node: &NodeId| self.domains.is_cut_off(node.domain(), &self.vigil);
+        (plan.token.is_some() || !unnamed.iter().any(is_cut_off)).then_some(Ok(plan))
     }
 
     /// The nodes of a domain that answer and run the job's ranks. Drained or not, none has been called free.

@@ -263,7 +263,9 @@ impl Checks {
             || self.fates.has_abandoned
             || job.console() != job.spec().console;
         self.require(is_same, || format!("{id} rolls back to other members than its snapshot has"));
-        self.require(has_cause, || format!("{id} rolls back without cause"));
+        self.require(has_cause, || {
+            format!("{id} rolls back without cause: {:?}", job.recoveries().last())
+        });
     }
 
     fn judge_rollback_step(&mut self, job: &Job, before: RollbackStep, now: Duration) {

@@ -240,6 +240,8 @@ impl Rank {
             context.checks.see_death_noted(self.job, self.member, dead);
         }
         self.delivery.transmit(outbox);
+        // A send is judged by where its ranks are when it completes, and this one may move before it next runs.
+        self.collect(context);
         if self.delivery.is_drained() {
             self.stage = Stage::Drained;
         }

@@ -9,7 +9,7 @@ use causeway_wire::{DomainId, MemberId, NodeId, Seat, SnapshotId};
 use super::State;
 use super::node::{Ghost, Node};
 use crate::coordinator::ballot::Ballot;
-use crate::coordinator::rollbacks::{loss, next_of_rollback, plan, with_restorers};
+use crate::coordinator::rollbacks::{loss, name_restorers, next_of_rollback, plan};
 use crate::coordinator::snapshots::next_of_snapshots;
 use crate::coordinator::transit::{redirection, renaming};
 use crate::{
@@ -157,9 +157,10 @@ impl State {
         }
         let dead = if let Some(Event::Died(dead)) = deaths { &dead[..] } else { &[] };
         let plan = plan(self.job(), loss(self.job(), ballot, lost, dead)?, usable);
-        let plan = plan
-            .map(|plan| with_restorers(self.job(), plan, |node| Some(find(node)?.incarnation)))
-            .map_err(|impasse| impasse.to_string());
+        let mut plan = plan.map_err(|impasse| impasse.to_string());
+        if let Ok(plan) = &mut plan {
+            name_restorers(self.job(), plan, |node| Some(find(node)?.incarnation));
+        }
         Some(Event::Protect(plan.map_or_else(Protect::Shelve, Protect::RollBack)))
     }
 
