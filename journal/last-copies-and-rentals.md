@@ -43,7 +43,7 @@ The simulated commands then got the real ones' steps: a claim before each start,
 |---|---|---|
 | 1021, 2266, 5342 | [A second failed stop passed for an operator's drain](bugs/a-machine-runs-for-good-after-two-failed-stops.md) | Fixed |
 | 2958 | A rollback that was planned in a cut named no agent on the far side, and so began again after it | It names the last that was heard |
-| 8755 | Seven queued spawns take about 14 s each, with a snapshot before each, where 10% of the records on a chain of nodes are lost. The job advances, but misses the limit of 90 s | Still fails |
+| 8755 | Seven queued spawns take about 14 s each, with a snapshot before each, where 10% of the records on a chain of nodes are lost. The job advances, but misses the limit of 90 s | The simulated agent lacked the real one's faster clock for a lost record, so each cost 2 s where it costs 0.75. It has that now, and the run ends after 55 s |
 
 Of 40,000 seeds from 200,000 on, eight failed, and none of them over a machine:
 
@@ -51,6 +51,6 @@ Of 40,000 seeds from 200,000 on, eight failed, and none of them over a machine:
 |---|---|---|
 | 200241 and four more | A spawned rank was killed as it left. That fails the job only at its end, where nothing shelved its snapshots | Fixed |
 | 234267 | The check took the shelving after a death in a job's last moments for a loss of its snapshot | The check is mended |
-| 211478, 238981 | A mover's send to a neighbour, made in the instant before its snapshot, is seen to complete after the move with no frame across. From reading, it completed while they were neighbours, and the simulated program collects that late | Still fail |
+| 211478, 238981 | A mover's send to a neighbour, made in the instant before its snapshot, is seen to complete after the move with no frame across. It completed while they were neighbours, and the simulated program collected that late | It now collects before it yields. With only that change both pass, and their traces are equal up to the old failure |
 
-Of 15,000 more from 300,000 on, 311463 rolled back once too often. It is not traced.
+Of 15,000 more from 300,000 on, 311463 [rolled back once too often](bugs/a-new-leader-in-a-cut-rolls-back-twice.md).

@@ -51,3 +51,9 @@ The first count of a resize's wide-area messages gave 12 or 13 a relay, varying 
 simulated relay answered each agent's message at once, so whether a passing state was reported depended on the order of
 events in one instant. The daemon answers a batch at a time. With the simulator doing the same, the count is 8 at
 every size.
+
+## Resuming
+
+A resumed job has a new id, and every check files its facts by job. Judging both under the first id would have confused two `resume` commands of one directory, which the simulator allows since it has no claims.
+So the heir gets a copy of its origin's snapshot, messages and output, and is judged from there as after a rollback. The first try copied the messages but left the snapshot's own record of them under the old id, which failed 25 of 1,500 seeds at the heir's second rollback.
+The other two failures were real: [a restore that outlived its job](bugs/a-rank-is-restored-after-its-job-has-closed.md). Then 4,000 seeds of `--keeping` and 2,000 of `--mishaps` passed, with 1,148 resumed jobs.

@@ -47,6 +47,9 @@ impl World {
         let now = self.context.agenda.now;
         let (act, since) = self.act;
         self.run_cloud();
+        if self.context.scenario.resumes_jobs() {
+            self.resume_kept_jobs();
+        }
         let next = match (act, self.context.scenario.script.clone()) {
             (Act::Booting, _) if now < JOBS_START => act,
             (Act::Booting, script) => {
@@ -122,10 +125,11 @@ impl World {
             .or((!self.context.archives.is_empty()).then(|| "a node has an image".into()))
             .or(command.map(|id| format!("{id:?} runs")))
             .or(self.cloud_leftover())
+            .or(self.context.directories.leftover())
             .or_else(|| self.context.lost_image(None))
     }
 
-    fn launch(&mut self, request: impl FnOnce(HostId) -> Request) -> HostId {
+    pub fn launch(&mut self, request: impl FnOnce(HostId) -> Request) -> HostId {
         let id = host(DomainId::HOME, Role::Operator, self.commands.len());
         self.commands.insert(id, Command::new(id, request(id)));
         self.boot(id);
@@ -327,7 +331,7 @@ impl World {
     }
 }
 
-fn seats(nodes: impl Iterator<Item = NodeId>) -> Vec<Seat> {
+pub fn seats(nodes: impl Iterator<Item = NodeId>) -> Vec<Seat> {
     let seat = |(node, number)| Seat::new(MemberId(number), node, WorldId(0), ProgramId(0));
     nodes.zip(0..).map(seat).collect()
 }

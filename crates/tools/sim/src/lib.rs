@@ -13,6 +13,7 @@ mod director;
 mod disk;
 mod faults;
 mod hosts;
+mod kept;
 pub mod load;
 mod network;
 mod scenario;

@@ -29,7 +29,7 @@ struct Arguments {
     /// As --protected, with standing offers and a cloud whose machines are started and stopped
     #[arg(long, conflicts_with = "ranks")]
     offers: bool,
-    /// The same, with outages of all nodes, and jobs that are suspended or kept
+    /// The same, with outages of all nodes, and jobs that are suspended or kept, and resumed
     #[arg(long, conflicts_with_all = ["ranks", "protected"])]
     keeping: bool,
     /// As --keeping or --offers, with full disks, refused rollbacks and failed streams

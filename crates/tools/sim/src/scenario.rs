@@ -26,7 +26,7 @@ pub struct Scenario {
     pub snapshots: SnapshotPolicy,
     /// How many standbys each job's console has. With any, the job is detached.
     pub standbys: usize,
-    /// With this, whole domains lose their nodes, a job waits so long for them, and jobs are suspended.
+    /// With this, whole domains lose their nodes, a job waits so long for them, and jobs are suspended and resumed.
     pub return_timeout: Option<Duration>,
     /// Whether disks fill up, rollbacks are refused, and consoles lose their streams or a rank's writes.
     pub has_mishaps: bool,
@@ -157,6 +157,10 @@ impl Scenario {
 
     pub(crate) fn is_protected(&self) -> bool {
         self.snapshots != SnapshotPolicy::Off
+    }
+
+    pub(crate) fn resumes_jobs(&self) -> bool {
+        self.return_timeout.is_some()
     }
 
     /// One elastic job in eight domains, four ranks to a node, on the reference link.

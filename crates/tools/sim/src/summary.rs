@@ -46,10 +46,11 @@ pub struct Summary {
     pub moves_by_snapshot: u64,
     pub moves_by_rollback: u64,
     pub redirections: u64,
-    /// Jobs that waited for their nodes and then went on, that were shelved, and that were suspended.
+    /// Jobs that waited for their nodes and then went on, that were shelved, suspended and resumed.
     pub revived: u64,
     pub shelved: u64,
     pub suspended: u64,
+    pub resumed: u64,
     /// Machines that were started for standing offers, and moves that took nodes from those offers.
     pub starts: u64,
     pub widenings: u64,
@@ -72,7 +73,7 @@ impl Summary {
         }
         add!(runs events time faults done refused pending spawns deaths delivered returned linked finished ended_early);
         add!(snapshots rollbacks rollbacks_over_spawns second_losses consoles_replaced);
-        add!(revived shelved suspended);
+        add!(revived shelved suspended resumed);
         add!(starts widenings interruptions vacated);
         add!(moves_by_snapshot moves_by_rollback redirections);
         self.costs.extend(other.costs);

@@ -17,6 +17,7 @@ use crate::faults::Fault;
 use crate::hosts::{
     Archives, Command, Controller, Host, Node, NodeEvent, Rank, Registrar, Relay, Spool,
 };
+use crate::kept::Directories;
 use crate::network::Network;
 use crate::wide_area::Links;
 use crate::{Failure, Scenario, Summary};
@@ -33,6 +34,7 @@ pub struct Context {
     pub archives: Archives,
     /// The jobs whose shelves are needed no more: their user has cancelled them, or they have been gathered.
     pub given_up: BTreeSet<JobId>,
+    pub directories: Directories,
     pub cloud: Cloud,
     pub spools: BTreeMap<JobId, Spool>,
     /// The chance that a founder spawns, each second.
@@ -61,8 +63,8 @@ impl Context {
     pub fn lost_image(&self, apart_from: Option<NodeId>) -> Option<String> {
         self.checks.jobs().filter(|job| !self.given_up.contains(&job.id())).find_map(|job| {
             let (id, snapshot) = (job.id(), job.safe_snapshot().or(job.shelved().last())?);
-            let mut images =
-                snapshot.members().map(|member| ImageId { snapshot: snapshot.id, member });
+            let members = snapshot.members().filter(|_| !snapshot.is_with_console);
+            let mut images = members.map(|member| ImageId { snapshot: snapshot.id, member });
             let is_gone = |&node: &NodeId| Some(node) == apart_from || self.cloud.is_stopped(node);
             let is_lost = |&image: &ImageId| {
                 self.archives.disks_with(id, image).iter().all(is_gone)
@@ -73,6 +75,9 @@ impl Context {
     }
 
     pub fn see_logged(&mut self, job: &Arc<Job>) {
+        if self.scenario.resumes_jobs() {
+            self.follow_directories(job);
+        }
         if self.checks.see_logged(job, &self.network, self.agenda.now) {
             self.archives.forget_unneeded(job);
             self.trace(|| {
@@ -147,6 +152,7 @@ impl World {
                 ranks: BTreeMap::new(),
                 archives: Archives::default(),
                 given_up: BTreeSet::new(),
+                directories: Directories::default(),
                 cloud: Cloud::new(&scenario),
                 spools: BTreeMap::new(),
                 spawn_chance: if agenda.chance(0.4) {
@@ -259,6 +265,6 @@ impl World {
     }
 }
 
-fn local_time(host: HostId, context: &Context) -> Duration {
+pub fn local_time(host: HostId, context: &Context) -> Duration {
     context.agenda.now + Duration::from_secs(host.0 % 3600)
 }

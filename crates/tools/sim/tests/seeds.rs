@@ -37,7 +37,8 @@ fn jobs_outlast_the_loss_of_all_their_nodes_or_are_kept() {
         [],
         "replay with `cargo run -p causeway-sim -- --keeping --seed N --trace`"
     );
-    let reached = [summary.revived, summary.shelved, summary.suspended, summary.finished];
+    let reached =
+        [summary.revived, summary.shelved, summary.suspended, summary.resumed, summary.finished];
     assert!(reached.iter().all(|&count| count > 20), "{summary:?}");
 }
 

@@ -279,7 +279,9 @@ impl Copier {
         } else {
             None
         };
-        if self.scope.is_disowned() || self.processes.table().contains_key(&copy) {
+        // This node may already have said that nothing of the job runs here.
+        let is_over = self.scope.replica().await.is_doomed() || self.scope.is_disowned();
+        if is_over || self.processes.table().contains_key(&copy) {
             return Err(io::Error::other("it has arrived already, or is no longer wanted"));
         }
         let secret = rand::random();

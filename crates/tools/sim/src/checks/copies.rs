@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use causeway_membership::{CopyId, Job};
 use causeway_wire::{AttemptId, JobId, MemberId, NodeId};
 
-use super::Checks;
+use super::{Checks, copied};
 
 #[derive(Default)]
 pub struct Copies {
@@ -20,6 +20,13 @@ pub struct Copies {
     last_frozen: BTreeMap<(JobId, MemberId), AttemptId>,
     last_moved: BTreeMap<(JobId, MemberId), AttemptId>,
     last_rollback: BTreeMap<JobId, AttemptId>,
+}
+
+impl Copies {
+    pub(super) fn inherit(&mut self, jobs: (JobId, JobId)) {
+        let started = copied(self.started.iter().map(|key| (key, ())), jobs);
+        self.started.extend(started.into_iter().map(|(key, ())| key));
+    }
 }
 
 impl Checks {

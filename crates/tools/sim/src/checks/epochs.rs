@@ -7,7 +7,7 @@ use std::time::Duration;
 use causeway_membership::{Attempt, CopyId, Job, Mark, Outcome, Phase, Token};
 use causeway_wire::{AttemptId, Change, DomainId, Epoch, JobId, MemberId, RankMap, WorldId};
 
-use super::Checks;
+use super::{Checks, copied};
 use crate::network::Network;
 
 #[derive(Default)]
@@ -19,6 +19,13 @@ pub struct Epochs {
     pub(super) asked: BTreeMap<Token, Duration>,
     committed: BTreeMap<Token, (Epoch, Attempt)>,
     refused: BTreeSet<Token>,
+}
+
+impl Epochs {
+    pub(super) fn inherit(&mut self, jobs: (JobId, JobId), first_own: Epoch) {
+        let earlier = self.maps.iter().filter(|((_, epoch), _)| *epoch < first_own);
+        self.maps.extend(copied(earlier.map(|(key, map)| (key, map.clone())), jobs));
+    }
 }
 
 impl Checks {

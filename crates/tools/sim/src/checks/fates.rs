@@ -6,7 +6,7 @@ use std::time::Duration;
 use causeway_membership::{Cause, CopyId, Ending, Exit, Job};
 use causeway_wire::{AttemptId, JobId, MemberId, NodeId};
 
-use super::Checks;
+use super::{Checks, copied};
 
 /// A node is lost after 10 s, less the heartbeat before its fault and the reconnection after.
 const OUTAGE_MIN: Duration = Duration::from_secs(7);
@@ -24,6 +24,12 @@ pub struct Fates {
     pub(super) has_abandoned: bool,
     /// Whether a `run` command has been killed, or kept from the registrars for long.
     console_faults: bool,
+}
+
+impl Fates {
+    pub(super) fn inherit(&mut self, jobs: (JobId, JobId)) {
+        self.killed.extend(copied(self.killed.keys().map(|key| (key, false)), jobs));
+    }
 }
 
 impl Checks {

@@ -31,6 +31,9 @@ impl Checks {
         }
         self.judge_full_disk(before, job);
         let Some(newest) = before.safe_snapshot().filter(|_| job.is_doomed()) else { return };
+        if newest.is_with_console && !job.is_past_resuming() {
+            return;
+        }
         let has_all_holders = |shelved: &Snapshot| {
             shelved.id == newest.id
                 && newest.holders().all(|node| shelved.holders().any(|it| it == node))

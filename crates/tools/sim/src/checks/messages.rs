@@ -50,26 +50,27 @@ pub struct Messages {
 }
 
 impl Messages {
-    /// Makes one job's messages what they were in `earlier`.
-    pub(super) fn go_back(&mut self, job: JobId, earlier: &Self) {
+    /// Makes a job's messages what those of `origin` were in `earlier`.
+    pub(super) fn go_back(&mut self, jobs @ (origin, job): (JobId, JobId), earlier: &Self) {
         fn replace<K: Ord + Copy, V: Clone>(
+            (origin, job): (JobId, JobId),
             now: &mut BTreeMap<K, V>,
             earlier: &BTreeMap<K, V>,
-            is_own: impl Fn(&K) -> bool,
+            job_of: fn(&mut K) -> &mut JobId,
         ) {
-            now.retain(|key, _| !is_own(key));
-            now.extend(
-                earlier
-                    .iter()
-                    .filter(|(key, _)| is_own(key))
-                    .map(|(&key, value)| (key, value.clone())),
-            );
+            now.retain(|&(mut key), _| *job_of(&mut key) != job);
+            for (&(mut key), value) in earlier {
+                if std::mem::replace(job_of(&mut key), job) == origin {
+                    now.insert(key, value.clone());
+                }
+            }
         }
-        replace(&mut self.all, &earlier.all, |id| id.job == job);
-        replace(&mut self.last_received, &earlier.last_received, |pair| pair.0 == job);
-        replace(&mut self.last_frame, &earlier.last_frame, |pair| pair.0 == job);
+        replace(jobs, &mut self.all, &earlier.all, |id| &mut id.job);
+        replace(jobs, &mut self.last_received, &earlier.last_received, |pair| &mut pair.0);
+        replace(jobs, &mut self.last_frame, &earlier.last_frame, |pair| &mut pair.0);
         self.unsettled.retain(|id| id.job != job);
-        self.unsettled.extend(earlier.unsettled.iter().filter(|id| id.job == job));
+        let unsettled = earlier.unsettled.iter().filter(|id| id.job == origin);
+        self.unsettled.extend(unsettled.map(|&id| MessageId { job, ..id }));
     }
 }
 

@@ -10,7 +10,7 @@ mod timelines;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use causeway_membership::Job;
+use causeway_membership::{Job, Origin};
 use causeway_wire::JobId;
 
 pub use self::keeping::NO_ROOM;
@@ -42,6 +42,16 @@ impl Checks {
         }
     }
 
+    /// A resumed job is judged as if its origin had rolled back.
+    pub fn inherit(&mut self, origin: &Origin, heir: &Job) {
+        let jobs = (origin.job.id(), heir.id());
+        self.summary.resumed += 1;
+        self.epochs.inherit(jobs, heir.epoch());
+        self.copies.inherit(jobs);
+        self.fates.inherit(jobs);
+        self.inherit_course(origin, heir);
+    }
+
     pub fn latest(&self, job: JobId) -> Option<&Arc<Job>> {
         self.latest.get(&job)
     }
@@ -49,4 +59,13 @@ impl Checks {
     pub fn jobs(&self) -> impl Iterator<Item = &Arc<Job>> {
         self.latest.values()
     }
+}
+
+/// Gives the second job a copy of the first one's entries.
+fn copied<'a, K: Copy + 'a, V>(
+    entries: impl IntoIterator<Item = (&'a (JobId, K), V)>,
+    (from, to): (JobId, JobId),
+) -> Vec<((JobId, K), V)> {
+    let own = entries.into_iter().filter(|((job, _), _)| *job == from);
+    own.map(|(&(_, key), value)| ((to, key), value)).collect()
 }

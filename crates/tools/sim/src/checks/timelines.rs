@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use causeway_membership::messages::ProtectionRequest;
 use causeway_membership::{
-    Cause, Ending, Exit, ImageId, Job, Outcome, RollbackStep, Snapshot, SnapshotStep, Token,
+    Cause, Ending, Exit, ImageId, Job, Origin, Outcome, RollbackStep, Snapshot, SnapshotStep, Token,
 };
 use causeway_wire::{DomainId, Epoch, JobId, MemberId, NodeId, SnapshotId, Timeline};
 
@@ -47,7 +47,7 @@ struct Course {
 }
 
 /// What the checks knew when all ranks stood still for a snapshot.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Cut {
     members: Vec<MemberId>,
     messages: Option<Messages>,
@@ -215,7 +215,8 @@ impl Checks {
             let has_cause = self.summary.faults > 0;
             self.require(has_cause, || format!("{id}'s console is replaced without cause"));
         }
-        self.course(id).cuts.retain(|&snapshot, _| job.snapshot(snapshot).is_some());
+        let may_be_kept = job.ending().is_some();
+        self.course(id).cuts.retain(|&snapshot, _| may_be_kept || job.snapshot(snapshot).is_some());
     }
 
     fn judge_saved(&mut self, job: JobId, snapshot: &Snapshot, now: Duration) {
@@ -236,23 +237,42 @@ impl Checks {
         });
     }
 
-    fn go_back(&mut self, before: &Job, job: &Job, now: Duration) {
+    pub(super) fn inherit_course(&mut self, origin: &Origin, heir: &Job) {
+        let Course { cuts, abandoned, last_saved, .. } = self.course(origin.job.id());
+        let cuts = [(origin.snapshot, cuts[&origin.snapshot].clone())].into();
+        let (abandoned, last_saved) = (abandoned.clone(), *last_saved);
+        *self.course(heir.id()) = Course { cuts, abandoned, last_saved, ..Course::default() };
+        self.return_to_cut(origin.job.id(), heir);
+        let own = Some(self.messages.clone());
+        self.course(heir.id()).cuts.entry(origin.snapshot).and_modify(|cut| cut.messages = own);
+    }
+
+    /// Takes the checks back to the snapshot of a job's rollback, which `origin` took.
+    fn return_to_cut(&mut self, origin: JobId, job: &Job) {
         let id = job.id();
         let snapshot = job.rollback().and_then(|rollback| job.snapshot(rollback.snapshot));
         let snapshot = snapshot.expect("a timeline begins with a rollback to a snapshot");
         let course = self.timelines.0.entry(id).or_default();
         let cut = &course.cuts[&snapshot.id];
-        self.messages.go_back(id, cut.messages.as_ref().expect("a safe snapshot was marked"));
+        let messages = cut.messages.as_ref().expect("a safe snapshot was marked");
+        self.messages.go_back((origin, id), messages);
         course.spawns.clone_from(&cut.spawns);
         course.abandoned.push(snapshot.epoch.next()..job.epoch());
+        let is_same = cut.members == members(job);
+        self.require(is_same, || format!("{id} rolls back to other members than its snapshot has"));
+        self.choose_restored_copies(job);
+        self.forget_undone_deaths(job);
+    }
+
+    fn go_back(&mut self, before: &Job, job: &Job, now: Duration) {
+        let id = job.id();
+        self.return_to_cut(id, job);
+        let course = self.course(id);
         let seats = before.map().seats().iter().chain(before.joiners());
         let seats = seats.chain(before.leavers().map(|leaver| &leaver.seat));
         course.old_seats.extend(seats.map(|seat| (seat.member, seat.node)));
         course.rollback_times = (now, None);
-        let (is_same, has_failed_restore) =
-            (cut.members == members(job), course.has_failed_restore || course.has_failed_fetch);
-        self.choose_restored_copies(job);
-        self.forget_undone_deaths(job);
+        let has_failed_restore = course.has_failed_restore || course.has_failed_fetch;
 
         self.summary.rollbacks += 1;
         self.summary.second_losses += u64::from(before.rollback().is_some());
@@ -262,7 +282,6 @@ impl Checks {
             || has_failed_restore
             || self.fates.has_abandoned
             || job.console() != job.spec().console;
-        self.require(is_same, || format!("{id} rolls back to other members than its snapshot has"));
         self.require(has_cause, || {
             format!("{id} rolls back without cause: {:?}", job.recoveries().last())
         });

@@ -8,7 +8,7 @@ use causeway_membership::{ConsoleSite, CopyId, Job, Keeping, RollbackStep, Snaps
 use causeway_wire::{DomainId, HostId, MemberId, SnapshotId, Timeline};
 
 /// What a job's consoles keep on home's disk. Each rank appends numbered lines to a file of its own.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Spool {
     /// The latest console to have taken office, with the version that named it. No other can write here.
     tenant: Option<(u64, HostId)>,
@@ -27,6 +27,10 @@ impl Spool {
             *lines += 1;
             *lines
         })
+    }
+
+    pub fn without_tenant(&self) -> Self {
+        Self { tenant: None, ..self.clone() }
     }
 
     fn mark(&mut self, snapshot: SnapshotId) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use causeway_delivery::{Route, TICK};
 use causeway_membership::messages::{BetweenAgents, Link};
-use causeway_membership::timing::BEAT;
+use causeway_membership::timing::{self, BEAT};
 use causeway_membership::{
     Action, Bookmark, CopyId, Exit, Facts, Follower, Incarnation, Job, MoveStep, NodeInfo, Process,
     Progress, Transfer, review,
@@ -23,12 +23,14 @@ use super::{Host, Rank, typed};
 use crate::agenda::Event;
 use crate::network::Wire;
 use crate::scenario::pick;
-use crate::world::Context;
+use crate::world::{Context, local_time};
 
 type Key = (JobId, CopyId);
 
 pub enum NodeEvent {
     Review,
+    /// The follower's faster clock, while it waits for a record from another node.
+    Waiting,
     Run(Key),
     Exit(Key, Exit),
     Staged(JobId, AttemptId),
@@ -97,6 +99,7 @@ pub struct Node {
     recoveries: BTreeMap<JobId, Recovery>,
     processes: BTreeMap<Key, Local>,
     is_review_due: bool,
+    is_waiting: bool,
 }
 
 impl Node {
@@ -110,6 +113,7 @@ impl Node {
             recoveries: BTreeMap::new(),
             processes: BTreeMap::new(),
             is_review_due: false,
+            is_waiting: false,
         }
     }
 
@@ -144,6 +148,14 @@ impl Node {
     pub fn handle(&mut self, event: NodeEvent, context: &mut Context) {
         match event {
             NodeEvent::Review => return self.review(context),
+            NodeEvent::Waiting => {
+                self.is_waiting = false;
+                if context.network.runs(self.id.0) {
+                    self.follower.iter_mut().for_each(|it| it.tick(local_time(self.id.0, context)));
+                    self.flush(context);
+                }
+                return;
+            }
             NodeEvent::Run(key) => {
                 self.processes
                     .entry(key)
@@ -400,6 +412,9 @@ impl Node {
     fn flush(&mut self, context: &mut Context) {
         let Some(follower) = &mut self.follower else { return };
         let (output, Context { network, agenda, checks, .. }) = (follower.poll(), &mut *context);
+        if follower.is_waiting() && !std::mem::replace(&mut self.is_waiting, true) {
+            agenda.after(timing::TICK, Event::Node(self.id, NodeEvent::Waiting));
+        }
         network.post(self.id.0, output.to_aggregators, Wire::FromAgent, agenda);
         for (node, message) in output.to_agents {
             network.count_datagram(self.id.0, node.0, &message);

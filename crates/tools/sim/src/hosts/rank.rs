@@ -104,6 +104,13 @@ impl Rank {
         }
     }
 
+    /// The same memory, in the job that runs its own on.
+    pub fn in_job(&self, job: JobId) -> Self {
+        let mut rank = Self { job, ..self.clone() };
+        rank.open_sends.values_mut().for_each(|id| id.job = job);
+        rank
+    }
+
     pub fn state(&self) -> RankState {
         let (epoch, stage) = (self.delivery.map().map(|map| map.epoch()), self.stage);
         RankState { epoch, stage, warned_of: self.delivery.placement().warned_of() }

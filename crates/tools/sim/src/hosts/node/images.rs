@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use causeway_membership::{
-    Blame, CaptureStep, CopyId, ImageAction, ImageFacts, ImageId, Job, Progress, Snapshot,
+    Blame, CaptureStep, CopyId, ImageAction, ImageFacts, ImageId, Job, Origin, Progress, Snapshot,
 };
 use causeway_wire::{JobId, NodeId, SnapshotId, Timeline};
 
@@ -91,8 +91,16 @@ impl Archives {
 
     /// Only to keep a long run small. A node that lags may still list these images.
     pub fn forget_unneeded(&mut self, job: &Job) {
-        self.contents
-            .retain(|&(id, image), _| id != job.id() || job.snapshot(image.snapshot).is_some());
+        let is_needed = |snapshot| job.ending().is_some() || job.snapshot(snapshot).is_some();
+        self.contents.retain(|&(id, image), _| id != job.id() || is_needed(image.snapshot));
+    }
+
+    pub fn inherit(&mut self, origin: &Origin, heir: JobId) {
+        let kept = (origin.job.id(), origin.snapshot);
+        let images =
+            self.contents.iter().filter(|((job, image), _)| (*job, image.snapshot) == kept);
+        let images = images.map(|(&(_, image), rank)| ((heir, image), rank.in_job(heir)));
+        self.contents.extend(Vec::from_iter(images));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -210,6 +218,7 @@ impl Node {
             (ImageEvent::Fetched(image), _) => self.fetch(&job, image, context),
             (ImageEvent::Restored(timeline, copy, image), _)
                 if recovery.timeline == timeline
+                    && !job.is_doomed()
                     && recovery.restores.get(&copy) == Some(&Progress::Working) =>
             {
                 let progress = self.restore((id, timeline), copy, image, context);
@@ -247,15 +256,19 @@ impl Node {
             return;
         }
         let suppliers = job.snapshot(image.snapshot).map(|it| it.suppliers(image.member, self.id));
+        let (own, network) = (self.id.0, &context.network);
+        let answers = |other| network.passes(own, other) && network.passes(other, own);
         let answer = suppliers.into_iter().flatten().find_map(|supplier| {
-            let (own, other) = (self.id.0, supplier.node.0);
-            let answers = context.network.passes(own, other) && context.network.passes(other, own);
             match context.archives.progress(supplier.node, key) {
-                _ if !answers => Some(Progress::Working),
+                _ if !answers(supplier.node.0) => Some(Progress::Working),
                 Some(Progress::Done) => Some(Progress::Done),
                 None | Some(Progress::Working) if supplier.is_awaited => Some(Progress::Working),
                 _ => None,
             }
+        });
+        let answer = answer.or_else(|| {
+            let progress = if answers(job.console()) { Progress::Done } else { Progress::Working };
+            job.snapshot(image.snapshot)?.is_with_console.then_some(progress)
         });
         let mut progress =
             answer.unwrap_or(Progress::Failed(Blame::Image.of("no other node has it")));
