@@ -32,8 +32,9 @@ The test first ran all 16 of its waits after a `SIGSTOP` too, and failed. The ke
 The older test of event loops hung once in eight runs on a crowded machine. Between a timerfd's due time and its interrupt, `timerfd_gettime` gives zero, as for a stopped one, and the count has not risen. The new copy's timer
 then never fired. A small program that reads as the stop did met that moment 26 times in 48,000.
 
-Nothing else shows whether it runs, so the stop now pauses and reads again: up to 250 ms for a periodic timer, and 5 ms for any other that has no expiry to read. That is what a stopped timer adds to each stop.
-An interrupt that is later still, as on a starved virtual processor, would still lose the timer. With 200 timers the test failed in 11 of 12 runs before, and in none of 24 after.
+Nothing else shows whether it runs, so the stop reads it again. A pause alone was [too short for a starved virtual processor](bugs/a-move-stops-a-timerfd-whose-processor-is-late.md). A processor fires its timers in order, so the stop first sleeps
+once on each that it may use. That took 50 to 80 ms for 32 at a load of 50. For any others it then pauses 5 ms, or 250 ms for a periodic timer. A process with stopped timers pays both at each stop, however many it has.
+With 200 timers the test failed in 11 of 12 runs before, and in none of 24 after.
 Its first version never read them, and passed: the kernel does not run an unread timerfd again.
 
 ## Signals during a move

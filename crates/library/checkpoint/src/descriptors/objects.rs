@@ -9,6 +9,7 @@ mod timer;
 use std::os::fd::{OwnedFd, RawFd};
 
 pub use self::pair::may_be_pair;
+pub use self::timer::settle_timers;
 use super::Descriptor;
 use crate::list::List;
 use crate::shared::text::Failure;

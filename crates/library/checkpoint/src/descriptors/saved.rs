@@ -8,7 +8,7 @@ use rustix::fs::{self, Access, FileType, OFlags, SeekFrom};
 use rustix::io;
 
 use super::locks::{Lock, Locks, is_served};
-use super::objects::Object;
+use super::objects::{Object, settle_timers};
 use super::pipes::Pipe;
 use super::probing::{are_duplicates, is_open_elsewhere, lists_more};
 use super::reopening::{Metadata, has_content, open_as_owner, read_at, reopen};
@@ -190,6 +190,10 @@ impl Descriptors {
                 recipe,
             })?;
         }
+        settle_timers(&mut this.saved, |saved| match &mut saved.recipe {
+            Recipe::Object(Object::Timer(timer)) => Some(timer),
+            _ => None,
+        })?;
         this.saved.chunks(OPENINGS_MAX).try_for_each(|batch| this.flush_and_check_names(batch))?;
         Ok(this)
     }
