@@ -43,7 +43,7 @@ A leaver with no record of its exit is now allowed as many such messages as it h
 | The rollbacks' `job.rs` and `outsiders.rs` | Stricter | The old seeds draw as before, and 20 are new |
 | `a-dropped-ssh-session...`, `a-cut-makes-a-python-leaver-drop...` | As strict | A wait that must end, and a variable of the set-up |
 | `a_spawn_outlives_the_node_that_was_to_start_its_children` | As strict, with its new twin | It no longer demands a rollback, which a slow spawn rightly avoids. The twin does |
-| `phases.rs` and `endings.py`, a killed leaver | Weaker | The old demand for 0 was the bug. Both now accept a failure that names the leaver, but neither demands it. Only the bug's script does |
+| `phases.rs` and `endings.py`, a killed leaver | Was weaker | The old demand for 0 was the bug. Both now demand a failure if the leaver's own record has no end and no epoch told the survivors, and that its leave is not done. Two forgeries show it |
 
 ## Are these bugs?
 

@@ -93,7 +93,8 @@ fn case(kind: Kind, phase: &str, victim: Victim, blow: Blow) {
     if kind == Kind::Move {
         ends_truthfully(&lab, witness, &host);
     } else {
-        goes_on_without_the_dead(&lab, witness);
+        let died = goes_on_without_the_dead(&lab, witness);
+        assert!(kind != Kind::Leave || died == 0 || outcome.code != 0, "{outcome}");
     }
     lab.assert_daemons_survived();
 }
@@ -171,7 +172,8 @@ fn ends_truthfully(lab: &Lab, witness: Witness, host: &str) {
     lab.wait_until_nodes_are_empty();
 }
 
-fn goes_on_without_the_dead(lab: &Lab, witness: Witness) {
+/// Gives the number of processes that died, by their own records.
+fn goes_on_without_the_dead(lab: &Lab, witness: Witness) -> usize {
     witness.progresses();
     cluster::settle(lab, "job");
     lab.resize("join job home:1").done();
@@ -180,12 +182,16 @@ fn goes_on_without_the_dead(lab: &Lab, witness: Witness) {
         lab.causeway("--json epochs job").succeeded().stdout.contains("\"failure\"");
     let (ending, testimony) = witness.end();
     // A leaver that has been dismissed may have died with its files unwritten, and no survivor can know.
-    if ending.stderr.contains("failed: departing member") {
+    if ending.stderr.contains("failed: departing member")
+        || testimony.died > 0 && !has_failure_epoch
+    {
         assert!([1, 137].contains(&ending.code) && !has_failure_epoch, "{ending}");
+        ending.said("failed: departing member");
     } else {
         ending.succeeded();
     }
     assert!(testimony.died <= 1 && testimony.finalised >= 5, "{testimony:?}");
+    testimony.died
 }
 
 /// The cases that every run of the tests includes: each victim and each phase at least once.

@@ -124,6 +124,17 @@ def call_a_leave_a_death(record: Record) -> None:
     record.account["epochs"][last_done(record, "leave")["answer"]["epoch"]]["change"] = "failure"
 
 
+def kill_a_leaver(leave_status: int, run_status: int) -> Forgery:
+    def forge(record: Record) -> None:
+        leavers = Facts(record).leavers
+        record.entries = [entry for entry in record.entries if entry.kind != "exit" or entry.client not in leavers]
+        for resize in record.account["resizes"]:
+            resize["status"] = resize["status"] or leave_status
+        record.account["status"] = run_status
+
+    return forge
+
+
 def hear_from_the_dead(record: Record) -> None:
     """The last leavers are said to have died, and a survivor to have known that from the start."""
     call_a_leave_a_death(record)
@@ -167,7 +178,9 @@ def drop_a_partitioned_message(record: Record) -> None:
 
 
 def drop_a_message_from_the_dead(record: Record) -> None:
-    record.entries.remove(next(it.deliveries[0] for it in messages.messages_from_the_dead(Facts(record)) if it.deliveries))
+    record.entries.remove(
+        next(it.deliveries[0] for it in messages.messages_from_the_dead(Facts(record)) if it.deliveries)
+    )
 
 
 def hush(words: str) -> Forgery:
@@ -346,6 +359,8 @@ OF_A_DRAWN_JOB: Forgeries = [
     (endings.the_exit_status_is_true, invent("obeying crash")),
     (endings.the_exit_status_is_true, fail_after_a_strike("", 1)),
     (endings.the_exit_status_is_true, fail_after_a_strike("; what ranks last wrote on east-0 may be missing", 9)),
+    (endings.a_killed_leaver_is_no_success, kill_a_leaver(leave_status=0, run_status=137)),
+    (endings.a_killed_leaver_is_no_success, kill_a_leaver(leave_status=1, run_status=0)),
     (endings.a_death_is_known_in_time, lose_a_node_unnoticed),
     (endings.the_dead_are_fenced, hear_from_the_dead),
 ]

@@ -85,6 +85,22 @@ def the_exit_status_is_true(facts: Facts) -> Iterator[str]:
     yield from (str(entry) for entry in facts.of["finalised"] if entry.values != [0] and has_finished)
 
 
+def a_killed_leaver_is_no_success(facts: Facts) -> Iterator[str]:
+    """Its leave is not done. Its job succeeds only if an epoch has told the survivors, and `run` the user."""
+    done = {
+        resize["answer"]["epoch"] for resize in facts.resizes if resize["status"] == DONE and "leave" in resize["words"]
+    }
+    forgiven = {word for line in facts.record.stderr if "goes on without" in line for word in line.split()}
+    for client in facts.leavers - {entry.client for entry in facts.of["exit"]}:
+        member = facts.members[client]
+        number = facts.departures[member]
+        if number in done:
+            yield f"the leave of {member} was called done, but {facts.logs[client][-1]}"
+        is_told = member in forgiven and any(epoch["change"] == "failure" for epoch in facts.epochs[number:])
+        if facts.account["status"] == 0 and not is_told:
+            yield f"run exited with 0, but the leaver {member} was killed: {facts.logs[client][-1]}"
+
+
 def a_death_is_known_in_time(facts: Facts) -> Iterator[str]:
     for fault in (fault for fault in facts.faults if fault.get("is_timed")):
         deadline = fault["began"] + DEATH_KNOWN_SECONDS
@@ -122,6 +138,7 @@ RULES = [
     no_daemon_crashes,
     nobody_dies_without_cause,
     the_exit_status_is_true,
+    a_killed_leaver_is_no_success,
     a_death_is_known_in_time,
     the_dead_are_fenced,
 ]

@@ -8,7 +8,7 @@ use causeway_fleet::Fleets;
 use causeway_history::ResizeOutcome;
 use causeway_membership::{Job, Outcome, Resize};
 use causeway_membership_driver::Client;
-use causeway_wire::{JobId, WorldId};
+use causeway_wire::{Change, JobId, MemberId, WorldId};
 
 use crate::plan::Plan;
 use crate::review::Review;
@@ -107,6 +107,7 @@ pub async fn submit(
         causeway_history::command::Resize::asked(directory, map, &plan.map).map_err(tell).ok()
     });
     let Plan { change, offer, release, amendment, by_snapshot, takes_free_nodes, .. } = plan;
+    let leavers = if let Change::Leave(leavers) = &change { leavers.clone() } else { Vec::new() };
     let request = Resize {
         base: map.epoch(),
         change,
@@ -129,7 +130,26 @@ pub async fn submit(
         eprintln!("causeway: the outcome is missing from the job's history: {error}");
     }
     report.wide_area_bytes = progress::bytes_since(mesh, &scene.links().await).await;
+    if let (Outcome::Done { epoch, .. }, false) = (&outcome, leavers.is_empty()) {
+        match client.job_by_id(scene.job.id()).await {
+            Ok(job) => report.failed_leavers = describe_failures(&job, &leavers),
+            Err(error) => {
+                let reason = format!("how the leavers ended is not known: {error}");
+                return Ok(Some(Outcome::Pending { epoch: Some(*epoch), reason }));
+            }
+        }
+    }
     Ok(Some(outcome))
+}
+
+/// Names the first of the `leavers` that did not end in order, and counts the others.
+fn describe_failures(job: &Job, leavers: &[MemberId]) -> Option<String> {
+    let mut deaths = job.deaths().filter(|death| leavers.contains(&death.member));
+    let first = job.describe(deaths.next()?);
+    Some(match deaths.count() {
+        0 => first,
+        more => format!("{first}, and {more} more failed"),
+    })
 }
 
 /// Adds the outcome of a request that was planned from `base` to the job's history.

@@ -15,6 +15,8 @@ use super::plan::Plan;
 use super::scene::Scene;
 use crate::rank_lists::{in_worlds, ranks};
 
+/// The ranks have left, but not all of them in order.
+const INCOMPLETE: u8 = 1;
 pub const REFUSED: u8 = 3;
 pub const PENDING: u8 = 4;
 /// It is done, but some nodes that it was to stop may still be running.
@@ -31,6 +33,8 @@ pub struct Report {
     began: Instant,
     #[serde(skip)]
     pub job: Option<JobId>,
+    #[serde(skip)]
+    pub(crate) failed_leavers: Option<String>,
     outcome: &'static str,
     epoch: Option<u32>,
     seconds: Option<f64>,
@@ -88,6 +92,7 @@ impl Report {
             json,
             began,
             job: None,
+            failed_leavers: None,
             outcome: "planned",
             spare_nodes: None,
             epoch,
@@ -195,6 +200,12 @@ impl Report {
             Some(Outcome::Done { epoch, stall }) => {
                 (self.outcome, self.epoch) = ("done", Some(epoch.0));
                 self.stall_seconds = stall.as_ref().map(Duration::as_secs_f64);
+                if let Some(failure) = &self.failed_leavers {
+                    (self.outcome, status) = ("incomplete", INCOMPLETE);
+                    self.reason = Some(format!(
+                        "the ranks have left, but their last writes may be missing: {failure}"
+                    ));
+                }
             }
             Some(Outcome::Refused(reason)) => {
                 (self.outcome, self.reason, status) = ("refused", Some(reason), REFUSED)
