@@ -9,6 +9,7 @@ import queue
 import stat
 import sys
 import threading
+import types
 from typing import Any, Callable, Iterator, Sequence
 
 Stage = Callable[[], None]
@@ -18,6 +19,10 @@ TRANSFERS = {0, 1, 17, 18, 19, 20, 40, 295, 296, 326, 327, 328}
 # `open` to `lstat`, `access`, `msync`, `fsync` to `lchown`, `getdents64`, `openat` to `faccessat`, and newer kin.
 FILE_CALLS = {*range(2, 7), 21, 26, *range(74, 95), 217, *range(257, 270), 280, 285, 316, 332}
 OPEN, OPENAT = 2, 257
+
+EXECUTORS = "concurrent.futures.thread"
+# How long an idle executor is waited for if it has tasks left.
+OWING_SECONDS = 60
 
 
 def folder_of(helper: Any) -> str:
@@ -59,26 +64,50 @@ def is_in_file_call(helper: Any) -> bool:
         return False
 
 
+def frames_in(module: str, thread: Any) -> "list[Any]":
+    """The thread's frames of that module, from the innermost on."""
+    frame: Any = sys._current_frames().get(thread.ident)
+    found = []
+    while frame:
+        if frame.f_globals.get("__name__") == module:
+            found.append(frame)
+        frame = frame.f_back
+    return found
+
+
 def owes_work(helper: Any) -> bool:
     """Whether it is an executor's thread with tasks that have yet to begin, or that other processes run."""
-    tasks = getattr(sys.modules.get("concurrent.futures.thread"), "_threads_queues", {}).get(helper)
+    tasks = getattr(sys.modules.get(EXECUTORS), "_threads_queues", {}).get(helper)
     if tasks is None:
         return bool(getattr(helper, "pending_work_items", None))
-    frame: Any = sys._current_frames().get(helper.ident)
-    while frame and frame.f_globals.get("__name__") != "subprocess":
-        frame = frame.f_back
+    return bool(frames_in("subprocess", helper) or futures_in(tasks))
+
+
+def futures_in(tasks: Any) -> "list[Any]":
     held = gc.get_referents(tasks)  # The tasks, or a list of them.
     lists = [it for it in held if isinstance(it, list)]
-    return bool(frame) or any(hasattr(it, "future") and not it.future.done() for it in held + gc.get_referents(*lists))
+    return [it.future for it in held + gc.get_referents(*lists) if hasattr(it, "future") and not it.future.done()]
 
 
-def threads_stage(failures: "list[str]") -> Stage:
+def futures_behind_input(helper: Any) -> "list[Any]":
+    """The tasks of an executor's thread that waits for a command whose input the program has yet to close."""
+    commands, tasks = (
+        [it.f_locals.get("self") for it in frames_in(name, helper)] for name in ("subprocess", EXECUTORS)
+    )
+    inputs = [it.stdin for it in commands if not getattr(it, "_communication_started", True)]
+    running = [it.future for it in tasks if hasattr(it, "future")]
+    if not running or all(it is None or it.closed for it in inputs):
+        return []
+    return running + futures_in(sys.modules[EXECUTORS]._threads_queues.get(helper))
+
+
+def threads_stage(failures: "list[str]", postponed: "list[Any]") -> Stage:
     """Gives the function that waits for the program's threads, and bounds all joins."""
     patience_seconds = idle_seconds = 5
     idle_ticks_a_second = 2
     # Nothing has asked a plain thread to stop, so it may be busy for ever.
     unasked_rounds_max = 6
-    owing_rounds_max = 12
+    owing_rounds_max = OWING_SECONDS // patience_seconds
     given_up: "list[Any]" = []
     queues = [it for it in gc.get_objects() if issubclass(type(it), (queue.Queue, queue.SimpleQueue))]
 
@@ -103,6 +132,10 @@ def threads_stage(failures: "list[str]") -> Stage:
                 busy_rounds -= 1
             elif was_in_call or is_in_file_call(helper):  # A cut or a slow disk holds it up.
                 continue
+            elif futures_behind_input(helper):
+                postponed.extend(futures_behind_input(helper))
+                given_up.append(helper)
+                return
             elif owes_work(helper) and owing_rounds < owing_rounds_max:
                 owing_rounds += 1
             else:
@@ -193,7 +226,7 @@ def work_stage(finish_threads: Stage) -> Stage:
     return finish
 
 
-def files_stage(failures: "list[str]") -> Stage:
+def files_stage(failures: "list[str]", postponed: "list[Any]") -> Stage:
     """Gives the last stage, which closes each stream after all that write into it, such as archives."""
     unclosed: "Iterator[Any] | None" = None
 
@@ -227,11 +260,31 @@ def files_stage(failures: "list[str]") -> Stage:
             held += object.__getattribute__(it, "__dict__").values()
         return set(map(id, held))
 
+    def find_handles(closable: "list[Any]") -> "list[Any]":
+        """Other libraries' files, which hold no stream: those of open `with` blocks, and compiled ones."""
+        methods = [it for it in gc.get_objects() if type(it) is types.MethodType]
+        entered = {id(it.__self__) for it in methods if getattr(it, "__name__", "") == "__exit__"}
+        standard = getattr(sys, "stdlib_module_names", ("mmap", "sqlite3"))
+        return [
+            it
+            for it in closable
+            if has(it, "__exit__")
+            and str(type(it).__module__).partition(".")[0] not in standard
+            and (id(it) in entered or not isinstance(type(it).close, types.FunctionType))
+        ]
+
+    def needs_closing(it: Any) -> bool:
+        """netCDF raises an error for a file that is closed already, and for a group within a file."""
+        if not has(it, "isopen"):
+            return True
+        return bool(it.isopen() if callable(it.isopen) else it.isopen) and getattr(it, "parent", None) is None
+
     def find_writers() -> "list[Any]":
         """The open streams, what holds one and is meant to be closed, and what closes itself at Python's exit."""
         closable = [it for it in gc.get_objects() if hasattr(type(it), "close")]
         found = [it for it in closable if is_stream(it) and is_writing(it)]
         others = [it for it in closable if not is_stream(it) and (has(it, "__exit__") or has(it, "__del__"))]
+        found += find_handles(others)
         others = [it for it in others if has(it, "__dict__")]  # Not generators, whose `close` unwinds them.
         found += [it for it in others if has(it, "__del__") and (has(it, "__exit__") or has(it, "write"))]
         while True:
@@ -258,13 +311,14 @@ def files_stage(failures: "list[str]") -> Stage:
 
         return after_holders(sorted(writers, key=depth))
 
-    def write_out() -> None:
+    def close_writers() -> None:
         nonlocal unclosed
         unclosed = unclosed or outermost_first(find_writers())
         for writer in unclosed:
             try:
                 if not is_stream(writer):
-                    writer.close()
+                    if needs_closing(writer):
+                        writer.close()
                 elif is_writing(writer):
                     writer.flush() if is_standard(writer) else writer.close()
             except BrokenPipeError:  # Its reader has ended, which Python's own exit passes over too.
@@ -274,6 +328,18 @@ def files_stage(failures: "list[str]") -> Stage:
                     os.write(2, f"causeway: a rank that was leaving could not close {writer}: {failure}\n".encode())
                 else:
                     failures.append(f"{writer}: {failure}")
+
+    def write_out() -> None:
+        nonlocal unclosed
+        close_writers()
+        if postponed:
+            try:
+                while postponed:
+                    postponed.pop(0).result(OWING_SECONDS)
+            except Exception as failure:  # It may have needed a stream that is closed by now.
+                failures.append(f"a task that waited for a command did not finish: {failure!r}")
+            unclosed = None
+            close_writers()
         if failures:
             raise OSError("; ".join(failures))
 
@@ -282,5 +348,6 @@ def files_stage(failures: "list[str]") -> Stage:
 
 gc.unfreeze()  # `gc.get_objects` leaves frozen objects out.
 losses: "list[str]" = []
-finish_work = work_stage(threads_stage(losses))
-write_out = files_stage(losses)
+late_tasks: "list[Any]" = []
+finish_work = work_stage(threads_stage(losses, late_tasks))
+write_out = files_stage(losses, late_tasks)
