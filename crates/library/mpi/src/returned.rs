@@ -5,7 +5,7 @@
 //! of the next call. Under `MPI_ERRORS_RETURN` it waits for a call that can [`carry`] it. That may never come,
 //! and the rank may die meanwhile, so it is printed at once too.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
@@ -49,10 +49,15 @@ struct Late {
     finalised: Option<MemberId>,
     /// Present once the program has asked to collect messages.
     messages: Option<VecDeque<Message>>,
+    named_leavers: BTreeSet<MemberId>,
 }
 
-static LATE: Mutex<Late> =
-    Mutex::new(Late { errors: VecDeque::new(), finalised: None, messages: None });
+static LATE: Mutex<Late> = Mutex::new(Late {
+    errors: VecDeque::new(),
+    finalised: None,
+    messages: None,
+    named_leavers: BTreeSet::new(),
+});
 
 /// How often a leaver's witnesses will print each line if its receiver dies.
 static WITNESSED: Mutex<BTreeMap<String, usize>> = Mutex::new(BTreeMap::new());
@@ -131,13 +136,25 @@ pub(crate) fn keep_lost(Envelope { peer, label, length, .. }: Envelope) {
     }
 }
 
-/// Takes a message of this process's that has come back.
-pub(crate) fn keep(Returned { to, label, payload, .. }: Returned) {
+/// Takes a message of this process's that has come back. Each leaver's first is named at once, since this rank
+/// may die before its program hears of any.
+pub(crate) fn keep(Returned { from, to, label, payload }: Returned) {
     let Some(Carrier { handle, scope }) = carrier::of(label.context) else { return };
-    if let Some(messages) = &mut locked(&LATE).messages {
+    let error = not_received(to, payload.len(), label.tag).on(scope);
+    let mut late = locked(&LATE);
+    let is_printed = late.finalised.is_some() || matches!(handler_of(&error), Scope::Return);
+    let is_quiet = (late.messages.is_some() || !is_printed) && !ending::is_leaver();
+    if is_quiet && late.named_leavers.insert(to) {
+        runtime::report(&format!(
+            "member {to} has left, and gives messages back to {from}; the first one's tag is {}",
+            label.tag
+        ));
+    }
+    if let Some(messages) = &mut late.messages {
         return messages.push_back(Message { communicator: handle, tag: label.tag, payload });
     }
-    defer(not_received(to, payload.len(), label.tag).on(scope));
+    drop(late);
+    defer(error);
 }
 
 /// Names a message that this leaver cannot give back.
