@@ -16,7 +16,7 @@ mpi4py's `pkl5` sends one object in several calls, so a call from mpi4py's own P
 The cost: a program that makes no blocking send hears of a return at its next barrier, and of class 113 only at `MPI_Finalize`.
 
 That wait lost the error if its rank died meanwhile. Handing it to witnesses would need messages to add and to withdraw each one, so an error that no handler takes is printed as it arrives.
-The cost: a line on standard error even for a program that then reads the code. A rank that has a handler, or collects its messages, and dies before its next call still takes the error with it.
+The cost: a line on standard error even for a program that then reads the code. A rank that has a handler, or collects its messages, prints [one line for each leaver](bugs/a-returned-message-vanishes-when-its-sender-dies-before-its-handler-runs.md).
 
 ## Which barrier drops the dead
 
@@ -36,7 +36,13 @@ Three guesses in the first version were wrong: that a program which never asks t
 |---|---|
 | Drop the dead | A sum of 900 for 1200 in a step's first inner loop |
 | Drop them once all survivors have had an error | In a ring only the neighbours ever get one, so a second main loop would never get its new world |
-| **Drop them once any has** | Chosen. Some call of that step has failed, though perhaps not on the rank that has the sum |
+| Drop them once any has | The same short sum, on a rank that had no error |
+| Fail the barrier, and drop them at the next | The same, if the program does not read a barrier's code |
+| Count no barrier's error | A loop with no messages would never get its new world |
+| **Fail the barrier, drop them at the next, and fail the next collective call too** | Chosen. The last is left out if each survivor has had another error |
+
+One case is left, by reading. A first step that asks for its size *before* any barrier, and then runs an inner loop of them, has the very trace of a main loop. A death or leave there changes the world in mid-step.
+Only the manual's rule that a step begins with its barrier excludes it.
 
 Counting a duplicate's size as the world's was rejected: a library's set-up after a set-up barrier would then refuse every leave.
 
@@ -49,7 +55,7 @@ Counting a duplicate's size as the world's was rejected: a library's set-up afte
 | **The waiting rank asks its source** | Chosen. Two notes for each wait that is stuck, and none before a death |
 
 A send asks again before it is taken back, since the answer that it has may be older than its envelope, for which a receive may be waiting. An older communicator lacks its member for good, and other threads may use it while their rank
-is in a barrier. So there a rank answers only after an error, and only the thread that calls barriers asks. Tests never ask: a program may test a receive and keep it open for the next step.
+is in a barrier. So there a rank answers only after an error, and only the thread that calls barriers asks. A program may test a receive and keep it open for the next step, so tests fail [only once they persist](bugs/a-death-hangs-a-loop-of-tests-for-a-survivors-halo.md).
 
 ## Sends that time out
 

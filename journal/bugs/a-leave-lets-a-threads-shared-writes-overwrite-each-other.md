@@ -13,4 +13,4 @@
 ## The fix
 
 - Cause: as the tester read.
-- Fix: each rank of the world holds its threads back from shared pointers and atomic mode, from before the copy until it has the next world. Spawned ranks that share the file are in no such barrier, and are not held.
+- Fix: the leaving keeper [holds its own lock](a-leave-lets-a-spawned-ranks-shared-writes-overwrite-each-other.md) from the copy until the decision.

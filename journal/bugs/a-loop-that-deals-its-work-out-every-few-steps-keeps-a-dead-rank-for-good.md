@@ -1,6 +1,6 @@
 # A loop that deals its work out every few steps keeps a dead rank for good
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/clients/a-loop-that-deals-its-work-out-every-few-steps-keeps-a-dead-rank-for-good`
 - Rank: 2 (model-labelled)
 - Group: steps
@@ -10,3 +10,5 @@
 - Cause: `Sites::judge_dead` in crates/library/mpi/src/elastic/sites.rs says `Keep` for a `Mixed` site until the rank has had an error, and it never has one.
   The fix of [its twin](a-second-loop-with-no-messages-keeps-a-dead-rank-for-good.md) fails the barrier only for `KeepInDoubt` (read).
 - Repeats: 2 of 2 at 816ad26d; the control is right. 953f10fe is right too, so this is a regression.
+- Fix: Once the program has asked for its size twice since the death with no error, such a barrier fails, and the next one drops the dead.
+- Cost: under the default handler the job stops, unless it has `CAUSEWAY_ONE_BARRIER=1`. 953f10fe went on, but so it did where one call stands for several barriers of a step, with a wrong sum.

@@ -10,3 +10,4 @@
 - Cause: `Commands::after` in keeper/src/process/commands.rs lets commands matter only after an exit with 0, so their killing is neither said nor counted as lost work (read).
 - Repeats: 3 of 3 at 85f2a334; the control is right. It shows at 953f10fe too.
 - Fix: After `MPI_Finalize`, a rank's commands get the same time whatever its status. If they are killed, that is said, and the node is logged as incomplete.
+- Cost: a monitor now holds an exit with 99 up for 10 minutes, as it does one with 0. Nothing tells it from this script's writer. After 20 s `run` names it and `--kill-leftovers`, which ends the wait and keeps the 99.

@@ -1,6 +1,7 @@
 //! Communicators, and the contexts that keep their messages apart.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use causeway_endpoint::{Failure, Label};
@@ -133,6 +134,7 @@ pub struct Communicator {
     origin: OnceLock<Arc<Communicator>>,
     /// It is a world that lacks members of the one before.
     has_shrunk: OnceLock<()>,
+    owes_failure: AtomicBool,
     /// How many contexts have been derived from this one, for each purpose.
     derived: Mutex<BTreeMap<Context, u64>>,
 }
@@ -160,6 +162,7 @@ impl Communicator {
             lost: OnceLock::new(),
             origin: OnceLock::new(),
             has_shrunk: OnceLock::new(),
+            owes_failure: AtomicBool::new(false),
             derived: Mutex::default(),
         }
     }
@@ -274,6 +277,20 @@ impl Communicator {
         } else {
             error!(ProcAborted, "member {member} of {} has left the job", self.describe())
         })
+    }
+
+    /// For a world that may have lost its dead in mid-step, so that a sum would lack their share. All ranks do this alike.
+    pub(crate) fn fail_next_collective(&self) {
+        self.owes_failure.store(true, Ordering::Relaxed);
+    }
+
+    #[inline]
+    pub(crate) fn take_owed_failure(&self) -> Result<()> {
+        if !self.owes_failure.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        self.owes_failure.store(false, Ordering::Relaxed);
+        Err(error!(ProcFailed, "the world may have dropped a dead rank in the middle of this step"))
     }
 
     /// For a request that has fixed its members. On a world that has changed, it would reach other

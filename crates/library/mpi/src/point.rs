@@ -231,7 +231,10 @@ fn judge<T>(
             };
             dead.map(|member| Err(Failure::Unknown(member)))
         }
-        Ok(None) if wait == Wait::Yes => engine.stranding(communicator, pattern.source?).map(Err),
+        Ok(None) => {
+            let loss = engine.stranding(communicator, pattern.source?)?;
+            (wait == Wait::Yes || engine.polls_in_vain()).then_some(Err(loss))
+        }
         // A member that has finished is still connected, and just has nothing to say.
         Err(Failure::Departed(it)) if wait == Wait::No && communicator::fate(it).is_none() => None,
         found => found.transpose(),

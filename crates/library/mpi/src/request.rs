@@ -134,10 +134,25 @@ impl Engine<'_> {
         }
     }
 
+    fn awaited(&self, handles: &[i32]) -> Vec<RequestId> {
+        let active = handles.iter().filter_map(|&handle| self.requests.active(handle).ok()?);
+        active.filter(|&id| !self.requests.is_dormant(id)).collect()
+    }
+
+    /// As [`Self::fail_stranded`], for a test that has found nothing.
+    #[cold]
+    fn fail_polled_in_vain(&mut self, handles: &[i32], choice: Choice) {
+        let awaited = self.awaited(handles);
+        let stranded = awaited.iter().filter(|&&id| self.is_stranded(id)).count();
+        let is_hopeless = stranded > 0 && (choice == Choice::All || stranded == awaited.len());
+        if is_hopeless && self.polls_in_vain() {
+            self.fail_stranded(handles, choice);
+        }
+    }
+
     /// Fails the requests for which a wait would never end. Says whether any of them could come to that.
     fn fail_stranded(&mut self, handles: &[i32], choice: Choice) -> bool {
-        let active = handles.iter().filter_map(|&handle| self.requests.active(handle).ok()?);
-        let awaited = Vec::from_iter(active.filter(|&id| !self.requests.is_dormant(id)));
+        let awaited = self.awaited(handles);
         if choice == Choice::All || awaited.iter().all(|&id| self.is_stranded(id)) {
             awaited.iter().for_each(|&id| self.fail_if_stranded(id));
         }
@@ -343,7 +358,11 @@ fn make_ready(
         }));
     }
     library.poll();
-    Ok(ready(library.engine().requests))
+    let mut engine = library.engine();
+    if engine.requests.may_be_stranded {
+        engine.fail_polled_in_vain(handles, choice);
+    }
+    Ok(ready(engine.requests))
 }
 
 /// Posts a request for the program, and gives its handle.

@@ -92,6 +92,7 @@ impl Call {
     #[inline]
     pub(super) fn check(&self, communicator: &Communicator) -> Result<()> {
         communicator.check_whole()?;
+        communicator.take_owed_failure()?;
         let in_place =
             matches!(self, Call::Allgather { input: None, .. } | Call::Reduce { input: None, .. });
         ensure!(

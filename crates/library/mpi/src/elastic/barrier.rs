@@ -10,7 +10,8 @@ use causeway_wire::{AttemptId, Change};
 
 use super::sites::Dead;
 use super::{
-    FIRST_WORLD, Membership, Stack, TELL_OF_DEATH, VOTE_AGAIN, make_world, members_of, watch,
+    DROPPED_IN_DOUBT, FIRST_WORLD, Membership, Stack, TELL_OF_DEATH, VOTE_AGAIN, make_world,
+    members_of, watch,
 };
 use crate::runtime::{self, Library};
 use crate::{Communicator, Result, collective, communicator, ending, file};
@@ -68,7 +69,9 @@ fn world_barrier(world: &Arc<Communicator>, stack: impl FnOnce() -> Stack) -> Re
     })? {
         Some(offer) => gather(library, &offer).map(drop),
         // A loop with no other call would leave the dead rank's share out for good.
-        None if library.parts().0.agreed == TELL_OF_DEATH => library.parts().0.world.check_whole(),
+        None if library.parts().0.agreed == TELL_OF_DEATH => {
+            library.parts().0.world.check_whole().inspect_err(|_| watch::note_failing_barrier())
+        }
         None => Ok(()),
     }
 }
@@ -166,6 +169,7 @@ fn vote(
         let outcome = match word(2) {
             _ if membership.hands_over && !drops_dead => TELL_OF_DEATH,
             _ if word(3) == Dead::KeepInDoubt as u64 => TELL_OF_DEATH,
+            _ if word(3) == Dead::DropInDoubt as u64 => DROPPED_IN_DOUBT,
             _ if named != 0 && word(0) == !word(1) => attempt,
             wish if wish == Wish::Stay as u64 => VOTE_AGAIN,
             _ => AttemptId(0),
@@ -177,23 +181,21 @@ fn vote(
 /// Stays until the offer is decided, and says whether it changed the world. A leaver must then exit.
 pub(super) fn gather(mut library: Library, offer: &Offer) -> Result<bool> {
     let attempt = offer.attempt;
-    // Until the next world is entered.
-    let mut pause = None;
+    let Change::Leave(leavers) = &offer.change else { return await_decision(library, attempt) };
     // The leave would fail an open call here that has succeeded elsewhere. All ranks are in this barrier
     // and drive it on, so it ends if all have started it. Any other could not end, and fails after the leave.
-    if let Change::Leave(leavers) = &offer.change {
-        let world = library.parts().0.world.clone();
-        let pause = pause.insert(library.unlocked(file::Pause::begin));
-        // Only a death fails this, and that may part a call's outcome in any case.
-        let started = collective::started_by_all(&mut library, &world, leavers).unwrap_or_default();
-        // All ranks have paused by now.
-        library.unlocked(|| pause.hand_over_pointers(leavers));
-        library.wait_on_membership(|_, engine| {
-            let is_refused = engine.endpoint.notice().decided >= attempt;
-            let is_busy = engine.open_collectives().any(|call| started.includes(&call));
-            (is_refused || !is_busy).then_some(())
-        });
-    }
+    let world = library.parts().0.world.clone();
+    // Only a death fails this, and that may part a call's outcome in any case.
+    let started = collective::started_by_all(&mut library, &world, leavers).unwrap_or_default();
+    library.wait_on_membership(|_, engine| {
+        let is_refused = engine.endpoint.notice().decided >= attempt;
+        let is_busy = engine.open_collectives().any(|call| started.includes(&call));
+        (is_refused || !is_busy).then_some(())
+    });
+    file::handing_over(library, leavers, |library| await_decision(library, attempt))
+}
+
+fn await_decision(mut library: Library, attempt: AttemptId) -> Result<bool> {
     let (membership, engine) = library.parts();
     membership.resized = None;
     membership.set_stage(engine.endpoint, Stage::Gathered(attempt));

@@ -45,6 +45,8 @@ const FIRST_WORLD: WorldId = WorldId(0);
 const VOTE_AGAIN: AttemptId = AttemptId(u32::MAX);
 /// The outcome of a vote that keeps the dead only because the program has yet to hear of them.
 const TELL_OF_DEATH: AttemptId = AttemptId(u32::MAX - 1);
+/// The outcome of a vote that drops the dead, perhaps in mid-step, when only barriers have told some rank of them.
+const DROPPED_IN_DOUBT: AttemptId = AttemptId(u32::MAX - 2);
 
 pub(crate) struct Membership {
     pub world: Arc<Communicator>,
@@ -57,7 +59,7 @@ pub(crate) struct Membership {
     elastic: bool,
     /// The votes that have ended since the last join or leave.
     barriers: u64,
-    /// The attempt that all ranks named in the last of those, or [`VOTE_AGAIN`], [`TELL_OF_DEATH`] or zero.
+    /// The attempt that all ranks named in the last of those, another outcome such as [`VOTE_AGAIN`], or zero.
     agreed: AttemptId,
     /// The latest epoch that changed the first world by a join or a leave.
     resized: Option<Arc<RankMap>>,
@@ -275,6 +277,9 @@ impl Membership {
     ) -> Option<Offer> {
         self.barriers += 1;
         self.agreed = outcome;
+        if outcome == DROPPED_IN_DOUBT {
+            self.world.fail_next_collective();
+        }
         self.note_voting(engine, false);
         offer.filter(|offer| offer.attempt == outcome)
     }

@@ -91,16 +91,20 @@ pub(super) enum Objection {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Dead {
     Drop,
-    /// This loop may be the program's next main one, or lie inside a step that no error has marked.
-    KeepInDoubt,
-    /// The same loop, after an error. Some survivors may never get one, so this speaks for them.
+    /// This barrier may begin a step or lie inside one, and this rank has had an error.
     DropInDoubt,
+    /// The same, with no error so far.
+    KeepInDoubt,
     Keep,
 }
 
 impl Dead {
+    fn in_doubt(is_told: bool) -> Self {
+        if is_told { Self::DropInDoubt } else { Self::KeepInDoubt }
+    }
+
     pub fn are_dropped_by(greatest: u64) -> bool {
-        [Self::Drop, Self::DropInDoubt].iter().any(|&word| word as u64 == greatest)
+        greatest <= Self::DropInDoubt as u64
     }
 }
 
@@ -113,6 +117,10 @@ pub(super) struct Sites {
     first_of_count: u64,
     /// The barriers that have kept the dead since the program was told of them, and since a step last began.
     keeping: Vec<CallSite>,
+    /// The last visit at which the dead were judged.
+    last_judged: u64,
+    /// How many visits in the present run of those came after a question for the world's size.
+    questions_since_death: u64,
     source_of: fn(&Stack) -> Source,
 }
 
@@ -124,6 +132,8 @@ impl Sites {
             visits: 0,
             first_of_count: 1,
             keeping: Vec::new(),
+            last_judged: 0,
+            questions_since_death: 0,
             source_of,
         }
     }
@@ -138,6 +148,10 @@ impl Sites {
             left.is_ignored |= !has_asked;
         }
         self.here = Some(call.site);
+        if self.last_judged != self.visits {
+            self.questions_since_death = 0;
+        }
+        self.questions_since_death += u64::from(has_asked);
         self.visits += 1;
         let later = self.visited.iter_mut().skip_while(|it| it.call.site != call.site).skip(1);
         later.for_each(|known| known.is_inner = true);
@@ -202,6 +216,7 @@ impl Sites {
     /// Whether the world may lose its dead at the barrier that was visited last. In mid-step that would
     /// leave their share out with no error. Ask once a visit.
     pub fn judge_dead(&mut self, barriers: Option<u64>, is_vouched: bool, is_told: bool) -> Dead {
+        self.last_judged = self.visits;
         let Some(here) = self.current() else {
             return if is_told { Dead::Drop } else { Dead::Keep };
         };
@@ -216,10 +231,15 @@ impl Sites {
             None if self.visits == 1 => true,
             None => match self.releases(is_vouched) {
                 Ok(()) => true,
-                Err(Objection::Mixed) => is_told,
+                // A whole step lies between two questions. If no call of that has failed, none will.
+                Err(Objection::Mixed) if !is_told && self.questions_since_death < 2 => false,
+                Err(Objection::Mixed) => {
+                    self.keeping.clear();
+                    return Dead::in_doubt(is_told);
+                }
                 Err(_) if self.may_head_a_later_loop(here) => {
                     self.keeping.clear();
-                    return if is_told { Dead::DropInDoubt } else { Dead::KeepInDoubt };
+                    return Dead::in_doubt(is_told);
                 }
                 Err(objection) => is_told && objection == Objection::Headless,
             },
@@ -457,6 +477,16 @@ mod tests {
             assert_eq!(judge(false, true), Dead::DropInDoubt);
             assert_eq!(judge(true, false), Dead::Drop);
         }
+    }
+
+    #[test]
+    fn a_site_that_is_heeded_only_at_times_keeps_the_dead_in_silence_for_one_step() {
+        let mut sites = after(&[10, ASK, 10, 10, ASK, 10]);
+        let words = [false, true, false, true].map(|has_asked| {
+            sites.visit(stack(10), has_asked, false);
+            sites.judge_dead(None, false, false)
+        });
+        assert_eq!(words, [Dead::Keep, Dead::Keep, Dead::Keep, Dead::KeepInDoubt]);
     }
 
     #[test]

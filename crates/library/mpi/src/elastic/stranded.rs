@@ -4,14 +4,18 @@
 //! step's messages. A rank that waits for one would never reach that barrier. So it asks its source, which
 //! answers once it is in the barrier. The answer comes after all that the source has sent. A send that
 //! needs its receive asks in the same way, and is then taken back.
+//!
+//! A program may test a request and keep it for the next step, so tests count as a wait only once they persist.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use causeway_endpoint::{Failure, Label, Mode};
+use causeway_endpoint::{Failure, Label, Mode, now};
 use causeway_wire::{MemberId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +36,10 @@ enum Note {
 }
 
 const NOTE_BYTES_MAX: usize = 32;
+
+/// Hopeless tests are a wait once they have gone on for this long, with no longer gap than this.
+const POLLING_TIME: Duration = Duration::from_secs(10);
+const POLLING_GAP_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Standing {
@@ -65,6 +73,8 @@ struct Inquiry {
 struct Inquiries {
     standing: Option<Standing>,
     asked: BTreeMap<MemberId, Inquiry>,
+    /// From the first to the last of the present run of hopeless tests.
+    polling: Option<Range<Duration>>,
     askers: BTreeMap<MemberId, Vote>,
     unsent: Vec<(MemberId, Note)>,
     service: Option<RequestId>,
@@ -74,6 +84,7 @@ struct Inquiries {
 static INQUIRIES: Mutex<Inquiries> = Mutex::new(Inquiries {
     standing: None,
     asked: BTreeMap::new(),
+    polling: None,
     askers: BTreeMap::new(),
     unsent: Vec::new(),
     service: None,
@@ -143,6 +154,7 @@ pub(super) fn note_standing(engine: &mut Engine, standing: Standing) {
         Some(before) if before.vote != standing.vote => {
             HAS_FAILED.store(false, Relaxed);
             inquiries.asked.clear();
+            inquiries.polling = None;
         }
         _ => {}
     }
@@ -155,6 +167,15 @@ pub(super) fn note_standing(engine: &mut Engine, standing: Standing) {
 }
 
 impl Engine<'_> {
+    /// Notes a test or probe that cannot succeed before this rank's next barrier. Says whether the program waits so.
+    pub(crate) fn polls_in_vain(&mut self) -> bool {
+        let (polling, now) = (&mut locked(&INQUIRIES).polling, now());
+        let unbroken = polling.take().filter(|run| now <= run.end + POLLING_GAP_MAX);
+        let start = unbroken.map_or(now, |run| run.start);
+        *polling = Some(start..now);
+        now >= start + POLLING_TIME
+    }
+
     /// How often `peer` has said that it is in the barrier. It is asked if that is less than `wanted`.
     fn answers(&mut self, peer: MemberId, wanted: u32) -> u32 {
         let mut inquiries = locked(&INQUIRIES);

@@ -1,6 +1,7 @@
 //! Watches this process's world barriers and the calls between them, and tells the user why one of
 //! them cannot change the world.
 
+use std::cell::Cell;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Mutex};
@@ -25,19 +26,30 @@ static WITNESSES_WANTED: AtomicU32 = AtomicU32::new(0);
 static HAS_ASKED: AtomicBool = AtomicBool::new(false);
 /// A call has failed since a member of the present world died.
 static IS_TOLD: AtomicBool = AtomicBool::new(false);
+/// One that is no world barrier has. Many programs never read a barrier's code.
+static IS_SURELY_TOLD: AtomicBool = AtomicBool::new(false);
+thread_local!(static BARRIER_FAILS: Cell<bool> = const { Cell::new(false) });
 
 /// Notes an error that the program is given.
 pub(crate) fn note_error(class: Class) {
     stranded::note_error(class);
+    let is_barriers = BARRIER_FAILS.take();
     let is_bereaved = |world: Arc<Communicator>| world.dead_member().is_some();
     if !matches!(class, Class::ReturnedEarlier | Class::UnknownEarlier)
         && communicator::get(communicator::WORLD).is_ok_and(is_bereaved)
     {
         IS_TOLD.store(true, Relaxed);
+        IS_SURELY_TOLD.fetch_or(!is_barriers, Relaxed);
     }
 }
 
+/// This thread's next error is a world barrier's.
+pub(super) fn note_failing_barrier() {
+    BARRIER_FAILS.set(true);
+}
+
 pub(super) fn note_new_world() {
+    IS_SURELY_TOLD.store(false, Relaxed);
     IS_TOLD.store(false, Relaxed);
 }
 
@@ -47,7 +59,10 @@ fn is_told_of_death() -> bool {
 
 /// Whether the last barrier may drop the dead.
 pub(super) fn judge_dead() -> Dead {
-    locked(&SITES).judge_dead(barriers_per_step(), is_vouched(), is_told_of_death())
+    match locked(&SITES).judge_dead(barriers_per_step(), is_vouched(), is_told_of_death()) {
+        Dead::DropInDoubt if IS_SURELY_TOLD.load(Relaxed) => Dead::Drop,
+        word => word,
+    }
 }
 
 /// The same for a program that hands its state over. It must know that some is lost.

@@ -1,38 +1,42 @@
 //! The rank that keeps a file's shared pointer and atomic mode's lock, and how they pass on when it leaves.
 
-use std::sync::{PoisonError, RwLock, RwLockWriteGuard};
+use std::sync::MutexGuard;
 
 use causeway_wire::MemberId;
 
 use super::{FILES, File};
 use crate::communicator::{self, Fate};
 use crate::handle::locked;
-use crate::window::{Action, Place};
+use crate::runtime::{self, Library};
+use crate::window::{Action, LOCK_EXCLUSIVE, Place};
 use crate::{Buffer, Datatype, Result, collective};
 
 const SHARED_BYTES: usize = 2 * size_of::<u64>();
 
-/// Each use of a keeper shares it. It is locked before the library.
-static KEEPERS: RwLock<()> = RwLock::new(());
-
-/// While it lasts, no thread of this rank uses a keeper.
-pub(crate) struct Pause {
-    _keepers: RwLockWriteGuard<'static, ()>,
+/// A leaving keeper's hold on its own lock, which keeps its heir's copy of the pointer true.
+struct Hold<'a> {
+    file: &'a File,
+    _alone: MutexGuard<'a, ()>,
 }
 
-impl Pause {
-    /// Waits for the uses that have begun.
-    pub fn begin() -> Self {
-        Self { _keepers: KEEPERS.write().unwrap_or_else(PoisonError::into_inner) }
+impl Drop for Hold<'_> {
+    fn drop(&mut self) {
+        // This fails once the rank has left, and those who waited then turn to the heir.
+        let _ = self.file.window.unlock(self.file.communicator().rank as i32);
     }
+}
 
-    /// Goes before a leave, once all ranks have paused. If the leave is refused, the copies are never read.
-    pub fn hand_over_pointers(&self, leavers: &[MemberId]) {
-        for file in FILES.all() {
-            // This fails only if the heir has just died, which refuses the leave.
-            let _ = file.hand_over_pointer(leavers);
-        }
-    }
+/// If this rank is among the `leavers`, copies the pointers that it keeps to their heirs, and lets nobody use
+/// them until `await_decision` has returned. If the leave is refused, the copies are never read.
+pub(crate) fn handing_over<T>(
+    mut library: Library,
+    leavers: &[MemberId],
+    await_decision: impl FnOnce(Library) -> T,
+) -> T {
+    let files = FILES.all();
+    let _holds = library
+        .unlocked(|| Vec::from_iter(files.iter().filter_map(|file| file.hand_over(leavers))));
+    await_decision(library)
 }
 
 impl File {
@@ -48,21 +52,46 @@ impl File {
 
     /// Runs `access` under the keeper's lock, with the keeper's rank.
     pub(super) fn at_keeper<T>(&self, access: impl FnOnce(i32) -> Result<T>) -> Result<T> {
-        let _keepers = KEEPERS.read().unwrap_or_else(PoisonError::into_inner);
-        let (_alone, keeper) = (locked(&self.window_user), self.keeper());
-        self.window.exclusively(keeper, || access(keeper))
+        let _alone = locked(&self.window_user);
+        loop {
+            let keeper = self.keeper();
+            let Err(error) = self.window.lock(LOCK_EXCLUSIVE, keeper, 0) else {
+                let result = access(keeper);
+                return match self.window.unlock(keeper) {
+                    // A keeper takes the lock before it leaves, so then only its answer is missing.
+                    Err(error) if !self.has_passed_from(keeper)? => Err(error),
+                    _ => result,
+                };
+            };
+            // The window counts even a failed lock as an open epoch.
+            let _ = self.window.unlock(keeper);
+            if !self.has_passed_from(keeper)? {
+                return Err(error);
+            }
+        }
     }
 
-    fn hand_over_pointer(&self, leavers: &[MemberId]) -> Result<()> {
+    fn has_passed_from(&self, keeper: i32) -> Result<bool> {
+        runtime::lock()?.wait_on_membership(|_, _| Some(()));
+        Ok(self.keeper() != keeper)
+    }
+
+    fn hand_over(&self, leavers: &[MemberId]) -> Option<Hold<'_>> {
         let (own, keeper) = (self.communicator(), self.keeper());
         if keeper != own.rank as i32 || !leavers.contains(&own.member()) {
-            return Ok(());
+            return None;
         }
         let stays = |it| !leavers.contains(&it) && communicator::fate(it).is_none();
-        let Some(heir) = own.local.iter().position(stays).map(|at| at as i32) else {
-            return Ok(());
-        };
-        let words = self.window.exclusively(keeper, || self.fetch_shared(keeper))?;
+        let heir = own.local.iter().position(stays)? as i32;
+        let hold = Hold { file: self, _alone: locked(&self.window_user) };
+        // This fails only if the heir has just died, which refuses the leave.
+        let _ = self.lock_and_copy(keeper, heir);
+        Some(hold)
+    }
+
+    fn lock_and_copy(&self, keeper: i32, heir: i32) -> Result<()> {
+        self.window.lock(LOCK_EXCLUSIVE, keeper, 0)?;
+        let words = self.fetch_shared(keeper)?;
         self.window.exclusively(heir, || self.window.access(shared_place(heir), Action::Put(words)))
     }
 

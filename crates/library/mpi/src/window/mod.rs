@@ -21,6 +21,7 @@ use rustc_hash::FxHashMap;
 pub use self::access::{Action, Place};
 pub use self::memory::{Flavour, Memory, Segment};
 use self::synchronise::Epochs;
+pub(crate) use self::synchronise::LOCK_EXCLUSIVE;
 use self::target::Service;
 use crate::attribute::{Attributes, Form, Value};
 use crate::communicator::Channel;

@@ -14,7 +14,7 @@ use crate::{Group, PROC_NULL, Result, collective};
 const NO_CHECK: i32 = 1024;
 const NO_SUCCEED: i32 = 16384;
 const ALL_ASSERTIONS: i32 = 0x7c00;
-const LOCK_EXCLUSIVE: i32 = 234;
+pub(crate) const LOCK_EXCLUSIVE: i32 = 234;
 const LOCK_SHARED: i32 = 235;
 
 /// It is locked after the library, and never across a wait.

@@ -13,7 +13,7 @@ use crate::communicator::{self, Fate};
 use crate::handle::locked;
 use crate::listener::{FIRST_STEP, Heard, Listener};
 use crate::task::{Io, Task, Transfer};
-use crate::{Buffer, Datatype, Result, Status};
+use crate::{Buffer, Datatype, Result, Status, runtime};
 
 /// The step of replies. Those of tails lie between it and the listener's.
 const REPLY: u32 = 0;
@@ -114,7 +114,8 @@ impl Service {
         self.waiters.front()?;
         self.holders.retain(|&(holder, _)| match communicator::fate(holder) {
             Some(Fate::Died) => !locked(&self.shared).is_internal,
-            Some(Fate::Left) => false,
+            // A leaver's own lock shuts out those who have yet to learn that it has left.
+            Some(Fate::Left) => runtime::member().is_ok_and(|own| own == holder),
             None => true,
         });
         let free = |wanted: Lock| {
