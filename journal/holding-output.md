@@ -31,6 +31,16 @@ timeline from it. The independent check does that.
 | What if that snapshot cannot be taken? | After three tries the lines go early | The dialogue would hang, as after `MPI_Finalize` |
 | What if a line's hash was forgotten? | It counts as different | It was skipped by its count, which is a guess |
 
+## Lines that home's copy passes
+
+A pipe cannot take a line back. If a line has gone out, its whole cloud is lost, and the replay from home's copy prints another, no sequel makes the stream that of one run. So one of three things must give:
+
+| Way | Price |
+|---|---|
+| Hold each line until home's copy covers it | That copy may be an hour old. A dialogue would send every image across the link for each answer |
+| Refuse the rollback | The job is lost, though most programs repeat themselves and lose nothing |
+| Compare the replay, and on a difference print a marker and exit with 1 | Chosen. No reader is told that a mixed stream is a success |
+
 ## Wrong guesses
 
 - That the held lines could be released whenever their snapshot was no longer needed. The log drops the safe snapshot as a rollback to home's copy begins, so that would have printed the very lines

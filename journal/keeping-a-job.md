@@ -62,10 +62,14 @@ The log keeps a shelved job's snapshots, since one may become safe after the con
 An image holds the library that its rank ran with, which speaks one protocol for life. So later daemons run it only while what they say to ranks is unchanged, as from protocol 6 to 7. A later release reads the heading, and either runs the job or points
 at the program in the directory. `crates/daemons/console/src/kept/samples/job-1.json` pins the manifest, the samples beside it the other files, and `tests/site/upgrade-kept` resumes the last release's real jobs.
 
+## The sweeps
+
+`tests/recovery/sweep.rs` fails, kills and pauses at each kind of file call, in a snapshot, `suspend`, shelving, gathering and `resume`. One sweep does so to the console. The other does so to both of a job's agents at once, so that no second copy hides a loss.
+CI gives each call one fault, and `SWEEP=all` every fault in every step. Of the agents' 123 such cases none did harm. Renames of drafts are raw system calls, which a preloaded library does not see, so the syncs before and after them stand in.
+
 ## What is left
 
 - A detached console that returns after `--run-timeout` cannot create a job, and so leaves it for `resume`.
 - The simulator has waiting, shelving and suspending, but not the shelves or `Resume`. The model check has none of them.
 - No stored sample has images, so only `scripts/faults`, which builds the last release, tries those.
-- A holder with no rank that is cut off, with its agent running, until its job has ended drops its images.
-- `status` gives what the log knew at the job's end, and not what is on the shelves now.
+- The files that shelved images map stay in the node's store of programs, which drops its oldest beyond 16 GiB (read, not run).

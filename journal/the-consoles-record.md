@@ -36,5 +36,5 @@ While a job has a snapshot, its output is written twice, and held lines are on t
 ## What is left
 
 - A `run` that is killed between a write to a pipe and its count repeats up to 4 KiB, and more if its machine dies while it releases lines. `resume` says so.
-- A pipe that a lost `run` was reading is gone with its writer, so that job is still refused.
+- A pipe that a lost `run` was reading is gone with its writer, so the user must [give it again](bugs/a-job-that-read-from-an-open-pipe-is-lost-with-its-run.md).
 - What a pipe's spilled input takes is at most a quarter of the disk's free room, and is not given back when the job needs it.

@@ -1,6 +1,6 @@
-/* Preloaded into `causeway run` or `resume`. While the file `armed` exists in $STUMBLE_IN, it names each call that changes a
- * job's hidden directory in the file `calls` there, with all numbers left out. The first call named $STUMBLE_AT fails, kills
- * the process or stops it, as $STUMBLE_HOW says. */
+/* Preloaded into `causeway run`, `resume` or `agent`. While the link `armed` exists in $STUMBLE_IN, it names each call on a job's
+ * hidden directory, or on the agent's images, in the file `calls` there, with all numbers left out. `armed` holds a fault and a call's
+ * name. The first such call fails, kills the process or stops it. */
 #define _GNU_SOURCE
 #include <ctype.h>
 #include <dlfcn.h>
@@ -14,29 +14,36 @@
 #include <string.h>
 #include <unistd.h>
 
-static char armed[PATH_MAX], calls[PATH_MAX], *chosen, *how;
+static char armed[PATH_MAX], calls[PATH_MAX];
+static int is_agent;
 
 __attribute__((constructor)) static void prepare(int count, char **words) {
     snprintf(armed, sizeof armed, "%s/armed", getenv("STUMBLE_IN"));
     snprintf(calls, sizeof calls, "%s/calls", getenv("STUMBLE_IN"));
-    chosen = strdup(getenv("STUMBLE_AT")), how = strdup(getenv("STUMBLE_HOW"));
-    /* Ranks get the environment of `run`. */
-    if (count > 1 && !strcmp(words[1], "run")) unsetenv("LD_PRELOAD");
+    is_agent = count > 1 && !strcmp(words[1], "agent");
+    /* Ranks get the environment of `run`, and keepers that of their agent. */
+    if (is_agent || (count > 1 && !strcmp(words[1], "run"))) unsetenv("LD_PRELOAD");
+}
+
+static char *find_top(char *path) {
+    if (!is_agent) return strstr(path, ".causeway-job-");
+    return strstr(path, "state/images") ?: strstr(path, "state/shelf") ?: strstr(path, "state/causeway-shipped");
 }
 
 /* The path follows the descriptor's, if there is one. */
 static int fails(const char *call, int descriptor, const char *path) {
-    char link[64], real[2 * PATH_MAX] = "", name[2 * PATH_MAX];
+    char link[64], real[2 * PATH_MAX] = "", name[2 * PATH_MAX], order[256] = "";
     int length = 0;
-    if (access(armed, F_OK)) return 0;
+    if (readlink(armed, order, sizeof order - 1) < 0) return 0;
+    char *chosen = order, *how = strsep(&chosen, ":");
     sscanf(path, "/proc/self/fd/%d%n", &descriptor, &length);
     snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
     if (descriptor >= 0 && readlink(link, real, PATH_MAX) < 0) return 0;
-    char *rest = strstr(strcat(real, path + length), ".causeway-job-");
+    char *rest = find_top(strcat(real, path + length));
     if (!rest) return 0;
     char *end = stpcpy(stpcpy(name, call), " ");
     /* Of each part, only the letters at its start are the same in every job. */
-    for (int depth = 0; depth < 2 && (rest = strchr(rest, '/')); depth++)
+    for (int depth = 0; depth < 2 - is_agent && (rest = strchr(rest, '/')); depth++)
         for (*end++ = *rest++; isalpha(*rest);) *end++ = *rest++;
     *end = 0;
     FILE *list = fopen(calls, "a");
@@ -57,6 +64,8 @@ ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t at) { PASS(p
 int mkdir(const char *path, mode_t mode) { PASS(mkdir, -1, path, path, mode); }
 int rmdir(const char *path) { PASS(rmdir, -1, path, path); }
 int unlink(const char *path) { PASS(unlink, -1, path, path); }
+int symlink(const char *text, const char *path) { PASS(symlink, -1, path, text, path); }
+int linkat(int in, const char *from, int into, const char *to, int how) { PASS(linkat, -1, to, in, from, into, to, how); }
 int rename(const char *from, const char *to) { PASS(rename, -1, from, from, to); }
 
 int open64(const char *path, int flags, ...) {
@@ -64,6 +73,7 @@ int open64(const char *path, int flags, ...) {
     va_start(more, flags);
     mode_t mode = va_arg(more, mode_t);
     va_end(more);
-    if (!(flags & O_CREAT)) return REAL(open64)(path, flags, mode);
-    PASS(open64, -1, path, path, flags, mode);
+    if (flags & O_CREAT) PASS(open64, -1, path, path, flags, mode);
+    /* An agent removes an image that it takes for damaged. */
+    return is_agent && fails("read", -1, path) ? -1 : REAL(open64)(path, flags, mode);
 }

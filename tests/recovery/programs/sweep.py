@@ -1,7 +1,8 @@
-"""Fails, kills and pauses a console at each file call of the steps that keep a job. Each job must then finish right, once.
+"""Fails, kills and pauses a console or agents at each file call of the steps that keep a job. Each job must then finish right, once.
 
-    sweep.py CAUSEWAY PLAY STUMBLE
+    sweep.py CAUSEWAY PLAY STUMBLE [NODE...]
 
+With nodes it is their agents that stumble, each by the directory of its name. A job then has two, and both get the fault.
 Each call gets one of the faults, in the first step that makes it. With SWEEP=all it gets all three, in every step.
 """
 
@@ -13,9 +14,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import cycle, product
 from pathlib import Path
+from queue import SimpleQueue
 
-CAUSEWAY, PLAY, STUMBLE = sys.argv[1:]
-STEPS = ["snapshot", "suspend", "resume", "gather"]
+CAUSEWAY, PLAY, STUMBLE, *NODES = sys.argv[1:]
+STEPS = ["snapshot", "suspend", "resume", "gather"] + ["shelve"] * bool(NODES)
 FAULTS = ["fail", "kill", "pause"]
 PATIENCE_SECONDS = 90
 ACTS = ["line", "append result 1", "half day ", "note ready", "wait go", "say 2", "half day "]
@@ -29,10 +31,21 @@ class Job:
         self.place = self.top / "job"
         (self.place / "gates").mkdir(parents=True)
         (self.top / "input").write_text("first\nlast\n")
-        stumbling = {"STUMBLE_IN": str(self.top), "STUMBLE_AT": call, "STUMBLE_HOW": fault}
-        self.environment = os.environ | stumbling | {"LD_PRELOAD": STUMBLE}
+        self.fault, self.stumblers, self.hosts = f"{fault}:{call}", [self.top], []
+        self.environment = os.environ | ({} if NODES else {"STUMBLE_IN": str(self.top), "LD_PRELOAD": STUMBLE})
 
-    def begin(self, *words):
+    def arm(self):
+        for stumbler in self.stumblers:
+            (stumbler / "calls").write_text("")
+            (stumbler / "armed").symlink_to(self.fault)
+
+    def disarm(self):
+        for stumbler in self.stumblers:
+            (stumbler / "armed").unlink(missing_ok=True)
+        self.calls = {call for stumbler in self.stumblers for call in (stumbler / "calls").read_text().splitlines()}
+
+    def begin(self, verb, *words):
+        words = [verb, *self.hosts, *words]
         top = self.top
         with open(top / "input") as source, open(top / "out", "a") as out, open(top / "err", "a") as err:
             self.console = subprocess.Popen(
@@ -69,27 +82,48 @@ class Job:
             self.begin("resume", self.name)
         return status == 0
 
+    def lose_console(self):
+        self.console.kill()
+        self.console.wait()
+        self.wait_until(self.has_ended)
+
+    def play_on_free_nodes(self):
+        if not NODES:
+            return self.play()
+        pair = free_pairs.get()
+        self.stumblers, self.hosts = [Path(node) for node in pair], ["--wait=60", "--hosts=" + ",".join(pair)]
+        try:
+            return self.play()
+        finally:
+            self.disarm()
+            free_pairs.put(pair)
+
     def play(self):
-        armed, self.deadline = self.top / "armed", time.monotonic() + PATIENCE_SECONDS
+        self.deadline = time.monotonic() + PATIENCE_SECONDS
         self.begin("run", "--name", self.name, "--feed", "gates", "--snapshots", "3600", "-n", "1", PLAY, *ACTS)
         self.hear("ready")
         self.wait_until(lambda: self.order("snapshot"))
         (self.place / "gates/go").touch()
         self.hear("midway")
         if self.step in ("snapshot", "suspend"):
-            armed.touch()
+            self.arm()
             self.order(self.step)
+            # Only that shows whether the agents have the snapshot.
+            if NODES:
+                self.disarm()
+                self.lose_console()
+        elif self.step == "shelve":
+            self.arm()
+            self.lose_console()
         else:
             if self.step == "resume":
                 self.order("suspend")
-            self.console.kill()
-            self.console.wait()
-            self.wait_until(self.has_ended)
-            armed.touch()
+            self.lose_console()
+            self.arm()
             self.begin("resume", self.name)
             self.hear("runs again")
             self.order("snapshot")
-        armed.unlink(missing_ok=True)
+        self.disarm()
         (self.place / "gates/end").touch()
         self.wait_until(self.has_finished)
         found = (self.top / "out").read_text(), (self.place / "result").read_text()
@@ -99,12 +133,14 @@ class Job:
 
 def calls_of(step: str) -> list[str]:
     calm = Job(step, step, "", "no fault")
-    calm.play()
-    calls = sorted(set((calm.top / "calls").read_text().splitlines()))
-    assert len(calls) >= 5, calls
-    return calls
+    calm.play_on_free_nodes()
+    assert len(calm.calls) >= (3 if NODES else 5), calm.calls
+    return sorted(calm.calls)
 
 
+free_pairs = SimpleQueue()
+for pair in zip(NODES[::2], NODES[1::2], strict=True):
+    free_pairs.put(pair)
 with ThreadPoolExecutor(min(24, 4 * len(os.sched_getaffinity(0)))) as pool:
     points = [(step, call) for step, calls in zip(STEPS, pool.map(calls_of, STEPS), strict=True) for call in calls]
     if os.environ.get("SWEEP") == "all":
@@ -112,7 +148,7 @@ with ThreadPoolExecutor(min(24, 4 * len(os.sched_getaffinity(0)))) as pool:
     else:
         cases = zip({call: (step, call) for step, call in reversed(points)}.values(), cycle(FAULTS))
     jobs = [Job(f"case{number}", *point, fault) for number, (point, fault) in enumerate(cases)]
-    plays = [pool.submit(job.play) for job in jobs]
+    plays = [pool.submit(job.play_on_free_nodes) for job in jobs]
 failures = [str(play.exception()) for play in plays if play.exception()]
 print(*failures, f"{len(failures)} of {len(jobs)} faults did harm", sep="\n")
 sys.exit(bool(failures))

@@ -74,6 +74,16 @@ impl Job {
         }
     }
 
+    /// For a job that has ended. Its exit status does not tell, since a signal's stands.
+    pub fn may_be_resumed(&self) -> bool {
+        self.kept().is_some() || !self.shelved().is_empty() || !self.is_past_resuming()
+    }
+
+    /// The nodes that it has released or given up, as far as it remembers. The latter shelve its images if they return.
+    pub fn former_hosts(&self) -> impl Iterator<Item = NodeId> {
+        self.names.keys().copied().filter(|node| !self.hosts.contains(node))
+    }
+
     /// Where it was kept and how to run it on, for its user.
     pub fn keeping_advice(&self) -> Option<String> {
         if let Some(kept) = self.kept() {

@@ -65,6 +65,8 @@ pub struct EndedJob {
     pub failure: Option<String>,
     /// See [`Job::keeping_advice`].
     pub kept: Option<String>,
+    /// Whether only its nodes have it.
+    pub shelved: bool,
 }
 
 /// What a job has in one domain.

@@ -157,6 +157,16 @@ impl Snapshot {
             || self.is_safe() && self.sets.iter().all(|set| set.fatal_losses(left(set)) > 0)
     }
 
+    /// As [`Self::survives`], without the single images that a node `lacks`.
+    pub fn is_whole_without(&self, lacks: impl Fn(NodeId, ImageId) -> bool) -> bool {
+        let has = |set: &ImageSet, member| {
+            let image = ImageId { snapshot: self.id, member };
+            set.fatal_losses(self.confirmed(set).filter(|&node| !lacks(node, image))) > 0
+        };
+        self.is_with_console
+            || self.sets.iter().all(|set| set.members.iter().all(|&member| has(set, member)))
+    }
+
     /// Those of `leaving` that hold images which the other holders that `count` do not have whole.
     pub(crate) fn last_holders(
         &self,

@@ -37,5 +37,5 @@ pub use daemon::run;
 pub use gauges::Gauges;
 pub use node::Options;
 pub use node::images::{Order as ImageOrder, SERVICE as IMAGE_SERVICE};
-pub use node::shelf::{Order as ShelfOrder, SERVICE as SHELF_SERVICE};
+pub use node::shelf::{Order as ShelfOrder, SERVICE as SHELF_SERVICE, Wish as ShelfWish};
 pub use state::{default_library_directory, library_directory};

@@ -18,7 +18,7 @@ use causeway_fleet::reach::identity;
 use causeway_keeper::Limits;
 use causeway_membership::messages::ConsoleRequest;
 use causeway_membership::timing::CONSOLE_SUSPECT;
-use causeway_membership::{ConsoleSite, Job, KEPT_STATUS, usable_nodes};
+use causeway_membership::{ConsoleSite, Job, usable_nodes};
 use causeway_membership_driver::Client;
 use causeway_mesh::Delegated;
 use causeway_mover::Landmark;
@@ -346,9 +346,9 @@ impl Daemon {
         outcome.as_ref().err().inspect(|error| eprintln!("causeway: {error:#}"));
         drop(scribe);
         if book.open().is_closed {
-            let status = outcome.unwrap_or(1);
-            book.enter(Entry::Exit(status));
-            spool::finish(&self.spool(), status == KEPT_STATUS)?;
+            book.enter(Entry::Exit(outcome.unwrap_or(1)));
+            let is_kept = book.open().is_kept;
+            spool::finish(&self.spool(), is_kept)?;
         }
         Ok(0)
     }

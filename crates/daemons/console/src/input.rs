@@ -6,7 +6,7 @@ mod source;
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, Read, Seek, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -14,7 +14,8 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use causeway_keeper::{INPUT_BYTES_IN_FLIGHT_MAX, Input};
-use causeway_wire::SnapshotId;
+use causeway_program_store::Content;
+use causeway_wire::{SnapshotId, stored};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
@@ -37,6 +38,34 @@ pub struct SavedInput {
     end: u64,
     /// Otherwise more may follow.
     pub is_whole: bool,
+    /// Present if the bytes went with a lost console, so that only the user can give them again.
+    #[serde(deserialize_with = "stored::since_8")]
+    pub lost: Option<Trace>,
+}
+
+/// Tells whether another stream has the same bytes as one that a console has read.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Trace {
+    start: u64,
+    bytes: Content,
+}
+
+impl Trace {
+    fn of(hasher: &blake3::Hasher, end: u64) -> Self {
+        let bytes = Content { size: hasher.count(), hash: hasher.finalize().into() };
+        Self { start: end - bytes.size, bytes }
+    }
+
+    /// Reads a stream from its first byte to the end of the trace, and copies what it has from `offset` on.
+    pub fn matches(&self, mut stream: impl Read, offset: u64, copy: &File) -> io::Result<bool> {
+        let (mut hasher, end) = (blake3::Hasher::new(), self.start + self.bytes.size);
+        let passed = io::copy(&mut stream.by_ref().take(self.start), &mut io::sink())?;
+        hasher.update_reader(stream.by_ref().take(offset - self.start))?;
+        io::copy(&mut stream.take(end - offset), &mut &*copy)?;
+        (&*copy).rewind()?;
+        hasher.update_reader(copy)?;
+        Ok(passed == self.start && hasher.finalize() == self.bytes.hash)
+    }
 }
 
 /// The most input that goes into an [`InputSummary`].
@@ -51,9 +80,12 @@ pub enum InputSummary {
     Stored(OsString),
     /// None had come yet.
     Awaited,
+    /// Some had come, of which nothing is known.
     Partial,
     /// It is the user's file.
     Named(Named),
+    /// Some had come, of which this has a [`Trace`].
+    Traced(SavedInput),
 }
 
 impl InputSummary {
@@ -63,11 +95,13 @@ impl InputSummary {
             Self::Stored(path) => (0, io::copy(&mut File::open(path)?, file)?),
             Self::Named(named) => (0, io::copy(&mut named.open()?, file)?),
             Self::Awaited if !has_been_read => return Ok(SavedInput::default()),
-            Self::Awaited | Self::Partial => anyhow::bail!(
-                "the standard input that it was reading went with its `run`; a job keeps that if it is a file, or with --detach"
-            ),
+            Self::Awaited | Self::Partial => {
+                let lost = Some(Trace::of(&blake3::Hasher::new(), 0));
+                return Ok(SavedInput { end: u64::MAX, lost, ..SavedInput::default() });
+            }
+            &Self::Traced(saved) => return Ok(saved),
         };
-        Ok(SavedInput { start, end: start + length, is_whole: true })
+        Ok(SavedInput { start, end: start + length, is_whole: true, lost: None })
     }
 }
 
@@ -87,6 +121,8 @@ pub struct Feeder {
 #[derive(Default)]
 struct Kept {
     backlog: Backlog,
+    /// Of all that this console has added to it.
+    hasher: blake3::Hasher,
     finished: bool,
     /// The input is being saved, so what a stream still has is left there for `resume`.
     is_paused: bool,
@@ -177,12 +213,12 @@ impl Feeder {
         while end - start <= bytes_max {
             let bytes = self.peek(end)?;
             if bytes.is_empty() {
-                return Ok(SavedInput { start, end, is_whole });
+                return Ok(SavedInput { start, end, is_whole, lost: None });
             }
             to.write_all(&bytes)?;
             end += bytes.len() as u64;
         }
-        Ok(SavedInput { start, end, is_whole: false })
+        Ok(SavedInput { start, end, is_whole: false, lost: None })
     }
 
     /// Writes all that a rollback to this snapshot could ask for and that needs no wait. No more is taken from a stream
@@ -210,7 +246,19 @@ impl Feeder {
         match self.copy(start, SUMMARY_BYTES_MAX, &mut bytes) {
             Ok(saved) if saved.is_whole => InputSummary::Ended(start, bytes),
             Ok(SavedInput { end: 0, .. }) => InputSummary::Awaited,
-            _ => name.map_or(InputSummary::Partial, InputSummary::Named),
+            _ => name.map_or_else(|| InputSummary::Traced(self.traced()), InputSummary::Named),
+        }
+    }
+
+    fn traced(&self) -> SavedInput {
+        let kept = self.kept.borrow();
+        let end = kept.backlog.end();
+        let trace = Trace::of(&kept.hasher, end);
+        SavedInput {
+            start: kept.needed_from().clamp(trace.start, end),
+            end: end.max(self.saved_end),
+            is_whole: false,
+            lost: Some(trace),
         }
     }
 
@@ -284,6 +332,7 @@ impl Kept {
     fn add(&mut self, piece: &[u8]) -> io::Result<()> {
         self.trim();
         (self.finished, self.is_reading) = (piece.is_empty(), false);
+        self.hasher.update(piece);
         self.backlog.push(piece)
     }
 }

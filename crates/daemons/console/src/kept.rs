@@ -34,6 +34,7 @@ use self::handover::Handover;
 #[cfg(test)]
 pub use self::handover::load_transcript;
 use self::images::Source;
+pub use self::images::find_lost_snapshots;
 pub use self::order::SuspendOrder;
 pub use self::resuming::{KeptJob, ResumeOptions, Resumption};
 pub use self::shelved::ShelvedJob;
@@ -187,6 +188,9 @@ impl Custodian {
     /// For a closed job: makes a directory of it if it is shelved and enough nodes answer. Gives the snapshot
     /// from which `resume` would run it, and the job as it then is.
     pub async fn gather_shelved(&self, job: Arc<Job>) -> (Option<SnapshotId>, Arc<Job>) {
+        if job.failure().is_none() && !job.recoveries().is_empty() {
+            images::clear_shelves(&self.client, &job, &[]).await;
+        }
         let Some(newest) = job.shelved().last().map(|it| it.id) else { return (None, job) };
         let _writing = self.writing.lock().await;
         let last_seen = self.handed_over.lock().unwrap().as_ref().map(|(job, _)| job.clone());
@@ -198,8 +202,7 @@ impl Custodian {
                 self.client.protect(job.id(), ProtectionRequest::Forfeit(error.to_string())).await;
             return (None, self.client.job_by_id(job.id()).await.unwrap_or(job));
         }
-        let domains = self.client.domains(&[]).await.unwrap_or_default();
-        let live = Vec::from_iter(domains.iter().flat_map(|it| &it.nodes).map(|node| node.id));
+        let live = images::live_nodes(&self.client).await;
         let is_within_reach =
             job.shelved().last().is_some_and(|it| it.survives(|node| !live.contains(&node)));
         let gathered = match last_seen.filter(|_| is_within_reach) {
@@ -259,7 +262,7 @@ impl Custodian {
 
     /// Ranks that run change the files, so no directory from before can be resumed any more.
     fn clear_spent(&self, job: &Job, desk: &Desk) -> io::Result<()> {
-        let has_run = job.keeping_advice().is_none() && job.is_past_resuming();
+        let has_run = !job.may_be_resumed();
         if has_run && job.rollback().is_none() && job.held_snapshot().is_none() {
             Claim::withdraw(desk)?;
             self.claim.lock().unwrap().take();
@@ -287,7 +290,7 @@ impl Custodian {
 
     /// For a job that has ended. Says whether a directory still needs its undo journal.
     pub fn finish(&self, job: &Arc<Job>) -> bool {
-        let is_needed = job.keeping_advice().is_some() || !job.is_past_resuming();
+        let is_needed = job.may_be_resumed();
         let desk = self.book.stop_recording();
         self.claim.lock().unwrap().take();
         self.handed_over.lock().unwrap().replace((job.clone(), None));

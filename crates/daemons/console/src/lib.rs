@@ -46,7 +46,10 @@ mod waiting;
 pub use allowed::Allowed;
 pub use attach::attach;
 pub use daemon::Duty;
-pub use kept::{KeptJob, ResumeOptions, Returned, SUSPEND_SERVICE, ShelvedJob, SuspendOrder};
+pub use kept::{
+    KeptJob, ResumeOptions, Returned, SUSPEND_SERVICE, ShelvedJob, SuspendOrder,
+    find_lost_snapshots,
+};
 pub use options::{Options, Sends, snapshot_policy};
 pub use output::OutputMode;
 pub use programs::loaded_files;

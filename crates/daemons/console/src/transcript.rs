@@ -72,6 +72,9 @@ pub struct Transcript {
     pub served: BTreeSet<NodeId>,
     pub have_files_failed: bool,
     pub is_closed: bool,
+    /// Whether the job that it has closed may be resumed.
+    #[serde(skip)]
+    pub is_kept: bool,
     pub exit_status: Option<u8>,
 }
 
@@ -85,6 +88,7 @@ impl Transcript {
             served: BTreeSet::new(),
             have_files_failed: false,
             is_closed: false,
+            is_kept: false,
             exit_status: None,
         }
     }
@@ -135,11 +139,11 @@ impl Transcript {
                 self.printer.finish()?;
             }
             &Entry::Kept(snapshot) => {
-                self.is_closed = true;
+                (self.is_closed, self.is_kept) = (true, true);
                 self.printer.roll_back(snapshot)?;
             }
             &Entry::Resumed(snapshot, None) => {
-                self.is_closed = false;
+                (self.is_closed, self.is_kept) = (false, false);
                 self.printer.forget_copies();
                 self.printer.roll_back(snapshot)?;
             }

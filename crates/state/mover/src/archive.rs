@@ -2,6 +2,7 @@
 //!
 //! They are plain files, and are synced before they count, so they outlive a restart of the agent or the node.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
@@ -65,14 +66,21 @@ impl Archive {
         self.directory.join(format!("{}-{}-{}.{kind}", job.0, attempt.0, member.0))
     }
 
+    fn paths(&self) -> io::Result<BTreeSet<PathBuf>> {
+        match fs::read_dir(&self.directory) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeSet::new()),
+            entries => entries?.map(|entry| Ok(entry?.path())).collect(),
+        }
+    }
+
+    pub fn list(&self) -> io::Result<Vec<Passage>> {
+        self.paths().map(|paths| labelled(&paths).collect())
+    }
+
     /// The images that earlier lives of the agent left whole. All else is removed.
     pub fn recover(&self) -> Vec<Passage> {
-        let paths = fs::read_dir(&self.directory).into_iter().flatten().flatten();
-        let paths: Vec<_> = paths.map(|entry| entry.path()).collect();
-        let labels =
-            paths.iter().filter(|path| path.extension().is_some_and(|kind| kind == "label"));
-        let whole: Vec<_> =
-            labels.filter_map(|path| parse(path)).filter(|&image| self.is_whole(image)).collect();
+        let paths = self.paths().unwrap_or_default();
+        let whole: Vec<_> = labelled(&paths).filter(|&image| self.is_whole(image)).collect();
         for path in paths.iter().filter(|path| parse(path).is_none_or(|at| !whole.contains(&at))) {
             let _ = fs::remove_file(path);
         }
@@ -175,6 +183,11 @@ impl Archive {
         }
         file
     }
+}
+
+fn labelled(paths: &BTreeSet<PathBuf>) -> impl Iterator<Item = Passage> {
+    let images = paths.iter().filter(|path| path.extension().is_some_and(|kind| kind == "image"));
+    images.filter(|path| paths.contains(&path.with_extension("label"))).filter_map(|it| parse(it))
 }
 
 fn parse(path: &Path) -> Option<Passage> {

@@ -16,6 +16,11 @@ impl Mover {
         self.0.archive.link_into(images, &Archive::new(directory.into()))
     }
 
+    /// Those that are on the disk now. Their bytes are not checked.
+    pub async fn list_images(&self) -> io::Result<Vec<Passage>> {
+        self.blocking(|shared| shared.archive.list()).await
+    }
+
     /// One that can only supply the images that were linked there.
     pub fn with_images_in(&self, directory: &Path) -> Self {
         let mut other = Self::for_images(directory);

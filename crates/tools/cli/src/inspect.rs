@@ -183,7 +183,7 @@ async fn cancel(
     };
     // A closed job has no nodes, so none hears of this from the log.
     if closed.iter().flatten().any(|job| job.ending() == Some(Ending::Cancelled)) {
-        causeway_console::ShelvedJob::discard(client.mesh(), &before).await;
+        causeway_console::ShelvedJob::discard(client, &before).await;
     }
     let silent = closed.iter().flatten().find_map(|job| job.incomplete_nodes());
     let unconfirmed = silent.map(|nodes| {

@@ -27,8 +27,8 @@ pub enum Command {
     Resume {
         #[command(flatten)]
         options: Box<ResumeOptions>,
-        /// Standard input begins again at its first byte
-        #[arg(long, hide = true)]
+        /// Standard input begins again at its first byte, as it must if a lost `run` was reading a pipe
+        #[arg(long)]
         same_input: bool,
     },
     /// Print a detached job's output from its start, and exit with its status
@@ -84,10 +84,8 @@ fn perform(
                 // Only a process with one thread may take on the job's environment.
                 return Err(own_program().args(std::env::args_os().skip(1)).exec().into());
             }
-            let kept = KeptJob::open(&resuming)?;
-            if same_input {
-                kept.pass_repeated_input()?;
-            }
+            let mut kept = KeptJob::open(&resuming)?;
+            kept.take_input(same_input)?;
             let (_, mut options) = parse_run(kept.assume()?)?;
             keep_own_allocation(variables);
             kept.adapt(&mut options, *resuming)?;

@@ -26,6 +26,7 @@ impl Coordinator {
             exit_code: job.exit_code(),
             failure: job.failure(),
             kept: job.keeping_advice(),
+            shelved: !job.shelved().is_empty(),
         });
         Overview {
             leader: self.own,

@@ -14,9 +14,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{SystemTime, UNIX_EPOCH};
 
-use causeway_membership::{CopyId, Job, KEPT_STATUS};
+use causeway_membership::{CopyId, Job};
 use causeway_temporary::{
     AgentPlan, COMMON, Census, Closing, Directories, Instances, Journal, Ledger,
 };
@@ -282,9 +282,13 @@ impl Temporary {
             self.setup.known_setting().zip(self.scope.known_replica().filter(is_over))
         {
             let journal = self.journal(setting, &Instances::default());
+            // A resumption in which no rank has run leaves the earlier time standing.
+            let idle_since =
+                if job.is_past_resuming() { self.idle_since.get() } else { Some(UNIX_EPOCH) };
             let closing = Closing {
-                kept_since: (job.exit_code() == KEPT_STATUS)
-                    .then(|| self.idle_since.get().unwrap_or_else(SystemTime::now)),
+                kept_since: job
+                    .may_be_resumed()
+                    .then(|| idle_since.unwrap_or_else(SystemTime::now)),
                 timeline: job.timeline().0,
                 delivered: self.deliveries.confirmed_hosts(),
                 elsewhere: deliveries::members_elsewhere(&job, node),

@@ -65,6 +65,10 @@ pub fn passage(job: JobId, ImageId { snapshot, member }: ImageId) -> Passage {
     Passage { job, attempt: snapshot.attempt(), member }
 }
 
+pub fn image_of(Passage { attempt, member, .. }: Passage) -> ImageId {
+    ImageId { snapshot: SnapshotId(attempt.0), member }
+}
+
 /// The console takes the images of a job that is kept, and supplies those of one that is resumed.
 fn takes_part(job: &Job, peer: NodeId) -> bool {
     job.hosts().contains(&peer) || peer.0 == job.console()
@@ -117,11 +121,10 @@ impl Node {
     }
 
     pub async fn recover_images(&self) {
-        for Passage { job, attempt, member } in self.mover.recover_images().await {
-            let image = ImageId { snapshot: SnapshotId(attempt.0), member };
+        for passage in self.mover.recover_images().await {
             self.images.insert(
-                job,
-                image,
+                passage.job,
+                image_of(passage),
                 Holding { progress: Progress::Done, bytes: 0, _work: None },
             );
         }

@@ -19,9 +19,10 @@ use causeway_mesh::Stream;
 use causeway_mover::{read_message, write_message};
 use causeway_wire::{HostId, JobId};
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 
 use super::Node;
-use super::images::passage;
+use super::images::{image_of, passage};
 
 pub const SERVICE: &str = "shelf";
 
@@ -31,8 +32,16 @@ pub const SWEEP_PERIOD: Duration = Duration::from_secs(5);
 pub struct Order {
     pub job: JobId,
     pub first_console: HostId,
-    /// With none, the job's images are needed no more.
-    pub image: Option<ImageId>,
+    pub wish: Wish,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Wish {
+    /// The job's images are needed no more.
+    Clear,
+    Supply(ImageId),
+    /// The answer has the job's images that are on the node's disk, shelved or not. A node that cannot tell gives none.
+    List,
 }
 
 pub struct Shelf {
@@ -60,11 +69,7 @@ impl Shelf {
                 if shelved_jobs(&swept).next().is_some() {
                     let swept = swept.clone();
                     // The next sweep tries again.
-                    let _ = tokio::task::spawn_blocking(move || {
-                        let disk = rustix::fs::statvfs(&swept)?;
-                        sweep(&swept, disk.f_bavail.saturating_mul(disk.f_frsize))
-                    })
-                    .await;
+                    let _ = spawn_blocking(move || sweep(&swept)).await;
                 }
             }
         });
@@ -178,21 +183,11 @@ fn shelved_jobs(shelf: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     entries.filter(|entry| entry.file_type().is_ok_and(|it| it.is_dir())).map(|entry| entry.path())
 }
 
-/// Removes what is too old, and the oldest of the rest until they take no more room than they leave free.
-/// The newest never goes for room: it takes no more than its job did.
-fn sweep(shelf: &Path, free_bytes: u64) -> io::Result<()> {
-    let mut jobs = Vec::new();
+/// Removes what is too old. Nothing goes for room, since it may be all that is left of a job.
+fn sweep(shelf: &Path) -> io::Result<()> {
     for path in shelved_jobs(shelf) {
-        let bytes: u64 =
-            path.read_dir()?.flat_map(|file| file?.metadata()).map(|it| it.len()).sum();
-        jobs.push((path.metadata()?.modified()?.elapsed().unwrap_or_default(), bytes, path));
-    }
-    jobs.sort_unstable();
-    let mut room = free_bytes.saturating_add(jobs.iter().map(|job| job.1).sum()) / 2;
-    for (at, (age, bytes, path)) in jobs.into_iter().enumerate() {
-        match room.checked_sub(bytes).or((at == 0).then_some(0)).filter(|_| age < SHELF_LIFE) {
-            Some(rest) => room = rest,
-            None => fs::remove_dir_all(path)?,
+        if path.metadata()?.modified()?.elapsed().is_ok_and(|age| age >= SHELF_LIFE) {
+            fs::remove_dir_all(path)?;
         }
     }
     Ok(())
@@ -200,26 +195,37 @@ fn sweep(shelf: &Path, free_bytes: u64) -> io::Result<()> {
 
 /// Answers one stream from a command.
 pub async fn serve(node: Rc<Node>, mut stream: Stream) -> anyhow::Result<()> {
-    let Order { job, first_console, image } = read_message(&mut stream).await?;
+    let Order { job, first_console, wish } = read_message(&mut stream).await?;
     anyhow::ensure!(
         stream.peer().commands_job_of(first_console),
         "a stranger asked for shelved images"
     );
     let directory = node.shelf.directory.join(name_of(first_console));
     let is_owed = node.shelf.is_owed(job) && node.shelf.name(job)? == Some(name_of(first_console));
-    if let Some(image) = image.filter(|_| is_owed) {
-        node.mover.supply_image(Ok(passage(job, image)), None, &mut stream).await?;
-    } else if let Some(image) = image {
-        let found = directory.exists().then(|| passage(job, image));
-        let found = found.ok_or_else(|| "it has kept none of the job's images".into());
-        node.mover.with_images_in(&directory).supply_image(found, None, &mut stream).await?;
-    } else {
-        if is_owed {
-            node.forget_images(job);
+    match wish {
+        Wish::Supply(image) if is_owed => {
+            node.mover.supply_image(Ok(passage(job, image)), None, &mut stream).await?;
         }
-        // A sweep removes what is left.
-        let _ = tokio::task::spawn_blocking(|| fs::remove_dir_all(directory)).await;
-        write_message(&mut stream, &true).await?;
+        Wish::Supply(image) => {
+            let found = directory.exists().then(|| passage(job, image));
+            let found = found.ok_or_else(|| "it has kept none of the job's images".into());
+            node.mover.with_images_in(&directory).supply_image(found, None, &mut stream).await?;
+        }
+        Wish::List => {
+            // An image that is being shelved is on the shelf before it leaves its first place.
+            let mut all = node.mover.list_images().await?;
+            all.extend(node.mover.with_images_in(&directory).list_images().await?);
+            let own = all.into_iter().filter(|it| it.job == job).map(image_of);
+            write_message(&mut stream, &BTreeSet::from_iter(own)).await?;
+        }
+        Wish::Clear => {
+            if is_owed {
+                node.forget_images(job);
+            }
+            // A sweep removes what is left.
+            let _ = spawn_blocking(|| fs::remove_dir_all(directory)).await;
+            write_message(&mut stream, &true).await?;
+        }
     }
     // The peer closes the stream once it has read all.
     tokio::io::copy(&mut stream, &mut tokio::io::sink()).await?;
@@ -233,7 +239,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_sweep_bounds_the_age_and_the_room_of_shelved_images() {
+    fn a_sweep_bounds_the_age_of_shelved_images() {
         let shelf = tempfile::tempdir().unwrap();
         let jobs = [Duration::ZERO, SHELF_LIFE / 2, SHELF_LIFE].map(|age| {
             let job = shelf.path().join(format!("job-{age:?}"));
@@ -242,11 +248,7 @@ mod tests {
             fs::File::open(&job).unwrap().set_modified(SystemTime::now() - age).unwrap();
             job
         });
-        for (free_bytes, left) in
-            [(1000, [true, true, false]), (199, [true, false, false]), (0, [true, false, false])]
-        {
-            sweep(shelf.path(), free_bytes).unwrap();
-            assert_eq!(jobs.each_ref().map(|job| job.exists()), left);
-        }
+        sweep(shelf.path()).unwrap();
+        assert_eq!(jobs.map(|job| job.exists()), [true, true, false]);
     }
 }

@@ -1,18 +1,22 @@
 //! Brings a snapshot's images from their holders into a directory, and from there to a resumed job's nodes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use causeway_agent::{IMAGE_SERVICE, ImageOrder, SHELF_SERVICE, ShelfOrder};
+use causeway_agent::{IMAGE_SERVICE, ImageOrder, SHELF_SERVICE, ShelfOrder, ShelfWish};
 use causeway_membership::{ImageId, Job, Snapshot};
+use causeway_membership_driver::Client;
 use causeway_mesh::{Listener, Mesh, Stream};
 use causeway_mover::{Fetch, Mover, Passage, read_message, write_message};
-use causeway_wire::{JobId, Lane, NodeId};
+use causeway_wire::{JobId, Lane, NodeId, SnapshotId};
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
+use serde::de::DeserializeOwned;
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use super::directory::Directory;
 
@@ -24,6 +28,9 @@ const PIPE_BYTES: usize = 1 << 20;
 /// A node that has been silent for this long is passed over.
 const SILENCE_MAX: Duration = Duration::from_secs(6);
 const POLL_PERIOD: Duration = Duration::from_millis(250);
+
+/// How long a command waits for an answer that it can do without.
+const COURTESY_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub enum Source {
@@ -41,7 +48,8 @@ fn images_of(snapshot: &Snapshot) -> Vec<ImageId> {
     snapshot.members().map(|member| ImageId { snapshot: snapshot.id, member }).collect()
 }
 
-/// `origin` has the images of the snapshot that the job was resumed from.
+/// `origin` has the images of the snapshot that the job was resumed from. `job` may be older than `snapshot`,
+/// and know of holders that were given up since. They have shelved their images if they have returned.
 pub async fn collect(
     (mesh, source): (&Mesh, Source),
     job: &Job,
@@ -62,6 +70,11 @@ pub async fn collect(
         }
         let mut cause = anyhow!("too few nodes have it");
         let mut suppliers = snapshot.suppliers(image.member, NodeId(mesh.id()));
+        let earlier = job.snapshot(snapshot.id).into_iter();
+        let mut more =
+            Vec::from_iter(earlier.flat_map(|it| it.suppliers(image.member, NodeId(mesh.id()))));
+        more.retain(|it| suppliers.iter().all(|known| known.node != it.node));
+        suppliers.extend(more);
         // Otherwise each image would wait for the same dead node.
         suppliers.sort_by_cached_key(|it| failed.lock().unwrap().contains(&it.node));
         for supplier in suppliers {
@@ -106,15 +119,17 @@ async fn fetch_from(
         };
         match source {
             Source::Holders => write_message(&mut stream, &order).await?,
-            Source::Shelves => write_message(&mut stream, &shelf_order(job, Some(image))).await?,
+            Source::Shelves => {
+                write_message(&mut stream, &shelf_order(job, ShelfWish::Supply(image))).await?
+            }
         }
         Ok(kept.fetch_image(fetch, &mut stream).await?)
     });
     fetching.await.with_context(|| format!("from {}", job.node_name(node)))
 }
 
-fn shelf_order(job: &Job, image: Option<ImageId>) -> ShelfOrder {
-    ShelfOrder { job: job.id(), first_console: job.spec().console, image }
+fn shelf_order(job: &Job, wish: ShelfWish) -> ShelfOrder {
+    ShelfOrder { job: job.id(), first_console: job.spec().console, wish }
 }
 
 async fn unless_silent<T>(
@@ -132,18 +147,66 @@ async fn unless_silent<T>(
     }
 }
 
-/// A node that is not reached clears its shelf in time by itself.
-pub async fn clear_shelves(mesh: &Mesh, job: &Job, snapshots: &[Snapshot]) {
-    let clear = async |node: NodeId| {
-        let mut stream = mesh.connect(node.0, SHELF_SERVICE, Lane::Control);
-        let exchange = unless_silent(stream.clone(), async {
-            write_message(&mut stream, &shelf_order(job, None)).await?;
-            Ok(read_message::<bool>(&mut stream).await?)
-        });
-        exchange.await
-    };
+async fn ask_shelf<T: DeserializeOwned>(
+    mesh: &Mesh,
+    job: &Job,
+    node: NodeId,
+    wish: ShelfWish,
+) -> anyhow::Result<T> {
+    let mut stream = mesh.connect(node.0, SHELF_SERVICE, Lane::Control);
+    let exchange = unless_silent(stream.clone(), async {
+        write_message(&mut stream, &shelf_order(job, wish)).await?;
+        Ok(read_message(&mut stream).await?)
+    });
+    exchange.await
+}
+
+pub async fn live_nodes(client: &Client) -> BTreeSet<NodeId> {
+    let domains = client.domains(&[]).await.unwrap_or_default();
+    domains.iter().flat_map(|it| &it.nodes).map(|node| node.id).collect()
+}
+
+/// Those of these snapshots' holders, and of the nodes that the job has lost. One that is not reached clears its own in time.
+pub async fn clear_shelves(client: &Client, job: &Job, snapshots: &[Snapshot]) {
+    let clear = |node| ask_shelf::<bool>(client.mesh(), job, node, ShelfWish::Clear);
     let holders = BTreeSet::from_iter(snapshots.iter().flat_map(Snapshot::holders));
-    futures::future::join_all(holders.into_iter().map(clear)).await;
+    let returned = async {
+        let live = live_nodes(client).await;
+        let mut others = BTreeSet::from_iter(job.snapshots().iter().flat_map(Snapshot::holders));
+        others.extend(job.former_hosts());
+        join_all((&others & &live).difference(&holders).copied().map(clear)).await
+    };
+    let _ = tokio::join!(
+        join_all(holders.iter().copied().map(clear)),
+        timeout(COURTESY_WAIT, returned)
+    );
+}
+
+/// The job's safe or shelved snapshots whose images have gone from their holders' disks. A node that is not
+/// `live`, or gives no answer, counts as having its own.
+pub async fn find_lost_snapshots(
+    client: &Client,
+    job: &Job,
+    live: &BTreeSet<NodeId>,
+) -> anyhow::Result<Vec<SnapshotId>> {
+    fn snapshots(job: &Job) -> impl Iterator<Item = &Snapshot> {
+        job.snapshots().iter().chain(job.shelved()).filter(|it| it.is_safe())
+    }
+    let list = async |&node: &NodeId| {
+        let answer = ask_shelf::<BTreeSet<ImageId>>(client.mesh(), job, node, ShelfWish::List);
+        Some((node, timeout(COURTESY_WAIT, answer).await.ok()?.ok()?))
+    };
+    let holders = BTreeSet::from_iter(snapshots(job).flat_map(Snapshot::holders));
+    let held = join_all(holders.intersection(live).map(list)).await;
+    let held = BTreeMap::from_iter(held.into_iter().flatten());
+    let lacks = |node, image| held.get(&node).is_some_and(|images| !images.contains(&image));
+    let mut lost = Vec::from_iter(snapshots(job).filter(|it| !it.is_whole_without(lacks)));
+    if !lost.is_empty() {
+        // One that has been replaced or gathered meanwhile has gone in good order.
+        let later = client.job_by_id(job.id()).await?;
+        lost.retain(|&it| snapshots(&later).any(|same| same == it));
+    }
+    Ok(lost.into_iter().map(|it| it.id).collect())
 }
 
 pub fn check(kept: &Mover, snapshot: &Snapshot) -> anyhow::Result<()> {

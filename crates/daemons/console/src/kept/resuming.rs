@@ -96,6 +96,8 @@ pub struct KeptJob {
     pub(super) directory: Directory,
     pub(super) state: State,
     pub(super) claim: Claim,
+    /// It takes the place of the directory's, if that was lost.
+    pub(super) repeated_input: Option<File>,
     job: Job,
     transcript: Transcript,
     allowances: Allowances,
@@ -131,7 +133,15 @@ impl KeptJob {
             let transcript = load_transcript(state.invocation.journal()?, state.snapshot)?;
             let causes = Vec::from_iter(transcript.effects.obstacles(state.snapshot, &allowances));
             ensure!(causes.is_empty(), "{}", causes.join("\n  and "));
-            anyhow::Ok(Self { directory, state, claim, job, transcript, allowances })
+            anyhow::Ok(Self {
+                directory,
+                state,
+                claim,
+                repeated_input: None,
+                job,
+                transcript,
+                allowances,
+            })
         };
         open().with_context(|| refusal(&path))
     }
@@ -223,7 +233,8 @@ impl KeptJob {
     }
 
     pub(crate) fn input(&self) -> io::Result<(File, SavedInput)> {
-        Ok((self.directory.open_input()?, self.state.input))
+        let repeated = self.repeated_input.as_ref().map(File::try_clone);
+        Ok((repeated.unwrap_or_else(|| self.directory.open_input())?, self.state.input))
     }
 
     /// Refuses it if the job's files cannot go back to its snapshot. That changes nothing.

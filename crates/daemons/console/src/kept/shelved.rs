@@ -73,8 +73,8 @@ impl ShelvedJob {
     }
 
     /// Frees the nodes' disks of a job that has been cancelled since this version. A silent node keeps its images.
-    pub async fn discard(mesh: &Mesh, job: &Job) {
-        images::clear_shelves(mesh, job, job.shelved()).await;
+    pub async fn discard(client: &Client, job: &Job) {
+        images::clear_shelves(client, job, job.shelved()).await;
     }
 
     /// A failure changes nothing.
@@ -178,7 +178,7 @@ impl Handover {
         };
         // If the log does not hear of it, the job only goes on holding its nodes.
         let _ = client.protect(self.job.id(), ProtectionRequest::Keep(keeping)).await;
-        images::clear_shelves(client.mesh(), &self.job, snapshots).await;
+        images::clear_shelves(client, &self.job, snapshots).await;
     }
 
     /// Completes a directory that has the job's input. A job that is suspended has no `cause`.
@@ -198,7 +198,7 @@ impl Handover {
             .context("its console left no record of its snapshot")?;
         let origin = self.origin.as_ref().and_then(|path| Directory::at(path.into()).ok());
         let origin = origin.as_ref().map(Directory::images);
-        images::collect((mesh, source), &job, snapshot, origin, &directory.images()).await?;
+        images::collect((mesh, source), &self.job, snapshot, origin, &directory.images()).await?;
         block_in_place(|| {
             let claim = Claim::make(desk, *ticket)?;
             let (invocation, ticket) = (self.invocation.clone(), *ticket);

@@ -1,15 +1,16 @@
 //! What `status` and `top` show. These types are the JSON form.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use causeway_console::find_lost_snapshots;
 use causeway_fleet::NodeList;
 use causeway_membership::{
     DomainView, EndedJob, Footprint, Job, JobView, Life, Overview, Phase, Token, Verdict,
 };
 use causeway_membership_driver::Client;
 use causeway_mesh::{Cluster, LinkStatistics};
-use causeway_wire::{DomainId, Epoch, HostId};
+use causeway_wire::{DomainId, Epoch, HostId, NodeId, SnapshotId};
 use serde::Serialize;
 
 use super::offer::OfferStatus;
@@ -116,6 +117,8 @@ pub struct Snapshots {
     /// The one that the loss of a node would go back to, and the one that outlives a whole cloud.
     pub safe: Option<u32>,
     pub at_home: Option<u32>,
+    /// Those whose images have gone from their holders' disks. Only a job that was named is checked.
+    pub lost: Vec<u32>,
     /// The cloud nodes that the job holds for them, and that have none of its ranks.
     pub held_nodes: Vec<String>,
     /// From the end of one to the start of the next, if the job takes them unasked.
@@ -149,19 +152,27 @@ impl Status {
         let (overview, links) = tokio::join!(client.overview(), mesh.all_links(LINKS_WAIT));
         let Overview { leader, registrars, domains, jobs, mut ended, overflow, .. } = overview?;
         let mut shown: Vec<_> = jobs.iter().map(|view| JobStatus::new(view, &cluster)).collect();
+        let live = BTreeSet::from_iter(domains.iter().flat_map(|it| &it.nodes).map(|it| it.id));
         if let Some(name) = name {
             let job = client.job(name).await?;
             let view =
                 jobs.iter().find(|view| view.job.id() == job.id() && !job.is_closed()).cloned();
             let view = view.unwrap_or(JobView { job, attempt_age: None, waits: Vec::new() });
             let mut status = JobStatus::new(&view, &cluster);
-            if view.job.life() == Life::Running {
-                let is_reachable = |id| domains.iter().any(|at| at.id == id && at.is_reachable());
-                status.rank_waits = waits::ask(mesh, &view.job, is_reachable).await;
-            }
+            let ask_ranks = async {
+                if view.job.life() == Life::Running {
+                    let is_reachable =
+                        |id| domains.iter().any(|at| at.id == id && at.is_reachable());
+                    status.rank_waits = waits::ask(mesh, &view.job, is_reachable).await;
+                }
+            };
+            let (lost, ()) = tokio::join!(find_lost_snapshots(client, &view.job, &live), ask_ranks);
+            status.snapshots = Snapshots::of(&view.job, &lost?);
             shown = vec![status];
             ended.retain(|it| it.id == view.job.id() && it.kept.is_some());
         }
+        let shelved = ended.iter_mut().filter(|it| it.shelved);
+        futures::future::try_join_all(shelved.map(|it| check_shelves(client, it, &live))).await?;
         let made_offers = jobs.iter().filter(|view| view.job.epoch() > Epoch(0));
         for id in made_offers.map(|view| view.job.id()) {
             if let Some(status) = shown.iter_mut().find(|status| status.id == id.to_string()) {
@@ -181,6 +192,26 @@ impl Status {
             overflow,
         })
     }
+}
+
+/// Takes back the log's advice if the job's nodes say that they no longer have what it rests on.
+async fn check_shelves(
+    client: &Client,
+    ended: &mut EndedJob,
+    live: &BTreeSet<NodeId>,
+) -> anyhow::Result<()> {
+    // The registrars may just have forgotten it.
+    let Ok(job) = client.job_by_id(ended.id).await else { return Ok(()) };
+    let lost = find_lost_snapshots(client, &job, live).await?;
+    let Some(newest) = job.shelved().last().filter(|it| lost.contains(&it.id)) else {
+        return Ok(());
+    };
+    let older = job.shelved().iter().rfind(|it| !lost.contains(&it.id));
+    let rest = older.map_or_else(String::new, |it| {
+        format!("; to go further back: causeway resume {} --snapshot {}", ended.name, it.id.0)
+    });
+    ended.kept = Some(format!("kept, but snapshot {} has gone from its nodes{rest}", newest.id.0));
+    Ok(())
 }
 
 pub fn state(job: &Job) -> &'static str {
@@ -278,7 +309,7 @@ impl JobStatus {
             domains: domains.collect(),
             pending,
             last_resize: job.verdicts().last().map(|(token, it)| Fate::new(job, *token, Some(it))),
-            snapshots: Snapshots::of(job),
+            snapshots: Snapshots::of(job, &[]),
             offer: None,
             waits: waits.clone(),
             deaths: job.deaths().map(|death| job.describe(death)).collect(),
@@ -290,13 +321,15 @@ impl JobStatus {
 }
 
 impl Snapshots {
-    fn of(job: &Job) -> Self {
-        let at_home = job.home_copy();
+    fn of(job: &Job, lost: &[SnapshotId]) -> Self {
+        let safe = job.snapshots().iter().rfind(|it| it.is_safe() && !lost.contains(&it.id));
+        let at_home = job.home_copy().filter(|it| !lost.contains(&it.id));
         let held = job.departing_holders().into_iter().filter(|at| at.domain() != DomainId::HOME);
         let held = NodeList::new(held.map(|node| (node, job.node_name(node).to_owned())));
         Self {
             held_nodes: held.names().into_iter().map(String::from).collect(),
-            safe: job.safe_snapshot().map(|snapshot| snapshot.id.0),
+            safe: safe.map(|snapshot| snapshot.id.0),
+            lost: lost.iter().map(|id| id.0).collect(),
             at_home: at_home.map(|snapshot| snapshot.id.0),
             period_seconds: job.takes_snapshots().then(|| job.pace().period.as_secs_f64()),
             trouble: job.snapshot_trouble().map(String::from),
