@@ -7,6 +7,7 @@ mod attend;
 mod node;
 mod record;
 mod results;
+mod seen;
 mod slurm;
 
 use std::ffi::OsString;
@@ -67,10 +68,9 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
 
 /// What the script has asked for.
 struct Request {
-    /// `run` or `resume`, with its arguments.
-    line: Vec<OsString>,
-    /// The options that put a job on the allocation's nodes.
-    placement: Vec<OsString>,
+    /// `run` or `resume`.
+    verb: OsString,
+    ranks_per_node: Option<String>,
     identity: Identity,
 }
 
@@ -78,25 +78,27 @@ impl Request {
     fn parse(mut arguments: Vec<OsString>, allocation: &Allocation) -> anyhow::Result<Self> {
         let is_resume = arguments.first().is_some_and(|word| word == "resume");
         let verb = if is_resume { arguments.remove(0) } else { "run".into() };
-        let mut placement = vec![
-            format!("--hosts={}", allocation.hosts()).into(),
-            format!("--wait={}", AGENTS_TIME_MAX.as_secs()).into(),
-        ];
-        let line = [&[verb], &placement[..], &arguments].concat();
-        let (name, ppn) =
-            match Arguments::parse_from([&["causeway".into()], &line[..]].concat()).command {
-                crate::Command::Run(run::Command::Run(options)) => {
-                    (options.name, options.placement.ppn)
-                }
-                crate::Command::Run(run::Command::Resume { options, .. }) => {
-                    (None, options.placement.ppn)
-                }
-                _ => unreachable!("the verb is one of these"),
-            };
-        placement.extend(ppn.map(|ranks| format!("--ppn={ranks}").into()));
+        let line = [&["causeway".into(), verb.clone()], &placement(allocation, "")[..], &arguments];
+        let (name, ppn) = match Arguments::parse_from(line.concat()).command {
+            crate::Command::Run(run::Command::Run(options)) => {
+                (options.name, options.placement.ppn)
+            }
+            crate::Command::Run(run::Command::Resume { options, .. }) => {
+                (None, options.placement.ppn)
+            }
+            _ => unreachable!("the verb is one of these"),
+        };
         let identity = Identity { directory: std::env::current_dir()?.into(), name, arguments };
-        Ok(Self { line, placement, identity })
+        Ok(Self { verb, ranks_per_node: ppn.map(|ranks| format!("--ppn={ranks}")), identity })
     }
+}
+
+/// The options that put a job on the allocation's nodes.
+fn placement(allocation: &Allocation, suffix: &str) -> Vec<OsString> {
+    vec![
+        format!("--hosts={}", allocation.hosts(suffix)).into(),
+        format!("--wait={}", AGENTS_TIME_MAX.as_secs()).into(),
+    ]
 }
 
 async fn batch(arguments: Vec<OsString>, globals: &Globals) -> anyhow::Result<u8> {
@@ -106,7 +108,7 @@ async fn batch(arguments: Vec<OsString>, globals: &Globals) -> anyhow::Result<u8
     let cluster = Cluster::load(&std::path::absolute(globals.cluster_file()?)?)?;
     let mut record = Record::open(&allocation)?;
     let turn = record.take_turn(request.identity.clone())?;
-    if let Some(cause) = obstacle(turn, &record, &allocation) {
+    if let Some(cause) = obstacle(turn, &mut record, &allocation) {
         eprintln!("causeway: {cause}");
         // The script's next lines would take another call's files for this one's, whatever its status.
         allocation.cancel()?;
@@ -121,12 +123,13 @@ async fn batch(arguments: Vec<OsString>, globals: &Globals) -> anyhow::Result<u8
         );
         return Ok(0);
     }
-    let agents = Agents::start(&allocation)?;
+    let suffix = record.choose_suffix(&allocation)?;
+    let agents = Agents::start(&allocation, &suffix)?;
     let work = async {
         let client = Client::connect(&cluster).await?;
         let mut attendant = Attendant::new(&client, signals, agents.first_limit);
-        let ended = match attendant.unless_ended(prepare(&client, &mut record, turn, request)).await
-        {
+        let line = prepare(&client, &mut record, turn, request, placement(&allocation, &suffix));
+        let ended = match attendant.unless_ended(line).await {
             Ok(line) => attendant.attend(&line?, &mut record).await?,
             Err(status) => Ended { status, is_kept: false },
         };
@@ -137,10 +140,10 @@ async fn batch(arguments: Vec<OsString>, globals: &Globals) -> anyhow::Result<u8
     agents.end(record.may_be_on_nodes()).await;
     let (Ended { status, is_kept }, mut attendant) = outcome?;
     let is_all_of_script = allocation.step == Some(std::os::unix::process::parent_id());
-    if !is_all_of_script && let Err(error) = record.note_results() {
-        eprintln!(
-            "causeway: cannot list this call's files ({error:#}), so the script must skip it if it is queued again"
-        );
+    if (is_kept || !is_all_of_script)
+        && let Err(error) = results::store(&mut record)
+    {
+        eprintln!("causeway: cannot record this call's results for another allocation: {error:#}");
     }
     if is_kept && attendant.wants_another_allocation() {
         allocation.requeue()?;
@@ -151,9 +154,9 @@ async fn batch(arguments: Vec<OsString>, globals: &Globals) -> anyhow::Result<u8
 }
 
 /// Why the script cannot go on at all.
-fn obstacle(turn: Turn, record: &Record, allocation: &Allocation) -> Option<String> {
+fn obstacle(turn: Turn, record: &mut Record, allocation: &Allocation) -> Option<String> {
     if turn == Turn::Finished {
-        let cause = record.pass_over().err()?;
+        let cause = results::pass_over(record).err()?;
         return Some(format!(
             "this call has finished in an earlier allocation, and another of the script's has not. It can neither run \
              again nor give its results again ({cause:#}), so the Slurm job is cancelled. Go on with \
@@ -172,8 +175,11 @@ async fn prepare(
     client: &Client,
     record: &mut Record,
     turn: Turn,
-    Request { line, placement, .. }: Request,
+    Request { verb, ranks_per_node, identity }: Request,
+    mut placement: Vec<OsString>,
 ) -> anyhow::Result<Vec<OsString>> {
+    let line = [&[verb], &placement[..], &identity.arguments].concat();
+    placement.extend(ranks_per_node.map(Into::into));
     sleep(OLD_AGENTS_TIME).await;
     if turn == Turn::New {
         return Ok(line);
@@ -185,7 +191,7 @@ async fn prepare(
         let cause = job.failure().unwrap_or_else(|| "it finished".into());
         bail!("the job has ended in an earlier allocation, and was not kept: {cause}. {NOT_AGAIN}");
     }
-    record.check_output()?;
+    results::continue_output(record)?;
     match record.begun() {
         Some(Begun { name, directory, source: Some(source), .. }) => {
             std::env::set_current_dir(directory).with_context(|| {

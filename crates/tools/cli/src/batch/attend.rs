@@ -21,7 +21,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::record::Record;
-use super::{RETRY_DELAY, settle};
+use super::{RETRY_DELAY, results, settle};
 use crate::signals::{self, Caught};
 
 /// Besides the ranks': the warning of the time limit, and what Slurm sends before and after a pause.
@@ -101,6 +101,7 @@ impl Attendant {
         command.args(line).env(PIPE_VARIABLE, pipe_path);
         super::slurm::limit_descriptors(&mut command, self.limit);
         record.begin()?;
+        results::begin_output(record)?;
         let mut child = tokio::process::Command::from(command).spawn()?;
 
         let client = self.client.clone();
@@ -129,7 +130,7 @@ impl Attendant {
                 None => None,
             };
             match last {
-                Some(job) => record.follow(&job).and_then(|()| record.note_output())?,
+                Some(job) => note(record, &job)?,
                 None => record.take_back()?,
             }
             settle(&client, record).await
@@ -212,11 +213,17 @@ async fn follow_consoles(
     }
 }
 
+/// Takes in a version of a job that prints to this process's streams.
+fn note(record: &mut Record, job: &Job) -> anyhow::Result<()> {
+    record.follow(job)?;
+    results::note_output(record)
+}
+
 /// The job runs on if this fails: the record says already that it has begun.
 async fn keep_record(mut versions: watch::Receiver<Arc<Job>>, record: &mut Record) {
     loop {
         let job = versions.borrow_and_update().clone();
-        if record.follow(&job).and_then(|()| record.note_output()).is_err() {
+        if note(record, &job).is_err() {
             sleep(RETRY_DELAY).await;
         } else if versions.changed().await.is_err() {
             return;

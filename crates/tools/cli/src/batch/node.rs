@@ -105,7 +105,7 @@ impl Options {
         let state = made.find(|it| it.path().as_os_str().len() <= PATH_BYTES_MAX);
         let state =
             state.with_context(|| format!("{} cannot write in $TMPDIR or /tmp", self.name))?;
-        super::record::publish(state.path(), OWNER, &owner)?;
+        super::record::publish(state.path(), OWNER, &owner[..])?;
         Ok(state.keep())
     }
 }

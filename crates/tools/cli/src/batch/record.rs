@@ -1,8 +1,9 @@
 //! What one Slurm job's script has begun. It is on the disk before any rank starts.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::{File, Permissions};
-use std::io::{self, Write};
+use std::io::{self, Read};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
@@ -13,7 +14,8 @@ use causeway_wire::{HostId, JobId};
 use serde::{Deserialize, Serialize};
 
 use super::NOT_AGAIN;
-use super::results::{STANDARD_OUTPUT, SeenFile};
+use super::results::Left;
+use super::seen::SeenFile;
 use super::slurm::Allocation;
 
 /// Like a job's hidden directories, it is out of the reach of ranks and clouds.
@@ -21,9 +23,6 @@ const PREFIX: &str = ".causeway-job-slurm-";
 
 /// Slurm does not say whether a script has queued itself again, or was preempted after its last call.
 const CHAIN_VARIABLE: &str = "CAUSEWAY_CHAIN";
-
-/// The most that is stored of what a finished call has printed.
-const PRINTED_BYTES_MAX: u64 = 16 << 20;
 
 /// What makes a call of `slurm.sbatch` the same as one in an earlier allocation.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -64,22 +63,13 @@ struct Call {
     is_carried_over: bool,
     /// With which the program has ended by itself.
     status: Option<u8>,
-    /// The file that has its standard output.
-    output: Option<SeenFile>,
-    /// The files that changed below its directory while it ran. Known only if it succeeded within one allocation.
-    written: Option<Vec<SeenFile>>,
+    #[serde(default)]
+    left: Left,
 }
 
 impl Call {
     fn new(identity: Identity) -> Self {
-        Self {
-            identity,
-            begun: None,
-            is_carried_over: false,
-            status: None,
-            output: None,
-            written: None,
-        }
+        Self { identity, begun: None, is_carried_over: false, status: None, left: Left::default() }
     }
 }
 
@@ -96,6 +86,9 @@ struct Script {
     passed: Vec<Identity>,
     /// The calls that it has made again after they had finished. So they go on from their own restart files.
     links: Vec<Identity>,
+    /// What the last call has added to its nodes' names.
+    #[serde(default)]
+    suffix: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -173,7 +166,6 @@ impl Script {
     }
 }
 
-/// A script may skip what it has finished, so an unfinished call goes before a finished one that looks the same.
 /// The unfinished call that this one may be. Of several that look the same, the script has left all but the last behind.
 fn find_call(calls: &[Call], identity: &Identity) -> Option<usize> {
     if let Some(at) = calls.iter().rposition(|call| call.identity == *identity) {
@@ -192,10 +184,6 @@ pub struct Record {
     script: Script,
     /// This call, while it is not in the script.
     unbegun: Option<Identity>,
-    /// The record as this call began, if it did in this allocation. It gives that time by the disk's clock.
-    beginning: Option<SeenFile>,
-    /// Whether this call found its output file empty, as after `>`.
-    has_own_output: bool,
 }
 
 /// Another user could make a directory first whose name can be foreseen.
@@ -206,9 +194,9 @@ pub fn private_directory(parent: &Path, prefix: &str) -> io::Result<tempfile::Te
         .tempdir_in(parent)
 }
 
-pub fn publish(directory: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
+pub fn publish(directory: &Path, name: &str, mut content: impl Read) -> io::Result<()> {
     let mut draft = tempfile::NamedTempFile::new_in(directory)?;
-    draft.write_all(bytes)?;
+    io::copy(&mut content, draft.as_file_mut())?;
     draft.as_file().sync_all()?;
     draft.persist(directory.join(name))?;
     File::open(directory)?.sync_all()
@@ -245,8 +233,6 @@ impl Record {
             allocation: (allocation.restarts, allocation.step),
             script,
             unbegun: None,
-            beginning: None,
-            has_own_output: SeenFile::output().is_some_and(|file| file.size == 0),
         };
         for (path, directory) in parents.iter().flat_map(|it| OwnDirectory::all_in(it, PREFIX)) {
             match directory.read_trusted(&name).and_then(|text| Ok(serde_json::from_slice(&text)?))
@@ -277,7 +263,7 @@ impl Record {
         let mut script = self.script.clone();
         let result = edit(&mut script);
         if script != self.script {
-            publish(&self.directory.path(), &self.name, &serde_json::to_vec(&script)?)
+            publish(&self.directory.path(), &self.name, &serde_json::to_vec(&script)?[..])
                 .with_context(|| format!("cannot write {}", self.path.display()))?;
             self.script = script;
         }
@@ -306,6 +292,14 @@ impl Record {
         self.begun().is_some_and(|begun| begun.is_on_nodes)
     }
 
+    /// What this call adds to its nodes' names. Images are found only under the names that they were left under.
+    pub fn choose_suffix(&mut self, allocation: &Allocation) -> anyhow::Result<String> {
+        if !self.may_be_on_nodes() {
+            self.change(|script| script.suffix = allocation.free_suffix())?;
+        }
+        Ok(self.script.suffix.clone())
+    }
+
     /// Comes before the console starts.
     pub fn begin(&mut self) -> anyhow::Result<()> {
         let Some(identity) = self.unbegun.clone() else { return Ok(()) };
@@ -314,8 +308,8 @@ impl Record {
             script.reached += 1;
         })?;
         self.unbegun = None;
-        self.beginning = SeenFile::at(&self.path);
-        Ok(())
+        let beginning = SeenFile::at(&self.path);
+        self.change_left(|left| left.beginning = beginning)
     }
 
     /// For a console that is known to have made no job.
@@ -329,76 +323,37 @@ impl Record {
         Ok(())
     }
 
-    /// For while the call's console runs.
-    pub fn note_output(&mut self) -> anyhow::Result<()> {
-        self.change(|script| script.calls[script.reached - 1].output = SeenFile::output())
+    pub fn left(&self) -> Left {
+        self.call().map(|call| call.left.clone()).unwrap_or_default()
     }
 
-    /// Fails if Slurm or the script has emptied the file that the job has printed to.
-    pub fn check_output(&self) -> anyhow::Result<()> {
-        if let Some((before, now)) =
-            self.call().and_then(|it| it.output.as_ref()).zip(SeenFile::output())
-        {
-            ensure!(
-                now.path != before.path || now.size >= before.size || before.is_rotated(),
-                "{} was emptied, and has lost what the job printed in earlier allocations. The job is kept: go on \
-                 with `slurm.sbatch resume NAME`, and use `sbatch --open-mode append` or `>>`",
-                now.path.display()
-            );
-        }
-        Ok(())
+    pub fn change_left(&mut self, edit: impl FnOnce(&mut Left)) -> anyhow::Result<()> {
+        self.change(|script| edit(&mut script.calls[script.reached - 1].left))
     }
 
-    /// For the end of a call after which the script may go on. Stores what [`Self::pass_over`] needs.
-    pub fn note_results(&mut self) -> anyhow::Result<()> {
-        let succeeded = self.call().filter(|call| call.status == Some(0)).and(self.begun());
-        let Some((begun, beginning)) = succeeded.zip(self.beginning.as_ref()) else {
-            return Ok(());
-        };
-        let mut written = Vec::new();
-        let roots = vec![begun.directory.clone().into(), std::env::current_dir()?];
-        beginning.find_newer(roots, &mut written)?;
-        let output = SeenFile::output();
-        let is_stored =
-            self.has_own_output && output.as_ref().is_some_and(|it| it.size <= PRINTED_BYTES_MAX);
-        let printed = if is_stored { std::fs::read(STANDARD_OUTPUT)? } else { Vec::new() };
-        publish(&self.directory.path(), &self.printed_name(), &printed)?;
-        self.change(|script| {
-            let call = &mut script.calls[script.reached - 1];
-            (call.output, call.written) = (output, Some(written));
-        })
+    pub fn has_succeeded_at_once(&self) -> bool {
+        self.call().is_some_and(|call| call.status == Some(0) && !call.is_carried_over)
     }
 
-    fn printed_name(&self) -> String {
-        format!("{}.printed-{}", self.name, self.script.reached)
+    /// The call's directories, and each of its arguments that names a file.
+    pub fn named_paths(&self) -> Vec<PathBuf> {
+        let Some((call, begun)) = self.call().zip(self.begun()) else { return Vec::new() };
+        let words = call.identity.arguments.iter().flat_map(|argument| {
+            let whole = argument.as_bytes();
+            whole.split(|byte| b" =>".contains(byte)).chain([whole])
+        });
+        let paths = words.map(|word| Path::new(&begun.directory).join(OsStr::from_bytes(word)));
+        let directories = [&begun.directory, &call.identity.directory].map(PathBuf::from);
+        paths.filter(|path| path.is_file()).chain(directories).collect()
     }
 
-    /// Gives the script a finished call's output and files as that left them, or says why it cannot.
-    pub fn pass_over(&self) -> anyhow::Result<()> {
-        let call = &self.script.calls[self.script.reached - 1];
-        if let Some((before, now)) = call.output.as_ref().zip(SeenFile::output()) {
-            let printed = self.directory.read_trusted(&self.printed_name()).unwrap_or_default();
-            let is_shared = self.script.calls[self.script.reached..]
-                .iter()
-                .any(|later| later.output.as_ref().is_some_and(|it| it.path == before.path));
-            // The later call answers for a file that both have printed to.
-            if !is_shared && now.size < before.size {
-                ensure!(now.size == 0 && !printed.is_empty(), "its output is gone");
-                io::stdout().write_all(&printed).and_then(|()| io::stdout().flush())?;
-            }
-        } else {
-            let stream = Path::new(STANDARD_OUTPUT).read_link()?;
-            ensure!(stream == Path::new("/dev/null"), "its output went to no file");
-        }
-        ensure!(
-            self.script.is_preparing(),
-            "a later call has run the same program, or cannot go on"
-        );
-        let written = call.written.as_ref().context("its files are not known")?;
-        match written.iter().find(|file| !file.is_unchanged()) {
-            Some(file) => bail!("{} has changed since", file.path.display()),
-            None => Ok(()),
-        }
+    pub fn is_preparing(&self) -> bool {
+        self.script.is_preparing()
+    }
+
+    /// The place for a copy of what this call has printed to one stream.
+    pub fn place_of_copy(&self, stream: usize) -> (PathBuf, String) {
+        (self.directory.path(), format!("{}.printed-{}-{stream}", self.name, self.script.reached))
     }
 
     /// Takes in a version of the call's job.

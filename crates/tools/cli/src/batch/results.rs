@@ -1,102 +1,149 @@
-//! What a call has printed and written, and whether a later allocation still finds it so.
+//! What a call has printed and written, and how a later allocation gets that back.
+//!
+//! The shell empties the file of a `>` before the call is made again, so each call ends by storing what it has printed.
 
-use std::collections::{HashSet, VecDeque};
-use std::ffi::OsString;
-use std::fs::Metadata;
-use std::io;
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::path::Path;
 
+use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 
-pub const STANDARD_OUTPUT: &str = "/proc/self/fd/1";
-const STANDARD_ERROR: &str = "/proc/self/fd/2";
-const SEARCH_TIME_MAX: Duration = Duration::from_secs(10);
-const COMPRESSED: [&str; 4] = ["gz", "bz2", "xz", "zst"];
+use super::record::{Record, publish};
+use super::seen::{STREAMS, SeenFile};
 
-/// A file as it was at one time. It has no device, since that differs between nodes.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct SeenFile {
-    pub path: OsString,
-    pub size: u64,
-    inode: u64,
-    modified: (i64, i64),
+/// The most that is stored of one stream.
+const PRINTED_BYTES_MAX: u64 = 1 << 30;
+/// Standard output's place in [`STREAMS`].
+const OUTPUT: usize = 0;
+
+/// What a call has left.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Left {
+    /// The record as the call began. It gives that time by the disk's clock.
+    pub beginning: Option<SeenFile>,
+    printed: [Option<Printed>; 2],
+    /// The files that changed while it ran. Known only if it succeeded within one allocation.
+    written: Option<Vec<SeenFile>>,
 }
 
-impl SeenFile {
-    fn new(path: PathBuf, status: &Metadata) -> Self {
-        let modified = (status.mtime(), status.mtime_nsec());
-        Self { path: path.into(), size: status.len(), inode: status.ino(), modified }
-    }
+/// A call's part of a file, which is all from `start` on.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Printed {
+    file: SeenFile,
+    start: u64,
+    is_stored: bool,
+}
 
-    pub fn at(path: &Path) -> Option<Self> {
-        Some(Self::new(path.into(), &path.metadata().ok().filter(Metadata::is_file)?))
+impl Printed {
+    fn bytes(&self) -> u64 {
+        self.file.size.saturating_sub(self.start)
     }
+}
 
-    /// The file that has this process's standard output.
-    pub fn output() -> Option<Self> {
-        let stream = Path::new(STANDARD_OUTPUT);
-        Some(Self { path: stream.read_link().ok()?.into(), ..Self::at(stream)? })
-    }
+/// Comes before the console starts.
+pub fn begin_output(record: &mut Record) -> anyhow::Result<()> {
+    record.change_left(|left| {
+        for (printed, now) in left.printed.iter_mut().zip(SeenFile::of_streams()) {
+            *printed = now.map(|file| {
+                let earlier = printed.as_ref().filter(|it| file.continues(&it.file));
+                Printed { start: earlier.map_or(file.size, |it| it.start), file, is_stored: false }
+            });
+        }
+    })
+}
 
-    pub fn is_unchanged(&self) -> bool {
-        Self::at(self.path.as_ref()).as_ref() == Some(self)
-    }
-
-    /// Whether it has been renamed, copied or compressed, to somewhere below its own directory or the current one.
-    pub fn is_rotated(&self) -> bool {
-        let path = Path::new(&self.path);
-        let Some((parent, name)) = path.parent().zip(path.file_name()) else { return false };
-        let mut newer = Vec::new();
-        // What a search has found counts, though it has not come to its end.
-        self.find_newer(vec![parent.into(), ".".into()], &mut newer).ok();
-        newer.iter().any(|other| {
-            let path = Path::new(&other.path);
-            let is_named_after =
-                path.file_name().is_some_and(|it| it.as_bytes().starts_with(name.as_bytes()));
-            let is_compressed = COMPRESSED.iter().any(|it| path.extension() == Some(it.as_ref()));
-            let is_same = other.inode == self.inode;
-            (is_same || is_named_after) && (other.size >= self.size || is_compressed)
-        })
-    }
-
-    /// Adds the files below `roots` that have changed since this one was written, but for this process's output.
-    /// Fails if there may be more.
-    pub fn find_newer(&self, roots: Vec<PathBuf>, found: &mut Vec<Self>) -> io::Result<()> {
-        let deadline = Instant::now() + SEARCH_TIME_MAX;
-        let streams = [STANDARD_OUTPUT, STANDARD_ERROR].into_iter().flat_map(std::fs::metadata);
-        let mut visited: HashSet<_> = streams.map(|it| (it.dev(), it.ino())).collect();
-        let mut paths = VecDeque::from(roots);
-        while let Some(path) = paths.pop_front() {
-            if Instant::now() > deadline {
-                return Err(io::ErrorKind::TimedOut.into());
-            }
-            let Some(status) = if_reachable(path.metadata())? else { continue };
-            if !visited.insert((status.dev(), status.ino())) {
-                continue;
-            }
-            if status.is_dir() {
-                for entry in if_reachable(path.read_dir())?.into_iter().flatten() {
-                    let entry = entry?;
-                    if !entry.file_name().as_bytes().starts_with(b".causeway-") {
-                        paths.push_back(entry.path());
-                    }
-                }
-            } else if status.is_file() && (status.ctime(), status.ctime_nsec()) >= self.modified {
-                found.push(Self::new(path, &status));
+/// For while the console runs.
+pub fn note_output(record: &mut Record) -> anyhow::Result<()> {
+    record.change_left(|left| {
+        for pair in left.printed.iter_mut().zip(SeenFile::of_streams()) {
+            if let (Some(printed), Some(file)) = pair {
+                printed.file = file;
             }
         }
-        Ok(())
-    }
+    })
 }
 
-/// A link to nothing and a colleague's closed directory hold nothing of the job's.
-fn if_reachable<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
-    use io::ErrorKind::{NotFound, PermissionDenied};
-    match outcome {
-        Err(error) if matches!(error.kind(), NotFound | PermissionDenied) => Ok(None),
-        outcome => outcome.map(Some),
+/// Each stream that went to a file and does so now, with the call's part of the first.
+fn streams(record: &Record) -> impl Iterator<Item = (usize, Printed, SeenFile)> + use<> {
+    let pairs = record.left().printed.into_iter().zip(SeenFile::of_streams());
+    pairs.enumerate().filter_map(|(stream, (before, now))| Some((stream, before?, now?)))
+}
+
+/// For the end of a call that the script may make again.
+pub fn store(record: &mut Record) -> anyhow::Result<()> {
+    for (stream, printed, now) in streams(record) {
+        let fits = (1..=PRINTED_BYTES_MAX).contains(&printed.bytes());
+        if fits && !printed.is_stored && now.continues(&printed.file) {
+            let mut file = File::open(STREAMS[stream])?;
+            file.seek(SeekFrom::Start(printed.start))?;
+            let (directory, name) = record.place_of_copy(stream);
+            publish(&directory, &name, file.take(printed.bytes()))?;
+            let stored = Printed { is_stored: true, ..printed };
+            record.change_left(|left| left.printed[stream] = Some(stored))?;
+        }
+    }
+    if let Some(beginning) = record.left().beginning.filter(|_| record.has_succeeded_at_once()) {
+        let mut written = Vec::new();
+        beginning.find_newer(record.named_paths(), &mut written)?;
+        record.change_left(|left| left.written = Some(written))?;
+    }
+    Ok(())
+}
+
+/// Whether the file has the call's part afterwards.
+fn print_again(
+    record: &mut Record,
+    stream: usize,
+    before: &Printed,
+    now: &SeenFile,
+) -> anyhow::Result<bool> {
+    if now.continues(&before.file) || before.bytes() == 0 {
+        return Ok(true);
+    } else if !before.is_stored {
+        return Ok(false);
+    }
+    let (directory, name) = record.place_of_copy(stream);
+    let sink: &mut dyn Write = if stream == OUTPUT { &mut io::stdout() } else { &mut io::stderr() };
+    io::copy(&mut File::open(directory.join(name))?, sink)?;
+    sink.flush()?;
+    let file = SeenFile::of_streams()[stream].take();
+    let printed = file.map(|file| Printed { file, start: now.size, is_stored: true });
+    record.change_left(|left| left.printed[stream] = printed)?;
+    Ok(true)
+}
+
+/// For a call that is resumed. Fails if its output was emptied and cannot be given back.
+pub fn continue_output(record: &mut Record) -> anyhow::Result<()> {
+    for (stream, before, now) in streams(record) {
+        let is_shorter = now.path == before.file.path && now.size < before.file.size;
+        if is_shorter && !before.file.is_rotated() && !print_again(record, stream, &before, &now)? {
+            let loss = format!(
+                "{} was emptied, and has lost what the job printed in earlier allocations",
+                now.path.display()
+            );
+            ensure!(
+                stream != OUTPUT,
+                "{loss}. The job is kept: go on with `slurm.sbatch resume NAME`, and use `sbatch --open-mode append` or `>>`"
+            );
+            eprintln!("causeway: {loss}");
+        }
+    }
+    Ok(())
+}
+
+/// Gives the script a finished call's output and files as that left them, or says why it cannot.
+pub fn pass_over(record: &mut Record) -> anyhow::Result<()> {
+    let mut has_output = Path::new(STREAMS[OUTPUT]).read_link()? == Path::new("/dev/null");
+    for (stream, before, now) in streams(record) {
+        ensure!(print_again(record, stream, &before, &now)?, "its output is gone");
+        has_output |= stream == OUTPUT;
+    }
+    ensure!(has_output, "its output went to no file");
+    ensure!(record.is_preparing(), "a later call has run the same program, or cannot go on");
+    let written = record.left().written.context("its files are not known")?;
+    match written.iter().find(|file| !file.is_unchanged()) {
+        Some(file) => bail!("{} has changed since", file.path.display()),
+        None => Ok(()),
     }
 }

@@ -84,9 +84,22 @@ impl Allocation {
         })
     }
 
+    /// What sets its agents' names apart from those of a job that Slurm has paused on its nodes. Under the same
+    /// names they would count as that job's agents, back without their ranks.
+    pub fn free_suffix(&self) -> String {
+        let nodes = format!("--nodelist={}", self.nodes.join(","));
+        let paused = ask("squeue", &["--noheader", "--me", "--states=SUSPENDED", &nodes]);
+        if paused.is_ok_and(|jobs| jobs.is_empty()) {
+            String::new()
+        } else {
+            format!("_{}", self.job)
+        }
+    }
+
     /// The value of `--hosts`.
-    pub fn hosts(&self) -> String {
-        Vec::from_iter(self.nodes.iter().map(|node| format!("{}/{node}", self.domain))).join(",")
+    pub fn hosts(&self, suffix: &str) -> String {
+        let hosts = self.nodes.iter().map(|node| format!("{}/{node}{suffix}", self.domain));
+        Vec::from_iter(hosts).join(",")
     }
 
     pub fn cancel(&self) -> anyhow::Result<()> {
@@ -115,7 +128,10 @@ pub struct Agents {
 }
 
 impl Agents {
-    pub fn start(Allocation { job, domain, nodes, .. }: &Allocation) -> anyhow::Result<Self> {
+    pub fn start(
+        Allocation { job, domain, nodes, .. }: &Allocation,
+        suffix: &str,
+    ) -> anyhow::Result<Self> {
         let first_limit = getrlimit(Resource::Nofile);
         crate::raise_descriptor_limit()?;
         let start = |(number, node): (usize, &String)| {
@@ -128,7 +144,13 @@ impl Agents {
                 "--kill-on-bad-exit=0",
                 "--wait=0",
             ]);
-            step.args(["causeway", "batch-node", domain, node, &format!("{job}-{number}")]);
+            step.args([
+                "causeway",
+                "batch-node",
+                domain,
+                &format!("{node}{suffix}"),
+                &format!("{job}-{number}"),
+            ]);
             let is_here = variable("SLURMD_NODENAME").as_ref() == Some(node);
             step.args(is_here.then(|| std::process::id().to_string()));
             for name in ["SLURM_CPUS_PER_TASK", "SRUN_CPUS_PER_TASK", "SLURM_TRES_PER_TASK"] {
