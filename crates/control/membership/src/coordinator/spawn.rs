@@ -85,6 +85,9 @@ impl Coordinator {
             return Err(Misfit::Size.to_string());
         }
         request.check_size()?;
+        if self.disks_full {
+            return Ok(None);
+        }
         self.overflow().map_or(Ok(()), Err)?;
         let mut loads: BTreeMap<NodeId, u64> = BTreeMap::new();
         for seat in self.registry.live().values().flat_map(|job| job.map().seats()) {
