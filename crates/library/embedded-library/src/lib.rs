@@ -67,6 +67,19 @@ pub fn install(parent: &Path) -> io::Result<Installed> {
     Ok(Installed { directory })
 }
 
+/// Puts the library in the place of each other release's that a list of `preloads` names, and that `parent` lacks.
+pub fn stand_in(parent: &Path, preloads: &OsStr) -> io::Result<()> {
+    for library in std::env::split_paths(preloads).filter(|it| it.ends_with(SONAME)) {
+        let directory = library.parent().and_then(Path::file_name).map(|name| parent.join(name));
+        if let Some(directory) =
+            directory.filter(|it| it.join(SONAME) == library && !library.exists())
+        {
+            write_files(&directory)?;
+        }
+    }
+    Ok(())
+}
+
 /// Where [`install`] puts the library itself.
 pub fn library_under(parent: &Path) -> PathBuf {
     parent.join(fingerprint()).join(SONAME)

@@ -2,9 +2,11 @@
 
 pub mod keys;
 
+use std::ffi::OsStr;
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -102,9 +104,27 @@ impl Ranks {
         if holder.is_none() {
             self.processes.watch_wrapped_rank(copy);
         }
+        let is_restored = self.processes.with(copy, |it| it.tag().restored) == Some(true);
+        if let Some(pid) = caller.filter(|_| is_restored)
+            && let Err(error) = self.provide_library(pid)
+        {
+            tracing::warn!(
+                "cannot provide the MPI library for the commands of member {}: {error}",
+                copy.member
+            );
+        }
         self.welcome(&self.scope.replica().await, copy, state, writer).with_context(refused)?;
         self.converse(copy, reader).await;
         Ok(())
+    }
+
+    /// A rank that an earlier release has started names that release's library to its commands.
+    fn provide_library(&self, pid: i32) -> io::Result<()> {
+        let variables = std::fs::read(format!("/proc/{pid}/environ"))?;
+        let preloads =
+            variables.split(|&byte| byte == 0).find_map(|it| it.strip_prefix(b"LD_PRELOAD="));
+        let preloads = OsStr::from_bytes(preloads.unwrap_or_default());
+        causeway_embedded_library::stand_in(&self.scope.node.library_directory, preloads)
     }
 
     /// Answers [`ToAgent::FenceWanted`].
