@@ -1,6 +1,6 @@
 # A replay of the set-up loses a request to save, if the program's wrapper ignores that signal
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/endings/a-replay-of-the-set-up-loses-a-signal-that-the-wrapper-ignores`
 - Rank: 3 (model-labelled)
 - Group: signals
@@ -10,3 +10,4 @@
 - Cause: Until it sets its handler, the program ignores the signal as its wrapper does. `is_for_wrapper` in crates/daemons/agent/src/job/processes/signals.rs takes that for a wrapper's trap, though no wrapper has a handler.
   So the signal does not [wait](a-signal-kills-a-job-that-is-replaying-its-set-up.md) (read).
 - Repeats: 2 of 2 at 816ad26d; the control is right. It shows at 953f10fe too.
+- Fix: A signal counts as a wrapper's only if one of the job's processes above the rank has a handler for it.

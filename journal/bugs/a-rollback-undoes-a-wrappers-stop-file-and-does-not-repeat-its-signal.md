@@ -1,6 +1,6 @@
 # A rollback undoes a wrapper's stop file, and does not repeat its signal for ten minutes
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/endings/a-rollback-undoes-a-wrappers-stop-file-and-does-not-repeat-its-signal`
 - Rank: 2 (model-labelled)
 - Group: signals
@@ -10,3 +10,5 @@
 - Cause: `pass_signals` in crates/daemons/agent/src/job/processes/signals.rs holds a repeated signal until the rank's own process catches it.
   The fix of [its twin](a-rollback-keeps-a-signal-from-a-wrappers-trap.md) lets only new signals pass. Nothing asks whether a wrapper has a handler (read).
 - Repeats: 2 of 2 at 816ad26d; the control is right. 953f10fe is right too, so this is a regression.
+- Fix: A signal that the rank ignores and a wrapper catches is passed on at once. The rank may only be in its set-up, so it alone gets a repeat again if it sets a handler within 10 minutes.
+- Left: an agent that restarts in between forgets that second part.

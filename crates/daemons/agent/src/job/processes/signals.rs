@@ -3,6 +3,7 @@
 //! A signal that is older than a process would find it without its handlers. So it waits until the rank catches it,
 //! or has reached `MPI_Init`. One that a rollback repeats came later than that, and waits for the handler alone.
 //! So does a new request to save, while a replay may be in the program's set-up.
+//! One that the rank ignores and a wrapper catches does not wait. If it is a repeat, the rank gets it once it has a handler.
 //! All waits have a limit, since a program with no handler must still die.
 
 use std::time::{Duration, Instant};
@@ -11,6 +12,7 @@ use causeway_keeper::ToKeeper;
 use causeway_membership::{DueSignal, Job};
 use causeway_watch::ProcessStatus;
 use causeway_wire::MemberId;
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::{Process, Processes};
 
@@ -34,6 +36,21 @@ pub struct Backlog {
     blocked_since: Option<Instant>,
     /// The last that it was sent and when, if more were due then.
     last: Option<(i32, Instant)>,
+    /// The repeats that only its wrapper has taken so far.
+    ignored: Vec<i32>,
+}
+
+impl Backlog {
+    /// Sends the `rank` alone the first of the ignored repeats for which it has a handler by now.
+    fn pass_ignored(&mut self, rank: u32, status: &ProcessStatus) {
+        let caught = self.ignored.extract_if(.., |it| status.has_signal("SigCgt", *it)).next();
+        if let Some(signal) = caught.and_then(Signal::from_named_raw)
+            && let Some(rank) = Pid::from_raw(rank as i32)
+        {
+            // It may have just ended.
+            let _ = kill_process(rank, signal);
+        }
+    }
 }
 
 impl Processes {
@@ -57,11 +74,20 @@ impl Process {
             return false;
         }
         let (older, since) = *self.backlog.older.get_or_insert((count, Instant::now()));
-        if passed >= count {
+        if passed >= count && self.backlog.ignored.is_empty() {
             return false;
         }
         let rank = self.tag().holder.map_or(pid, |holder| holder as u32);
         let status = ProcessStatus::read(rank).ok();
+        let wrappers = self.wrappers_of(rank, pid);
+        let may_get_handler = !wrappers.is_empty() && since.elapsed() <= REPLAY_TIME_MAX;
+        match status.as_ref().filter(|_| may_get_handler) {
+            Some(status) => self.backlog.pass_ignored(rank, status),
+            None => self.backlog.ignored.clear(),
+        }
+        if passed >= count {
+            return !self.backlog.ignored.is_empty();
+        }
         let mut batch = 1;
         if let Some((signal, since)) = self.backlog.last {
             let is_pending = status.as_ref().is_some_and(|it| it.has_signal("ShdPnd", signal));
@@ -75,15 +101,17 @@ impl Process {
         let group = status.as_ref().and_then(|status| status.inner_id("NSpgid"));
         let also = group.filter(|_| group != self.tag().own_pid).map(|_| rank);
         let is_replay = self.tag().restored && !job.recoveries().is_empty();
-        let is_wrapped = self.tag().rank_pid != self.tag().own_pid;
+        let is_for_wrapper = |number| {
+            status.as_ref().is_some_and(|rank| rank.has_signal("SigIgn", number))
+                && wrappers.iter().any(|wrapper| wrapper.has_signal("SigCgt", number))
+        };
         let mut due = job.signals_for(member, passed).peekable();
         for _ in 0..batch {
             let Some(signal) = due.next_if(|signal| {
                 let Some(rank) = &status else { return true };
                 let is_ignored = |signal: &DueSignal| rank.has_signal("SigIgn", signal.number);
-                let is_for_wrapper = is_wrapped && is_ignored(signal);
-                let needs_handler =
-                    signal.is_repeat || is_replay && is_programs_own(signal) && !is_for_wrapper;
+                let needs_handler = (signal.is_repeat || is_replay && is_programs_own(signal))
+                    && !is_for_wrapper(signal.number);
                 let limit = if needs_handler { REPLAY_TIME_MAX } else { START_TIME_MAX };
                 if signal.position >= older && !needs_handler || since.elapsed() > limit {
                     return true;
@@ -105,13 +133,24 @@ impl Process {
             };
             let (number, to_group) = (signal.number, !self.tag().restored);
             self.send(ToKeeper::Signal { number, to_group, also });
+            if signal.is_repeat && is_for_wrapper(number) {
+                self.backlog.ignored.push(number);
+            }
             self.backlog.last = due.peek().map(|_| (number, Instant::now()));
         }
         let passed = due.peek().map_or(count, |signal| signal.position);
         if passed != self.tag().signals {
             self.retag(|tag| tag.signals = passed);
         }
-        passed < count
+        passed < count || !self.backlog.ignored.is_empty()
+    }
+
+    /// The job's processes above the `rank`. The keeper's `child` may be a restorer, which is none of them.
+    fn wrappers_of(&self, rank: u32, child: u32) -> Vec<ProcessStatus> {
+        let above = Vec::from_iter(ProcessStatus::ancestors(rank).skip(1));
+        let downwards = above.into_iter().rev().skip_while(|&pid| pid != child);
+        let statuses = downwards.filter_map(|pid| ProcessStatus::read(pid).ok());
+        statuses.skip_while(|status| status.inner_id("NStgid") != self.tag().own_pid).collect()
     }
 
     fn takes(&mut self, signal: i32, rank: &ProcessStatus) -> bool {
