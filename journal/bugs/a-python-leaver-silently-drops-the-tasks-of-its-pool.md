@@ -1,6 +1,6 @@
 # A Python leaver silently drops the tasks that its `multiprocessing.Pool` has accepted
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/clients/a-python-leaver-silently-drops-the-tasks-of-its-pool`
 - Rank: 2 (model-labelled)
 - Group: leavers
@@ -10,3 +10,4 @@
 - Cause: The exit handler of `multiprocessing` terminates the pool. Its threads are daemons, and `owes_work` in crates/library/mpi-abi/src/leaving/clean_up.py knows only `concurrent.futures` (read).
   Without the call of `gc.collect`, [another bug](a-python-leavers-idle-pool-fails-the-job.md) fails this job instead.
 - Repeats: 3 of 3 at 816ad26d; the control is right. It shows at 953f10fe too, where it was tried without that call.
+- Fix: The leaver waits for each pool's tasks before Python's exit handlers run. If none ends in 60 idle or 600 busy seconds, it gives them up and exits with 1.

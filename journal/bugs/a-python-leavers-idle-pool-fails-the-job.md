@@ -1,6 +1,6 @@
 # A Python leaver with an idle `multiprocessing.Pool` fails the job
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/clients/a-python-leavers-idle-pool-fails-the-job`
 - Rank: 2 (model-labelled)
 - Group: leavers
@@ -13,3 +13,5 @@
 
 A fix must not just pass over the error. Python's exit handler terminates a pool, so tasks from `apply_async` are lost, and only this error now shows that.
 A larger program with such tasks did not get the error: its leaver wrote at most 2 of 20 records, and the job gave 0 (3 of 3).
+
+A pool no longer counts as a writer, and the leaver waits for its tasks before Python's exit handlers run.

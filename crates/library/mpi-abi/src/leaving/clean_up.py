@@ -9,6 +9,7 @@ import queue
 import stat
 import sys
 import threading
+import time
 import types
 from typing import Any, Callable, Iterator, Sequence
 
@@ -23,6 +24,9 @@ OPEN, OPENAT = 2, 257
 EXECUTORS = "concurrent.futures.thread"
 # How long an idle executor is waited for if it has tasks left.
 OWING_SECONDS = 60
+# The same for a pool that is busy and finishes no task. A program may mean to terminate it.
+BUSY_POOL_SECONDS = 600
+IDLE_TICKS_A_SECOND = 2
 
 
 def folder_of(helper: Any) -> str:
@@ -101,10 +105,36 @@ def futures_behind_input(helper: Any) -> "list[Any]":
     return running + futures_in(sys.modules[EXECUTORS]._threads_queues.get(helper))
 
 
+def is_pool(it: object) -> bool:
+    return issubclass(type(it), getattr(sys.modules.get("multiprocessing.pool"), "Pool", ()))
+
+
+def drain_pool(pool: Any) -> bool:
+    """Waits for the tasks that Python's exit handler would drop, and says whether they have all ended."""
+
+    def tasks_left() -> int:
+        results = [] if pool._state == "TERMINATE" else list(pool._cache.values())
+        return sum(getattr(it, "_number_left", 1) for it in results)
+
+    idle_seconds = busy_seconds = 0
+    while idle_seconds < OWING_SECONDS and busy_seconds < BUSY_POOL_SECONDS:
+        before, workers = tasks_left(), list(pool._pool)
+        if not before:
+            return True
+        spent = sum(map(ticks, workers))
+        time.sleep(1)
+        if tasks_left() < before:
+            idle_seconds = busy_seconds = 0
+        elif sum(map(ticks, workers)) - spent >= IDLE_TICKS_A_SECOND:
+            busy_seconds += 1
+        elif not any(map(is_in_file_call, workers)):
+            idle_seconds += 1
+    return False
+
+
 def threads_stage(failures: "list[str]", postponed: "list[Any]") -> Stage:
     """Gives the function that waits for the program's threads, and bounds all joins."""
     patience_seconds = idle_seconds = 5
-    idle_ticks_a_second = 2
     # Nothing has asked a plain thread to stop, so it may be busy for ever.
     unasked_rounds_max = 6
     owing_rounds_max = OWING_SECONDS // patience_seconds
@@ -128,7 +158,7 @@ def threads_stage(failures: "list[str]", postponed: "list[Any]") -> Stage:
             left = backlog()
             if left < least:
                 least = left
-            elif ticks(helper) - before >= idle_ticks_a_second * seconds:
+            elif ticks(helper) - before >= IDLE_TICKS_A_SECOND * seconds:
                 busy_rounds -= 1
             elif was_in_call or is_in_file_call(helper):  # A cut or a slow disk holds it up.
                 continue
@@ -166,6 +196,9 @@ def threads_stage(failures: "list[str]", postponed: "list[Any]") -> Stage:
         for thread in threading.enumerate():
             if not thread.daemon and thread.is_alive() and thread not in (*passed_over, *given_up):
                 wait_while_working(thread, join_thread, unasked_rounds_max)
+        for pool in filter(is_pool, gc.get_objects()):
+            if hasattr(pool, "_cache") and not drain_pool(pool):
+                failures.append(f"{pool} had not finished its tasks")
 
     join_thread = threading.Thread.join
     bound_joins(threading.Thread)
@@ -281,7 +314,7 @@ def files_stage(failures: "list[str]", postponed: "list[Any]") -> Stage:
 
     def find_writers() -> "list[Any]":
         """The open streams, what holds one and is meant to be closed, and what closes itself at Python's exit."""
-        closable = [it for it in gc.get_objects() if hasattr(type(it), "close")]
+        closable = [it for it in gc.get_objects() if hasattr(type(it), "close") and not is_pool(it)]
         found = [it for it in closable if is_stream(it) and is_writing(it)]
         others = [it for it in closable if not is_stream(it) and (has(it, "__exit__") or has(it, "__del__"))]
         found += find_handles(others)
