@@ -31,10 +31,20 @@ static TICKET: OnceLock<OsString> = OnceLock::new();
 /// The N of `--elastic=N`, which goes wherever the ticket does.
 static STEP_BARRIERS: OnceLock<OsString> = OnceLock::new();
 static IS_TICKET_USED: AtomicBool = AtomicBool::new(false);
+/// The rank's pid, and what it does before it becomes another program.
+static BEFORE_EXEC: OnceLock<(u32, fn())> = OnceLock::new();
 
 /// This process is the rank, so no program that it starts may be.
-pub fn note_ticket_used() {
+pub fn note_ticket_used(before_exec: fn()) {
     IS_TICKET_USED.store(true, Ordering::Relaxed);
+    BEFORE_EXEC.get_or_init(|| (std::process::id(), before_exec));
+}
+
+/// A child of `vfork` has the rank's memory, and only its pid tells them apart.
+fn announce_exec() {
+    if let Some((_, before_exec)) = BEFORE_EXEC.get().filter(|it| it.0 == std::process::id()) {
+        before_exec();
+    }
 }
 
 /// Does what would take locks in the child of a `fork`.
@@ -117,12 +127,14 @@ unsafe fn with_environment(given: Strings, start: impl FnOnce(Strings) -> c_int)
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn execve(path: *const c_char, words: Strings, given: Strings) -> c_int {
+    announce_exec();
     // SAFETY: these are the caller's arguments.
     unsafe { with_environment(given, |environment| next::execve()(path, words, environment)) }
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn execvpe(name: *const c_char, words: Strings, given: Strings) -> c_int {
+    announce_exec();
     // SAFETY: these are the caller's arguments.
     unsafe { with_environment(given, |environment| next::execvpe()(name, words, environment)) }
 }

@@ -2,7 +2,7 @@
 
 use std::os::fd::{BorrowedFd, FromRawFd, OwnedFd};
 
-use causeway_mpi::Result;
+use causeway_mpi::{Result, lifecycle};
 use causeway_wire::environment::{PMI_DESCRIPTOR, PMI_VARIABLE, has_other_launcher};
 use causeway_wire::local::TICKET_VARIABLE;
 use rustix::net::{SocketType, sockopt};
@@ -22,7 +22,7 @@ pub fn check() -> Result<()> {
 
 /// Makes any MPI program that this rank starts a job of its own, which does not claim this rank's place.
 pub fn release() {
-    causeway_interpose::note_ticket_used();
+    causeway_interpose::note_ticket_used(lifecycle::before_exec);
     if std::env::var_os(TICKET_VARIABLE).is_none() {
         return;
     }

@@ -30,10 +30,12 @@ thread_local!(static TELLS_LIBRARIES: Cell<bool> = const { Cell::new(false) });
 pub const THREAD_SINGLE: i32 = 0;
 pub const THREAD_MULTIPLE: i32 = 3;
 
-/// After this, nothing reads the ticket from the environment.
+/// Also ends any rest. After this, nothing reads the ticket from the environment.
 fn join_job() -> Result<()> {
     LazyLock::force(&dynamic::JOB);
-    runtime::start()
+    runtime::start()?;
+    runtime::lock()?.endpoint().wake();
+    Ok(())
 }
 
 /// Gives the thread level that is provided, which is whichever was asked for.
@@ -117,6 +119,18 @@ pub fn at_exit() {
     }
 }
 
+/// `exec` runs no exit handler. A process that has used only sessions, and has closed them, rests first.
+pub fn before_exec() {
+    let has_only_sessions = USED_SESSIONS.load(SeqCst) && !is_initialised();
+    if has_only_sessions
+        && OPEN_SESSIONS.load(SeqCst) == 0
+        && !runtime::has_ended()
+        && rest().is_ok()
+    {
+        returned::report_unclaimed();
+    }
+}
+
 pub fn is_initialised() -> bool {
     INITIALISED.load(SeqCst)
 }
@@ -186,7 +200,6 @@ pub fn open_session(hints: i32, handler: i32) -> Result<i32> {
     }
     let started = crate::info::hints(hints).and_then(|_| join_job());
     started.map_err(|error| error.on(session.handler.scope(SESSION_NULL as isize)))?;
-    runtime::lock()?.endpoint().wake();
     USED_SESSIONS.store(true, SeqCst);
     OPEN_SESSIONS.fetch_add(1, SeqCst);
     Ok(SESSIONS.insert(Arc::new(session)))
