@@ -169,6 +169,16 @@ fn a_ranks_last_commands_finish_and_one_that_is_killed_fails_the_job_unless_that
 }
 
 #[test]
+fn an_exit_with_99_names_its_monitor_and_keeps_its_status_once_that_may_be_killed() {
+    let lab = Lab::up(LAB);
+    let program = compile("tests/launch/programs/segment.c");
+    let job = lab.run(&format!("--name job -n 1 sh -c 'tail -f /dev/null & {program} 99'"));
+    job.wait_until("the wait is announced", || job.stderr().contains("use --kill-leftovers"));
+    lab.causeway("set job --kill-leftovers").succeeded();
+    job.wait().exited(99);
+}
+
+#[test]
 fn a_second_mpi_program_in_a_rank_is_refused_with_the_cause() {
     let lab = Lab::up(LAB);
     let program = compile("tests/launch/programs/ending.c");
