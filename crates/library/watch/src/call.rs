@@ -2,6 +2,7 @@
 
 pub(crate) mod contact;
 pub(crate) mod locking;
+mod lookups;
 pub(crate) mod payload;
 pub(crate) mod sending;
 pub(crate) mod signalling;

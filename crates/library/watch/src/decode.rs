@@ -180,7 +180,9 @@ impl Decoder {
                 self.result = connection.result;
                 contacts(connection.peer)
             }
-            libc::SYS_sendto => contacts(sending::peer(thread, first, (fifth, sixth))?),
+            libc::SYS_sendto => {
+                contacts(sending::peer(thread, first, (fifth, sixth), || Some(plain()))?)
+            }
             libc::SYS_sendmsg => contacts(sending::peers(thread, first, second, 1)?),
             libc::SYS_sendmmsg => contacts(sending::peers(thread, first, second, third as u32)?),
             libc::SYS_creat => {
@@ -303,10 +305,14 @@ fn edit(file: Found, edit: Edit) -> Calls {
     Ok(vec![Call::Edit(file, edit)])
 }
 
-/// Adds its bytes to a call that writes to a regular file.
+/// Adds its bytes to a call that writes to a regular file. A datagram's may show that it is no contact.
 fn carrying(mut calls: Vec<Call>, payload: impl FnOnce() -> Option<Payload>) -> Calls {
     if matches!(calls[..], [Call::Edit(..)]) {
         calls.extend(payload().map(Call::Carry));
+    } else if let [Call::Contact(peer)] = &calls[..]
+        && sending::is_lookup(peer, payload)
+    {
+        calls.clear();
     }
     Ok(calls)
 }

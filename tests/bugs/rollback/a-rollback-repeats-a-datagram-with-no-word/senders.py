@@ -10,6 +10,7 @@ import sys
 import time
 
 HOST = "127.0.0.1"
+QUERY = bytes.fromhex("123401000001000000000000") + b"\4home\0\0\1\0\1"
 
 
 def by_sendmmsg(sock: socket.socket, port: int) -> None:
@@ -17,7 +18,10 @@ def by_sendmmsg(sock: socket.socket, port: int) -> None:
     address = struct.Struct("H2s4s8x")
     names = [address.pack(socket.AF_INET, to.to_bytes(2, "big"), socket.inet_aton(HOST)) for to in (53, port)]
     buffers = [ctypes.create_string_buffer(name, len(name)) for name in names]
-    headers = b"".join(struct.pack("PI52x", ctypes.addressof(name), len(name)) for name in buffers)
+    query = ctypes.create_string_buffer(QUERY)
+    vector = ctypes.create_string_buffer(struct.pack("PN", ctypes.addressof(query), len(QUERY)))
+    body = ctypes.addressof(vector), 1
+    headers = b"".join(struct.pack("PIPN32x", ctypes.addressof(name), len(name), *body) for name in buffers)
     assert ctypes.CDLL(None).sendmmsg(sock.fileno(), ctypes.create_string_buffer(headers), 2, 0) == 2
 
 
@@ -42,8 +46,8 @@ def send_each_way(first_port: int) -> None:
 
 def send_what_may_repeat() -> None:
     with socket.socket(type=socket.SOCK_DGRAM) as sock:
-        sock.sendto(b"query", (HOST, 53))
-        sock.sendto(b"line", (HOST, 514))
+        sock.sendto(QUERY, (HOST, 53))
+        sock.sendto(b"<13>line", (HOST, 514))
         connected(sock, 7000)
 
 

@@ -12,28 +12,13 @@ use rustix::fs::{FileType, OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 use rustix::net::{SocketType, getsockname, sockopt::socket_type};
 
+use crate::call::lookups::{is_lookup_connection, is_lookup_place};
 use crate::call::signalling::Signal;
 use crate::call::{Found, name_of};
 use crate::thread::{HERE, Thread, Unread, name};
 
-/// DNS, the port mapper, LDAP with and without TLS, the system's log, and the two kinds of multicast DNS.
-const LOOKUP_PORTS: [u16; 7] = [53, 111, 389, 636, 514, 5353, 5355];
-
 /// How Causeway's own abstract names begin.
 const OWN_PREFIX: &[u8] = b"causeway-";
-
-/// Where the C library asks for the names of users and hosts, as `ls -l` does, and writes the system's log.
-const LOOKUP_PLACES: [&str; 9] = [
-    "/dev/log",
-    "/run/avahi-daemon",
-    "/run/nscd",
-    "/run/nslcd",
-    "/run/samba",
-    "/run/systemd/journal",
-    "/run/systemd/resolve",
-    "/run/systemd/userdb",
-    "/var/lib/sss",
-];
 
 /// The major numbers of `null`, `random` and their like, and of the process's own terminal and a new one.
 const HARMLESS_DRIVERS: [u32; 2] = [1, 5];
@@ -97,6 +82,7 @@ impl Connection {
         let Some(Peer::Host(host)) = peer else { return Ok(Self { peer, result: None }) };
         let begun = match thread.duplicate(socket).map(|it| (socket_type(&it), it)) {
             Ok((Ok(SocketType::DGRAM), _)) => return Ok(Self::default()),
+            _ if is_lookup_connection(thread, host) => return Ok(Self::default()),
             Ok((Ok(SocketType::STREAM), socket)) => Self::begin(&socket, &address, host).ok(),
             _ => None,
         };
@@ -180,7 +166,7 @@ impl Peer {
         }
     }
 
-    /// Whom a socket's address names, unless a replay may send there again.
+    /// Whom a socket's address names, unless a replay may send anything there again.
     pub(crate) fn named(thread: Thread, address: &[u8]) -> Result<Option<Self>, Unread> {
         if let Some(path) = socket_path(thread, address) {
             return Self::at(Found::at(path)?, FileType::Socket);
@@ -189,12 +175,11 @@ impl Peer {
             let shown = || format!("@{}", String::from_utf8_lossy(name).replace('\0', "@"));
             return Ok((!name.starts_with(OWN_PREFIX)).then(shown).map(Self::Abstract));
         }
-        Ok(host_address(address).and_then(Self::host))
+        Ok(host_address(address).map(Self::host))
     }
 
-    pub(crate) fn host(address: SocketAddr) -> Option<Self> {
-        let address = SocketAddr::new(address.ip().to_canonical(), address.port());
-        (!LOOKUP_PORTS.contains(&address.port())).then_some(Self::Host(address))
+    pub(crate) fn host(address: SocketAddr) -> Self {
+        Self::Host(SocketAddr::new(address.ip().to_canonical(), address.port()))
     }
 
     fn at(file: Found, kind: FileType) -> Result<Option<Self>, Unread> {
@@ -203,7 +188,7 @@ impl Peer {
         }
         let path = name_of(&file.path, OFlags::empty())?;
         // A pipe with no name, such as `/dev/stdout`, is called `pipe:[N]`.
-        let counts = path.is_absolute() && !LOOKUP_PLACES.iter().any(|at| path.starts_with(at));
+        let counts = path.is_absolute() && !is_lookup_place(&path);
         Ok(counts.then_some(Self::Local(path)))
     }
 

@@ -9,6 +9,8 @@ use rustix::net::sockopt::socket_type;
 use rustix::net::{SocketType, getpeername};
 
 use super::contact::{Peer, borrow_socket, read_address};
+use super::lookups::is_lookup_datagram;
+use super::payload::Payload;
 use crate::filter::{CONNECTIONS, SENDS};
 use crate::thread::{Thread, Unread};
 
@@ -23,11 +25,22 @@ pub fn uses_socket(thread: Thread, number: c_long, descriptor: u64) -> bool {
 }
 
 /// For a send with an address and its length, which may be zero.
-pub fn peer(thread: Thread, socket: u64, address: (u64, u64)) -> Result<Option<Peer>, Unread> {
-    match address {
-        (at, length) if at == 0 || length as u32 == 0 => connected_peer(thread, socket),
-        _ => Peer::named(thread, &read_address(thread, address)?),
-    }
+pub fn peer(
+    thread: Thread,
+    socket: u64,
+    address: (u64, u64),
+    payload: impl FnOnce() -> Option<Payload>,
+) -> Result<Option<Peer>, Unread> {
+    let peer = match address {
+        (at, length) if at == 0 || length as u32 == 0 => connected_peer(thread, socket)?,
+        _ => Peer::named(thread, &read_address(thread, address)?)?,
+    };
+    Ok(peer.filter(|peer| !is_lookup(peer, payload)))
+}
+
+pub fn is_lookup(peer: &Peer, payload: impl FnOnce() -> Option<Payload>) -> bool {
+    let Peer::Host(to) = peer else { return false };
+    is_lookup_datagram(*to, payload)
 }
 
 /// For the messages of `sendmmsg`, or the one of `sendmsg`. The kernel stops at the first that fails.
@@ -35,11 +48,18 @@ pub fn peers(thread: Thread, socket: u64, messages: u64, count: u32) -> Result<V
     const _: () = assert!(
         offset_of!(libc::msghdr, msg_name) == 0 && offset_of!(libc::msghdr, msg_namelen) == 8
     );
+    const _: () = assert!(
+        offset_of!(libc::msghdr, msg_iov) == 16 && offset_of!(libc::msghdr, msg_iovlen) == 24
+    );
     let mut peers = Vec::new();
     for index in 0..u64::from(count.min(libc::UIO_MAXIOV as u32)) {
         let header =
-            thread.words(messages.wrapping_add(index * size_of::<libc::mmsghdr>() as u64), 2);
-        match header.and_then(|words| peer(thread, socket, (words[0], words[1]))) {
+            thread.words(messages.wrapping_add(index * size_of::<libc::mmsghdr>() as u64), 4);
+        match header.and_then(|words| {
+            peer(thread, socket, (words[0], words[1]), || {
+                Payload::gathered(thread, words[2], words[3]).ok()
+            })
+        }) {
             Ok(peer) => peers.extend(peer),
             Err(Unread::Futile) => break,
             Err(other) => return Err(other),
@@ -54,5 +74,5 @@ pub fn connected_peer(thread: Thread, socket: u64) -> Result<Option<Peer>, Unrea
         return Ok(None);
     }
     let address = getpeername(&socket).ok().flatten();
-    Ok(address.and_then(|it| SocketAddr::try_from(it).ok()).and_then(Peer::host))
+    Ok(address.and_then(|it| SocketAddr::try_from(it).ok()).map(Peer::host))
 }
