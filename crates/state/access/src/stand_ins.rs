@@ -3,6 +3,7 @@
 //!
 //! It may also keep such a file, or give a restart that is written by the clock another number. Those names stand in
 //! only for one of the same rank's. A rank that repeats its names makes a new one only after all the old.
+//! A task that ranks claim by renaming it is the same task whichever rank wins it.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::Hash;
@@ -50,17 +51,20 @@ pub struct StandIns<'a> {
 
 impl StandIns<'_> {
     /// Drops those of the lost course's names that have a stand-in. It had emptied the `passing` again, and had left a
-    /// file under the `lasting`. `maker` gives the rank that has made a name of either course.
-    pub fn excuse(
+    /// file under the `lasting`. `maker` gives the rank that has made a name of either course, and `source` the
+    /// name from which an older file has come there.
+    pub fn excuse<Source: Eq + Hash>(
         self,
         passing: &mut BTreeSet<&Path>,
         lasting: &mut BTreeSet<&Path>,
         maker: impl Fn(&Path) -> Option<u32>,
+        source: impl Fn(&Path) -> Option<Source>,
     ) {
         let Self { passing: mut drawn, lasting: mut left } = self;
         for likeness in [letters, lengths, prefixes] {
             pair_off(&mut drawn, passing, |name| Some(likeness(name)));
         }
+        pair_off(&mut left, lasting, |name| Some((source(name)?, letters(name))));
         for names in [&mut left, &mut drawn] {
             pair_off(names, lasting, |name| Some((maker(name)?, letters(name))));
         }

@@ -1,6 +1,6 @@
 //! Reads from the ledgers how far the job has [come](Progress) with each name.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -18,6 +18,19 @@ use crate::rollback::Rollback;
 /// By name. The store's own name has the sum over all.
 pub type Goals = BTreeMap<PathBuf, Progress>;
 
+/// For each name that an older file has been moved to, the one that it had at the snapshot.
+pub type Sources = HashMap<NameId, NameId>;
+
+pub fn sources(since: &Rollback) -> Sources {
+    let first_names = &since.past.reads.first_names;
+    let moved =
+        since.present.0.iter().filter_map(|(name, it)| Some((name, first_names.get(&it.id)?)));
+    moved
+        .filter(|(name, first)| name != first)
+        .map(|(name, first)| (NameId::of(name), NameId::of(first)))
+        .collect()
+}
+
 /// What another process has done to the job's last file there makes no difference.
 fn measure(since: &Rollback, name: &Path) -> io::Result<Progress> {
     let (past, lives) = (&since.past, &since.past.account.lives);
@@ -34,7 +47,12 @@ fn measure(since: &Rollback, name: &Path) -> io::Result<Progress> {
 }
 
 /// Drops the names that the replay has passed under [others](StandIns).
-fn excuse_drawn_names(since: &Rollback, (goals, makers): (&Goals, &Makers), left: &mut Goals) {
+fn excuse_drawn_names(
+    since: &Rollback,
+    goals: &Goals,
+    (makers, lost_sources): (&Makers, &Sources),
+    left: &mut Goals,
+) {
     let past = &since.past;
     let new =
         past.names.iter().filter(|(name, was)| **was == Was::Absent && !goals.contains_key(*name));
@@ -58,7 +76,10 @@ fn excuse_drawn_names(since: &Rollback, (goals, makers): (&Goals, &Makers), left
         let known = |id| makers.get(&id).or(past.account.makers.get(&id));
         name.ancestors().take_while(varies).map(NameId::of).find_map(known).map(|member| member.0)
     };
-    stand_ins.excuse(&mut passing, &mut lasting, maker);
+    let sources = sources(since);
+    let source =
+        |name: &Path| [&sources, lost_sources].into_iter().find_map(|it| it.get(&NameId::of(name)));
+    stand_ins.excuse(&mut passing, &mut lasting, maker, source);
     left.extend(passing.union(&lasting).map(|&name| (name.into(), unused[name])));
 }
 
@@ -86,8 +107,8 @@ pub fn goals(rollback: &Rollback, left: &Goals) -> io::Result<Goals> {
     Ok(goals)
 }
 
-/// What a replay has still to do. It began where `since` would go back to. `makers` are the lost course's.
-pub fn left(since: &Rollback, goals: &Goals, makers: &Makers) -> io::Result<Goals> {
+/// What a replay has still to do. It began where `since` would go back to. `origins` are the lost course's.
+pub fn left(since: &Rollback, goals: &Goals, origins: (&Makers, &Sources)) -> io::Result<Goals> {
     let all = &since.store.directory;
     let goal = goals.get(all).copied().unwrap_or_default();
     let rest_of_sum = sum(since, Progress::default()).short_of_sum(goal);
@@ -99,7 +120,7 @@ pub fn left(since: &Rollback, goals: &Goals, makers: &Makers) -> io::Result<Goal
             Ok(done.short_of(goal).filter(|_| !is_only_shorter).map(|rest| (name.clone(), rest)))
         })?;
     let mut left = Goals::from_iter(left.into_iter().flatten());
-    excuse_drawn_names(since, (goals, makers), &mut left);
+    excuse_drawn_names(since, goals, origins, &mut left);
     if !left.is_empty() {
         left.insert(all.clone(), rest_of_sum.unwrap_or_default());
     }

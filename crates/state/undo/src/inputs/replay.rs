@@ -10,7 +10,7 @@ use causeway_access::{Answer, Listing, Progress, Question, ReadSet, Records, Ver
 use causeway_watch::Found;
 use serde::{Deserialize, Serialize};
 
-use super::progress::{self, Goals};
+use super::progress::{self, Goals, Sources};
 use super::{ModeChange, Noter, Notes, Seen, hold, looks, own_names};
 use crate::account::Makers;
 use crate::disk::{in_parallel, tolerate};
@@ -36,6 +36,8 @@ pub struct Course {
     makers: Makers,
     #[serde(deserialize_with = "crate::record::or_unknown")]
     mode_changes: Vec<ModeChange>,
+    #[serde(deserialize_with = "crate::record::or_unknown")]
+    sources: Sources,
 }
 
 fn place(interval: &Interval) -> PathBuf {
@@ -53,7 +55,8 @@ impl Course {
     pub fn left(store: &Store) -> io::Result<Goals> {
         let Some((interval, course)) = Self::all(store)?.pop() else { return Ok(Goals::new()) };
         let goals = course.goals.into_iter().map(|(name, goal)| (name.into(), goal)).collect();
-        progress::left(&Rollback::survey_notes(store, interval.snapshot)?, &goals, &course.makers)
+        let since = Rollback::survey_notes(store, interval.snapshot)?;
+        progress::left(&since, &goals, (&course.makers, &course.sources))
     }
 
     pub(super) fn has_asked_about(&self, name: &Path) -> bool {
@@ -84,6 +87,7 @@ pub fn end(interval: &Interval) -> io::Result<()> {
 pub struct Legacy {
     goals: Goals,
     makers: Makers,
+    sources: Sources,
     pub mode_changes: Vec<ModeChange>,
     reads: ReadSet,
     /// Which hosts have which names on their own disks.
@@ -119,17 +123,20 @@ impl Legacy {
             Some(plan) => plan.mode_changes.clone(),
             None => own_names::changed_modes(rollback)?,
         };
-        let mut makers = Makers::new();
+        let (mut makers, mut sources) = (Makers::new(), Sources::new());
         for (interval, course) in Course::all(rollback.store)? {
             makers.extend(course.makers);
+            sources.extend(course.sources);
             if past.plan.is_none() && interval >= *rollback.first_interval() {
                 mode_changes.extend(course.mode_changes);
             }
         }
         makers.extend(&past.account.makers);
+        sources.extend(progress::sources(rollback));
         Ok(Self {
             mode_changes,
             makers,
+            sources,
             goals,
             reads,
             files: past.files.keys().copied().collect(),
@@ -207,6 +214,7 @@ impl Legacy {
             names,
             listed,
             makers: self.makers,
+            sources: self.sources,
             mode_changes: self.mode_changes,
         };
         link_record::write(&place(interval), &course, Path::new("/"))
