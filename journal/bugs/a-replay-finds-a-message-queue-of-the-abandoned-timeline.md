@@ -1,9 +1,8 @@
 # A rollback leaves a POSIX message queue with its undone messages, so the replay has each twice
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/images/a-replay-finds-a-message-queue-of-the-abandoned-timeline`
 - Rank: 2 (model-labelled)
-- Group: namespaces
 - Found by: a tester (a model)
 - Kind: wrong answer
 - Trigger: ordinary fault
@@ -13,7 +12,9 @@
 - The tester's remedy: give every small or restored host an IPC namespace, which goes with its timeline.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
 
-## Why it is open
+## The fix
 
-The wrong answer is gone: the replay [has an IPC namespace](../a-moved-ranks-numbers.md#keys), and does not find the queue. But any use of a queue counts as an effect outside the job, so the job is stopped with that cause, and kept,
-unless it has `--may-repeat @message-queues`. To pass over a small host's own queue, a snapshot would have to know that none of the rank's commands has made one.
+The replay [has an IPC namespace](../a-moved-ranks-numbers.md#keys), and does not find the queue. That left a stop, since any use of a queue counted as an effect outside the job.
+
+The keeper now passes over a queue that has the suffix of a small host with one rank, if it is empty and younger than the snapshot at its first use. So no snapshot needs to know which queues the rank's commands
+have made: an older one counts as before. So does any under `CAUSEWAY_NEW_IDS`, whose replay may have no namespace, and any on a whole node, where a process outside the job may know the name.

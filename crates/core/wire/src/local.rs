@@ -75,6 +75,11 @@ impl HostCard {
         };
         (card.place < card.ranks).then_some(card)
     }
+
+    /// What sets the names of a small host's POSIX message queues apart from the others on its node.
+    pub fn queue_suffix(&self) -> Option<String> {
+        self.is_small.then(|| format!("@{:x}", self.id))
+    }
 }
 
 /// What a rank is about to share with others. It ties them for life, since a program that has done so once will again.

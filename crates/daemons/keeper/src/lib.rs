@@ -12,6 +12,7 @@ mod child;
 mod descendants;
 mod handle;
 mod late_signals;
+mod own_queues;
 mod pids;
 mod pipes;
 mod pmi;

@@ -19,6 +19,7 @@ use rustix::event::EventfdFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::Ending;
+use crate::own_queues::OwnQueues;
 use crate::pipes::Outputs;
 use crate::protocol::Channel;
 use crate::standing::Standing;
@@ -65,6 +66,7 @@ struct Shared {
     recorder: Mutex<Option<Recorder>>,
     claims: Mutex<Option<Claims>>,
     effects: Mutex<Effects>,
+    own_queues: Mutex<OwnQueues>,
     /// The process that was launched. While this is zero, the programs that are tried are the rank's own, and
     /// the main thread is busy.
     pid: AtomicU32,
@@ -96,6 +98,7 @@ impl Witness {
             recorder,
             claims,
             effects,
+            own_queues: Mutex::default(),
             pid: 0.into(),
             has_ended,
             has_stopped,
@@ -157,6 +160,7 @@ impl Witness {
     pub fn pause(&self) {
         self.shared.recorder.lock().unwrap().iter().for_each(Recorder::pause);
         self.shared.effects.lock().unwrap().since_pause.clear();
+        *self.shared.own_queues.lock().unwrap() = OwnQueues::default();
         self.check_reads();
     }
 
@@ -371,6 +375,7 @@ impl causeway_watch::Observer for Observer {
             // The restorer only opens again what the rank had.
             Call::Contact(_) if self.temporary.is_arriving() => {}
             Call::Contact(Peer::Process(signal)) => self.before_signal(*signal),
+            Call::Contact(Peer::Queue(Some(it))) if self.shared.own_queues.lock().unwrap().contain(thread, *it) => {}
             Call::Contact(peer) if peer.is_below(&self.plan.state_directory) && !peer.is_below(&self.plan.state_directory.join(UNCOVERED)) => {}
             Call::Contact(peer) => self.tell(Channel::Contact, &peer.to_string()),
             _ => self.obey(self.with_recorder(|it| it.before(Caller::Thread(thread), call))),

@@ -49,7 +49,7 @@ fn require_whole_host(call: &str, kind: SystemV) {
     }
 }
 
-/// What sets a small host's names apart from the others on its node.
+/// What sets a small host's keys apart from the others on its node.
 fn salt() -> Option<u32> {
     host::card().filter(|host| host.is_small).map(|host| host.id)
 }
@@ -187,7 +187,7 @@ extern "C" fn shmget(key: key_t, size: usize, flags: c_int) -> c_int {
 unsafe fn queue_name(name: *const c_char) -> CString {
     // SAFETY: the caller vouches for it.
     let name = unsafe { CStr::from_ptr(name) }.to_bytes();
-    let suffix = salt().map(|salt| format!("@{salt:x}")).unwrap_or_default();
+    let suffix = host::card().and_then(|host| host.queue_suffix()).unwrap_or_default();
     CString::new([name, suffix.as_bytes()].concat()).expect("neither part has a zero")
 }
 

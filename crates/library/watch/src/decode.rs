@@ -52,7 +52,8 @@ impl Decoder {
             let signal = Signal::of(thread, number, data.args);
             return Vec::from_iter(signal.map(|it| Call::Contact(Peer::Process(it))));
         } else if QUEUES.contains(&number) {
-            return vec![Call::Contact(Peer::Queue)];
+            let is_posix = matches!(number, libc::SYS_mq_timedsend | libc::SYS_mq_timedreceive);
+            return vec![Call::Contact(Peer::Queue(is_posix.then_some(data.args[0] as u32)))];
         }
         // This is shown only for the sake of the rank's mounts.
         if self.watched == Watched::Names && (is_fstat(data) || DESCRIBING.contains(&number)) {

@@ -60,8 +60,8 @@ pub enum Peer {
     Local(PathBuf),
     /// A socket with an abstract name, as `ss` shows it.
     Abstract(String),
-    /// Any message queue, since no image holds one.
-    Queue,
+    /// Any message queue, since no image holds one. A POSIX queue has a descriptor.
+    Queue(Option<u32>),
     /// The receiver of a signal.
     Process(Signal),
 }
@@ -203,7 +203,7 @@ impl std::fmt::Display for Peer {
             Self::Host(address) => address.fmt(f),
             Self::Local(path) => path.display().fmt(f),
             Self::Abstract(name) => name.fmt(f),
-            Self::Queue => f.write_str("@message-queues"),
+            Self::Queue(_) => f.write_str("@message-queues"),
             Self::Process(signal) => write!(f, "the receiver of signal {}", signal.number),
         }
     }
