@@ -172,7 +172,7 @@ impl Retrievals {
     }
 }
 
-fn has_room(file: &OwnedFd) -> bool {
+pub fn has_room(file: &OwnedFd) -> bool {
     let disk = rustix::fs::fstatvfs(file);
     disk.is_ok_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) >= FREE_BYTES_MIN)
 }
