@@ -18,6 +18,7 @@ use crate::decode::Decoder;
 use crate::filter::{ARCHITECTURE, Watched};
 use crate::groups::Groups;
 use crate::kept::Stores;
+use crate::listings::Listings;
 use crate::lock_waiter::LockWaiter;
 use crate::mounted::link_text::UnmarkedTexts;
 use crate::mounted::{DirectoryLock, Mounts};
@@ -125,7 +126,7 @@ pub fn listen(
 ) -> io::Result<()> {
     let number = listener.as_raw_fd();
     let (groups, mut link_texts) = (Groups::of_this_process(), UnmarkedTexts::default());
-    let callers = Callers::new(listener);
+    let (callers, mut listings) = (Callers::new(listener), Listings::default());
     // SAFETY: this request takes a plain number.
     unsafe { libc::ioctl(number, libc::SECCOMP_IOCTL_NOTIF_SET_FLAGS, ON_CALLERS_CORE) };
     loop {
@@ -183,6 +184,7 @@ pub fn listen(
         }
         let conceal = || {
             conceal::answer((stores, &groups), &caller, data)
+                .or_else(|| listings.answer(stores, &caller, data))
                 .or_else(|| groups.change_owner(&caller, data))
                 .or_else(|| link_texts.answer(mounts, &caller, data))
         };

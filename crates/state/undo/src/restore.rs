@@ -62,6 +62,9 @@ impl Restorer<'_> {
                 self.fill(path, *id).map_err(explain("restore", name))
             })
         })?;
+        let changed = BTreeSet::from_iter(past.names.keys().map(|name| disk::parent(name)));
+        let changed = Vec::from_iter(changed);
+        in_parallel(&changed, |name| self.restore_order(name).map_err(explain("restore", name)))?;
         self.passage.confirm()?;
         past.restore_directory_times()?;
         // The deepest first, since a mode may bar the way.
@@ -73,8 +76,13 @@ impl Restorer<'_> {
             }
             self.change_mode(path, |_| mode)?;
         }
-        let changed = BTreeSet::from_iter(past.names.keys().map(|name| disk::parent(name)));
-        in_parallel(&Vec::from_iter(changed), |directory| disk::sync(directory)).map(drop)
+        in_parallel(&changed, |directory| disk::sync(directory)).map(drop)
+    }
+
+    fn restore_order(&self, directory: &Path) -> io::Result<()> {
+        let Some(order) = self.past.listing_order(directory)? else { return Ok(()) };
+        let Some((_entry, found)) = Entry::taken(directory)? else { return Ok(()) };
+        if found.kind().is_dir() { order.impose(&found, self.passage) } else { Ok(()) }
     }
 
     /// Those of one run must follow each other.

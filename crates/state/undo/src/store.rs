@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use causeway_process::own::OwnDirectory;
-use causeway_watch::{ANNEX_PREFIX, STORE_PREFIX};
+use causeway_watch::{ANNEX_PREFIX, ORDER_PREFIX, STORE_PREFIX};
 use causeway_wire::{SnapshotId, Timeline};
 
 use crate::boots::{self, BOOT_PREFIX};
@@ -223,8 +223,9 @@ impl Store {
             tolerate(io::ErrorKind::NotFound, std::fs::remove_dir_all(annex))?;
         }
         let is_note = |name: &&OsString| {
-            let prefixes = [ANNEX_PREFIX, BOOT_PREFIX, REPLACED_PREFIX, LIST_PREFIX, NOTICE]
-                .map(str::as_bytes);
+            let prefixes =
+                [ANNEX_PREFIX, BOOT_PREFIX, REPLACED_PREFIX, LIST_PREFIX, ORDER_PREFIX, NOTICE]
+                    .map(str::as_bytes);
             prefixes.iter().any(|prefix| name.as_encoded_bytes().starts_with(prefix))
         };
         let names = self.names()?;

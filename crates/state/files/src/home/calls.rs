@@ -10,7 +10,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use causeway_watch::nfs;
+use causeway_watch::{Listed, nfs};
 use nix::sched::CloneFlags;
 use rustix::fs::{
     AtFlags, CWD, Dir, FileType, Gid, Mode, OFlags, StatxFlags, Timespec, Timestamps, XattrFlags,
@@ -186,30 +186,24 @@ pub fn list(found: &File, position: u64) -> io::Result<Answer> {
     let device = found.metadata()?.dev();
     let mut directory = Dir::new(reopen(found, OFlags::RDONLY | OFlags::DIRECTORY)?)?;
     directory.seek(position as i64)?;
-    let describe = |entry: Result<rustix::fs::DirEntry, Errno>| {
-        let entry = entry?;
-        let kind = match entry.file_type() {
+    // A later page is found by the disk's position alone, so it must be in the disk's order.
+    let ordered = (position == 0).then(|| super::undoing::list_in_order(found)).transpose()?;
+    let listed: Box<dyn Iterator<Item = _>> = match ordered.flatten() {
+        Some(all) if all.0.len() < PAGE_ENTRIES_MAX => Box::new(all.0.into_iter().map(Ok)),
+        _ => Box::new(directory.map(|entry| entry.map(Listed::from))),
+    };
+    let describe = |entry: Result<Listed, Errno>| {
+        let Listed { name, inode, kind, next } = entry?;
+        let kind = match kind {
             // Some file systems leave the type out, and FUSE needs one.
-            FileType::Unknown => {
-                rustix::fs::statat(found, entry.file_name(), AtFlags::SYMLINK_NOFOLLOW)
-                    .map_or(0, |stat| stat.st_mode)
-            }
+            FileType::Unknown => rustix::fs::statat(found, &name, AtFlags::SYMLINK_NOFOLLOW)
+                .map_or(0, |stat| stat.st_mode),
             kind => kind.as_raw_mode(),
         };
-        Ok(Entry {
-            name: OsStr::from_bytes(entry.file_name().to_bytes()).into(),
-            number: inode_number(device, entry.ino()),
-            kind,
-            next: entry.offset() as u64,
-        })
+        Ok(Entry { name, number: inode_number(device, inode), kind, next })
     };
-    let is_shown = |entry: &Result<rustix::fs::DirEntry, Errno>| {
-        !entry.as_ref().is_ok_and(|entry| {
-            causeway_undo::is_store(OsStr::from_bytes(entry.file_name().to_bytes()))
-        })
-    };
-    let entries: Vec<_> = directory
-        .filter(is_shown)
+    let entries: Vec<_> = listed
+        .filter(|entry| !entry.as_ref().is_ok_and(|it| causeway_undo::is_store(&it.name)))
         .take(PAGE_ENTRIES_MAX)
         .map(describe)
         .collect::<io::Result<_>>()?;

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard, Weak};
 
 use causeway_undo::{Caller, Claims, Places, Question, Recorder, Refusal, Seen, Snag};
-use causeway_watch::{Call, Edit, Found, Stores, is_unwritable};
+use causeway_watch::{Call, Edit, Found, Stores, WholeListing, is_unwritable};
 use causeway_wire::{MemberId, Timeline};
 use rustix::fs::OFlags;
 use rustix::io::Errno;
@@ -26,6 +26,11 @@ static STORES: RwLock<Stores> = RwLock::new(Stores(Vec::new()));
 pub fn own_links(file: &File) -> Option<u32> {
     let found = Found::at(path_of(file)).ok()?;
     Some(STORES.read().unwrap().own_links(&found).unwrap_or(found.stat.stx_nlink))
+}
+
+/// Nothing, unless a rollback has changed the order of this directory's names.
+pub fn list_in_order(directory: &File) -> std::io::Result<Option<WholeListing>> {
+    STORES.read().unwrap().list_in_order(&path_of(directory))
 }
 
 /// What lets one call of a session run.
