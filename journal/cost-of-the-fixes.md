@@ -43,3 +43,27 @@ At `862f1c7` the burst made 26,040 to 26,520 steps an hour, and `grow` stalled f
 The methods differ. Those runs timed all three strategies, so stop-and-restart had used the links before `grow` did. With `--burst-only` they have carried no bulk data yet.
 `862f1c7` was not run again, so these figures do not say how much of the gap comes from the method, the host, or the commits before `953f10fe`.
 An [earlier run](baseline.md#against-the-baseline) suggests that the method is not all of it: with `--burst-only`, on a cycle of half the length, `862f1c7`'s longest step on the way out was 0.73 to 0.77 s.
+
+## A snapshot and a rollback
+
+A snapshot now syncs what the job has written, and a rollback syncs its plan and copies. On a small job that made a later snapshot flush the disk 33 times in place of 8, and a rollback 37 times in place of 16.
+
+Two Python ranks at home each append 4 MiB to a history file, rewrite a restart file of 4 MiB and make 20 files of 4 KiB. They do so before each of two snapshots, and once more before their node is killed.
+The job's directory is ext4 on a loop device of its own, whose `stat` file gives the counts. Images go to another disk, and are not counted. The disk is synced after each snapshot and before the kill.
+
+Debug builds of `953f10fe` and `816ad26d` ran in turn, three times each, on 32 virtual cores that others used too, at a load of 56 to 64. All six runs ended with status 0.
+
+| Step | Figure | `953f10fe` | `816ad26d` |
+|---|---|---|---|
+| First snapshot | Time of `snapshot`, s | 1.35, 1.14, 1.15 | 1.46, 1.79, 1.45 |
+| | Flushes of the disk | 17, 18, 18 | 55, 50, 49 |
+| | KiB written | 404, 392, 376 | 17,796, 17,792, 17,720 |
+| Second snapshot | Time, s | 0.37, 0.45, 0.40 | 0.48, 0.67, 0.44 |
+| | Flushes | 8, 5, 8 | 35, 33, 33 |
+| | KiB written | 332, 236, 328 | 9,344, 9,272, 9,264 |
+| Rollback | From the kill until the job runs again, s | 5.63, 5.43, 5.20 | 5.64, 5.95, 5.98 |
+| | Flushes | 18, 16, 16 | 37, 34, 40 |
+| | KiB written | 41,564, 41,444, 41,432 | 41,944, 41,904, 42,052 |
+
+A snapshot's added bytes match the job's own unsynced output, which the earlier build left in the cache. A rollback writes 1% more than it did.
+The medians rose by 0.3 s, 0.08 s and 0.5 s. At that load the times are only a guide, and a rollback's includes the wait before a node counts as lost. No network disk was measured.
