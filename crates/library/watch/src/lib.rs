@@ -26,6 +26,7 @@ mod open_for;
 mod order;
 mod permit;
 mod process;
+mod quota;
 mod returning;
 mod shield;
 mod status;
@@ -50,6 +51,7 @@ pub use open_for::OpenFor;
 pub use order::{Listed, ORDER_PREFIX, WholeListing, order_place};
 pub use permit::{PERMIT_LIFETIME, Permit};
 pub use process::ProcessStatus;
+pub use quota::{Room, Share};
 pub use shield::{is_shielded, shield_from_signals};
 pub use thread::Progress;
 pub use unwatched::{

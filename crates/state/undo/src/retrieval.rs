@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
 
 use causeway_access::{Answer, Version};
-use causeway_watch::{Found, is_local};
+use causeway_watch::{Found, Room, is_local};
 use causeway_wire::SnapshotId;
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Resource, getrlimit};
@@ -173,8 +173,7 @@ impl Retrievals {
 }
 
 pub fn has_room(file: &OwnedFd) -> bool {
-    let disk = rustix::fs::fstatvfs(file);
-    disk.is_ok_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) >= FREE_BYTES_MIN)
+    Room::at(&path_of(file)).is_ok_and(|room| room.bytes.free >= FREE_BYTES_MIN)
 }
 
 /// False if its directory has gone too.

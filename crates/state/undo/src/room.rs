@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use causeway_watch::{Edit, Found, Stores};
+use causeway_watch::{Edit, Found, Room, Share, Stores};
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
@@ -68,8 +68,8 @@ impl Gauge {
             self.allowance -= bytes;
             return false;
         }
-        let Ok((size, free)) = disk_bytes(&file.path) else { return false };
-        let spare = free.saturating_sub(bytes).saturating_sub(RESERVE_BYTES_MAX.min(size / 16));
+        let Ok(Share { all, free }) = Room::at(&file.path).map(|it| it.bytes) else { return false };
+        let spare = free.saturating_sub(bytes).saturating_sub(RESERVE_BYTES_MAX.min(all / 16));
         (self.allowance, self.looked_at) = (spare / SHARES, Some(Instant::now()));
         if spare > 0 || bytes < free && is_recent(self.weighed_at) {
             return false;
@@ -86,16 +86,11 @@ impl Gauge {
             self.file_allowance -= 1;
             return false;
         }
-        let Some(disk) = rustix::fs::statvfs(&directory.path).ok().filter(|it| it.f_files > 0)
-        else {
-            (self.file_allowance, self.counted_at) = (u64::MAX, Some(Instant::now()));
-            return false;
-        };
-        let reserve = RESERVE_FILES_MAX.min(disk.f_files / 16);
-        let spare = disk.f_favail.saturating_sub(reserve);
+        let Ok(Room { inodes, .. }) = Room::at(&directory.path) else { return false };
+        let spare = inodes.free.saturating_sub(RESERVE_FILES_MAX.min(inodes.all / 16));
         (self.file_allowance, self.counted_at) = (spare / SHARES, Some(Instant::now()));
         // Fewer records than there are free inodes are not worth the job's snapshots.
-        spare == 0 && held_inodes(&stores(), directory.device()) > disk.f_favail
+        spare == 0 && held_inodes(&stores(), directory.device()) > inodes.free
     }
 }
 
@@ -172,28 +167,16 @@ fn files(top: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
     Ok(files)
 }
 
-/// A disk's size, and the room that the user has on it.
-fn disk_bytes(path: &Path) -> io::Result<(u64, u64)> {
-    let disk = rustix::fs::statvfs(path)?;
-    // Some file systems in user space say nothing.
-    let free = if disk.f_blocks == 0 { u64::MAX } else { disk.f_bavail };
-    Ok((disk.f_blocks.saturating_mul(disk.f_frsize), free.saturating_mul(disk.f_frsize.max(1))))
-}
-
 /// Fails unless the user can write so many bytes on a directory's disk, and so many of the journal's records.
 pub fn require(directory: &Path, bytes: u64, records: u64) -> io::Result<()> {
     let records = records + RECORDS_OF_AN_INTERVAL;
-    let (bytes, disk) =
-        (bytes.saturating_add(records * RECORD_BYTES), rustix::fs::statvfs(directory)?);
-    // Only a try shows a quota.
+    let (bytes, room) = (bytes.saturating_add(records * RECORD_BYTES), Room::at(directory)?);
+    // Only a try shows a file server's quota.
     let is_over_quota = || {
         let allocate = |file| rustix::fs::fallocate(file, FallocateFlags::KEEP_SIZE, 0, bytes);
         tempfile::tempfile_in(directory).is_ok_and(|file| allocate(file) == Err(Errno::DQUOT))
     };
-    if disk_bytes(directory)?.1 < bytes
-        || disk.f_files > 0 && disk.f_favail < records
-        || is_over_quota()
-    {
+    if room.bytes.free < bytes || room.inodes.free < records || is_over_quota() {
         let (name, size) = (directory.display(), bytes.div_ceil(1 << 10));
         return Err(io::Error::other(format!(
             "the disk of {name} has no space left for {size} KiB in {records} files; free some room"
@@ -208,14 +191,15 @@ pub fn shortage(aside: &Path) -> io::Result<Option<u64>> {
         return Ok(None);
     }
     let bytes = files(aside)?.iter().map(|(_, bytes)| bytes).sum();
-    Ok((disk_bytes(aside)?.1 < bytes).then_some(bytes))
+    Ok((Room::at(aside)?.bytes.free < bytes).then_some(bytes))
 }
 
 /// Moves so many bytes to this host's own disk, and leaves a link to them.
 pub fn move_away(aside: &Path, bytes: u64) -> io::Result<()> {
     let spare = Path::new(SPARE_DIRECTORY);
     // Half of that disk's room is left to others.
-    if spare.metadata()?.dev() == aside.metadata()?.dev() || disk_bytes(spare)?.1 / 2 < bytes {
+    if spare.metadata()?.dev() == aside.metadata()?.dev() || Room::at(spare)?.bytes.free / 2 < bytes
+    {
         return Err(io::Error::other(format!("{SPARE_DIRECTORY} has no room for it")));
     }
     let private = std::os::unix::fs::PermissionsExt::from_mode(0o700);

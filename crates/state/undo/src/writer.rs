@@ -35,7 +35,7 @@ pub struct Writer {
     quota: Quota,
 }
 
-/// The name whose record has just met the user's quota, which shows in no other way.
+/// The name whose record has just met the user's quota, which a file server shows in no other way.
 #[derive(Default)]
 struct Quota(Option<PathBuf>);
 
