@@ -98,9 +98,9 @@ Those about inputs and old kernels have pages of their own.
 | Another process's write is undone unnoticed, if it falls on the job's new bytes during the job's own write | Now a stop, by [checksum](#checksums-of-the-jobs-bytes). Bytes that had none are now [explained, or a stop](#every-byte-explained) | A test of the crate |
 | On NFS the same at any later time, and after the loss of any home node for any write; `run` only warned | Now a stop: a writer asks for its stamp after a second's rest, which sends its bytes, so a later stamp is another's. A lost node's ledger names each older file that it has changed, and so casts no doubt on the rest. Checksums find a write in a file that the job writes every second, or between two ranks' writes. In a lost home node's files, each page may be sent or not | A test of the crate. Not tried on NFS, where a server that stamps late would bring needless stops |
 | An NFS client keeps undone pages while another user's process has the file open for writing | Fixed: every changed file that another user may write is opened, and its pages dropped. **Left** for root's processes on a private file | Not tried on NFS |
-| A user's quota does not show as a lack of room | **Left.** The journal does not give way, so the job's write fails with `EDQUOT` sooner than it would have. NFS and Lustre each need a call of their own to ask | |
+| A user's quota does not show as a lack of room | [Fixed on local disks](bugs/the-journal-takes-the-quota-that-the-jobs-files-need.md). **Left** on NFS and Lustre, which each need a call of their own to ask | A script, on Debian's kernel |
 | A paused home node's unsent writes | Fixed | A test of the crate, with an unsealed ledger. Not tried on NFS |
-| A lock that only a mapping keeps is not waited for | Fixed: a claim lasts while its file is mapped. **Left** if its descriptor was closed before the first snapshot | A test of the crate |
+| A lock that only a mapping keeps is not waited for | Fixed: a claim lasts while its file is mapped. If its descriptor was closed before the first snapshot, that snapshot is refused, as a try with `flock` showed. **Left** for code and the system's files | A test of the crate |
 | A paused console's one late call | Fixed for removing, moving and linking. **Left**: making an empty directory or putting a renamed one back, a mode or a time, a name on a disk that has none of the job's directories, and the notice that begins a rollback | A test of the crate |
 | A renamed directory costs a record for each name in it | Only a cost | |
 
