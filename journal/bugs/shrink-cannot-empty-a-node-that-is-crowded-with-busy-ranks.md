@@ -29,3 +29,6 @@ A larger share was then given by hand, once each, on a machine that was loaded s
 | Niceness -15 for its autogroup, which the lab's other daemons share | Done in 117 s, of which the job stood still for 66 s |
 
 So `Nice=` in the unit would not do on such a kernel, and even 29 shares leave no margin. Both need a privilege. Next to try: on a crowded node, stop the ranks before staging and not after, and measure on a quiet machine.
+
+Lowering the ranks' share works too. With 19 written by hand to each rank's `/proc/PID/autogroup`, `shrink` was done in 38 s, of which the job stood still for 26 s. That was one run, with no comparison under the same load.
+It was not built. The writes took 15 s, since the kernel allows ten a second without a privilege. The ranks would starve beside another job, and would stay so if their agent died. Autogroups also have no effect in a cgroup that has the CPU controller.

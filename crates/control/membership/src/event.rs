@@ -462,7 +462,7 @@ impl Job {
         let mut used: Vec<_> = seats.map(|seat| seat.node).collect();
         used.dedup();
         used.extend(self.snapshots().iter().flat_map(Snapshot::holders));
-        used.extend(self.keepers());
+        used.extend(self.logged_keepers());
         used.into_iter().filter(|node| self.hosts.contains(node)).collect()
     }
 

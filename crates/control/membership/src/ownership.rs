@@ -48,14 +48,18 @@ impl Job {
 
     /// The nodes that have the images of a shelved job.
     pub(crate) fn keepers(&self) -> BTreeSet<NodeId> {
-        let shelved = self.shelved().iter().filter(|_| !self.began_before_format_8());
         // Ranks may work for long after `MPI_Finalize`. A node that is lost meanwhile need not wait for them.
         let is_lost = |node| !self.is_doomed() && !self.hosts().contains(&node);
-        let needed = shelved.flat_map(|snapshot| {
+        let needed = self.shelved().iter().flat_map(|snapshot| {
             let can_spare_lost = snapshot.survives(is_lost);
             snapshot.holders().filter(move |&node| !(can_spare_lost && is_lost(node)))
         });
         needed.collect()
+    }
+
+    /// The keepers that count when a record is applied. Those from before format 8 were written with none.
+    pub(crate) fn logged_keepers(&self) -> BTreeSet<NodeId> {
+        if self.began_before_format_8() { BTreeSet::new() } else { self.keepers() }
     }
 
     /// Those of `nodes` without which the safe snapshot is still whole, and home's copy still whole at home.

@@ -140,7 +140,7 @@ impl Registry {
                 return None;
             }
             Record::BeginSwitching(token, switching) => {
-                let held = self.held_nodes();
+                let held = self.held_nodes(Job::logged_keepers);
                 self.power.begin(*token, switching.clone(), |node| held.contains(&node));
                 return None;
             }
@@ -314,13 +314,16 @@ impl Registry {
         &self.self_drained
     }
 
-    fn keepers(&self) -> impl Iterator<Item = (NodeId, JobId)> {
+    fn keepers(
+        &self,
+        of_job: fn(&Job) -> BTreeSet<NodeId>,
+    ) -> impl Iterator<Item = (NodeId, JobId)> {
         let jobs = self.all().filter(|_| !planted(Bug::StopKeepers));
-        jobs.flat_map(|job| job.keepers().into_iter().map(|node| (node, job.id())))
+        jobs.flat_map(move |job| of_job(job).into_iter().map(|node| (node, job.id())))
     }
 
-    pub(crate) fn held_nodes(&self) -> BTreeSet<NodeId> {
-        let keepers = self.keepers().map(|(node, _)| node);
+    pub(crate) fn held_nodes(&self, keepers: fn(&Job) -> BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        let keepers = self.keepers(keepers).map(|(node, _)| node);
         self.live.values().flat_map(|job| job.held_nodes()).chain(keepers).collect()
     }
 
@@ -338,7 +341,8 @@ impl Registry {
                 uses.entry(node).or_default().released_by.push(id);
             }
         }
-        self.keepers().for_each(|(node, job)| uses.entry(node).or_default().keeps.push(job));
+        self.keepers(Job::keepers)
+            .for_each(|(node, job)| uses.entry(node).or_default().keeps.push(job));
         uses
     }
 

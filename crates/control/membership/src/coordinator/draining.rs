@@ -48,7 +48,13 @@ impl Coordinator {
     }
 
     pub(super) fn drain(&mut self, nodes: &[(NodeId, String)]) -> Option<Reply> {
-        nodes.iter().for_each(|&(node, _)| self.domains.forsake(node, self.vigil.now()));
+        for (node, _) in nodes {
+            // The node may be healthy, so a job that would end with it must be cancelled first.
+            let mut jobs = self.registry.live().values().filter(|job| job.hosts().contains(node));
+            if jobs.all(|job| job.safe_snapshot().is_some() || job.ending().is_some()) {
+                self.domains.forsake(*node, self.vigil.now());
+            }
+        }
         let (drained, unconfirmed) = (self.registry.drained(), &self.registry.power().unconfirmed);
         let is_new = |id| !drained.contains_key(id) || unconfirmed.contains_key(id);
         let new = Vec::from_iter(nodes.iter().filter(|(id, _)| is_new(id)).cloned());
@@ -133,7 +139,7 @@ impl Coordinator {
         if !is_settled || self.domains.self_drained(now).next().is_none() {
             return;
         }
-        let (held, logged) = (self.registry.held_nodes(), self.registry.self_drained());
+        let (held, logged) = (self.registry.held_nodes(Job::keepers), self.registry.self_drained());
         let is_free = |node| logged.contains(&node) && !held.contains(&node);
         for (aggregator, nodes) in self.domains.take_vacated(is_free) {
             self.orders.push(Order::ToAggregator(aggregator, ToAggregator::Vacated(nodes)));

@@ -7,7 +7,7 @@ use causeway_wire::{DomainId, HostId, NodeId};
 use super::Coordinator;
 use super::draining::DRAINED_MAX;
 use crate::messages::Reply;
-use crate::{Record, Switch, Switched, Switching, Token};
+use crate::{Job, Record, Switch, Switched, Switching, Token};
 
 impl Coordinator {
     pub(super) fn begin_switching(
@@ -32,7 +32,12 @@ impl Coordinator {
             // A silent node may be only paused or cut off.
             Switch::Stop => self.domains.last_life(node),
         };
-        let nodes = nodes.iter().map(|(node, name)| (*node, (name.clone(), life(*node))));
+        // The record itself spares all other nodes that are held.
+        let spared = &self.registry.held_nodes(Job::keepers)
+            - &self.registry.held_nodes(Job::logged_keepers);
+        let nodes =
+            nodes.iter().filter(|(node, _)| switch == Switch::Start || !spared.contains(node));
+        let nodes = nodes.map(|(node, name)| (*node, (name.clone(), life(*node))));
         let switching = Switching { switch, command, nodes: nodes.collect() };
         let closed = match switch {
             Switch::Start => BTreeSet::new(),

@@ -46,6 +46,10 @@ fn holders(domains: &[DomainView], nodes: &NodeList) -> BTreeSet<JobId> {
     uses.flat_map(|node| &node.held_by).copied().collect()
 }
 
+fn kept_on(domains: &[DomainView], node: NodeId) -> impl Iterator<Item = &JobId> {
+    domains.iter().filter_map(move |domain| domain.uses.get(&node)).flat_map(|used| &used.keeps)
+}
+
 pub async fn drain(
     client: &Client,
     fleets: &Fleets,
@@ -79,12 +83,16 @@ pub async fn drain(
 
     let mut released_nodes = nodes.clone();
     if !arguments.dry_run {
-        released_nodes.keep_free(&client.domains(&[]).await?);
-        if status == 0 && released_nodes.len() < nodes.len() {
-            status = PENDING;
-        }
-    } else if status != 0 {
-        released_nodes = NodeList::default();
+        domains = client.domains(&[]).await?;
+        released_nodes.keep_free(&domains);
+    } else {
+        released_nodes = nodes.only(|node| status == 0 && kept_on(&domains, node).next().is_none());
+    }
+    if status == 0 && released_nodes.len() < nodes.len() {
+        status = if arguments.dry_run { REFUSED } else { PENDING };
+    }
+    for job in BTreeSet::from_iter(nodes.ids().flat_map(|node| kept_on(&domains, node))) {
+        eprintln!("causeway: job {job} is kept on these nodes; `resume` or `cancel` it first");
     }
     let held = nodes.only(|node| !released_nodes.contains(node));
     let is_kept =
