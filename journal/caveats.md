@@ -50,7 +50,7 @@ A caveat *breaks no promise* if it only costs time, ends the job with its cause,
 | 29 | Atomics on mappings hold only in a node, and growth needs an `fstat` | Ran. A rank that has such a mapping for writing cannot move. Fixed: [atomics on a later one](bugs/atomic-counter-in-a-mapped-file-loses-counts-after-a-move.md), and [growth](bugs/mapped-file-that-another-node-has-grown-kills-the-rank.md), also [after `mremap`](bugs/remapped-file-that-another-node-has-grown-kills-the-rank.md) |
 | 30 | Deadlocks of record locks are not found, and a `flock` may outlast its mapping | [Fixed](bugs/record-lock-deadlock-is-not-detected-in-a-cloud.md) among remote ranks. Ran: with a home rank it hung, which is [fixed too](bugs/record-lock-deadlock-between-home-and-a-cloud-hangs.md). A directory's lock, which goes as late as a mapping's, was free in all of 80 tries after a barrier. A late release lets no two holders in |
 | 31 | Inode numbers change for commands, raw calls and other disks | Fixed for [commands](bugs/a-moved-ranks-commands-and-raw-calls-see-other-inode-numbers.md) and [disks](bugs/closed-file-on-a-second-disk-changes-its-numbers-in-a-move.md). Ran: the rest is a [known issue](bugs/a-static-command-sees-other-inode-numbers-after-a-move.md) |
-| 32 | A fresh file's times are by the node's clock | Ran: a [known issue](bugs/a-written-files-time-changes-with-no-write-in-a-cloud.md) |
+| 32 | A fresh file's times are by the node's clock | Ran. [Fixed](bugs/a-written-files-time-changes-with-no-write-in-a-cloud.md) |
 | 33 | On NFS a renamed directory looks removed, and a new file empty | Fixed. On NFS 3 a descriptor fails once its file is removed, as on any client |
 | 34 | A read-only directory is taken for home's by its inode number | [Fixed](bugs/home-node-uses-its-own-read-only-directory-of-the-same-inode.md) |
 | 35 | Large files are compared by samples | [Fixed](bugs/cloud-reads-its-own-older-copy-of-a-large-unserved-file.md) |

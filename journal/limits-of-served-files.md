@@ -15,7 +15,8 @@ A documented difference is still a wrong answer. So a model went through the "Li
 | A new file loses its set-group-id bit | Ran. Fixed; `chmod` could always set it |
 | `chmod` drops a set-user-id bit, and succeeds | Ran. It is now `EPERM`, and a new file with that bit fails the job |
 | Closed files change their numbers on a disk with 64-bit inodes | Ran. [Fixed](bugs/closed-files-change-their-numbers-on-a-disk-with-64-bit-inodes.md) |
-| A fresh file's times shift once | Ran. Fixed for commands that begin after the write, such as `tar`, `make` and `rsync`. [Open](bugs/a-written-files-time-changes-with-no-write-in-a-cloud.md) for the writer |
+| A fresh file's times shift once | Ran. [Fixed](bugs/a-written-files-time-changes-with-no-write-in-a-cloud.md) |
+| `/proc/self/cwd` shows a renamed directory's old path | Ran. [Fixed](bugs/proc-self-cwd-shows-a-renamed-directorys-old-path.md) |
 
 ## No silent difference
 
@@ -34,13 +35,12 @@ These can still differ with no word from Causeway. Likeliest first.
 | The limit | What a program would have to do | Why it is left |
 |---|---|---|
 | Before Linux 6.6, a private mapping may show a `write` from its own node up to half a second late | Write a file and load from a private mapping of it, with no message or lock between. POSIX promises nothing there | Not tried. That kernel drops no pages for a write that goes past them |
-| The writer's own `stat` shows times that shift once | Compare the times of a file that it has just written | Only a round trip can tell them, and Fortran and HDF5 call `stat` in every `open` |
+| A new file that is still empty and open shows its maker times that shift once | Compare the times of a file to which it has written nothing | Only a round trip can tell them, and Fortran and HDF5 call `stat` in every `open` |
 | A static command, a `syscall` instruction and the C library's own calls see the node's numbers | Keep a file's numbers across a move | The keeper would have to hold the rank's rules, and tell the library's calls from the others |
 | A closed file changes its numbers on a Btrfs subvolume, behind a link to another file system, on a disk that was mounted later, and on a disk with 64-bit numbers that shares a mount with another. So do the view's directories, code and local files | The same, for a closed file. Fortran and HDF5 keep only open ones' | A rank learns a device's rule from one file that it finds on both nodes, and knows none there |
 | Owners in root's job; the primary group's number; another group of a temporary file; links' owners outside the job's directories | Act on those numbers | A user namespace without privilege has one user and one group |
 | A `flock` goes half a round trip late, if it is a directory's or a mapping ends last | Try it with `LOCK_NB` straight after a message | The kernel tells the mount only after the call has returned. No two holders are let in |
 | A shared `fcntl` lock on a directory is seen only on its node | Ask with `F_GETLK` | Not tried. Nothing can conflict with it |
 | `ESTALE` for a directory that has left the served ones, or an `O_PATH` descriptor of a file that another node has renamed; `SIGBUS` past the end of a nameless file after `mremap` | Ignore the error | The program is told, but not the cause |
-| `/proc/self/cwd` may show a renamed directory's old path | Read that link, and not call `getcwd` | Not tried |
 | A directory that a rollback makes anew has another inode number | Keep it across the rollback | [Parking it](bugs/rollback-leaves-directory-times-inode-numbers-and-link-owners.md) would lose files in runs with no fault |
 | An open system file keeps its old contents | Have it overwritten in place at home. Package managers rename | Not tried |

@@ -110,7 +110,7 @@ The author of the section above (a model) read four more wrong answers out of th
 **The rule now:** a name that a moved rank uses must be, on its first node, as the rank left it or took it over. That is judged by a *seal*, the inode number and time of change, which no program can set. A removal is a change.
 
 The image notes the seal while the rank stands still, so no time passes unwatched. That replaced the agent's held descriptors, with their thread and their limit. The price is a stop where none was needed: for a `chmod`, or for
-the removal or replacement of a file that is open or was within two seconds. A digest would tell those apart, but only by holding the file again and reading it at each question.
+the removal or replacement of a file that is open or was within two seconds. A digest [now excuses the `chmod`](bugs/a-chmod-of-a-staged-input-stops-its-moved-reader.md), and an input [is checked as it is closed](bugs/removing-an-input-just-after-its-last-use-stops-a-moved-rank.md).
 
 A rank's own names are checked afterwards too, so a `write` waits for nobody. An overwrite takes a new seal, at one round trip unless the name was used in the last two seconds. Its image and its exit wait for one round trip if it has lately used any temporary file. With a dead first node that first cost 10 s at the exit, and 10 more for the delivery, which now gives a silent node 2.
 

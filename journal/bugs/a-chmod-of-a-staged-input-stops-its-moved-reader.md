@@ -1,6 +1,6 @@
 # A `chmod` of a staged input stops the moved rank that has it open
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-chmod-of-a-staged-input-stops-its-moved-reader`
 - Rank: 3 (model-labelled)
 - Group: single
@@ -9,7 +9,9 @@
 - Shows: a script runs `chmod a-w` on a file in the first node's `$TMPDIR`. The job is stopped and kept, with the file's name.
 - Cause: [the seal](../one-table-of-claims.md) holds the time of change.
 
-## Why it is open
+## The fix
 
-Equal digests would excuse the bytes, and the copy could get the new mode. That was not built. The keeper learns of the change up to a second late, and a rank that has meanwhile asked for the mode, or opened the file for
-writing, has had another answer than at home. To excuse the `chmod`, it must first record those calls for each copy.
+When an input's seal is broken, the keeper sends the digest of its copy. If the original has the same bytes and time of modification, the copy takes its permissions and the rank runs on.
+[A call that names the file](a-moved-rank-finds-a-staged-files-old-mode.md) sees the new mode at once, and `fstat` within a second, like any outsider's change.
+
+A first node never says what a private file of up to 4 KiB holds, so `chmod 600` of such a file still stops its reader.

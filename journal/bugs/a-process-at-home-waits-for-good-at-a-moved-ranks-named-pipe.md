@@ -1,6 +1,6 @@
 # A moved rank and a process on its first node wait for each other at the rank's named pipe
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/a-process-at-home-waits-for-good-at-a-moved-ranks-named-pipe`
 - Rank: 3 (model-labelled)
 - Kind: hang
@@ -10,7 +10,14 @@
 - Cause: a pipe follows the rank that has made it and opened both ends, whoever was at the other end.
 - Found by: a fixer (a model), who read [the fix for a rank's own pipe](a-ranks-own-named-pipe-fails-the-job-after-a-move.md)
 
-## Why it is open
+## The fix
+
+For as long as a rank waits in `open` at its own pipe, its mount asks the console every 2 s. That opens each end without waiting, which has no effect unless a process of its host is at the pipe.
+If one is, the job fails with the pipe's name. A pipe that was made in the cloud is treated alike. A user's `cat` ends the job only while a rank waits there too, when at home the two would have met.
+
+A process that waits on another host than the console's is not found.
+
+## Other ways
 
 [Other ranks](a-move-parts-a-rank-from-the-neighbour-that-uses-its-named-pipe.md) are known by their ledgers. No other process leaves a trace, and Linux does not say who is at a pipe's other end. These were weighed, and none was built:
 

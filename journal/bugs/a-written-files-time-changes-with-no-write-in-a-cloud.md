@@ -1,6 +1,6 @@
 # In a cloud, a file's time of modification changes once more after its last write
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/files/a-written-files-time-changes-with-no-write-in-a-cloud`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
@@ -10,14 +10,16 @@
 - Cause: the node answers `stat` from its own clock until it next asks home, whose kernel stamps the write as it arrives (`remote/knowledge.rs`, read).
 - Found by: a fixer (a model), who tried each of [the manual's caveats](../caveats.md)
 
-## So far
+## The fix
 
-A thread that began after the write waits for home in its `stat`, so commands see times that hold still. The mount reads the thread's start in `/proc`. Having the keeper tell the mount of each `exec` was
-not built, since in a cut its walk to the mount could hold up all of the rank's calls.
+A program's `stat` of a file that its node has changed now waits for home's times. That costs one round trip, which also settles the files that were written after it. The kernel's, the keeper's and the library's own
+looks do not wait, so `open`, `read`, `lseek` and a snapshot cost what they did.
 
-## Why it is open for the writer
+Nor does the maker of a file wait while that is still empty and open, since C, Fortran and Python call `fstat` in each `open`, and every new file would cost a round trip. The time that it sees then can still shift once.
 
-One fix was built and run: after each write the node had home set the file's time of modification to the one that it had shown. It was undone, since it loses data.
+## Other ways
+
+One was built and run: after each write the node had home set the file's time of modification to the one that it had shown. It was undone, since it loses data.
 
 | One run each, over a round trip of 60 ms | As it is | With that fix |
 |---|---|---|
@@ -27,7 +29,5 @@ One fix was built and run: after each write the node had home set the file's tim
 
 The archiver took what was newer than its last pass, every 0.2 s, as `find -newer` does. A file that arrives after a pass with a time from before it is never taken. A cut would widen that gap to its own length.
 
-No call sets a time of change, so a node can know it only by asking home. The other ways were not built:
-
-- Having `stat` wait for home adds a round trip to ordinary opens, since C, Fortran and Python call `fstat` in each, and FUSE does not tell the two apart.
-- Having the node go on showing its own time makes ranks disagree after a barrier, where today they agree, and the time would still change in a move.
+No call sets a time of change, so a node can know it only by asking home.
+Having the node go on showing its own time makes ranks disagree after a barrier, where today they agree, and the time would still change in a move.

@@ -17,3 +17,6 @@
 Not fixed. The job stops with the file's name, so nothing is wrong silently. Beginning the watch at a rank's first command would cure it, but the filter cannot be taken off: every job that runs a command would pay for it, and lose set-user-id commands, also if it never moves. Adding the library to an emptied environment would change what `env -i` shows. [Narrower ways](file-that-a-static-command-wrote-stays-behind.md) would guess. The files of `posix_spawn`'s actions [now follow](file-that-posix-spawn-opened-stays-behind.md).
 
 Watching only such a command was weighed, and not built. The keeper would need a second listener, and a job that never moves would be stopped if the command ran a set-user-id helper, as container tools do.
+
+Adding the library was tried, by a wrapper that put `LD_PRELOAD` and the ledger's variables into the emptied environment. The file then followed, in one run. The library could hide those as it loads. But a user
+empties the environment to be rid of preloads, as for a container or another MPI, and jobs that never move would lose that too. So it was not built in.

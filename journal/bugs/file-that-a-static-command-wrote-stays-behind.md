@@ -19,3 +19,5 @@ Not fixed. The job stops with the file's name, so nothing is wrong silently. Beg
 Watching only such a command was weighed, and not built. The keeper would need a second listener, and a job that never moves would be stopped if the command ran a set-user-id helper, as container tools do.
 
 Two narrower ways were weighed, and not built: taking the files born while the command ran for its own, and taking those that its arguments name. Both guess. A wrong guess sends another process's private file, such as a renewed Kerberos ticket, to a cloud, where today's failure only stops the job with the file's name.
+
+The watch was tried, by running this script with `--elastic`, which watches a rank from its start. The file then followed, in one run.

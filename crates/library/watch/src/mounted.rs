@@ -14,7 +14,7 @@
 //! | `stat`, `chown` | Knows only the rank's own user and group | Reads home's, and sets the group |
 //! | `flock` on a directory | Locks it on this node alone | Has home lock it |
 //! | `sync`, `syncfs` | Asks no mount | Has home sync |
-//! | `getcwd` | Gives the path that it last saw | Has the mount look first |
+//! | `getcwd`, reading `/proc/self/cwd` | Gives the path that it last saw | Has the mount look first |
 //!
 //! The watcher speaks to the mount by the extended attributes and the requests of `ioctl` that are named here.
 
@@ -71,6 +71,8 @@ pub const MAPPED_TO: &str = "system.causeway.mapped-to.";
 pub const OWN_LOCKS: &CStr = c"system.causeway.own-locks";
 /// Reading it puts all of the node's changes on home's disks.
 pub const SYNC: &str = "system.causeway.sync";
+/// Reading it does what a rank's own `stat` does, so that the file's times hold still. It has no value.
+pub const TIMES: &str = "system.causeway.times";
 /// Before the name of an access list's attribute.
 pub const ALIAS_PREFIX: &str = "system.causeway.alias.";
 /// `_IOWR('C', 3, uint64_t)`. It turns the position of a descriptor into the true one, and forgets the last append.
@@ -216,6 +218,12 @@ impl Mounts {
                 let offset = Some(fourth).filter(|&offset| offset != u64::MAX);
                 let flags = if data.nr == libc::SYS_pwritev2 as i32 { sixth as i32 } else { 0 };
                 self.write_pieces(caller, first, (second, third), offset, flags)
+            }
+            libc::SYS_readlink => {
+                return self.read_own_link(thread, &path(HERE, first)?, second, third);
+            }
+            libc::SYS_readlinkat => {
+                return self.read_own_link(thread, &path(first, second)?, third, fourth);
             }
             libc::SYS_getcwd => return self.working_directory(thread, first, second),
             number => return self.access_list(caller, number, data.args),

@@ -309,6 +309,8 @@ pub enum Request {
     Making(OsString, causeway_wire::MemberId),
     /// Home puts this in the place of a call that must be made again.
     Postponed,
+    /// A rank waits for the other end of this named pipe. The job fails if a process at home has either end.
+    AwaitsPipe(Target),
 }
 
 impl Request {
@@ -371,6 +373,7 @@ impl Request {
             Request::Stat(target)
             | Request::ReadLink(target)
             | Request::Locate(target)
+            | Request::AwaitsPipe(target)
             | Request::Space(target)
             | Request::Alter { target, .. }
             | Request::Access { target, .. }

@@ -290,7 +290,7 @@ impl Guard {
         let provenance = if is_written { Provenance::Unknown } else { Provenance::Staged };
         let otherwise = (reported.or(self.staged.counted_seal(name)), provenance);
         let original = self.seals.original((name, origin.site(root)), otherwise);
-        self.open_copies.add(origin, original, is_written);
+        self.open_copies.add((origin, self.claimer.claimant), original, is_written);
     }
 
     /// Whether the rank began with another directory at this path, in which a job script may have files.

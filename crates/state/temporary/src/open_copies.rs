@@ -10,10 +10,12 @@ use std::path::{Path, PathBuf};
 use std::sync::{Condvar, Mutex};
 use std::time::Duration;
 
+use causeway_access::Claimant;
 use causeway_watch::Progress;
 
 use crate::open_files::open_files;
-use crate::{AgentPlan, Origin, Original, Request};
+use crate::report::{Found, digest};
+use crate::{AgentPlan, Answer, Application, Origin, Original, Request, Topic};
 
 const CHECK_PERIOD: Duration = Duration::from_secs(1);
 
@@ -28,7 +30,7 @@ pub struct OpenCopies {
 
 #[derive(Default)]
 struct State {
-    origin: Option<Origin>,
+    asker: Option<(Origin, Claimant)>,
     copies: BTreeMap<PathBuf, OpenCopy>,
     /// Checks are numbered from one.
     begun: u64,
@@ -47,9 +49,14 @@ struct OpenCopy {
 }
 
 impl OpenCopies {
-    pub(crate) fn add(&self, origin: &Origin, original: Original, is_written: bool) {
+    pub(crate) fn add(
+        &self,
+        (origin, claimant): (&Origin, Claimant),
+        original: Original,
+        is_written: bool,
+    ) {
         let mut state = self.state.lock().unwrap();
-        state.origin.get_or_insert_with(|| origin.clone());
+        state.asker.get_or_insert_with(|| (origin.clone(), claimant));
         let (path, opened_in) = (original.path.clone().into(), state.begun);
         if state.copies.is_empty() {
             self.changed.notify_one();
@@ -66,19 +73,19 @@ impl OpenCopies {
     /// Checks and forgets the inputs that are no longer open, while `thread` waits in its `close`. No file may be added meanwhile.
     pub(crate) fn check_closed(&self, thread: u32, agent: &AgentPlan) -> Result<(), String> {
         let mut state = self.state.lock().unwrap();
-        let mut closed = BTreeMap::new();
+        let mut closed = BTreeSet::new();
         for (path, copy) in state.copies.iter_mut().filter(|(_, it)| !it.is_written) {
             copy.openers.retain(|&it| it != thread && Progress::of(it) != Progress::Returned);
-            closed.extend(copy.openers.is_empty().then(|| (path.clone(), copy.original.clone())));
+            closed.extend(copy.openers.is_empty().then(|| path.clone()));
         }
-        let Some(origin) = state.origin.as_ref().filter(|_| !closed.is_empty()).cloned() else {
+        let Some(asker) = state.asker.as_ref().filter(|_| !closed.is_empty()).cloned() else {
             return Ok(());
         };
         drop(state);
-        let open = open_files(std::process::id(), |path| closed.contains_key(path));
-        closed.retain(|path, _| !open.contains_key(path));
-        check(agent, &origin, &closed)?;
-        self.state.lock().unwrap().copies.retain(|path, _| !closed.contains_key(path));
+        let open = open_files(std::process::id(), |path| closed.contains(path));
+        closed.retain(|path| !open.contains_key(path));
+        self.check(agent, &asker, &closed)?;
+        self.state.lock().unwrap().copies.retain(|path, _| !closed.contains(path));
         Ok(())
     }
 
@@ -103,20 +110,12 @@ impl OpenCopies {
 
     /// Waits until a check is due, and makes it. An error is a clause about the rank, which must be stopped.
     pub fn check_next(&self, agent: &AgentPlan) -> Result<(), String> {
-        let (origin, mut originals) = self.begin_check();
-        let is_asked = |path: &Path| originals.contains_key(path);
-        let open = open_files(std::process::id(), is_asked);
-        while let Err(cause) = check(agent, &origin, &originals) {
-            // The file may have been closed in time, while this question was on its way.
-            let known = originals.len();
-            originals.retain(|path, _| self.has(path));
-            if originals.len() == known {
-                return Err(cause);
-            }
-        }
+        let (asker, paths) = self.begin_check();
+        let open = open_files(std::process::id(), |path| paths.contains(path));
+        self.check(agent, &asker, &paths)?;
         let mut state = self.state.lock().unwrap();
         let (check, stands_still) = (state.begun, state.demanded == state.begun);
-        for path in originals.keys() {
+        for path in &paths {
             let Some(copy) = state.copies.get(path) else { continue };
             // Unless the rank stands still, an `open` that was allowed just before this check may not have run yet.
             if !open.contains_key(path) && copy.opened_in + u64::from(!stands_still) < check {
@@ -127,31 +126,66 @@ impl OpenCopies {
         Ok(())
     }
 
-    fn begin_check(&self) -> (Origin, BTreeMap<PathBuf, Original>) {
+    fn begin_check(&self) -> ((Origin, Claimant), BTreeSet<PathBuf>) {
         let state = self.state.lock().unwrap();
         let state = self.changed.wait_while(state, |it| it.copies.is_empty()).unwrap();
         let may_wait = |state: &mut State| state.demanded <= state.begun;
         let (mut state, _) =
             self.changed.wait_timeout_while(state, CHECK_PERIOD, may_wait).unwrap();
         state.begun += 1;
-        let originals = state.copies.iter().map(|(path, it)| (path.clone(), it.original.clone()));
-        (state.origin.clone().expect("it came with the first file"), originals.collect())
+        (
+            state.asker.clone().expect("it came with the first file"),
+            state.copies.keys().cloned().collect(),
+        )
     }
-}
 
-fn check(
-    agent: &AgentPlan,
-    origin: &Origin,
-    originals: &BTreeMap<PathBuf, Original>,
-) -> Result<(), String> {
-    for some in Vec::from_iter(originals.values().cloned()).chunks(ASKED_MAX) {
-        let request = Request::Originals(origin.clone().into(), some.into());
-        if let Some(path) = agent.ask::<Option<OsString>>(&request) {
-            return Err(format!(
-                "it used {path:?}, which another process has changed or removed on the node \
-                 that it has left; put that in the job's directory or under --files"
-            ));
+    fn check(
+        &self,
+        agent: &AgentPlan,
+        asker: &(Origin, Claimant),
+        paths: &BTreeSet<PathBuf>,
+    ) -> Result<(), String> {
+        let original =
+            |path: &Path| Some(self.state.lock().unwrap().copies.get(path)?.original.clone());
+        for some in Vec::from_iter(paths).chunks(ASKED_MAX) {
+            let request = || {
+                Request::Originals(
+                    asker.0.clone().into(),
+                    some.iter().filter_map(|it| original(it)).collect(),
+                )
+            };
+            while let Some(path) = agent.ask::<Option<OsString>>(&request()).map(PathBuf::from) {
+                // It may have been closed in time, while this question was on its way.
+                if self.reseal(agent, asker, &path).is_none() && self.has(&path) {
+                    return Err(format!(
+                        "it used {path:?}, which another process has changed or removed on the node \
+                         that it has left; put that in the job's directory or under --files"
+                    ));
+                }
+            }
         }
+        Ok(())
     }
-    Ok(())
+
+    /// Takes an input's new seal and permissions, if its original still has the same bytes and time, as after a `chmod`.
+    fn reseal(
+        &self,
+        agent: &AgentPlan,
+        &(ref origin, claimant): &(Origin, Claimant),
+        path: &Path,
+    ) -> Option<()> {
+        self.state.lock().unwrap().copies.get(path).filter(|it| !it.is_written)?;
+        let topic =
+            Topic { path: path.into(), digest: Some(digest(path).ok()?), ..Topic::default() };
+        let no_claim = Application { claimant, freed: vec![], requests: vec![], is_first: false };
+        let report = agent
+            .ask::<Answer>(&Request::Claim(no_claim, Some((origin.clone(), topic).into())))
+            .report?;
+        let now = report
+            .sighting(path)
+            .filter(|it| report.is_equal && Found::at(path) == Some(it.found))?;
+        now.pass_permissions(path).ok()?;
+        let old = self.state.lock().unwrap().copies.get_mut(path)?.original.seal.replace(now.seal);
+        (old != Some(now.seal)).then_some(())
+    }
 }

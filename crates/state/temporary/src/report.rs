@@ -1,7 +1,7 @@
 //! What a rank's first node has under a temporary name now. A job script may have changed that since the census.
 
 use std::ffi::OsString;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Component, Path};
 
 use causeway_checkpoint::temporary::{Deed, JournalRecord, Site};
@@ -50,6 +50,18 @@ pub struct Sighting {
     pub is_users: bool,
     pub links: u64,
     pub seal: u64,
+    pub permissions: u32,
+}
+
+impl Sighting {
+    /// Gives a rank's copy of this file the permissions that it has now.
+    pub(crate) fn pass_permissions(&self, copy: &Path) -> std::io::Result<()> {
+        let status = copy.symlink_metadata()?;
+        match self.is_users && status.is_file() && status.mode() & 0o777 != self.permissions {
+            true => std::fs::set_permissions(copy, PermissionsExt::from_mode(self.permissions)),
+            false => Ok(()),
+        }
+    }
 }
 
 /// What the node has on the way to a name, under it, and perhaps in it. Like a census, it holds only hashes.
@@ -186,6 +198,7 @@ impl Journal {
                 is_users,
                 links: links(status),
                 seal: seal(status),
+                permissions: status.mode() & 0o777,
             });
         }
         status.is_some_and(|status| status.is_dir())

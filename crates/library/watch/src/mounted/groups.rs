@@ -4,7 +4,7 @@
 use rustix::fs::{AtFlags, XattrFlags};
 use rustix::io::Errno;
 
-use super::{BLOCK_BYTES, GROUP, Mounts, OWN_ID, REGROUPED_BLOCK_BYTES};
+use super::{BLOCK_BYTES, GROUP, Mounts, OWN_ID, REGROUPED_BLOCK_BYTES, TIMES};
 use crate::caller::Caller;
 use crate::conceal::Answer;
 use crate::groups::ChownCall;
@@ -29,10 +29,16 @@ impl Mounts {
         (known.stx_blksize == REGROUPED_BLOCK_BYTES).then_some(())?;
         let (own_user, own_group) = own_id(thread, "uid_map").zip(own_id(thread, "gid_map"))?;
         caller.hold()?;
+        let get = |name: &str, value: &mut [u8]| match call.follows() {
+            true => rustix::fs::getxattr(&call.path, name, value),
+            false => rustix::fs::lgetxattr(&call.path, name, value),
+        };
+        if self.is_served((known.stx_dev_major, known.stx_dev_minor)) {
+            let _ = get(TIMES, &mut []);
+        }
         let correct = |shown: Shown| {
             let mut value = [0; 16];
-            let get = if call.follows() { rustix::fs::getxattr } else { rustix::fs::lgetxattr };
-            let length = get(&call.path, GROUP, &mut value[..]).ok()?;
+            let length = get(GROUP, &mut value).ok()?;
             let ids = value[..length].strip_prefix(&shown.inode.to_ne_bytes())?;
             let &[user, group] = ids.as_chunks().0 else { return None };
             let id =

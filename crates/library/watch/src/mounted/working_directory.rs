@@ -1,5 +1,7 @@
 //! `getcwd`, for which the kernel asks no file system, although another node may have renamed or removed the directory.
 
+use std::path::Path;
+
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
 use rustix::io::Errno;
 
@@ -11,6 +13,21 @@ use crate::thread::{HERE, Thread};
 const ANY_NAME: &str = "causeway-working-directory";
 
 impl Mounts {
+    /// As [`Self::working_directory`], for a `readlink`, if it is of `/proc/self/cwd`.
+    pub(super) fn read_own_link(
+        &self,
+        thread: Thread,
+        link: &Path,
+        address: u64,
+        room: u64,
+    ) -> Option<Answer> {
+        (link == thread.descriptor(HERE) && room as i32 > 0).then_some(())?;
+        let Answer { mut bytes, .. } = self.working_directory(thread, address, u64::MAX)?;
+        bytes.pop()?;
+        bytes.truncate(room as i32 as usize);
+        Some(Answer { result: bytes.len() as i64, bytes, address })
+    }
+
     /// Gives nothing if the kernel now has the path.
     pub(super) fn working_directory(
         &self,

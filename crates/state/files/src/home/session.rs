@@ -3,6 +3,7 @@
 mod caching;
 mod dot_files;
 mod files;
+mod pipes;
 mod screen;
 mod sighting;
 
@@ -126,6 +127,12 @@ impl Session {
                     return Err(home.refuse(&name_of(&*found), Refusal::Special));
                 }
                 return files.add(home, handle, reopen(&found, flags)?, flags);
+            }
+            Request::AwaitsPipe(target) => {
+                let found = files.find(home, &target)?;
+                if pipes::is_in_use(&found)? {
+                    return Err(home.refuse(&name_of(&*found), Refusal::PartedPipe));
+                }
             }
             Request::OpenDirectory { target, handle } => {
                 let directory = reopen(&*files.find(home, &target)?, OFlags::DIRECTORY)?;

@@ -4,7 +4,9 @@ use std::ffi::OsStr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use causeway_watch::mounted::{GROUP, HAS_RENAMED, MAPPED_TO, MAY_GIVE, OWN_LOCKS, PATH, SYNC};
+use causeway_watch::mounted::{
+    GROUP, HAS_RENAMED, MAPPED_TO, MAY_GIVE, OWN_LOCKS, PATH, SYNC, TIMES,
+};
 use fuser::{INodeNo, SetAttr, TimeOrNow};
 
 use super::filesystem::kernel_shares_mappings;
@@ -113,6 +115,9 @@ impl Volume {
             } else {
                 then(Err(libc::ENODATA))
             };
+        }
+        if text == TIMES {
+            return self.describe_to(thread, number, |_| then(Err(libc::ENODATA)));
         }
         if text == GROUP {
             return self.describe(self.horizon(thread), number, |outcome| {

@@ -28,8 +28,16 @@ pub fn session_of(thread: u32) -> Option<u32> {
 
 /// Whether this thread is a restorer's. It takes its rank's name before the program runs again.
 pub fn is_restorer(thread: u32) -> bool {
-    let name = fs::read_to_string(format!("/proc/{thread}/comm"));
-    name.is_ok_and(|name| name.trim_end() == "restorer")
+    name_of(thread) == "restorer\n"
+}
+
+/// Whether this thread is a keeper's or the library's own. What it learns is not shown to the program.
+pub fn is_causeways(thread: u32) -> bool {
+    name_of(thread).starts_with("causeway")
+}
+
+fn name_of(thread: u32) -> String {
+    fs::read_to_string(format!("/proc/{thread}/comm")).unwrap_or_default()
 }
 
 pub fn is_thread_of(thread: u32, process: i32) -> bool {
@@ -91,15 +99,26 @@ pub fn is_younger_than(thread: u32, moment: Instant) -> bool {
 }
 
 async fn system_call(thread: u32) -> Option<libc::c_long> {
+    registers(thread).await?.split(' ').next()?.parse().ok()
+}
+
+/// The number and the arguments of the call in which this thread waits.
+pub async fn registers(thread: u32) -> Option<String> {
     let look = move || loop {
         let call = fs::read_to_string(format!("/proc/{thread}/syscall")).ok()?;
         // It has made its request, and is about to sleep.
         if !call.starts_with("running") {
-            return call.split(' ').next()?.parse().ok();
+            return Some(call);
         }
         std::thread::yield_now();
     };
     tokio::time::timeout(PATIENCE, tokio::task::spawn_blocking(look)).await.ok()?.ok()?
+}
+
+/// Whether this thread waits in a call with these [`registers`].
+pub async fn still_waits(thread: u32, registers: &str) -> bool {
+    let look = move || fs::read_to_string(format!("/proc/{thread}/syscall"));
+    matches!(tokio::task::spawn_blocking(look).await, Ok(Ok(now)) if now == registers)
 }
 
 /// The files that a rank and all its processes could use with no further call that names them.

@@ -25,7 +25,7 @@ use super::replies::{
 };
 use super::volume::Volume;
 use super::writing::Closer;
-use crate::protocol::{Answer, Handle, Lock, NewMode, Records, Request};
+use crate::protocol::{Answer, Handle, Lock, NewMode, Outcome, Records, Request};
 
 pub struct Filesystem(pub Arc<Volume>);
 
@@ -76,13 +76,20 @@ impl fuser::Filesystem for Filesystem {
     fn getattr(&self, caller: &Caller, ino: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         let (volume, thread, then) =
             (self.0.clone(), caller.pid(), self.reply(caller, reply, attr));
-        self.0.describe_to(thread, ino, move |outcome| {
-            // With a handle, the kernel asks for its own sake, as before a read.
+        // With a handle, the kernel asks for its own sake, as before a read.
+        let then = move |outcome: Outcome| {
             if let (Ok(Answer::Stat(stat)), None) = (&outcome, handle) {
                 volume.tell_described(thread, ino, stat);
             }
             then(outcome)
-        });
+        };
+        match handle.is_none()
+            && self.0.has_guessed_times(ino)
+            && !super::caller::is_causeways(thread)
+        {
+            true => self.0.describe_to(thread, ino, then),
+            false => self.0.describe(self.0.horizon(thread), ino, then),
+        }
     }
 
     fn setattr(

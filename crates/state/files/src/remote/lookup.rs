@@ -7,7 +7,7 @@ use std::sync::Arc;
 use causeway_fence::Horizon;
 use fuser::INodeNo;
 
-use super::caller::session_of;
+use super::caller::{is_younger_than, session_of};
 use super::extents::Extents;
 use super::holds::Confirmation;
 use super::inodes::Inode;
@@ -249,7 +249,8 @@ impl Volume {
         let mut bytes = 0;
         for number in numbers {
             let inode = state.inodes.get(number);
-            let is_doubted = number == first || inode.current(horizon).is_none();
+            let is_doubted = number == first
+                || inode.current(horizon).is_none_or(|it| it.stamped_here.is_some());
             let known = inode.knowledge.as_ref().filter(|_| is_doubted);
             let Some(known) = known.filter(|it| it.is_verifiable() || it.blob.is_some()) else {
                 continue;
@@ -292,21 +293,39 @@ impl Volume {
         });
     }
 
-    /// For `stat`. A command such as `tar` or `make` must find that the times of earlier writes hold still, so it
-    /// waits for home's. The writer does not, since Fortran and HDF5 call `stat` at each `open`.
+    /// For `stat`, which waits for home's times of a file that this node has changed, so that they hold still. The
+    /// maker of a file that is still empty and open does not, since C, Fortran and Python call `fstat` in each `open`.
     pub fn describe_to(
         self: &Arc<Self>,
         thread: u32,
         number: INodeNo,
         then: impl FnOnce(Outcome) + Send + 'static,
     ) {
-        let horizon = self.horizon(thread);
-        let stamped =
-            self.state().inodes.get(number).current(horizon).and_then(|it| it.stamped_here);
-        match stamped.is_some_and(|stamped| super::caller::is_younger_than(thread, stamped)) {
+        let (horizon, mut state) = (self.horizon(thread), self.state());
+        let inode = state.inodes.get(number);
+        let is_open = !inode.handles.is_empty();
+        let waits = inode.current(horizon).is_some_and(|known| {
+            let is_new = is_open && known.stat.size == 0;
+            known.stamped_here.is_some_and(|stamped| !is_new || is_younger_than(thread, stamped))
+        });
+        if waits {
+            self.verify_from(&mut state, number, self.asking());
+        }
+        drop(state);
+        match waits {
             true => self.ask_for_description(number, then),
             false => self.describe(horizon, number, then),
         }
+    }
+
+    /// Whether the file's times are still by this node's clock.
+    pub fn has_guessed_times(&self, number: INodeNo) -> bool {
+        self.state()
+            .inodes
+            .get(number)
+            .knowledge
+            .as_ref()
+            .is_some_and(|it| it.stamped_here.is_some())
     }
 
     pub fn describe(

@@ -17,6 +17,8 @@ use super::replies::{attributes, waypoint};
 use super::volume::Volume;
 use crate::protocol::{Answer, Handle, NewMode, Request, Stat, Target};
 
+const PIPE_CHECK_PERIOD: Duration = Duration::from_secs(2);
+
 impl Volume {
     pub fn create_unnamed(
         self: &Arc<Self>,
@@ -61,7 +63,13 @@ impl Volume {
         stat: Stat,
     ) -> Result<Option<PathBuf>, i32> {
         let is_own = self.state().own_specials.contains(&INodeNo(stat.number()));
-        if is_own || !caller::is_opening(thread).await.unwrap_or(self.places.beneath.is_some()) {
+        let is_pipe = stat.mode & libc::S_IFMT == libc::S_IFIFO;
+        if !caller::is_opening(thread).await.unwrap_or(self.places.beneath.is_some()) {
+            return Ok(None);
+        } else if is_own {
+            if is_pipe {
+                self.watch_opening(thread, path.into()).await;
+            }
             return Ok(None);
         }
         let is_device = ![libc::S_IFIFO, libc::S_IFSOCK].contains(&(stat.mode & libc::S_IFMT));
@@ -70,8 +78,8 @@ impl Volume {
         {
             return Ok(Some(beneath.join(rest)));
         }
-        if stat.mode & libc::S_IFMT == libc::S_IFIFO && caller::owns_pipe(thread, path.into()).await
-        {
+        if is_pipe && caller::owns_pipe(thread, path.into()).await {
+            self.watch_opening(thread, path.into()).await;
             return Ok(None);
         }
         let target = Target::Path(path.into());
@@ -80,6 +88,22 @@ impl Volume {
         // An ordinary file has taken the name meanwhile.
         self.session.call(Request::Close(handle), drop);
         Err(libc::ESTALE)
+    }
+
+    /// While a thread waits for a pipe's other end, home looks for a process that waits for it there.
+    async fn watch_opening(&self, thread: u32, path: OsString) {
+        let Some(opening) = caller::registers(thread).await else { return };
+        let session = self.session.clone();
+        self.runtime.spawn(async move {
+            loop {
+                tokio::time::sleep(PIPE_CHECK_PERIOD).await;
+                if !caller::still_waits(thread, &opening).await
+                    || session.ask(Request::AwaitsPipe(Target::Path(path.clone()))).await.is_err()
+                {
+                    break;
+                }
+            }
+        });
     }
 
     /// Answers a lookup with a link that home does not have.

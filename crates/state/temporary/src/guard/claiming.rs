@@ -16,7 +16,7 @@ use crate::{AgentPlan, Directories, Origin, Report, Topic};
 const REVIEWED_PER_NAME: usize = 2;
 
 pub struct Claimer {
-    claimant: Claimant,
+    pub claimant: Claimant,
     agent: AgentPlan,
     directories: Directories,
     is_small_host: bool,

@@ -150,6 +150,12 @@ impl StagedFiles {
         (report, written): (&Report, &HashSet<PathHash>),
         writer: &mut JournalWriter,
     ) -> Result<(), Objection> {
+        if let Some(now) = report.sighting(name).filter(|it| !written.contains(&it.name))
+            && self.counted_seal(name).is_some_and(|seal| seal != now.seal)
+            && Found::at(name) == Some(now.found)
+        {
+            now.pass_permissions(name).map_err(|_| stayed(name, need))?;
+        }
         let mut news = report.sightings.clone();
         news.retain(|it| {
             !written.contains(&it.name) && !self.left_behind.has_counted(it.name, it.found)

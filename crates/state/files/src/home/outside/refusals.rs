@@ -28,6 +28,8 @@ pub enum Refusal {
     ReadOnly,
     Key,
     Special,
+    /// A process at home waits at a named pipe that has followed the rank.
+    PartedPipe,
     /// A link of its making would lead to this path.
     Linked,
     /// A directory that moves cannot be searched for links.
@@ -92,6 +94,11 @@ impl Home {
             Refusal::Special => {
                 "tried to open a pipe, socket or device that its node did not make, \
                                  and those reach only the processes of one host"
+                    .into()
+            }
+            Refusal::PartedPipe => {
+                "waits at this named pipe for a process at home, which cannot reach it; \
+                 use a file, or keep the rank at home"
                     .into()
             }
             Refusal::Exhausted => {
