@@ -115,7 +115,7 @@ It found no changed seed and no longer time limit.
 |---|---|---|
 | The coordinator's model check | Once a move has let holders go, any fault, even an earlier one, excuses a failed job. That has since been confined to the new model of a long move, so the older models are as strict as they were | Model the snapshot that a leader takes first |
 | `the_ordinary_day_of_a_model_stops_nothing` | Three workloads were eased to pass: `cat` became `read` twice, and `cp -l` became `cp`. An equal copy of a file that `cat` has read now stops a rollback | Tell an `fstat` that matters from one that does not |
-| `an_input_that_is_rewritten_after_the_move_stops_the_job`, `ranks_that_share_a_temporary_file_move_together_and_overwrite_no_other` | The timing was changed to pass: a snapshot precedes the script's write, since one within about 2 s of a close now stops the job | The first has its old timing back. The second closes a file of the ranks' own, for which [no `close` waits](bugs/removing-an-input-just-after-its-last-use-stops-a-moved-rank.md) |
+| `an_input_that_is_rewritten_after_the_move_stops_the_job`, `ranks_that_share_a_temporary_file_move_together_and_overwrite_no_other` | The timing was changed to pass: a snapshot precedes the script's write, since one within about 2 s of a close now stops the job | [An input's `close` is now heard](bugs/removing-an-input-just-after-its-last-use-stops-a-moved-rank.md). The first still fails with its old timing, and needs the same for an exit, by which `grep -q` closes its file. The second needs it for a rank's own file |
 
 ### Narrower, because the rule is
 

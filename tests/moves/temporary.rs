@@ -165,6 +165,8 @@ fn an_input_that_is_rewritten_after_the_move_stops_the_job() {
     let world = World::start("home-0", 1, "obeys");
     world.lab.resize("move j 0:east-0").done();
     world.obey("grep -q script $TMPDIR/staged");
+    // By this the keeper knows that the file was closed in time.
+    world.lab.causeway("snapshot j").succeeded();
     fs::write(world.temporary.path().join("staged"), "anew").unwrap();
     world.lab.causeway("snapshot j").succeeded();
     world.order("cat $TMPDIR/staged; true");
