@@ -362,9 +362,13 @@ async fn deferred_datagrams_connect_a_node_only_to_its_row_and_column() {
     serve_echo(&relay);
     check_echo(near, relay.id(), 10, async {}).await;
     near.set_grid(0, &hosts.iter().map(Mesh::id).collect::<Vec<_>>());
-    for round in 0..200 {
+    for round in 0..300 {
         for far in others {
-            let header = Header::new(Kind::Deferred, Lane::Small, near.id(), far.id());
+            let mut header = Header::new(Kind::Deferred, Lane::Small, near.id(), far.id());
+            if round >= 200 {
+                // A few urgent frames earn no other connection, even beside packets that are not the job's.
+                (header.kind, header.port) = (Kind::Datagram, round % 2);
+            }
             near.send_batch(|sender| sender.try_send(header, &[b"frame"])).unwrap();
         }
         for _ in others {

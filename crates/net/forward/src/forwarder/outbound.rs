@@ -160,7 +160,8 @@ impl Forwarder {
         let is_patient = match header.kind {
             // Neighbours in a grid begin at the same moment. The one that waits finds itself dialled.
             Kind::Deferred => self.own > peer,
-            _ => self.grids.get(&header.port).is_some_and(|grid| grid.is_two_legs_from(peer)),
+            // All packets for a peer are counted together, so a job's grid speaks for streams too.
+            _ => self.grids.values().any(|grid| grid.is_two_legs_from(peer)),
         };
         if may_relay && !dial.is_earned(bytes, is_patient, now) || !dial.is_allowed(now) {
             return None;
