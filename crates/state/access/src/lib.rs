@@ -3,6 +3,7 @@
 
 mod answer;
 mod claims;
+mod listing;
 mod progress;
 mod read_set;
 mod stand_ins;
@@ -12,6 +13,7 @@ pub use claims::{
     Access, Claim, ClaimMode, Claimant, Claims, Clash, DirectoryId, Grant, Request, Table,
     TemporaryName,
 };
+pub use listing::{EntryKind, Listing};
 pub use progress::{Progress, Work};
-pub use read_set::{Edited, Listing, Original, ReadSet, Records, Replay};
+pub use read_set::{Edited, Original, ReadSet, Records, Replay};
 pub use stand_ins::{StandIns, may_vary};

@@ -8,14 +8,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::ffi::OsString;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use crate::answer::{Answer, FileId, Question, Version};
-
-/// The names in a directory.
-pub type Listing = Arc<BTreeSet<OsString>>;
+use crate::listing::Listing;
 
 /// What a name stood for when the job first set out to change it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -140,7 +136,7 @@ pub trait Records {
     /// The job lists a directory.
     fn note_listing(&mut self, directory: &Path, names: Listing) -> Result<(), Self::Error> {
         let first = self.offer_listing(directory, names.clone())?;
-        for name in first.symmetric_difference(&names).map(|last| directory.join(last)) {
+        for name in first.differences(&names).map(|last| directory.join(last)) {
             if self.original(&name)?.is_none() {
                 self.mark_unsteady(&name)?;
             }
@@ -159,7 +155,7 @@ pub trait Records {
         {
             self.offer_first_name(file, name)?;
         }
-        let was_listed = self.listing(directory)?.map(|names| names.contains(last));
+        let was_listed = self.listing(directory)?.map(|names| names.kind_of(last).is_some());
         if was_listed == Some(original == Original::Absent) && self.original(name)?.is_none() {
             self.mark_unsteady(name)?;
         }
@@ -266,7 +262,7 @@ impl ReadSet {
         }
         for (directory, then) in self.listings.iter().filter(|it| counts(it.0)) {
             let now = replay.listing(directory);
-            let differing = then.symmetric_difference(&now).map(|last| directory.join(last));
+            let differing = then.differences(&now).map(|last| directory.join(last));
             changed.extend(differing.filter(|name| !replay.restores(name)));
         }
         changed.retain(|name| counts(name));

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use causeway_access::{
-    Answer, Edited, FileId, Listing, Original, Progress, Question, ReadSet, Records, Replay,
-    Version, Work,
+    Answer, Edited, EntryKind, FileId, Listing, Original, Progress, Question, ReadSet, Records,
+    Replay, Version, Work,
 };
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -57,7 +57,7 @@ impl Kernel {
     }
 
     fn names(&self) -> Listing {
-        Listing::new(self.0.keys().map(|name| name.file_name().unwrap().into()).collect())
+        self.0.keys().map(|name| (name.file_name().unwrap(), EntryKind::File)).collect()
     }
 
     fn answer(&self, name: &Path) -> Answer {

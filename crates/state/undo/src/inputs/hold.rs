@@ -89,7 +89,7 @@ impl Hold {
         let then = self.lost_notes().and_then(|mut notes| notes.listing(name).ok()?);
         let both = then.and_then(|then| Some((then, looks::listing(&directory.path).ok()??)));
         both.is_some_and(|(then, now)| {
-            then.symmetric_difference(&now).any(|last| {
+            then.differences(&now).any(|last| {
                 self.notes_since()
                     .all(|mut notes| matches!(notes.original(&name.join(last)), Ok(None)))
             })

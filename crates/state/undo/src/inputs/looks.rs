@@ -1,12 +1,12 @@
 //! Asks the disk what a job's call is about to be told.
 
 use std::ffi::OsString;
-use std::fs::File;
+use std::fs::{DirEntry, File};
 use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
-use causeway_access::{Answer, FileId, Listing, Question, Version};
+use causeway_access::{Answer, EntryKind, FileId, Listing, Question, Version};
 use causeway_watch::{Found, Stores, is_dead_end};
 use rustix::fs::{FileType, StatxTimestamp};
 use serde::{Deserialize, Serialize};
@@ -125,7 +125,17 @@ pub fn listing(directory: &Path) -> io::Result<Option<Listing>> {
         entries => entries?,
     };
     let is_hidden = |name: &OsString| is_store(name) || name.as_bytes().starts_with(b".nfs");
-    let names = entries.map(|entry| Ok(entry?.file_name()));
-    let names = names.filter(|name| !name.as_ref().is_ok_and(is_hidden));
-    Ok(Some(Listing::new(names.collect::<io::Result<_>>()?)))
+    let entries = entries.map(|entry| entry.map(|it| (it.file_name(), kind_of(&it))));
+    let shown = entries.filter(|entry| !entry.as_ref().is_ok_and(|(name, _)| is_hidden(name)));
+    shown.collect::<io::Result<_>>().map(Some)
+}
+
+fn kind_of(entry: &DirEntry) -> EntryKind {
+    match entry.file_type() {
+        Ok(kind) if kind.is_file() => EntryKind::File,
+        Ok(kind) if kind.is_dir() => EntryKind::Directory,
+        Ok(kind) if kind.is_symlink() => EntryKind::Link,
+        Ok(_) => EntryKind::Special,
+        Err(_) => EntryKind::Unknown,
+    }
 }

@@ -6,7 +6,7 @@ use std::ffi::OsString;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use causeway_access::{Answer, Listing, Progress, Question, ReadSet, Records, Version};
+use causeway_access::{Answer, Progress, Question, ReadSet, Records, Version};
 use causeway_watch::Found;
 use serde::{Deserialize, Serialize};
 
@@ -202,9 +202,12 @@ impl Legacy {
         let listings = Vec::from_iter(self.reads.listings.iter().filter(|(name, _)| counts(name)));
         let listed = in_parallel(&listings, |&(directory, then)| {
             let now = looks::listing(directory)?.unwrap_or_default();
-            let is_own = |last: &&_| self.restored.contains(&directory.join(last));
-            let names = then.iter().filter(|it| !is_own(it)).chain(now.iter().filter(is_own));
-            let names = Listing::new(names.cloned().collect());
+            let is_own = |(last, _): &(&_, _)| self.restored.contains(&directory.join(last));
+            let names = then
+                .entries()
+                .filter(|it| !is_own(it))
+                .chain(now.entries().filter(is_own))
+                .collect();
             Notes::new(interval.clone()).offer_listing(directory, names)?;
             Ok(NameId::of(directory))
         })?;
