@@ -18,3 +18,6 @@ The replay [has an IPC namespace](../a-moved-ranks-numbers.md#keys), and does no
 
 The keeper now passes over a queue that has the suffix of a small host with one rank, if it is empty and younger than the snapshot at its first use. So no snapshot needs to know which queues the rank's commands
 have made: an older one counts as before. So does any under `CAUSEWAY_NEW_IDS`, whose replay may have no namespace, and any on a whole node, where a process outside the job may know the name.
+
+A first version compared nanoseconds, and failed four runs of six: a queue's times are whole seconds. So an empty queue that only a command had opened, in the snapshot's own second, is taken for a younger one.
+The replay then lacks that queue, but no message.

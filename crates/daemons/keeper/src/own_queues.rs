@@ -6,21 +6,23 @@
 use std::collections::HashMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use causeway_checkpoint::NEW_IDS_VARIABLE;
 use causeway_wire::local::{HOST_VARIABLE, HostCard};
 
 /// It begins anew at each snapshot.
 pub struct OwnQueues {
-    began: SystemTime,
+    /// In whole seconds since 1970, as a queue's times are.
+    began: u64,
     /// By inode. Each use moves a queue's time of change, so only the first can judge it.
     verdicts: HashMap<u64, bool>,
 }
 
 impl Default for OwnQueues {
     fn default() -> Self {
-        Self { began: SystemTime::now(), verdicts: HashMap::new() }
+        let began = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        Self { began, verdicts: HashMap::new() }
     }
 }
 
@@ -30,10 +32,9 @@ impl OwnQueues {
         let path = PathBuf::from(format!("/proc/{thread}/fd/{descriptor}"));
         let Ok(queue) = path.metadata() else { return false };
         let judge = || {
-            let changed = Duration::new(queue.ctime() as u64, queue.ctime_nsec() as u32);
             let name = path.read_link().ok()?.to_string_lossy().into_owned();
             let is_own = name.trim_end_matches(" (deleted)").ends_with(&own_suffix(thread)?)
-                && SystemTime::UNIX_EPOCH + changed > self.began
+                && queue.ctime() as u64 >= self.began
                 && std::fs::read(&path).ok()?.starts_with(b"QSIZE:0 ");
             Some(is_own)
         };
