@@ -253,13 +253,7 @@ impl Journal {
     pub fn departure(&self) -> io::Result<Option<PathBuf>> {
         for store in self.existing() {
             let courses = Course::all(store)?;
-            let Some((first, _)) = courses.first() else { continue };
-            let find = || {
-                let since = [Rollback::survey_notes(store, first.snapshot)?];
-                let mut names = inputs::changed(&since, &self.places, &self.feeds, Changes::Met)?;
-                names.retain(|name| courses.iter().any(|(_, course)| course.covers(name)));
-                io::Result::Ok(names)
-            };
+            let find = || self.departures(store, &courses);
             // The records are read before the files, so the job's own change may look like another's once.
             let suspects = find()?;
             if !suspects.is_empty()
@@ -269,6 +263,26 @@ impl Journal {
             }
         }
         Ok(None)
+    }
+
+    fn departures(
+        &self,
+        store: &Store,
+        courses: &[(Interval, Course)],
+    ) -> io::Result<BTreeSet<PathBuf>> {
+        let Some(((first, _), later)) = courses.split_first() else { return Ok(BTreeSet::new()) };
+        let since = [Rollback::survey_notes(store, first.snapshot)?];
+        let mut names = inputs::changed(&since, &self.places, &self.feeds, Changes::Met)?;
+        names.retain(|name| courses.iter().any(|(_, course)| course.covers(name)));
+        // A later rollback has judged such a name before it made the copy, and its own course goes on from there.
+        let is_handed_on = |name: &PathBuf| {
+            since[0].has_retrieved_copy(name) && later.iter().any(|(_, course)| course.covers(name))
+        };
+        if names.iter().any(is_handed_on) {
+            let still = self.departures(store, later)?;
+            names.retain(|name| !is_handed_on(name) || still.contains(name));
+        }
+        Ok(names)
     }
 
     /// Whether the replay has done as much to each file as the lost courses had.

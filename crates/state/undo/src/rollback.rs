@@ -145,6 +145,15 @@ impl<'a> Rollback<'a> {
         self.retrievals.answer_for(&self.past, name)
     }
 
+    /// Whether a rollback to a later snapshot has put a copy of an archived file under this name. Only that fills a name
+    /// with no record of what it stood for.
+    pub fn has_retrieved_copy(&self, name: &Path) -> bool {
+        let history = self.past.account.names.get(&NameId::of(name));
+        !self.past.names.contains_key(name)
+            && history
+                .is_some_and(|it| it.arrivals().any(|copy| it.departures().any(|it| it == copy)))
+    }
+
     /// Fails if the user could not finish it, as far as that shows while the job runs.
     pub fn foresee(&self, stores: &Stores) -> io::Result<()> {
         let past = &self.past;
