@@ -108,3 +108,13 @@ Those about inputs and old kernels have pages of their own.
 
 Two writers appended a line each, and another process then swapped the lines in place. Its time stamp refused the rollback. With that set back by `touch -r`, the rollback ran, and the swapped file was kept among the undone.
 Checksums cannot tell, since racing appends land in either order. The time of change could, but an archiver's `chmod` or `ln` moves that too. It was left so.
+
+## Limits that were weighed again
+
+None of these was built or run.
+
+| Limit | Option | Against it |
+|---|---|---|
+| A directory's times are no input | Make them one | A `stat` does not say which field its caller wants. `mkdir -p` and `isdir` make that call, so an archiver would stop an ordinary job |
+| `/etc` and a node's libraries are no inputs | Make them inputs | Every command reads `ld.so.cache` and many read `passwd`. Those differ between nodes, and change as a site is kept up |
+| A replaced console's late `mkdir` | Make the directory in the passage, and rename it | It would inherit the store's group, access list and striping, and not its parent's |
