@@ -522,7 +522,9 @@ impl Job {
         if self.life != Life::Running && (is_terminated || is_cut_short) {
             self.put_snapshots_away();
         }
-        if needed.is_empty() {
+        // A later snapshot would hold a departing rank's death, and each `resume` would fail for it.
+        let is_running = self.life == Life::Running;
+        if needed.is_empty() && !(is_cut_short && is_running && self.safe_snapshot().is_some()) {
             return Ok(());
         }
         self.abort(&reason);
