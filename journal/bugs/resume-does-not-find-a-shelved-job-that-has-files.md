@@ -13,3 +13,5 @@
 - The tester's remedy: Put the handover in the program's directory, and have the log name its path.
 - Repeats at 953f10fe: 3 of 3; control right 2 of 2
 - Fix: the first store is that of the program's directory, and `resume` also looks above that. See [trusting directories](../trusting-directories.md)
+
+A job that 953f10fe shelved may have its handover in a directory of `--files`. Neither its own directory nor the log names that one, so the user must run `resume JOB` there.

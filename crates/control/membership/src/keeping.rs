@@ -21,12 +21,15 @@ use serde::{Deserialize, Serialize};
 use crate::planted::{Bug, planted};
 use crate::timing::SHELF_LIFE;
 use crate::{
-    Creation, Ending, HomeCopy, Job, Life, Misfit, Protect, RollbackPlan, RollbackStep, Snapshot,
-    Verdict,
+    Creation, Ending, HomeCopy, Job, Life, Misfit, Protect, Recovery, RollbackPlan, RollbackStep,
+    Snapshot, Verdict,
 };
 
 /// What `run` exits with if its job is kept. It is `EX_TEMPFAIL`.
 pub const KEPT_STATUS: u8 = 75;
+
+/// The cause of the rollback with which a resumed job begins.
+const RESUMED: &str = "it is resumed";
 
 /// The console's word that a snapshot is in a directory.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -194,6 +197,12 @@ impl Job {
             || self.timeline() == keeping.timeline && is_safe && (is_held || is_undoing)
     }
 
+    /// Those of [`Self::recoveries`] from its last resumption on.
+    pub fn own_recoveries(&self) -> &[Recovery] {
+        let all = self.recoveries();
+        &all[all.iter().rposition(|it| it.cause == RESUMED).unwrap_or(0)..]
+    }
+
     /// False for a resumed job whose ranks have yet to run, or never did.
     pub fn is_past_resuming(&self) -> bool {
         !self.protects_for(self.token)
@@ -233,7 +242,7 @@ impl Job {
             failed: None,
             moves: moves.into_iter().collect(),
             targets: nodes.clone(),
-            cause: "it is resumed".into(),
+            cause: RESUMED.into(),
             token: Some(*token),
         })?;
         // Nothing is left of a resize or a spawn that was under way, on any node.

@@ -68,6 +68,8 @@ impl Protection {
             is_armed: self.is_armed,
             snapshots: vec![snapshot],
             timeline: self.timeline.max(timeline),
+            // A node that was lost has yet to take back what their timelines left on its disk.
+            recoveries: self.recoveries.clone(),
             ..Self::default()
         }
     }
@@ -261,7 +263,7 @@ impl Job {
         self.protection.rollback.as_ref()
     }
 
-    /// Its latest rollbacks, oldest first. One that is in progress is the last.
+    /// Its latest rollbacks, oldest first, with those from before it was kept. One that is in progress is the last.
     pub fn recoveries(&self) -> &[Recovery] {
         &self.protection.recoveries
     }

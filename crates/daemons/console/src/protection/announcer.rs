@@ -41,7 +41,7 @@ impl Announcer {
             _ => {}
         }
         for recovery in
-            job.recoveries().iter().filter(|recovery| recovery.timeline > self.announced)
+            job.own_recoveries().iter().filter(|recovery| recovery.timeline > self.announced)
         {
             let (cause, snapshot) = (&recovery.cause, recovery.snapshot.0);
             book.say(format!("{cause}, so the job rolls back to snapshot {snapshot}"));

@@ -18,12 +18,16 @@ use crate::protocol::{Answer, BLOCK_BYTES, Opened, Place, Stores};
 
 const READ_BYTES_MAX: u64 = 16 * BLOCK_BYTES;
 
+/// Each rank that has a deleted file open reads all of it into its memory for every image.
+const COPIED_BYTES_MAX: u64 = 16 << 20;
+
 pub struct OpenFile {
     pub file: Arc<File>,
     /// Present while others may be using the same descriptor.
     pooled: Option<Arc<Pooled>>,
-    /// All handles of one file share this. It is locked while stores are checked and written.
-    tally: Arc<Mutex<()>>,
+    /// All handles of one file share this. It is locked while stores are checked and written,
+    /// and says whether any of them was opened for writing.
+    tally: Arc<Mutex<bool>>,
     pub number: u64,
     pub inode: u64,
     readable: bool,
@@ -48,11 +52,15 @@ impl OpenFile {
             return Err(Errno::NXIO.into());
         }
         let (nfs, file, number) = (NfsCache::of(&file), Arc::new(file), stat.number());
+        let tally = home.pool.tally(number);
+        if rustix::fs::fcntl_getfl(&file)?.intersects(OFlags::WRONLY | OFlags::RDWR) {
+            *tally.lock().unwrap() = true;
+        }
         Ok(Self {
             is_unsearched: !readable && is_slow_to_search(&file)?,
             file,
             pooled: None,
-            tally: home.pool.tally(number),
+            tally,
             number,
             readable,
             offered: None,
@@ -64,9 +72,10 @@ impl OpenFile {
         })
     }
 
-    /// How many handles its file has, on all mounts.
+    /// How many handles its file has, on all mounts. If all only read a small file none counts, since each could do with a copy.
     pub fn handles(&self) -> usize {
-        Arc::strong_count(&self.tally)
+        let is_small = self.file.metadata().is_ok_and(|it| it.len() <= COPIED_BYTES_MAX);
+        if is_small && !*self.tally.lock().unwrap() { 0 } else { Arc::strong_count(&self.tally) }
     }
 
     pub fn join_pool(&mut self, home: &Home, flags: OFlags) -> io::Result<()> {

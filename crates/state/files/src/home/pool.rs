@@ -20,7 +20,7 @@ type Key = (u64, OFlags, PathBuf);
 pub struct Pool {
     descriptors: Mutex<HashMap<Key, Weak<Pooled>>>,
     /// By the file's number.
-    tallies: Mutex<HashMap<u64, Weak<Mutex<()>>>>,
+    tallies: Mutex<HashMap<u64, Weak<Mutex<bool>>>>,
 }
 
 pub struct Pooled {
@@ -30,7 +30,7 @@ pub struct Pooled {
 
 impl Pool {
     /// What each handle of a file holds, so that they can be counted.
-    pub fn tally(&self, number: u64) -> Arc<Mutex<()>> {
+    pub fn tally(&self, number: u64) -> Arc<Mutex<bool>> {
         let mut all = self.tallies.lock().unwrap();
         if all.len() == all.capacity() {
             all.retain(|_, tally| tally.strong_count() > 0);
