@@ -14,8 +14,8 @@ A model read the manual of 953f10fe and found 18 exceptions that allow a wrong r
 | 7 | A replay repeats what was sent | [Other traffic on the ports of name services and the log](bugs/a-replay-repeats-whatever-goes-to-a-name-services-port.md) | | `--may-repeat` asks for it. A connection to the node's name server passes whatever it carries, and so does one to LDAP or the port mapper by a process with the C library's module for that |
 | 8 | A replaced console's late call; root's cached bytes on NFS | | | [Both are left](undone-bytes.md#the-manuals-limits). So are the later lines of an open writer on another NFS client, which go to a replaced file. By the manual |
 | 9 | The journal shows, and watched ranks lose `io_uring` | [libaio](bugs/a-snapshot-takes-asynchronous-io-from-a-home-rank.md) | [`nftw`](bugs/nftw-finds-a-detached-jobs-hidden-directory.md), [`inotify`](bugs/a-home-rank-lists-the-marker-of-a-node-that-shares-its-file-server.md), [`io_uring`](bugs/a-snapshot-takes-io-uring-from-a-home-rank.md) | |
-| 10 | A lost `run` takes its held lines; shelves go early | [The lines](bugs/a-lost-run-drops-lines-from-before-the-snapshot.md). The newest shelf never goes for room | | An older job's shelf does, with no word until `resume` fails (`sweep`) |
-| 11 | No snapshot replaces images that are lost after `MPI_Finalize` | | | `status` still calls it safe. By the manual |
+| 10 | A lost `run` takes its held lines; shelves go early | [The lines](bugs/a-lost-run-drops-lines-from-before-the-snapshot.md), and [the shelves](bugs/a-second-shelved-job-takes-the-first-ones-shelf.md) | | |
+| 11 | No snapshot replaces images that are lost after `MPI_Finalize` | [`status JOB` says so](bugs/status-shows-a-snapshot-whose-images-have-gone.md) | | |
 | 12 | What a move changes | [The session id](bugs/a-moved-ranks-session-id-is-0.md) | [Times in `/proc`](bugs/processor-time-in-proc-goes-back-in-a-move.md) | The wall clock, `rdtsc`, addresses, the boot id, raw calls' clocks, and timers that fall due. By the manual |
 | 13 | A baseline of two makers, and `CAUSEWAY_NEW_IDS=allow` | | | Asked for by name. By the manual |
 | 14 | Raw System V calls and `process_vm_readv` tie nobody | | | The filter shows none of them to the keeper |
