@@ -16,7 +16,7 @@ use causeway_membership::messages::{ConsoleRequest, ProtectionRequest};
 use causeway_membership::{Job, RollbackStep, Snapshot, SnapshotStep};
 use causeway_membership_driver::Client;
 use causeway_resize::OBSTACLE_SERVICE;
-use causeway_undo::{Bridge, FollowedLogs, Journal, Places};
+use causeway_undo::{Bridge, Journal, Places};
 use causeway_wire::{SnapshotId, Timeline};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -40,7 +40,6 @@ pub struct Protector {
     /// The timeline on which this console began.
     first_timeline: Timeline,
     journal: Journal,
-    followed_logs: FollowedLogs,
     /// Held while old records are merged or applied. It says whether the job has ended.
     is_closed: Mutex<bool>,
     /// The last snapshot that an effect of the job, or a change by another process, has made unfit for a rollback.
@@ -85,7 +84,6 @@ impl Protector {
             places,
             first_timeline: timeline,
             journal,
-            followed_logs: FollowedLogs::default(),
             is_closed: Mutex::new(false),
             obstructed: Mutex::default(),
         })
@@ -259,7 +257,6 @@ impl Protector {
                 self.book.say(format!("warning: cannot remove the job's undo journal: {error}"))
             }
         }
-        self.followed_logs.pass_on();
     }
 }
 

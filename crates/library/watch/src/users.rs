@@ -22,16 +22,7 @@ pub enum Users {
 impl Users {
     /// Of a regular file. This process's own descriptors count too.
     pub fn of(path: &Path) -> Self {
-        Self::ask(path, OFlags::NOFOLLOW)
-    }
-
-    /// The same, by a descriptor with `O_PATH`, which does not count.
-    pub fn of_open(file: &OwnedFd) -> Self {
-        Self::ask(format!("/proc/self/fd/{}", file.as_raw_fd()).as_ref(), OFlags::empty())
-    }
-
-    fn ask(path: &Path, flags: OFlags) -> Self {
-        let flags = flags | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        let flags = OFlags::NONBLOCK | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let open = || rustix::fs::open(path, flags, Mode::empty()).ok();
         // An open in the instant of the lease sends a signal, and the usual one would end this process.
         let is_muted = |file: &OwnedFd| control(file, F_SETSIG, libc::SIGURG) == Some(true);

@@ -19,7 +19,6 @@ use crate::boots;
 use crate::clash;
 use crate::disk::{self, explain, path_of, tolerate};
 use crate::durability;
-use crate::followers::FollowedLog;
 use crate::inputs::replay::{self, Course};
 use crate::inputs::{self, Changes, Noter, hold};
 use crate::interval::Interval;
@@ -53,7 +52,6 @@ pub struct Undone {
     pub doubts: Vec<PathBuf>,
     /// What the replay may repeat, in words.
     pub warnings: Vec<String>,
-    pub followed: Vec<FollowedLog>,
 }
 
 /// What the ranks' images know by an identity that it no longer has.

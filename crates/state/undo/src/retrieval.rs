@@ -172,7 +172,7 @@ impl Retrievals {
     }
 }
 
-pub fn has_room(file: &OwnedFd) -> bool {
+fn has_room(file: &OwnedFd) -> bool {
     Room::at(&path_of(file)).is_ok_and(|room| room.bytes.free >= FREE_BYTES_MIN)
 }
 

@@ -14,7 +14,6 @@ use crate::aside::Aside;
 use crate::checksums::{self, Trail};
 use crate::clash::{self, Clash, Rotation};
 use crate::disk::in_parallel;
-use crate::followers::FollowedLog;
 use crate::identity::FileId;
 use crate::interval::Interval;
 use crate::keeping::Annexes;
@@ -252,13 +251,6 @@ impl<'a> Rollback<'a> {
         passage.confirm()?;
         self.earlier.last().map_or(Ok(()), |earlier| self.account_to(earlier, plan))?;
         Ok([plan.warnings.clone(), self.account_for_late_times()?].concat())
-    }
-
-    /// Comes after its run.
-    pub fn followed_logs(&self) -> impl Iterator<Item = FollowedLog> {
-        let past = &self.past;
-        let replaced = past.files.iter().filter(|(id, _)| past.successor(**id).is_some());
-        replaced.filter_map(|(id, old)| FollowedLog::find(past.kept.get(id)?, &old.name))
     }
 
     /// Only a file's owner can set its time, so another user's keeps that of the rollback. That is the job's doing too.

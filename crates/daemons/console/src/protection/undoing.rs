@@ -52,8 +52,6 @@ impl Protector {
         drop(is_closed);
         let undone = undone.map_err(|error| format!("its files cannot be taken back: {error}"))?;
         undone.warnings.iter().for_each(|text| self.book.say(format!("warning: {text}")));
-        undone.followed.iter().for_each(|log| self.book.say(format!("warning: {log}")));
-        self.followed_logs.add(undone.followed);
         for doubt in undone.doubts {
             let name = doubt.display();
             self.book.say(format!("warning: another process may have written to {name} too; what was undone there is kept"));

@@ -163,7 +163,6 @@ impl Journal {
         let layouts = Vec::from_iter(preparations.into_iter().map(|it| it.accept()));
         for ((rollback, passage), layout) in rollbacks.iter().zip(&passages).zip(&layouts) {
             undone.warnings.extend(rollback.run(layout, passage)?);
-            undone.followed.extend(rollback.followed_logs());
         }
         self.commit(&rollbacks, &passages, legacies, target)
     }
