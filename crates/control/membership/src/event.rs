@@ -522,9 +522,10 @@ impl Job {
         if self.life != Life::Running && (is_terminated || is_cut_short) {
             self.put_snapshots_away();
         }
-        // A later snapshot would hold a departing rank's death, and each `resume` would fail for it.
-        let is_running = self.life == Life::Running;
-        if needed.is_empty() && !(is_cut_short && is_running && self.safe_snapshot().is_some()) {
+        if needed.is_empty() {
+            if is_cut_short && self.life == Life::Running {
+                self.end_protection(&reason);
+            }
             return Ok(());
         }
         self.abort(&reason);

@@ -136,14 +136,18 @@ impl Job {
         self.protection.shelved = with_all_holders.cloned().collect();
     }
 
-    /// A later snapshot would hold what the fault has done, and its `resume` would succeed. So none may follow.
     pub(crate) fn fail(&mut self, reason: &str) {
         self.fault = Some(reason.into());
         if !self.is_doomed() && !self.began_before_format_8() {
-            self.spoil(reason);
-            if self.safe_snapshot().is_some() {
-                self.end(Ending::Failed);
-            }
+            self.end_protection(reason);
+        }
+    }
+
+    /// For a job that could run on, but not succeed. A later snapshot would hold the harm, so the last one is kept.
+    pub(crate) fn end_protection(&mut self, reason: &str) {
+        self.spoil(reason);
+        if self.safe_snapshot().is_some() {
+            self.end(Ending::Failed);
         }
     }
 

@@ -205,7 +205,7 @@ impl Job {
     }
 
     pub(crate) fn can_have_snapshots(&self) -> bool {
-        let is_sound = self.fault.is_none() || self.began_before_format_8();
+        let is_sound = !self.was_cut_short() || self.began_before_format_8();
         !self.spec.settings.elastic && self.life == Life::Running && is_sound
     }
 

@@ -125,7 +125,8 @@ impl Coordinator {
         } else if job.life() != Life::Running {
             return Err(Misfit::Ending.to_string());
         }
-        job.fault.clone().or_else(|| self.overflow()).map_or(Ok(()), Err)?;
+        let harm = job.was_cut_short().then(|| job.failure()).flatten();
+        harm.or_else(|| self.overflow()).map_or(Ok(()), Err)?;
         let domains = job.domains();
         let ballot = self.ballot(job, &domains);
         if let Some(freeze) = self.freeze(job, &ballot, Some(held.token)) {
