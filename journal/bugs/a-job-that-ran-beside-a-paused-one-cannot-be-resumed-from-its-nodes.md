@@ -1,6 +1,6 @@
 # A job that ran beside a paused Slurm job cannot be resumed from its nodes
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/accounts/a-job-that-ran-beside-a-paused-one-cannot-be-resumed-from-its-nodes`
 - Rank: 2 (model-labelled)
 - Group: slurm
@@ -9,3 +9,4 @@
 - Shows: `status` calls the job kept. `sbatch slurm.sbatch resume j` on the same node fails: "cannot get the image of m0: from home-0_2: it does not answer".
 - Cause: since 03b65635 its agents were named `NODE_JOB`. Only that Slurm job's record has the suffix, so a new Slurm job's agents have other names and state directories (read).
 - Repeats: 2 of 2 at 58217172; the control is right, and so is a build from before 03b65635.
+- Fix: `slurm.sbatch resume` reads the holders' names from the job's undo journal, and gives its agents the same suffix.

@@ -9,4 +9,4 @@
 - Shows: A preparation writes `../home/field`, the script archives it, and the model rewrites it. In the next allocation the preparation is passed over, and the model's file replaces the archived one. Slurm says COMPLETED.
 - Cause: the preparation's files were sought only below its directory.
 - Repeats: 1 of 1 at 816ad26d.
-- Fix: each file that its arguments name counts too, so the Slurm job is cancelled and the model is kept. [A file that only a namelist names](a-requeue-archives-the-models-file-that-only-a-namelist-names.md) is still missed.
+- Fix: [the keepers list its files](a-requeue-archives-the-models-file-that-only-a-namelist-names.md), so the Slurm job is cancelled and the model is kept.

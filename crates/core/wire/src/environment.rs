@@ -23,6 +23,9 @@ pub const LAUNCHER_VARIABLES: [&str; 3] = [PMI_VARIABLE, "PMI_PORT", "PMIX_RANK"
 /// Set in an allocation, where a signal may go to every process.
 pub const SLURM_VARIABLE: &str = "SLURM_JOB_ID";
 
+/// Has keepers list the files that their ranks change, and names the file to which the console appends those lists.
+pub const CHANGES_VARIABLE: &str = "CAUSEWAY_BATCH_CHANGES";
+
 /// Gives ranks the N of `--elastic=N`.
 pub const STEP_BARRIERS_VARIABLE: &str = "CAUSEWAY_BARRIERS_PER_STEP";
 

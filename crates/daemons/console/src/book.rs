@@ -1,5 +1,6 @@
 //! The console's transcript, as its threads share it.
 
+mod changes;
 mod recording;
 #[cfg(test)]
 mod tests;
@@ -9,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Once};
 use std::time::Duration;
 
-use causeway_keeper::Chunk;
+use causeway_keeper::{Channel, Chunk};
 use causeway_membership::messages::ConsoleRequest;
 use causeway_membership::{CopyId, Job};
 use causeway_membership_driver::Client;
@@ -120,6 +121,8 @@ impl Book {
             return number + 1;
         } else if self.has_stopped_printing.load(Ordering::SeqCst) {
             return expected;
+        } else if number == expected && chunk.channel == Channel::Changed {
+            changes::pass_on(&chunk.bytes);
         }
         self.write(transcript, (number == expected).then_some(Entry::Output(copy, chunk)));
         expected + u64::from(number == expected)

@@ -148,7 +148,9 @@ impl<W: Write> Printer<W> {
                 Ok(())
             }
             Channel::Notice => self.say(&String::from_utf8_lossy(&chunk.bytes)),
-            Channel::Command | Channel::Irreversible | Channel::Contact => Ok(()),
+            Channel::Command | Channel::Irreversible | Channel::Contact | Channel::Changed => {
+                Ok(())
+            }
         }
     }
 

@@ -173,7 +173,11 @@ impl Transcript {
                 self.effects.irreversible.note(after, format!("rank {rank}: {}", text()))
             }
             Channel::Contact => self.effects.note_contact(after, member, &text()),
-            Channel::Output | Channel::Error | Channel::InputAwaited | Channel::Notice => {}
+            Channel::Output
+            | Channel::Error
+            | Channel::InputAwaited
+            | Channel::Notice
+            | Channel::Changed => {}
         }
     }
 

@@ -11,6 +11,8 @@ use std::process::Command;
 use std::sync::{Arc, Mutex};
 
 use causeway_temporary::{Covered, Plan};
+use causeway_watch::Watched;
+use causeway_wire::environment::CHANGES_VARIABLE;
 use rustix::mount::{MountPropagationFlags, mount_change};
 use rustix::process::{Pid, Signal, WaitOptions, WaitStatus, getegid, geteuid};
 use rustix::system::sethostname;
@@ -91,6 +93,11 @@ impl Child {
         let (limits, chooses_ids) = (launch.limits.clone(), launch.ipc_namespace.is_some());
         rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
         let (deaths, no_signals) = watch_deaths()?;
+        let sees_all =
+            launch.watch.as_ref().is_some_and(|it| it.at_once && it.watched == Watched::Lookups);
+        if sees_all && launch.environment.iter().any(|(name, _)| name == CHANGES_VARIABLE) {
+            witness.list_changes();
+        }
         launch.watch.clone().map(|plan| witness.start(*plan, covered)).transpose()?;
         let watcher = launch.watch.as_ref().filter(|plan| plan.at_once).map(|plan| plan.name);
         // The kernel alone gets some calls on a mount wrong.

@@ -8,6 +8,7 @@
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 mod address;
+mod changes;
 mod child;
 mod descendants;
 mod handle;

@@ -377,6 +377,7 @@ impl Keeper {
             if let Some(fate) = commands.review(&mut self.outputs) {
                 (self.commands, self.has_killed_leftovers) = (None, fate == Fate::Killed);
                 self.witness.check_reads();
+                self.witness.tell_changes(&mut self.outputs);
                 self.outputs.close()?;
             }
             news.extend(self.outputs.read().cloned().map(FromKeeper::Output));

@@ -97,6 +97,8 @@ pub enum Channel {
     Contact,
     /// Each chunk is a line of Causeway's own, which no rollback takes back.
     Notice,
+    /// The names of the files that it has made or changed, each with a zero byte after it. An empty one ends the list.
+    Changed,
 }
 
 /// A piece of a process's output. Pieces count from zero, over all channels.

@@ -19,6 +19,7 @@ use rustix::event::EventfdFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::Ending;
+use crate::changes::Changes;
 use crate::own_queues::OwnQueues;
 use crate::pipes::Outputs;
 use crate::protocol::Channel;
@@ -66,6 +67,8 @@ struct Shared {
     recorder: Mutex<Option<Recorder>>,
     claims: Mutex<Option<Claims>>,
     effects: Mutex<Effects>,
+    /// Present while it is wanted, complete and untold.
+    changes: Mutex<Option<Changes>>,
     own_queues: Mutex<OwnQueues>,
     /// The process that was launched. While this is zero, the programs that are tried are the rank's own, and
     /// the main thread is busy.
@@ -98,6 +101,7 @@ impl Witness {
             recorder,
             claims,
             effects,
+            changes: Mutex::default(),
             own_queues: Mutex::default(),
             pid: 0.into(),
             has_ended,
@@ -139,12 +143,25 @@ impl Witness {
         std::thread::Builder::new().spawn(serve).map(drop)
     }
 
+    /// For a rank that is to be watched from its start.
+    pub fn list_changes(&self) {
+        *self.shared.changes.lock().unwrap() = Some(Changes::default());
+    }
+
+    /// For when it has ended, with all that it started.
+    pub fn tell_changes(&self, outputs: &mut Outputs) {
+        let changes = self.shared.changes.lock().unwrap().take();
+        let chunks = changes.into_iter().flat_map(Changes::into_chunks);
+        chunks.for_each(|bytes| outputs.add(Channel::Changed, bytes));
+    }
+
     /// Tells the console if a rank that was to be watched from its start is not.
     pub fn check_launch(&self, plan: &WatchPlan, pid: u32) {
         self.shared.pid.store(pid, Ordering::Relaxed);
         if plan.at_once && !causeway_watch::is_watched(pid) {
             let cause = "its node cannot watch its file calls, for want of seccomp or of the right to trace";
             self.shared.note(Channel::Irreversible, cause);
+            *self.shared.changes.lock().unwrap() = None;
         }
     }
 
@@ -227,6 +244,13 @@ impl Shared {
         self.stop(&format!("a moved rank is stopped: {cause}"));
         self.has_outdated_copy.store(true, Ordering::Relaxed);
         self.ring();
+    }
+
+    fn note_change(&self, call: &Call) {
+        // The main thread must not wait for a file system.
+        let changes = self.changes.lock().unwrap().take();
+        let changes = changes.and_then(|it| it.with(call));
+        *self.changes.lock().unwrap() = changes;
     }
 
     fn stop(&self, text: &str) {
@@ -362,10 +386,11 @@ impl causeway_watch::Observer for Observer {
             self.shared.standing.get().into_iter().for_each(Standing::await_certainty);
         }
         self.guard.iter_mut().for_each(|guard| guard.before(call));
+        self.shared.note_change(call);
         match call {
             Call::Disarm(program) => self.stop(&format!(
                 "a rank is stopped: it ran {}, which would lack the rights of its owner or group, since the \
-                 job is elastic, or has had a snapshot or a move; run that before or after the job",
+                 job is elastic, takes snapshots or has had a move; run that before or after the job",
                 program.display()
             )),
             Call::Execute { line, .. } => {

@@ -10,6 +10,7 @@ mod results;
 mod seen;
 mod slurm;
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -72,6 +73,8 @@ struct Request {
     verb: OsString,
     ranks_per_node: Option<String>,
     identity: Identity,
+    /// The nodes that have the images of the job that it resumes.
+    holders: BTreeSet<String>,
 }
 
 impl Request {
@@ -79,17 +82,24 @@ impl Request {
         let is_resume = arguments.first().is_some_and(|word| word == "resume");
         let verb = if is_resume { arguments.remove(0) } else { "run".into() };
         let line = [&["causeway".into(), verb.clone()], &placement(allocation, "")[..], &arguments];
-        let (name, ppn) = match Arguments::parse_from(line.concat()).command {
+        let (name, ppn, shelved) = match Arguments::parse_from(line.concat()).command {
             crate::Command::Run(run::Command::Run(options)) => {
-                (options.name, options.placement.ppn)
+                (options.name, options.placement.ppn, None)
             }
-            crate::Command::Run(run::Command::Resume { options, .. }) => {
-                (None, options.placement.ppn)
+            crate::Command::Run(run::Command::Resume { mut options, .. }) => {
+                // The console reports a failure.
+                (None, options.placement.ppn, options.find_shelved().ok().flatten())
             }
             _ => unreachable!("the verb is one of these"),
         };
         let identity = Identity { directory: std::env::current_dir()?.into(), name, arguments };
-        Ok(Self { verb, ranks_per_node: ppn.map(|ranks| format!("--ppn={ranks}")), identity })
+        let holders = shelved.and_then(|it| it.holders().ok()).unwrap_or_default();
+        Ok(Self {
+            verb,
+            ranks_per_node: ppn.map(|ranks| format!("--ppn={ranks}")),
+            identity,
+            holders,
+        })
     }
 }
 
@@ -123,14 +133,16 @@ async fn batch(arguments: Vec<OsString>, globals: &Globals) -> anyhow::Result<u8
         );
         return Ok(0);
     }
-    let suffix = record.choose_suffix(&allocation)?;
+    let suffix = record.choose_suffix(|| allocation.suffix_for(&request.holders))?;
     let agents = Agents::start(&allocation, &suffix)?;
+    let is_all_of_script = allocation.step == Some(std::os::unix::process::parent_id());
+    let may_prepare = turn == Turn::New && !is_all_of_script;
     let work = async {
         let client = Client::connect(&cluster).await?;
         let mut attendant = Attendant::new(&client, signals, agents.first_limit);
         let line = prepare(&client, &mut record, turn, request, placement(&allocation, &suffix));
         let ended = match attendant.unless_ended(line).await {
-            Ok(line) => attendant.attend(&line?, &mut record).await?,
+            Ok(line) => attendant.attend(&line?, &mut record, may_prepare).await?,
             Err(status) => Ended { status, is_kept: false },
         };
         client.mesh().close().await;
@@ -139,7 +151,6 @@ async fn batch(arguments: Vec<OsString>, globals: &Globals) -> anyhow::Result<u8
     let outcome = work.await;
     agents.end(record.may_be_on_nodes()).await;
     let (Ended { status, is_kept }, mut attendant) = outcome?;
-    let is_all_of_script = allocation.step == Some(std::os::unix::process::parent_id());
     if (is_kept || !is_all_of_script)
         && let Err(error) = results::store(&mut record)
     {
@@ -175,7 +186,7 @@ async fn prepare(
     client: &Client,
     record: &mut Record,
     turn: Turn,
-    Request { verb, ranks_per_node, identity }: Request,
+    Request { verb, ranks_per_node, identity, .. }: Request,
     mut placement: Vec<OsString>,
 ) -> anyhow::Result<Vec<OsString>> {
     let line = [&[verb], &placement[..], &identity.arguments].concat();

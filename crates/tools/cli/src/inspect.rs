@@ -162,6 +162,17 @@ async fn cancel(
 ) -> anyhow::Result<ExitCode> {
     let job = client.job(name).await?;
     let had_ended = job.is_closed() && job.shelved().is_empty();
+    if had_ended {
+        // A second `cancel` of the newer job must not cost the older one.
+        let ended = client.overview().await?.ended;
+        if let Some(older) = ended.iter().rfind(|it| it.shelved && it.name == name) {
+            anyhow::bail!(
+                "the last job named {name} had already ended, but an earlier one is still kept on its nodes; \
+                 to give that up: causeway cancel {}",
+                older.id
+            );
+        }
+    }
     // That is how a job which is being kept stops waiting for nodes, so it must not give the job up.
     if !force || job.is_closed() || job.shelved().is_empty() {
         client.cancel(job.id()).await?;

@@ -79,7 +79,7 @@ fn perform(
             let cluster = Cluster::load(&std::path::absolute(globals.cluster_file()?)?)?;
             if let Some(shelved) = resuming.find_shelved()? {
                 with_client(&cluster, None, async |client| {
-                    shelved.gather(client).await.map(|()| 0)
+                    shelved.gather_within(client, resuming.placement.wait).await.map(|()| 0)
                 })?;
                 // Only a process with one thread may take on the job's environment.
                 return Err(own_program().args(std::env::args_os().skip(1)).exec().into());

@@ -1,8 +1,10 @@
 //! Gathers a job whose images are on its nodes' shelves into a directory, which is then like any kept job's.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use causeway_membership::messages::ProtectionRequest;
@@ -19,6 +21,7 @@ use super::handover::{Handover, load_transcript};
 use super::images::{self, Source};
 use crate::desk::Desk;
 use crate::input::SavedInput;
+use crate::waiting::Waiting;
 
 const PLACE_PREFIX: &str = "kept-";
 
@@ -75,6 +78,31 @@ impl ShelvedJob {
     /// Frees the nodes' disks of a job that has been cancelled since this version. A silent node keeps its images.
     pub async fn discard(client: &Client, job: &Job) {
         images::clear_shelves(client, job, job.shelved()).await;
+    }
+
+    /// The names of the nodes that have its images.
+    pub fn holders(&self) -> anyhow::Result<BTreeSet<String>> {
+        let job = Handover::load(&self.journal)?.job;
+        let holders = job.snapshots().iter().flat_map(Snapshot::holders);
+        Ok(holders.map(|node| job.node_name(node).into()).collect())
+    }
+
+    /// Tries again for as long as `wait` while some of its nodes are not up.
+    pub async fn gather_within(
+        &self,
+        client: &Client,
+        wait: Option<Duration>,
+    ) -> anyhow::Result<()> {
+        let holders = self.holders()?;
+        let attempt = async || {
+            let domains = client.overview().await?.domains;
+            let live = domains.into_iter().flat_map(|it| it.nodes).map(|it| it.name).collect();
+            match self.gather(client).await {
+                Err(error) if holders.is_subset(&live) => Err(error),
+                outcome => Ok(outcome),
+            }
+        };
+        Waiting::begin(wait).retry(attempt).await
     }
 
     /// A failure changes nothing.

@@ -15,6 +15,7 @@ use causeway_membership::timing::NODE_TIMEOUT;
 use causeway_membership::{Batch, Job};
 use causeway_membership_driver::{Client, NoLeader};
 use causeway_wire::HostId;
+use causeway_wire::environment::CHANGES_VARIABLE;
 use futures::FutureExt;
 use rustix::process::Rlimit;
 use tokio::sync::watch;
@@ -94,12 +95,16 @@ impl Attendant {
         &mut self,
         line: &[OsString],
         record: &mut Record,
+        may_prepare: bool,
     ) -> anyhow::Result<Ended> {
         let (consoles, pipe) = hear_consoles()?;
         let mut command = crate::run::own_program();
         let pipe_path = format!("/proc/{}/fd/{}", std::process::id(), pipe.as_raw_fd());
         command.args(line).env(PIPE_VARIABLE, pipe_path);
         super::slurm::limit_descriptors(&mut command, self.limit);
+        if may_prepare {
+            command.env(CHANGES_VARIABLE, results::begin_changes(record)?);
+        }
         record.begin()?;
         results::begin_output(record)?;
         let mut child = tokio::process::Command::from(command).spawn()?;

@@ -1,9 +1,8 @@
 //! What one Slurm job's script has begun. It is on the disk before any rank starts.
 
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsString;
 use std::fs::{File, Permissions};
 use std::io::{self, Read};
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
@@ -15,7 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use super::NOT_AGAIN;
 use super::results::Left;
-use super::seen::SeenFile;
 use super::slurm::Allocation;
 
 /// Like a job's hidden directories, it is out of the reach of ranks and clouds.
@@ -52,6 +50,8 @@ pub struct Begun {
     /// It has ended, and was not kept.
     is_over: bool,
     programs: Vec<OsString>,
+    /// How many ranks it has, if each has had one keeper from the job's start.
+    pub first_keepers: Option<usize>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -293,9 +293,9 @@ impl Record {
     }
 
     /// What this call adds to its nodes' names. Images are found only under the names that they were left under.
-    pub fn choose_suffix(&mut self, allocation: &Allocation) -> anyhow::Result<String> {
+    pub fn choose_suffix(&mut self, new: impl FnOnce() -> String) -> anyhow::Result<String> {
         if !self.may_be_on_nodes() {
-            self.change(|script| script.suffix = allocation.free_suffix())?;
+            self.change(|script| script.suffix = new())?;
         }
         Ok(self.script.suffix.clone())
     }
@@ -308,8 +308,7 @@ impl Record {
             script.reached += 1;
         })?;
         self.unbegun = None;
-        let beginning = SeenFile::at(&self.path);
-        self.change_left(|left| left.beginning = beginning)
+        Ok(())
     }
 
     /// For a console that is known to have made no job.
@@ -335,16 +334,9 @@ impl Record {
         self.call().is_some_and(|call| call.status == Some(0) && !call.is_carried_over)
     }
 
-    /// The call's directories, and each of its arguments that names a file.
-    pub fn named_paths(&self) -> Vec<PathBuf> {
-        let Some((call, begun)) = self.call().zip(self.begun()) else { return Vec::new() };
-        let words = call.identity.arguments.iter().flat_map(|argument| {
-            let whole = argument.as_bytes();
-            whole.split(|byte| b" =>".contains(byte)).chain([whole])
-        });
-        let paths = words.map(|word| Path::new(&begun.directory).join(OsStr::from_bytes(word)));
-        let directories = [&begun.directory, &call.identity.directory].map(PathBuf::from);
-        paths.filter(|path| path.is_file()).chain(directories).collect()
+    /// The place for the keepers' lists of what this call has changed.
+    pub fn place_of_changes(&self) -> PathBuf {
+        self.path.with_extension(format!("changed-{}", std::process::id()))
     }
 
     pub fn is_preparing(&self) -> bool {
@@ -360,6 +352,7 @@ impl Record {
     pub fn follow(&mut self, job: &Job) -> anyhow::Result<()> {
         let (spec, earlier) = (job.spec(), self.begun().and_then(|begun| begun.source.clone()));
         let running = job.is_past_resuming().then(|| spec.name.clone().into());
+        let is_as_begun = (job.epoch().0, job.timeline().0) == (0, 0);
         let begun = Begun {
             job: job.id(),
             console: spec.console,
@@ -369,6 +362,7 @@ impl Record {
             is_on_nodes: !job.is_closed() || !job.shelved().is_empty(),
             is_over: is_over(job),
             programs: spec.programs.iter().map(|it| it.path.clone()).collect(),
+            first_keepers: is_as_begun.then(|| job.map().seats().len()),
         };
         self.change(|script| {
             let call = &mut script.calls[script.reached - 1];

@@ -2,9 +2,12 @@
 //!
 //! The shell empties the file of a `>` before the call is made again, so each call ends by storing what it has printed.
 
-use std::fs::File;
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::path::Path;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
@@ -20,10 +23,8 @@ const OUTPUT: usize = 0;
 /// What a call has left.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Left {
-    /// The record as the call began. It gives that time by the disk's clock.
-    pub beginning: Option<SeenFile>,
     printed: [Option<Printed>; 2],
-    /// The files that changed while it ran. Known only if it succeeded within one allocation.
+    /// The files that its ranks have made or changed. Known only if it succeeded within one allocation, and was watched.
     written: Option<Vec<SeenFile>>,
 }
 
@@ -83,12 +84,30 @@ pub fn store(record: &mut Record) -> anyhow::Result<()> {
             record.change_left(|left| left.printed[stream] = Some(stored))?;
         }
     }
-    if let Some(beginning) = record.left().beginning.filter(|_| record.has_succeeded_at_once()) {
-        let mut written = Vec::new();
-        beginning.find_newer(record.named_paths(), &mut written)?;
-        record.change_left(|left| left.written = Some(written))?;
+    let written = take_changes(record);
+    if record.has_succeeded_at_once() {
+        record.change_left(|left| left.written = written)?;
     }
     Ok(())
+}
+
+/// Makes the file to which the console appends each keeper's list.
+pub fn begin_changes(record: &Record) -> io::Result<PathBuf> {
+    let place = record.place_of_changes();
+    File::create(&place).map(|_| place)
+}
+
+/// Gives nothing unless every rank's list is there.
+fn take_changes(record: &Record) -> Option<Vec<SeenFile>> {
+    let lists = fs::read(record.place_of_changes()).ok()?;
+    fs::remove_file(record.place_of_changes()).ok();
+    let names = lists.strip_suffix(&[0])?.split(|&byte| byte == 0);
+    let (ends, names): (Vec<_>, Vec<_>) = names.partition(|name| name.is_empty());
+    let paths = BTreeSet::from_iter(names.into_iter().map(OsStr::from_bytes).map(Path::new));
+    let streams = SeenFile::of_streams();
+    let files = paths.into_iter().filter(|it| !it.is_symlink()).filter_map(SeenFile::at);
+    let files = files.filter(|file| streams.iter().flatten().all(|it| it.path != file.path));
+    (record.begun()?.first_keepers == Some(ends.len())).then(|| files.collect())
 }
 
 /// Whether the file has the call's part afterwards.
@@ -116,8 +135,8 @@ fn print_again(
 /// For a call that is resumed. Fails if its output was emptied and cannot be given back.
 pub fn continue_output(record: &mut Record) -> anyhow::Result<()> {
     for (stream, before, now) in streams(record) {
-        let is_shorter = now.path == before.file.path && now.size < before.file.size;
-        if is_shorter && !before.file.is_rotated() && !print_again(record, stream, &before, &now)? {
+        let is_emptied = now.path == before.file.path && !now.continues(&before.file);
+        if is_emptied && !before.file.is_rotated() && !print_again(record, stream, &before, &now)? {
             let loss = format!(
                 "{} was emptied, and has lost what the job printed in earlier allocations",
                 now.path.display()
@@ -142,7 +161,7 @@ pub fn pass_over(record: &mut Record) -> anyhow::Result<()> {
     ensure!(has_output, "its output went to no file");
     ensure!(record.is_preparing(), "a later call has run the same program, or cannot go on");
     let written = record.left().written.context("its files are not known")?;
-    match written.iter().find(|file| !file.is_unchanged()) {
+    match written.iter().find(|file| !file.is_unchanged() && !file.has_gone_with_allocation()) {
         Some(file) => bail!("{} has changed since", file.path.display()),
         None => Ok(()),
     }

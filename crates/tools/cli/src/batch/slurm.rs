@@ -1,5 +1,6 @@
 //! What Slurm says of an allocation, and what it is asked to do.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -85,8 +86,16 @@ impl Allocation {
     }
 
     /// What sets its agents' names apart from those of a job that Slurm has paused on its nodes. Under the same
-    /// names they would count as that job's agents, back without their ranks.
-    pub fn free_suffix(&self) -> String {
+    /// names they would count as that job's agents, back without their ranks. Images that were left under such
+    /// names, by `holders`, are found only under them.
+    pub fn suffix_for(&self, holders: &BTreeSet<String>) -> String {
+        let mut rests = self
+            .nodes
+            .iter()
+            .flat_map(|node| holders.iter().filter_map(move |it| it.strip_prefix(node)));
+        if let Some(suffix) = rests.find(|it| it.starts_with('_')) {
+            return suffix.into();
+        }
         let nodes = format!("--nodelist={}", self.nodes.join(","));
         let paused = ask("squeue", &["--noheader", "--me", "--states=SUSPENDED", &nodes]);
         if paused.is_ok_and(|jobs| jobs.is_empty()) {

@@ -4,7 +4,8 @@ use std::ffi::OsString;
 
 use causeway_keeper::{WatchPlan, Watched};
 use causeway_membership::CopyId;
-use causeway_wire::DomainId;
+use causeway_wire::environment::CHANGES_VARIABLE;
+use causeway_wire::{DomainId, SnapshotPolicy};
 
 use super::Launcher;
 use crate::job::processes::{Tag, watcher_name};
@@ -37,6 +38,8 @@ impl Launcher {
         let view = setting.view.as_ref().map(|_| OsString::from("/"));
         places.exempt.extend(view.clone());
         let may_be_left_behind = writes_directly && job.spec().settings.elastic;
+        let lists_changes = job.snapshot_policy() != SnapshotPolicy::Off
+            && setting.context.environment.iter().any(|(name, _)| name == CHANGES_VARIABLE);
         Some(WatchPlan {
             name: watcher_name(tag.secret),
             watched: if writes_directly { Watched::Lookups } else { Watched::Names },
@@ -69,6 +72,7 @@ impl Launcher {
                 || setting.mounted_by.is_some()
                 || writes_directly && self.leases.are_in_use()
                 || !setting.network_roots.on_nfs.is_empty() && !self.caches.mark().exists()
+                || lists_changes
                 || job.takes_snapshots()
                 || !job.snapshots().is_empty(),
         })
