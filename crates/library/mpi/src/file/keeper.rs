@@ -9,7 +9,7 @@ use crate::communicator::{self, Fate};
 use crate::handle::locked;
 use crate::runtime::{self, Library};
 use crate::window::{Action, LOCK_EXCLUSIVE, Place};
-use crate::{Buffer, Datatype, Result, collective};
+use crate::{Buffer, Class, Datatype, Error, Result, collective};
 
 const SHARED_BYTES: usize = 2 * size_of::<u64>();
 
@@ -59,19 +59,28 @@ impl File {
                 let result = access(keeper);
                 return match self.window.unlock(keeper) {
                     // A keeper takes the lock before it leaves, so then only its answer is missing.
-                    Err(error) if !self.has_passed_from(keeper)? => Err(error),
+                    Err(error) if !self.has_passed_from(keeper, &error)? => Err(error),
                     _ => result,
                 };
             };
             // The window counts even a failed lock as an open epoch.
             let _ = self.window.unlock(keeper);
-            if !self.has_passed_from(keeper)? {
+            if !self.has_passed_from(keeper, &error)? {
                 return Err(error);
             }
         }
     }
 
-    fn has_passed_from(&self, keeper: i32) -> Result<bool> {
+    /// A leaver's last frame may come before the epoch that names its heir, so this waits for that epoch.
+    fn has_passed_from(&self, keeper: i32, error: &Error) -> Result<bool> {
+        let own = self.communicator();
+        let ends = [own.member(), own.local.member(keeper)?];
+        let has_one_left = matches!(error.class(), Class::Returned | Class::ProcAborted);
+        runtime::lock()?.wait_on_membership(|_, engine| {
+            let is_seated = |&it| engine.endpoint.map().is_some_and(|map| map.seat(it).is_some());
+            (!has_one_left || !ends.iter().all(is_seated)).then_some(())
+        });
+        // The endpoint may have got it after this layer last looked.
         runtime::lock()?.wait_on_membership(|_, _| Some(()));
         Ok(self.keeper() != keeper)
     }
