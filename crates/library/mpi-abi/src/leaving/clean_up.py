@@ -22,7 +22,9 @@ FILE_CALLS = {*range(2, 7), 21, 26, *range(74, 95), 217, *range(257, 270), 280, 
 OPEN, OPENAT = 2, 257
 
 EXECUTORS = "concurrent.futures.thread"
-# How long an idle executor is waited for if it has tasks left.
+# How long an idle thread or process is waited for.
+PATIENCE_SECONDS = 5
+# The same for an executor that has tasks left.
 OWING_SECONDS = 60
 # The same for a pool that is busy and finishes no task. A program may mean to terminate it.
 BUSY_POOL_SECONDS = 600
@@ -109,21 +111,25 @@ def is_pool(it: object) -> bool:
     return issubclass(type(it), getattr(sys.modules.get("multiprocessing.pool"), "Pool", ()))
 
 
-def drain_pool(pool: Any) -> bool:
+def is_read_ahead(result: Any) -> bool:
+    """Whether it is an `imap` that the loop takes its inputs from. The rest is for steps that will not run."""
+    return hasattr(result, "_items") and result._index > len(result._items)
+
+
+def drain_pool(pool: Any, idle_seconds_max: int, busy_seconds_max: int) -> bool:
     """Waits for the tasks that Python's exit handler would drop, and says whether they have all ended."""
 
-    def tasks_left() -> int:
-        results = [] if pool._state == "TERMINATE" else list(pool._cache.values())
-        return sum(getattr(it, "_number_left", 1) for it in results)
+    def progress(results: "list[Any]") -> "list[object]":
+        return [(it._job in pool._cache, getattr(it, "_number_left", 0), getattr(it, "_index", 0)) for it in results]
 
     idle_seconds = busy_seconds = 0
-    while idle_seconds < OWING_SECONDS and busy_seconds < BUSY_POOL_SECONDS:
-        before, workers = tasks_left(), list(pool._pool)
-        if not before:
+    while idle_seconds < idle_seconds_max and busy_seconds < busy_seconds_max:
+        results, workers = list(pool._cache.values()), list(pool._pool)
+        if all(map(is_read_ahead, results)):
             return True
-        spent = sum(map(ticks, workers))
+        before, spent = progress(results), sum(map(ticks, workers))
         time.sleep(1)
-        if tasks_left() < before:
+        if progress(results) != before:
             idle_seconds = busy_seconds = 0
         elif sum(map(ticks, workers)) - spent >= IDLE_TICKS_A_SECOND:
             busy_seconds += 1
@@ -132,12 +138,25 @@ def drain_pool(pool: Any) -> bool:
     return False
 
 
+def finish_pool(pool: Any, failures: "list[str]") -> None:
+    """An exit handler may yet stop a task that does not end, so this looks again just before the pool is terminated."""
+    failure = f"{pool} had not finished its tasks"
+
+    def look_again() -> None:
+        if drain_pool(pool, PATIENCE_SECONDS, PATIENCE_SECONDS):
+            failures.remove(failure)
+
+    if not drain_pool(pool, OWING_SECONDS, BUSY_POOL_SECONDS):
+        failures.append(failure)
+        sys.modules["multiprocessing.util"].Finalize(None, look_again, exitpriority=sys.maxsize)
+
+
 def threads_stage(failures: "list[str]", postponed: "list[Any]") -> Stage:
     """Gives the function that waits for the program's threads, and bounds all joins."""
-    patience_seconds = idle_seconds = 5
+    idle_seconds = PATIENCE_SECONDS
     # Nothing has asked a plain thread to stop, so it may be busy for ever.
     unasked_rounds_max = 6
-    owing_rounds_max = OWING_SECONDS // patience_seconds
+    owing_rounds_max = OWING_SECONDS // PATIENCE_SECONDS
     given_up: "list[Any]" = []
     queues = [it for it in gc.get_objects() if issubclass(type(it), (queue.Queue, queue.SimpleQueue))]
 
@@ -150,7 +169,7 @@ def threads_stage(failures: "list[str]", postponed: "list[Any]") -> Stage:
         nonlocal idle_seconds
         least, owing_rounds = backlog(), 0
         while busy_rounds > 0:
-            before, seconds = ticks(helper), patience_seconds if least or owes_work(helper) else idle_seconds
+            before, seconds = ticks(helper), PATIENCE_SECONDS if least or owes_work(helper) else idle_seconds
             was_in_call = is_in_file_call(helper)
             join(helper, seconds)
             if not helper.is_alive():
@@ -197,8 +216,8 @@ def threads_stage(failures: "list[str]", postponed: "list[Any]") -> Stage:
             if not thread.daemon and thread.is_alive() and thread not in (*passed_over, *given_up):
                 wait_while_working(thread, join_thread, unasked_rounds_max)
         for pool in filter(is_pool, gc.get_objects()):
-            if hasattr(pool, "_cache") and not drain_pool(pool):
-                failures.append(f"{pool} had not finished its tasks")
+            if hasattr(pool, "_cache") and pool._state != "TERMINATE":
+                finish_pool(pool, failures)
 
     join_thread = threading.Thread.join
     bound_joins(threading.Thread)
@@ -259,9 +278,31 @@ def work_stage(finish_threads: Stage) -> Stage:
     return finish
 
 
+def find_finalisable() -> "list[Any]":
+    """The objects whose `__del__` is the program's own, or a package's if they are globals of the main module."""
+    named = set(map(id, list(vars(sys.modules["__main__"]).values())))
+    standard = os.path.dirname(threading.__file__) + os.sep, "<frozen"
+
+    def is_wanted(it: object) -> bool:
+        method = getattr(type(it), "__del__", None)
+        if not isinstance(method, types.FunctionType):
+            return False
+        source = method.__code__.co_filename
+        return id(it) in named if "-packages/" in source else not source.startswith(standard)
+
+    return list(filter(is_wanted, gc.get_objects()))
+
+
+def finalise(it: object) -> None:
+    """Unlike a plain call of `__del__`, this keeps it from running again if the object is freed."""
+    import ctypes
+
+    ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyObject_CallFinalizer", ctypes.pythonapi))(ctypes.py_object(it))
+
+
 def files_stage(failures: "list[str]", postponed: "list[Any]") -> Stage:
     """Gives the last stage, which closes each stream after all that write into it, such as archives."""
-    unclosed: "Iterator[Any] | None" = None
+    unclosed: "Iterator[tuple[Any, bool]] | None" = None
 
     def is_stream(it: object) -> bool:
         return issubclass(type(it), io.IOBase)
@@ -344,12 +385,20 @@ def files_stage(failures: "list[str]", postponed: "list[Any]") -> Stage:
 
         return after_holders(sorted(writers, key=depth))
 
+    def find_all() -> "Iterator[tuple[Any, bool]]":
+        """Says of each whether it is to be closed. If so it is not finalised too, which might write its end twice."""
+        writers = {id(it): it for it in find_writers()}
+        others = [it for it in find_finalisable() if id(it) not in writers]
+        return ((it, id(it) in writers) for it in outermost_first([*others, *writers.values()]))
+
     def close_writers() -> None:
         nonlocal unclosed
-        unclosed = unclosed or outermost_first(find_writers())
-        for writer in unclosed:
+        unclosed = unclosed or find_all()
+        for writer, is_closable in unclosed:
             try:
-                if not is_stream(writer):
+                if not is_closable:
+                    finalise(writer)
+                elif not is_stream(writer):
                     if needs_closing(writer):
                         writer.close()
                 elif is_writing(writer):
