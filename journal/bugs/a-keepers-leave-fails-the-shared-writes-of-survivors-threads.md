@@ -11,4 +11,4 @@
 - Repeats: 3 of 4 at 4cda1def; the control is right in 4 of 4. 816ad26d is right in 4 of 4, so this is a regression.
 - Fix: The keeper's last frame can come before the epoch that names its heir. A rank whose lock fails because of a leave now waits for that epoch.
 
-With three files, one of them atomic, and with threads in the leavers too, 816ad26d also fails 1 to 3 calls a run. The atomic file then often has holes, in both builds.
+With three files, one of them atomic, and with threads in the leavers too, 816ad26d also fails 1 to 3 calls a run. The atomic file then often has holes, in both builds. That is left after the fix. All 5 such calls in 3 runs were those of a leaver's own threads.

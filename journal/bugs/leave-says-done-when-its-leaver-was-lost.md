@@ -10,4 +10,3 @@
 - Cause: The command reported the epoch, and never looked at how the leavers had ended.
 - Fix: It reads the job's deaths afterwards. If a leaver is among them, the outcome is `incomplete`, with status 1 and the cause.
 - A leaver's `MPI_Abort` was suspected of missing the job's status. That was not reproduced: the script's second job gives the abort's code. The survivors run on until then, as they do after a leaver's death.
-- Left: `status --request` gives the log's verdict, which is still done.

@@ -27,8 +27,8 @@ mod tending;
 mod turn;
 
 pub use drain::{drain, heed_warnings};
-pub use perform::perform;
 use perform::submit;
+pub use perform::{failed_leavers, perform};
 pub use progress::LINKS_WAIT;
 pub use recovery::OBSTACLE_SERVICE;
 pub use refusal::refusal_as_outcome;

@@ -8,7 +8,7 @@ use causeway_fleet::Fleets;
 use causeway_history::ResizeOutcome;
 use causeway_membership::{Job, Outcome, Resize};
 use causeway_membership_driver::Client;
-use causeway_wire::{Change, JobId, MemberId, WorldId};
+use causeway_wire::{Change, Epoch, JobId, MemberId, WorldId};
 
 use crate::plan::Plan;
 use crate::review::Review;
@@ -140,6 +140,25 @@ pub async fn submit(
         }
     }
     Ok(Some(outcome))
+}
+
+/// Describes the ranks that left in `epoch`, and did not end in order.
+pub async fn failed_leavers(
+    client: &Client,
+    job: &Job,
+    epoch: Epoch,
+) -> anyhow::Result<Option<String>> {
+    if job.deaths().all(|death| death.rank.is_some()) {
+        return Ok(None);
+    }
+    let history = client.history(job.id()).await?;
+    match history.epochs().find(|(map, _)| map.epoch() == epoch) {
+        Some((_, Some(Change::Leave(leavers)))) => Ok(describe_failures(job, leavers)),
+        Some((_, change)) if change.is_some() || epoch == Epoch(0) => Ok(None),
+        _ => anyhow::bail!(
+            "the request took effect, but the registrars no longer know whether a leaver that failed was one of its own"
+        ),
+    }
 }
 
 /// Names the first of the `leavers` that did not end in order, and counts the others.

@@ -17,7 +17,7 @@ use causeway_fleet::Fleets;
 use causeway_membership::{Ending, Token, Verdict};
 use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
-use causeway_resize::{PENDING, REFUSED};
+use causeway_resize::{PENDING, REFUSED, failed_leavers};
 use serde::Serialize;
 
 use self::status::{Fate, Status};
@@ -122,12 +122,17 @@ async fn look_up(
     let verdict = job.fate_of(request).with_context(|| {
         format!("the registrars have no record of request {request}: it has not reached their log, or many others have followed it")
     })?;
-    let fate = Fate::new(&job, request, verdict);
+    let mut fate = Fate::new(&job, request, verdict);
+    if let Some(Verdict::Done { epoch, .. }) = verdict
+        && let Some(failure) = failed_leavers(client, &job, *epoch).await?
+    {
+        (fate.outcome, fate.reason) = ("incomplete", Some(failure));
+    }
     print(globals, &fate, || format!("{fate}\n"))?;
     Ok(match verdict {
-        Some(Verdict::Done { .. }) => ExitCode::SUCCESS,
+        Some(Verdict::Done { .. }) if fate.reason.is_none() => ExitCode::SUCCESS,
         Some(Verdict::Refused(_)) => REFUSED.into(),
-        Some(Verdict::Overtaken(_)) => ExitCode::FAILURE,
+        Some(Verdict::Done { .. } | Verdict::Overtaken(_)) => ExitCode::FAILURE,
         None => PENDING.into(),
     })
 }
