@@ -21,7 +21,7 @@ use crate::shared::text::{Failure, Lossy, failure};
 use crate::temporary::{is_temporary, temporary_directories};
 use crate::{clock, descriptors};
 
-/// A search that takes longer refuses this copy, and goes on at the next.
+/// After this a file counts as nameless, as a replaced input is. In a cloud each directory costs round trips.
 const SEARCH_TIME_MAX: Duration = Duration::from_secs(2);
 
 pub struct Search {
@@ -94,13 +94,11 @@ impl Search {
     fn finish(&mut self, deadline: Duration) -> Result<(), Failure> {
         let old = Lossy(&self.old_name);
         while self.new_name.is_none() && !self.walk.has_ended() {
-            if clock::now() > deadline {
-                return Err(failure!(
-                    "it maps {old}, which was removed, and is still looking for another name of it; try again"
-                ));
-            }
             let found = self.walk.search_next(self.file.1);
             self.new_name = found.map(|name| &*Box::leak(name.into_boxed_c_str()));
+            if clock::now() > deadline {
+                self.walk = Walk::default();
+            }
         }
         match self.new_name.map(CStr::to_bytes).filter(|new| is_temporary(new)) {
             // No image would carry that file.
