@@ -14,6 +14,7 @@ use causeway_checkpoint::temporary::{
 };
 
 use crate::counted::{Counted, Kind, PathHash, links, seal, version};
+use crate::delivery::AFTER_ALL;
 use crate::journal::{is_users, may_leave_node};
 use crate::{Journal, Origin};
 
@@ -178,11 +179,12 @@ impl Writers {
 
 impl Journal {
     /// Whether what has this record was not staged. An image brings back what was, but until its copy runs, the rank's
-    /// own files have the same record. They stay so if the move is broken off.
+    /// own files have the same record. They stay so if the move is broken off. A delivered directory has it too.
     pub(crate) fn is_ranks(&self, record: &JournalRecord, path: &Path) -> bool {
         let record = JournalRecord { path: path.as_os_str().as_bytes(), ..*record };
         let is_its_file = |status: Metadata| !status.is_dir() && self.covers(&record, &status);
         record.deed != Deed::Placed
+            || record.since == AFTER_ALL
             || !record.has_run
                 && self.instances.is_empty()
                 && self.reach(path).symlink_metadata().is_ok_and(is_its_file)

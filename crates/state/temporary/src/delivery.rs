@@ -32,6 +32,9 @@ pub use self::leftovers::Leftovers;
 use crate::report::way;
 use crate::{Journal, Scratch, SetAside};
 
+/// A delivery comes after every snapshot, so any rollback removes it again.
+pub(crate) const AFTER_ALL: u32 = u32::MAX;
+
 impl Journal {
     /// Whether only directories lead to a name from its root. If not, it is free, whatever a link may show under it.
     fn has_way(&self, path: &Path) -> bool {

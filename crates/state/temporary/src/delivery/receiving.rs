@@ -14,7 +14,7 @@ use rustix::fs::{CWD, FileType, Mode, RenameFlags, renameat_with};
 
 use super::departures::{Departure, Departures};
 use super::description::{Kind, SET_GROUP};
-use super::{Description, Piece, Receipt, Receipts, Refusal, Sender, Step};
+use super::{AFTER_ALL, Description, Piece, Receipt, Receipts, Refusal, Sender, Step};
 use crate::aside::Undone;
 use crate::journal::{identity, is_users, link_name};
 use crate::report::{digest, holds};
@@ -22,9 +22,6 @@ use crate::{Journal, real_path};
 
 /// Follows the name of a file whose successor could not come.
 const OUTDATED_SUFFIX: &str = ".outdated";
-
-/// A delivery comes after every snapshot, so any rollback removes it again.
-const AFTER_ALL: u32 = u32::MAX;
 
 impl Journal {
     pub fn receive(&self, sender: &Sender, pieces: Vec<Piece>) -> Result<Receipts, Refusal> {
