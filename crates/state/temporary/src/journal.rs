@@ -292,8 +292,8 @@ impl Journal {
     }
 
     /// Removes what the job has made, if `is_undone` holds for the timeline and attempt of its record.
-    /// Images bring back whatever of that was there at the snapshot.
-    pub fn undo(&self, is_undone: impl Fn(u32, u32) -> bool) -> io::Result<()> {
+    /// Images bring back whatever of that was there at the snapshot. `attempt` is the latest that is over.
+    pub fn undo(&self, attempt: u32, is_undone: impl Fn(u32, u32) -> bool) -> io::Result<()> {
         // Nodes that share a directory take turns.
         let stores = Vec::from_iter(self.stores());
         let locks: Vec<_> = stores.iter().flat_map(File::open).collect();
@@ -314,6 +314,10 @@ impl Journal {
             if let Some(status) =
                 place.symlink_metadata().ok().filter(|it| self.covers(&record, it))
             {
+                // A replay on another node may have replaced the file already, and hold it to its seal.
+                if record.deed == Deed::Made && !status.is_dir() {
+                    let _ = self.unseal(path, attempt.max(self.unsealed_after(path).unwrap_or(0)));
+                }
                 let saved = self.set_aside(path);
                 saved.and_then(|_| remove(&place, &status, record.deed)).map_err(|error| {
                     io::Error::other(format!("cannot take back {}: {error}", path.display()))
@@ -400,7 +404,7 @@ mod tests {
             announce(1, &draft, Intent::Look);
         }
 
-        Journal::new(directories).undo(|_, _| true).unwrap();
+        Journal::new(directories).undo(0, |_, _| true).unwrap();
 
         draft.exists() || result.exists()
     }

@@ -263,7 +263,7 @@ impl Temporary {
             let is_feed = |path: &Path| feeds.iter().any(|feed| path.starts_with(feed));
             journal.check_resumption(is_feed)?;
             journal.check_answers(is_undone, is_feed)?;
-            journal.undo(is_undone)
+            journal.undo(job.decided().0, is_undone)
         };
         self.undone.get_or_try_init(async || spawn_blocking(undo).await?).await.map(drop)
     }
