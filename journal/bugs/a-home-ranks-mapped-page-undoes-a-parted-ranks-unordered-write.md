@@ -13,3 +13,5 @@
 [Refreshing mappings at each message](../ranks-on-nfs.md) was built, and makes ordered changes right. It cannot help here: the store makes no call, and the kernel may send the page at any time, so the keeper cannot send only
 the bytes that differ, as a mount does. Stopping the job whenever another node writes a file that a parted rank has mapped would also stop programs that are now right, such as those that map their own pages of one file.
 A stop for one page needs the console to know each node's pages, which was not built.
+
+Refusing the move cannot close it either, since the ranks may open and map the file only after they have been parted, as they do in the script. A tie would have to hold the `mmap` or the write until the ranks are together again. That was not tried.
