@@ -11,3 +11,5 @@
 - Fix: It also asks the holders that the console last knew of.
 - Wrong guess: that the holder drops its images, as it once did. It shelves them.
 - Not taken: asking every node that the job has had. A log that was set back uses its snapshots' numbers again, so such a node may have other images under the same name.
+
+The script still failed once under load. By reading, the console had been killed before it stored the snapshot as safe, and an unsafe one names only its first holder as a supplier. All of its holders are asked now.

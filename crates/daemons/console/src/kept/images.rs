@@ -69,20 +69,24 @@ pub async fn collect(
             return Ok(());
         }
         let mut cause = anyhow!("too few nodes have it");
-        let mut suppliers = snapshot.suppliers(image.member, NodeId(mesh.id()));
-        let earlier = job.snapshot(snapshot.id).into_iter();
-        let mut more =
-            Vec::from_iter(earlier.flat_map(|it| it.suppliers(image.member, NodeId(mesh.id()))));
-        more.retain(|it| suppliers.iter().all(|known| known.node != it.node));
-        suppliers.extend(more);
+        let listed = snapshot.suppliers(image.member, NodeId(mesh.id()));
+        let mut suppliers = Vec::from_iter(listed.iter().map(|it| it.node));
+        // The console may have died before it heard that the snapshot was safe.
+        if let Some(earlier) = job.snapshot(snapshot.id) {
+            let mut more = BTreeSet::from_iter(earlier.holders());
+            more.retain(|node| {
+                earlier.is_held_by(image.member, *node) && !suppliers.contains(node)
+            });
+            suppliers.extend(more);
+        }
         // Otherwise each image would wait for the same dead node.
-        suppliers.sort_by_cached_key(|it| failed.lock().unwrap().contains(&it.node));
+        suppliers.sort_by_cached_key(|it| failed.lock().unwrap().contains(it));
         for supplier in suppliers {
-            match fetch_from((mesh, source), job, supplier.node, image, (kept, &fetch)).await {
+            match fetch_from((mesh, source), job, supplier, image, (kept, &fetch)).await {
                 Ok(true) => return Ok(()),
                 Ok(false) => {}
                 Err(error) => {
-                    failed.lock().unwrap().insert(supplier.node);
+                    failed.lock().unwrap().insert(supplier);
                     cause = error;
                 }
             }
