@@ -14,3 +14,6 @@ Once a chunk of a rank's stream has been emptied, so are all its later ones, so 
 outlive a gap in its standard output. Silencing every node that loses the job would have dropped those. It costs nothing.
 
 The script writes to a file, which a rollback has since come to cut back, so it would hide this bug. It therefore prints through a pipe.
+
+Under load the script once failed with "its last 2320 lines no longer count", which is 58 whole steps. By reading, it had told the ranks to finish once any of them printed again, while one was still replaying.
+That marker is true, so the script now waits until each rank has caught up. Its check is unchanged.
