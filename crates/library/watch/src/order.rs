@@ -4,7 +4,7 @@
 //! without taking it away for a moment. So the rollback stores the old order, and keepers and the file server list by it.
 
 use std::collections::HashMap;
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::io;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
@@ -37,10 +37,16 @@ impl From<DirEntry> for Listed {
     }
 }
 
+/// The disk's position of each name.
+type Slots<'a> = HashMap<&'a OsStr, u64>;
+
 impl Listed {
-    /// A name that the job gives to another file gets the place that the disk chooses.
-    fn key(&self) -> Vec<u8> {
-        [format!("{}/", self.inode).as_bytes(), self.name.as_bytes(), b"\0"].concat()
+    /// A name keeps its rank while it has the same file or the same slot, which a rename over it may leave to it.
+    /// Otherwise it gets the place that the disk chooses.
+    fn keys(&self, slots: &Slots) -> impl Iterator<Item = Vec<u8>> {
+        let slot = slots.get(&*self.name).map(|slot| format!("@{slot}/"));
+        let marks = [format!("{}/", self.inode)].into_iter().chain(slot);
+        marks.map(|mark| [mark.as_bytes(), self.name.as_bytes(), b"\0"].concat())
     }
 }
 
@@ -70,9 +76,18 @@ impl WholeListing {
         sorted
     }
 
-    /// What to write to its [place](order_place).
-    pub fn order(&self) -> Vec<u8> {
-        self.0.iter().flat_map(Listed::key).collect()
+    /// What to write to the directory's [place](order_place), to turn this listing of the disk's into `due`.
+    pub fn order(&self, due: &Self) -> Vec<u8> {
+        let slots = self.slots();
+        due.0.iter().flat_map(|it| it.keys(&slots)).flatten().collect()
+    }
+
+    /// There are none if the positions only count the entries, as on tmpfs before Linux 6.6.
+    fn slots(&self) -> Slots<'_> {
+        if self.0.iter().zip(1..).all(|(it, count)| it.next == count) {
+            return Slots::new();
+        }
+        self.0.windows(2).map(|pair| (&*pair[1].name, pair[0].next)).collect()
     }
 }
 
@@ -92,6 +107,8 @@ impl Stores {
             return Ok(None);
         };
         let ranks = HashMap::<_, usize>::from_iter(order.split_inclusive(|&it| it == 0).zip(0..));
-        Ok(Some(WholeListing::read(directory)?.sorted(|it| ranks.get(&it.key()[..]))))
+        let now = WholeListing::read(directory)?;
+        let slots = now.slots();
+        Ok(Some(now.sorted(|it| it.keys(&slots).find_map(|key| ranks.get(&key[..]).copied()))))
     }
 }

@@ -61,7 +61,11 @@ impl ListingOrder {
         };
         let (place, record) = (self.places(), order_place(&passage.store().directory, directory));
         let due = now.sorted(|it| place(&it.name));
-        if due == now && !record.exists() { Ok(()) } else { passage.write(&record, &due.order()) }
+        if due == now && !record.exists() {
+            Ok(())
+        } else {
+            passage.write(&record, &now.order(&due))
+        }
     }
 }
 
