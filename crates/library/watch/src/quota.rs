@@ -6,9 +6,25 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use rustix::fs::{Mode, OFlags};
+use rustix::thread::{CapabilitySet, capabilities};
 
 /// The unit of a quota's limits on bytes.
 const QUOTA_BLOCK_BYTES: u64 = 1024;
+
+// These are the kernel's, and `libc` lacks them.
+const Q_XGETQSTATV: libc::c_int = 0x5808;
+const FS_QUOTA_UDQ_ENFD: u16 = 1 << 1;
+const FS_QUOTA_GDQ_ENFD: u16 = 1 << 3;
+const USER_NS_INIT_INO: u64 = 0xefff_fffd;
+
+/// A `struct fs_quota_statv`.
+#[derive(Default)]
+#[repr(C)]
+struct QuotaState {
+    version: i8,
+    flags: u16,
+    rest: [u64; 19],
+}
 
 /// Of bytes or of inodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,15 +82,30 @@ fn limit_in_force(hard: u64, soft: u64, grace_end: u64) -> u64 {
     if soft > 0 && (1..=now).contains(&grace_end) { soft } else { hard }
 }
 
-/// Nothing, if there is none or it cannot be asked for: on a network's disk, and before Linux 5.14.
+/// Nothing, if none binds this process or it cannot be asked for: on a network's disk, and before Linux 5.14.
 #[allow(unsafe_code)]
 fn quota(file: &OwnedFd, (kind, id): (libc::c_int, u32)) -> Option<libc::dqblk> {
-    let command = libc::QCMD(libc::Q_GETQUOTA, kind);
-    // SAFETY: the answer is plain data, of the type that this command fills.
-    unsafe {
-        let mut answer: libc::dqblk = std::mem::zeroed();
-        let status =
-            libc::syscall(libc::SYS_quotactl_fd, file.as_raw_fd(), command, id, &raw mut answer);
-        (status == 0).then_some(answer)
+    let mut state = QuotaState { version: 1, ..QuotaState::default() };
+    let enforced = if kind == libc::USRQUOTA { FS_QUOTA_UDQ_ENFD } else { FS_QUOTA_GDQ_ENFD };
+    // SAFETY: each answer is plain data, of the type that its command fills.
+    let limits = unsafe {
+        let ask = |command, answer: *mut libc::c_void| {
+            let command = libc::QCMD(command, kind);
+            libc::syscall(libc::SYS_quotactl_fd, file.as_raw_fd(), command, id, answer) == 0
+        };
+        let mut limits: libc::dqblk = std::mem::zeroed();
+        let is_known = ask(Q_XGETQSTATV, (&raw mut state).cast())
+            && ask(libc::Q_GETQUOTA, (&raw mut limits).cast());
+        is_known.then_some(limits)
+    };
+    limits.filter(|_| state.flags & enforced != 0 && !is_exempt(file, id))
+}
+
+/// On XFS, root's limits are only the defaults for others. Other disks go by a capability in the host's own namespace.
+fn is_exempt(file: &OwnedFd, id: u32) -> bool {
+    if rustix::fs::fstatfs(file).is_ok_and(|it| it.f_type == libc::XFS_SUPER_MAGIC) {
+        return id == 0;
     }
+    capabilities(None).is_ok_and(|it| it.effective.contains(CapabilitySet::SYS_RESOURCE))
+        && rustix::fs::stat("/proc/self/ns/user").is_ok_and(|it| it.st_ino == USER_NS_INIT_INO)
 }

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
 
 use causeway_access::{Answer, Version};
-use causeway_watch::{Found, Room, is_local};
+use causeway_watch::{Found, Room, Share, is_local};
 use causeway_wire::SnapshotId;
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Resource, getrlimit};
@@ -173,7 +173,16 @@ impl Retrievals {
 }
 
 fn has_room(file: &OwnedFd) -> bool {
-    Room::at(&path_of(file)).is_ok_and(|room| room.bytes.free >= FREE_BYTES_MIN)
+    let (Ok(disk), Ok(stat)) = (rustix::fs::fstatvfs(file), rustix::fs::fstat(file)) else {
+        return false;
+    };
+    disk.f_bavail.saturating_mul(disk.f_frsize) >= FREE_BYTES_MIN
+        && Room::at(&path_of(file)).is_ok_and(|it| can_spare(it.bytes, stat.st_size as u64))
+}
+
+/// A small quota never has [`FREE_BYTES_MIN`]. There an eighth must be left after the file has been written anew.
+fn can_spare(quota: Share, file_bytes: u64) -> bool {
+    quota.free >= FREE_BYTES_MIN.min(quota.all / 8 + file_bytes)
 }
 
 /// False if its directory has gone too.
