@@ -67,6 +67,7 @@ fn the_operators_day_goes_as_its_page_says() {
     write_script(&outside(&lab, "sbatch"), r#"shift 2; SLURM_JOB_ID=1 exec bash "$@""#);
     write_script(&outside(&lab, "srun"), "exec sleep 900");
     write_script(&outside(&lab, "scontrol"), "echo home-0; echo home-1");
+    write_script(&outside(&lab, "squeue"), "true");
     let mut page = Page::open(&lab);
 
     page.run("doctor").said("east has commands for 6 nodes");
