@@ -1,0 +1,11 @@
+# A Python leaver silently drops the writes of a partly read `imap`
+
+- Status: open
+- Test: `tests/bugs/clients/a-python-leaver-silently-drops-the-writes-of-a-partly-read-imap`
+- Rank: 2 (model-labelled)
+- Group: leavers
+- Found by: a tester (a model)
+- Promise: A leave that is done has left no unwritten file, and a leaver that gives tasks up exits with 1.
+- Shows: The tasks of an `imap` write 20 files, and the program has read the first result. The leaver writes 1 file and says nothing, and the job gives 0. docs/elastic.md does say that the rest is dropped.
+- Cause: `is_read_ahead` in crates/library/mpi-abi/src/leaving/clean_up.py takes each `imap` that has been read from for one that loads inputs (read).
+- Repeats: 2 of 2 at f3a74ff7; the control is right.
