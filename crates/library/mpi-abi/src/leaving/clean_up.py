@@ -383,13 +383,14 @@ def files_stage(failures: "list[str]", postponed: "list[Any]") -> Stage:
                     yield from after_holders(holders.get(id(writer), []))
                     yield writer
 
-        return after_holders(sorted(writers, key=depth))
+        return after_holders(writers)
 
     def find_all() -> "Iterator[tuple[Any, bool]]":
         """Says of each whether it is to be closed. If so it is not finalised too, which might write its end twice."""
         writers = {id(it): it for it in find_writers()}
         others = [it for it in find_finalisable() if id(it) not in writers]
-        return ((it, id(it) in writers) for it in outermost_first([*others, *writers.values()]))
+        # A `__del__` may close a stream, so it comes as late as it can: just before one that its object holds.
+        return ((it, id(it) in writers) for it in outermost_first([*sorted(writers.values(), key=depth), *others]))
 
     def close_writers() -> None:
         nonlocal unclosed
