@@ -55,7 +55,7 @@ a wrapper hides. Ours has no `malloc`, and each function that it stands in for c
 The wrapper's shell has our library preloaded, whatever it does to its variables afterwards. While an environment still has the ticket,
 the stand-in puts our entries back and keeps the wrapper's.
 
-That misses static wrappers, `system`, and containers. So there is a net below it: `PMI_FD` names a socket of the keeper's.
+That misses static wrappers, `execl`, `system`, and containers. So there is a net below it: `PMI_FD` names a socket of the keeper's.
 Stock MPICH writes its greeting there, and the keeper ends the rank with the cause. Ours closes the socket in `MPI_Init`. An invalid descriptor
 would have been less code, but MPICH's message then says nothing that a user can act on.
 

@@ -3,7 +3,6 @@
 //! A wrapper that has yet to start the rank's program passes ours on, whatever it has done to the
 //! environment. Another launcher's processes get the library that they were built with.
 
-use std::arch::naked_asm;
 use std::ffi::{CStr, CString, OsStr, OsString, c_char, c_int, c_void};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
@@ -151,38 +150,6 @@ unsafe extern "C" fn execvp(name: *const c_char, words: Strings) -> c_int {
     // SAFETY: as above.
     unsafe { execvpe(name, words, environ) }
 }
-
-/// The environment of `execle` follows the null pointer that ends its words.
-unsafe extern "C" fn exec_with_trailing_environment(path: *const c_char, words: Strings) -> c_int {
-    // SAFETY: these are the caller's arguments.
-    unsafe { execve(path, words, words.add(each(words).count() + 1).read().cast()) }
-}
-
-/// Rust cannot define a function whose arguments vary in number. These put the five words that came in
-/// registers just below those on the stack, where the return address was, so that all form one array.
-macro_rules! listed {
-    ($($name:ident => $with_array:ident),*) => {$(
-        // SAFETY: the stack is aligned at the call, and it and the return address are put back after it.
-        #[unsafe(naked)]
-        #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name() {
-            naked_asm!(
-                "pop rax",
-                "push r9", "push r8", "push rcx", "push rdx", "push rsi",
-                "mov rsi, rsp",
-                "push rax",
-                "call {}",
-                "pop rcx",
-                "add rsp, 40",
-                "push rcx",
-                "ret",
-                sym $with_array,
-            )
-        }
-    )*};
-}
-
-listed!(execl => execv, execlp => execvp, execle => exec_with_trailing_environment);
 
 macro_rules! spawns {
     ($($name:ident),*) => {$(
