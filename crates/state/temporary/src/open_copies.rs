@@ -148,15 +148,15 @@ impl OpenCopies {
         let original =
             |path: &Path| Some(self.state.lock().unwrap().copies.get(path)?.original.clone());
         for some in Vec::from_iter(paths).chunks(ASKED_MAX) {
-            let request = || {
-                Request::Originals(
-                    asker.0.clone().into(),
-                    some.iter().filter_map(|it| original(it)).collect(),
-                )
-            };
-            while let Some(path) = agent.ask::<Option<OsString>>(&request()).map(PathBuf::from) {
-                // It may have been closed in time, while this question was on its way.
-                if self.reseal(agent, asker, &path).is_none() && self.has(&path) {
+            loop {
+                let asked = Vec::from_iter(some.iter().filter_map(|it| original(it)));
+                let request = Request::Originals(asker.0.clone().into(), asked.clone());
+                let Some(path) = agent.ask::<Option<OsString>>(&request) else { break };
+                // While this question was on its way, another check may have resealed the file, or seen it closed in time.
+                let old = asked.iter().find(|it| it.path == path).and_then(|it| it.seal);
+                let path = PathBuf::from(path);
+                let new = self.reseal(agent, asker, &path);
+                if (new.is_none() || new == old) && self.has(&path) {
                     return Err(format!(
                         "it used {path:?}, which another process has changed or removed on the node \
                          that it has left; put that in the job's directory or under --files"
@@ -173,7 +173,7 @@ impl OpenCopies {
         agent: &AgentPlan,
         &(ref origin, claimant): &(Origin, Claimant),
         path: &Path,
-    ) -> Option<()> {
+    ) -> Option<u64> {
         self.state.lock().unwrap().copies.get(path).filter(|it| !it.is_written)?;
         let topic =
             Topic { path: path.into(), digest: Some(digest(path).ok()?), ..Topic::default() };
@@ -185,7 +185,7 @@ impl OpenCopies {
             .sighting(path)
             .filter(|it| report.is_equal && Found::at(path) == Some(it.found))?;
         now.pass_permissions(path).ok()?;
-        let old = self.state.lock().unwrap().copies.get_mut(path)?.original.seal.replace(now.seal);
-        (old != Some(now.seal)).then_some(())
+        self.state.lock().unwrap().copies.get_mut(path)?.original.seal = Some(now.seal);
+        Some(now.seal)
     }
 }
