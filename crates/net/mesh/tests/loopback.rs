@@ -375,6 +375,8 @@ async fn deferred_datagrams_connect_a_node_only_to_its_row_and_column() {
             assert_eq!(soon(arrivals.recv()).await.unwrap(), (near.id(), b"frame".to_vec()));
         }
         assert!(round > 2 || near.counters().connections == 1);
+        if round == 199 || round == 299 {
+            eventually(|| near.counters().connections == 1 + 4 + 4).await;
+        }
     }
-    eventually(|| near.counters().connections == 1 + 4 + 4).await;
 }

@@ -14,7 +14,7 @@ impl Checks {
         let retry = job.recoveries().last().filter(|_| job.timeline() > before.timeline());
         let cause = job.failure().or(retry.map(|it| it.cause.clone()));
         if safe(job) < safe(before) && cause.is_some_and(|cause| cause.ends_with(NO_ROOM)) {
-            let has_tried_all = job.is_doomed() && job.recoveries().len() >= 3;
+            let has_tried_all = job.is_doomed() && job.own_recoveries().len() >= 3;
             self.require(has_tried_all, || {
                 format!("{} gives its snapshot up for a full disk", job.id())
             });
