@@ -1,6 +1,6 @@
 # A Python leaver's `__del__` closes a file under its open gzip stream
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/clients/a-python-leavers-del-closes-a-file-under-its-open-gzip-stream`
 - Rank: 2 (model-labelled)
 - Group: leavers
@@ -11,3 +11,4 @@
 - Repeats: 2 of 2 at f3a74ff7; the control is right. A build from before b0d359bc is right, so this is a regression.
 
 A `__del__` that waits for a command, whose input a `with` block would have closed, hangs the leave and the job (1 of 1).
+- Fix: a `__del__` runs after the streams have been closed, or just before one that its own object holds.

@@ -161,7 +161,7 @@ pub fn pass_over(record: &mut Record) -> anyhow::Result<()> {
     ensure!(has_output, "its output went to no file");
     ensure!(record.is_preparing(), "a later call has run the same program, or cannot go on");
     let written = record.left().written.context("its files are not known")?;
-    match written.iter().find(|file| !file.is_unchanged() && !file.has_gone_with_allocation()) {
+    match written.iter().find(|file| !file.is_unchanged()) {
         Some(file) => bail!("{} has changed since", file.path.display()),
         None => Ok(()),
     }

@@ -26,24 +26,12 @@ pub struct SeenFile {
     /// A stream's last bytes, if they can be read.
     #[serde(default)]
     tail: Option<Vec<u8>>,
-    /// Whether it is in a temporary directory.
-    #[serde(default)]
-    is_temporary: bool,
 }
 
 impl SeenFile {
     fn new(path: PathBuf, status: &Metadata) -> Self {
         let modified = (status.mtime(), status.mtime_nsec());
-        let temporary = [std::env::temp_dir(), "/tmp".into(), "/dev/shm".into()];
-        let is_temporary = temporary.iter().any(|it| path.starts_with(it));
-        Self {
-            path: path.into(),
-            size: status.len(),
-            inode: status.ino(),
-            modified,
-            tail: None,
-            is_temporary,
-        }
+        Self { path: path.into(), size: status.len(), inode: status.ino(), modified, tail: None }
     }
 
     pub fn at(path: &Path) -> Option<Self> {
@@ -68,11 +56,6 @@ impl SeenFile {
 
     pub fn is_unchanged(&self) -> bool {
         Self::at(self.path.as_ref()).as_ref() == Some(self)
-    }
-
-    /// Libraries leave files in a node's temporary directories, and no script can count on finding those again.
-    pub fn has_gone_with_allocation(&self) -> bool {
-        self.is_temporary && !Path::new(&self.path).exists()
     }
 
     /// What a file has where this one ended.

@@ -26,12 +26,14 @@ __attribute__((target("avx512f"))) static void *count_in_zmm(void *unused) {
 
 static void *nothing(void *unused) { return malloc(100); }
 
-/* Stops find this one holding the allocator's lock, or halfway through starting a thread. */
+/* Stops find this one holding the allocator's lock, or halfway through starting a thread.
+   That holds a recursive lock of the loader's, which only a thread that keeps its id can release. */
 static void *churn(void *unused) {
     for (pthread_barrier_wait(&started); !stopping;) {
         pthread_t thread;
         void *memory;
-        CHECK(pthread_create(&thread, NULL, nothing, NULL) == 0 && pthread_join(thread, &memory) == 0);
+        if (keeps_ids()) CHECK(pthread_create(&thread, NULL, nothing, NULL) == 0 && pthread_join(thread, &memory) == 0);
+        else memory = nothing(NULL);
         free(realloc(memory, 1 << 20));
     }
     return NULL;
