@@ -97,6 +97,10 @@ int main(void) {
     pthread_barrier_init(&started, NULL, count + 1);
     for (int at = 0; at < count; at++) CHECK(pthread_create(&threads[at], NULL, work[at], NULL) == 0);
     pthread_barrier_wait(&started);
+    if (!keeps_ids()) {
+#pragma omp parallel num_threads(3)
+        sched_yield();
+    }
 
     for (say("ready"); running();) {
         long sum = 0;
