@@ -67,8 +67,7 @@ struct Shared {
     recorder: Mutex<Option<Recorder>>,
     claims: Mutex<Option<Claims>>,
     effects: Mutex<Effects>,
-    /// Present while it is wanted, complete and untold.
-    changes: Mutex<Option<Changes>>,
+    changes: Changes,
     own_queues: Mutex<OwnQueues>,
     /// The process that was launched. While this is zero, the programs that are tried are the rank's own, and
     /// the main thread is busy.
@@ -101,7 +100,7 @@ impl Witness {
             recorder,
             claims,
             effects,
-            changes: Mutex::default(),
+            changes: Changes::default(),
             own_queues: Mutex::default(),
             pid: 0.into(),
             has_ended,
@@ -145,13 +144,12 @@ impl Witness {
 
     /// For a rank that is to be watched from its start.
     pub fn list_changes(&self) {
-        *self.shared.changes.lock().unwrap() = Some(Changes::default());
+        self.shared.changes.begin();
     }
 
     /// For when it has ended, with all that it started.
     pub fn tell_changes(&self, outputs: &mut Outputs) {
-        let changes = self.shared.changes.lock().unwrap().take();
-        let chunks = changes.into_iter().flat_map(Changes::into_chunks);
+        let chunks = self.shared.changes.take_chunks().into_iter();
         chunks.for_each(|bytes| outputs.add(Channel::Changed, bytes));
     }
 
@@ -161,7 +159,7 @@ impl Witness {
         if plan.at_once && !causeway_watch::is_watched(pid) {
             let cause = "its node cannot watch its file calls, for want of seccomp or of the right to trace";
             self.shared.note(Channel::Irreversible, cause);
-            *self.shared.changes.lock().unwrap() = None;
+            self.shared.changes.give_up();
         }
     }
 
@@ -244,13 +242,6 @@ impl Shared {
         self.stop(&format!("a moved rank is stopped: {cause}"));
         self.has_outdated_copy.store(true, Ordering::Relaxed);
         self.ring();
-    }
-
-    fn note_change(&self, call: &Call) {
-        // The main thread must not wait for a file system.
-        let changes = self.changes.lock().unwrap().take();
-        let changes = changes.and_then(|it| it.with(call));
-        *self.changes.lock().unwrap() = changes;
     }
 
     fn stop(&self, text: &str) {
@@ -386,7 +377,7 @@ impl causeway_watch::Observer for Observer {
             self.shared.standing.get().into_iter().for_each(Standing::await_certainty);
         }
         self.guard.iter_mut().for_each(|guard| guard.before(call));
-        self.shared.note_change(call);
+        self.shared.changes.note(call);
         match call {
             Call::Disarm(program) => self.stop(&format!(
                 "a rank is stopped: it ran {}, which would lack the rights of its owner or group, since the \
