@@ -189,3 +189,78 @@ impl OpenCopies {
         Some(now.seal)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::os::unix::fs::PermissionsExt;
+    use std::os::unix::net::{UnixListener, UnixStream};
+    use std::thread::ScopedJoinHandle;
+
+    use causeway_access::{Claims, Grant};
+    use causeway_wire::{HostId, JobId, NodeId, codec};
+
+    use super::*;
+    use crate::counted::seal;
+    use crate::originals::Provenance;
+    use crate::{Directories, Journal, Ruling, Ticket};
+
+    /// Answers as an agent would, with what the first node has.
+    fn answer(first_node: &Journal, mut keeper: UnixStream) {
+        let frame = match codec::read::<(JobId, Request)>(&mut keeper).unwrap().1 {
+            Request::Originals(_, originals) => codec::frame(&first_node.find_changed(&originals)),
+            Request::Claim(_, Some(asked)) => {
+                let (verdict, brought) = (Ok(Grant::default()), Claims::default());
+                let ruling = Ruling { released: vec![], verdict, brought };
+                codec::frame(&Answer { ruling, report: Some(first_node.report(&asked.1)) })
+            }
+            _ => unreachable!("a check asks nothing else"),
+        };
+        keeper.write_all(&frame).unwrap();
+    }
+
+    #[test]
+    fn two_checks_that_overlap_both_accept_an_inputs_new_mode() {
+        let root = tempfile::tempdir().unwrap();
+        let (path, named) = (root.path().join("table"), vec![root.path().into()]);
+        let first_node =
+            Journal::new(Directories { named, store: "s".into(), ..Default::default() });
+        std::fs::write(&path, "old").unwrap();
+        let original = Original {
+            path: path.clone().into(),
+            site: first_node.report(&Topic { path: path.clone().into(), ..Topic::default() }).site,
+            // A `chmod` within one tick of the clock might not break the real one.
+            seal: Some(!seal(&path.metadata().unwrap())),
+            provenance: Provenance::Staged,
+        };
+        std::fs::set_permissions(&path, PermissionsExt::from_mode(0o444)).unwrap();
+        let origin = Origin {
+            node: NodeId(HostId(1)),
+            ticket: Ticket::issue(Directories::default(), &[0; 32]),
+            pids: BTreeMap::new(),
+            sites: vec![],
+            began: None,
+        };
+        let (asker, copies) = ((origin, Claimant { member: 0, made_by: 1 }), OpenCopies::default());
+        copies.add((&asker.0, asker.1), original, false);
+
+        let agent = AgentPlan { socket: root.path().join("agent"), ..AgentPlan::default() };
+        let listener = UnixListener::bind(&agent.socket).unwrap();
+        let check = || copies.check(&agent, &asker, &BTreeSet::from([path.clone()]));
+        let serve = |check: ScopedJoinHandle<_>| {
+            listener.set_nonblocking(true).unwrap();
+            while !check.is_finished() {
+                listener.accept().into_iter().for_each(|(keeper, _)| answer(&first_node, keeper));
+            }
+            check.join().unwrap()
+        };
+        let verdicts = std::thread::scope(|scope| {
+            // The first check's question waits until the second has run from start to end.
+            let (first, (held, _)) = (scope.spawn(check), listener.accept().unwrap());
+            let second = serve(scope.spawn(check));
+            answer(&first_node, held);
+            [serve(first), second]
+        });
+        assert_eq!(verdicts, [Ok(()), Ok(())]);
+    }
+}
