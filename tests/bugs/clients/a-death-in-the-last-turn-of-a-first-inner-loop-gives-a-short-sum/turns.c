@@ -1,0 +1,33 @@
+#include <mpi.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+static void write_field(int dies) {
+    int size;
+    MPI_Comm_size(MPI_COMM_WORLD, &size);
+    if (dies) sleep(1), raise(SIGKILL);
+    MPI_Barrier(MPI_COMM_WORLD);
+}
+
+int main(int argc, char **argv) {
+    MPI_Init(&argc, &argv);
+    MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+    for (int step = 1; step < 14; step++) {
+        int rank, size, sum, cells = 0;
+        MPI_Barrier(MPI_COMM_WORLD);
+        MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+        MPI_Comm_size(MPI_COMM_WORLD, &size);
+        if (rank == 0 && step == 1) puts("ready");
+        for (int cell = rank; cell < 1200; cell += size) cells++;
+        if (step == 10) {
+            for (int field = 1; field <= 30; field++) write_field(rank == 3 && field == atoi(argv[1]));
+            MPI_Barrier(MPI_COMM_WORLD);
+        }
+        int error = MPI_Allreduce(&cells, &sum, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+        if (rank == 0) error ? printf("step %d is dropped\n", step) : printf("step %d sum %d\n", step, sum);
+        fflush(stdout);
+    }
+    MPI_Finalize();
+}
