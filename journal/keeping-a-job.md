@@ -72,4 +72,3 @@ CI gives each call one fault, and `SWEEP=all` every fault in every step. Of the 
 - A detached console that returns after `--run-timeout` cannot create a job, and so leaves it for `resume`.
 - The simulator has waiting, shelving and suspending, but not the shelves or `Resume`. The model check has none of them.
 - No stored sample has images, so only `scripts/faults`, which builds the last release, tries those.
-- The files that shelved images map stay in the node's store of programs, which drops its oldest beyond 16 GiB (read, not run).

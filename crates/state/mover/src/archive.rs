@@ -77,6 +77,21 @@ impl Archive {
         self.paths().map(|paths| labelled(&paths).collect())
     }
 
+    /// The contents of the files that its images map.
+    pub fn mapped(&self) -> io::Result<Vec<Content>> {
+        let mut all = Vec::new();
+        for image in self.list()? {
+            let bytes = match fs::read(self.path(image, "label")) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                bytes => bytes?,
+            };
+            // An image with a damaged label is of no use.
+            let entries = Label::decode(&bytes).into_iter().flat_map(|it| it.manifest.mapped);
+            all.extend(entries.filter_map(|entry| entry.content));
+        }
+        Ok(all)
+    }
+
     /// The images that earlier lives of the agent left whole. All else is removed.
     pub fn recover(&self) -> Vec<Passage> {
         let paths = self.paths().unwrap_or_default();

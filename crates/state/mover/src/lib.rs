@@ -59,12 +59,15 @@ pub use manifest::Landmark;
 pub use platform::Platform;
 pub use protocol::{read as read_message, write as write_message};
 pub use saving::{Captured, Pause, Room};
+pub use shelving::SHELF_DIRECTORY;
 pub use source::Staged;
 pub use target::Served;
 pub use transfer::{Sent, Turn};
 
 /// The name of the mesh service that [`Mover::serve`] answers.
 pub const SERVICE: &str = "move";
+
+const IMAGES_DIRECTORY: &str = "images";
 
 /// In an agent's environment, limits the features that its node offers.
 pub const CPU_VARIABLE: &str = "CAUSEWAY_NODE_CPU";
@@ -127,8 +130,10 @@ impl Mover {
             checks: Default::default(),
             sent_ahead: Default::default(),
             came_ahead: Default::default(),
-            archive: archive::Archive::new(state.join("images")),
-            store: Arc::new(Store::new(state.join(carrier::SHIPPED_DIRECTORY))),
+            archive: archive::Archive::new(state.join(IMAGES_DIRECTORY)),
+            store: Arc::new(Store::pruned(state.join(carrier::SHIPPED_DIRECTORY), move || {
+                shelving::mapped_under(&state)
+            })),
         })))
     }
 
@@ -142,7 +147,7 @@ impl Mover {
             checks: Default::default(),
             sent_ahead: Default::default(),
             came_ahead: Default::default(),
-            archive: archive::Archive::new(directory.join("images")),
+            archive: archive::Archive::new(directory.join(IMAGES_DIRECTORY)),
             store: Arc::new(Store::new(directory.join(carrier::SHIPPED_DIRECTORY))),
         }))
     }

@@ -4,8 +4,30 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use causeway_program_store::Content;
+
 use crate::archive::Archive;
-use crate::{Mover, Passage};
+use crate::{IMAGES_DIRECTORY, Mover, Passage};
+
+/// Under an agent's state. Each directory in it has the images of one job.
+pub const SHELF_DIRECTORY: &str = "shelf";
+
+/// The contents that any image under an agent's `state` maps, shelved or not.
+pub(crate) fn mapped_under(state: &Path) -> io::Result<Vec<Content>> {
+    // An image is on the shelf before it leaves its first place.
+    let mut all = Archive::new(state.join(IMAGES_DIRECTORY)).mapped()?;
+    let shelf = match state.join(SHELF_DIRECTORY).read_dir() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(all),
+        shelf => shelf?,
+    };
+    for entry in shelf {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            all.extend(Archive::new(entry.path()).mapped()?);
+        }
+    }
+    Ok(all)
+}
 
 impl Mover {
     pub fn link_images(

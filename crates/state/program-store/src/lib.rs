@@ -3,13 +3,14 @@
 
 mod needs;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Component, Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::SystemTime;
 
 pub use needs::{NEEDED_MAX, Needs, expand, search_path};
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,8 @@ const REMEMBERED_HASHES_MAX: usize = 4096;
 /// The most that travels with one rank. More than this belongs on shared storage.
 pub const SHIPPED_BYTES_MAX: u64 = 4 << 30;
 
-/// Beyond this the oldest files go. A rank that maps one keeps it, and carries it in its next image.
+/// Beyond this the files that were used longest ago go, unless an image needs them. A rank that maps one keeps it, and
+/// carries it in its next image.
 const KEPT_BYTES_MAX: u64 = 4 * SHIPPED_BYTES_MAX;
 
 /// Pruning walks the whole store, so it is done once for this much and not for each of a thousand libraries.
@@ -93,16 +95,30 @@ pub fn is_library(path: &Path) -> bool {
 /// Device, inode, size and time of last change.
 type Version = (u64, u64, u64, i64, i64);
 
+/// Lists the contents that must stay.
+type Needed = Box<dyn Fn() -> io::Result<Vec<Content>> + Send + Sync>;
+
 pub struct Store {
     directory: PathBuf,
+    /// Only a store that is pruned has it.
+    needed: Option<Needed>,
     /// A node's ranks ask for the same files at once, and the inner lock lets one do the work.
     hashes: Mutex<HashMap<Version, Arc<Mutex<Option<Content>>>>>,
     arrived_bytes: AtomicU64,
 }
 
 impl Store {
+    /// One that drops nothing.
     pub fn new(directory: PathBuf) -> Self {
-        Self { directory, hashes: Mutex::default(), arrived_bytes: AtomicU64::new(0) }
+        Self { directory, needed: None, hashes: Mutex::default(), arrived_bytes: AtomicU64::new(0) }
+    }
+
+    /// One that drops old files as it fills, but none that is `needed` then.
+    pub fn pruned(
+        directory: PathBuf,
+        needed: impl Fn() -> io::Result<Vec<Content>> + Send + Sync + 'static,
+    ) -> Self {
+        Self { needed: Some(Box::new(needed)), ..Self::new(directory) }
     }
 
     pub fn content(&self, path: &Path, metadata: &Metadata) -> io::Result<Content> {
@@ -135,6 +151,10 @@ impl Store {
     /// Whether a file is in its place. It need not be shipped again if it came under another name,
     /// as a library does that is loaded through a link.
     pub fn holds(&self, place: &Path, content: Content) -> bool {
+        if self.needed.is_some() {
+            // An image that is on its way counts on the answer, and has no label yet.
+            let _ = File::open(self.folder(content)).map(|it| it.set_modified(SystemTime::now()));
+        }
         if !place.exists()
             && let Some(same) = files_under(&self.folder(content)).first()
         {
@@ -186,21 +206,35 @@ impl Store {
     }
 
     fn prune(&self, bytes_max: u64) {
-        let entries = fs::read_dir(&self.directory).into_iter().flatten().flatten();
-        let folders = entries.filter_map(|entry| {
-            Some((entry.metadata().ok().filter(Metadata::is_dir)?.modified().ok()?, entry.path()))
-        });
-        let mut folders: Vec<_> = folders.collect();
-        folders.sort_unstable();
-        let mut kept = 0;
-        for (_, folder) in folders.into_iter().rev() {
-            let file = files_under(&folder).first().and_then(|file| file.metadata().ok());
-            kept += file.map_or(0, |file| file.len());
-            if kept > bytes_max {
+        let Some(needed) = &self.needed else { return };
+        let surplus = self.surplus(bytes_max);
+        let Some(Ok(needed)) = (!surplus.is_empty()).then(needed) else { return };
+        let needed = HashSet::<_>::from_iter(needed.into_iter().map(|it| self.folder(it)));
+        for (used, folder) in surplus {
+            if !needed.contains(&folder) && last_use(&folder) == Some(used) {
                 let _ = fs::remove_dir_all(folder);
             }
         }
     }
+
+    /// The folders that lie beyond the newest `bytes_max`, each with its last use.
+    fn surplus(&self, bytes_max: u64) -> Vec<(SystemTime, PathBuf)> {
+        let entries = fs::read_dir(&self.directory).into_iter().flatten().flatten();
+        let folders = entries.filter_map(|entry| Some((last_use(&entry.path())?, entry.path())));
+        let mut folders: Vec<_> = folders.collect();
+        folders.sort_unstable();
+        let mut kept = 0;
+        let fits = |(_, folder): &(_, PathBuf)| {
+            let file = files_under(folder).first().and_then(|file| file.metadata().ok());
+            kept += file.map_or(0, |file| file.len());
+            kept <= bytes_max
+        };
+        folders.into_iter().rev().skip_while(fits).collect()
+    }
+}
+
+fn last_use(folder: &Path) -> Option<SystemTime> {
+    folder.symlink_metadata().ok().filter(Metadata::is_dir)?.modified().ok()
 }
 
 fn files_under(path: &Path) -> Vec<PathBuf> {
@@ -234,11 +268,31 @@ mod tests {
             let changed = std::time::UNIX_EPOCH + std::time::Duration::from_secs(1000 - age);
             File::open(folder).unwrap().set_modified(changed).unwrap();
         }
-        Store::new(directory.path().into()).prune(250);
+        Store::pruned(directory.path().into(), || Ok(Vec::new())).prune(250);
         assert_eq!(
             ["0", "1", "2"].map(|age| directory.path().join(age).exists()),
             [true, true, false]
         );
+    }
+
+    #[test]
+    fn pruning_spares_what_is_needed_or_was_just_asked_for_and_drops_nothing_in_doubt() {
+        let directory = tempfile::tempdir().unwrap();
+        let all = [0, 1, 2].map(|byte| Content { size: 100, hash: [byte; 32] });
+        let [needed, asked, _] = all;
+        let store = Store::pruned(directory.path().into(), move || Ok(vec![needed]));
+        let place = |content| store.place(Path::new("/a.so"), content).unwrap();
+        for (seconds, content) in (1..).zip(all) {
+            fs::create_dir(store.folder(content)).unwrap();
+            fs::write(place(content), [0; 100]).unwrap();
+            let used = std::time::UNIX_EPOCH + std::time::Duration::from_secs(seconds);
+            File::open(store.folder(content)).unwrap().set_modified(used).unwrap();
+        }
+        Store::new(directory.path().into()).prune(0);
+        Store::pruned(directory.path().into(), || Err(io::ErrorKind::Other.into())).prune(0);
+        assert!(store.holds(&place(asked), asked));
+        store.prune(100);
+        assert_eq!(all.map(|content| place(content).exists()), [true, true, false]);
     }
 
     #[test]

@@ -16,7 +16,7 @@ use std::time::Duration;
 use causeway_membership::timing::SHELF_LIFE;
 use causeway_membership::{ImageId, Job, Jobs, Progress};
 use causeway_mesh::Stream;
-use causeway_mover::{read_message, write_message};
+use causeway_mover::{SHELF_DIRECTORY, read_message, write_message};
 use causeway_wire::{HostId, JobId};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
@@ -60,7 +60,7 @@ fn name_of(first_console: HostId) -> PathBuf {
 
 impl Shelf {
     pub fn open(state: &Path) -> io::Result<Self> {
-        let directory = state.join("shelf");
+        let directory = state.join(SHELF_DIRECTORY);
         fs::create_dir_all(&directory)?;
         let swept = directory.clone();
         tokio::spawn(async move {
