@@ -59,6 +59,10 @@ impl Trace {
     /// Reads a stream from its first byte to the end of the trace, and copies what it has from `offset` on.
     pub fn matches(&self, mut stream: impl Read, offset: u64, copy: &File) -> io::Result<bool> {
         let (mut hasher, end) = (blake3::Hasher::new(), self.start + self.bytes.size);
+        // All that is known then is that the input was not empty.
+        if end == 0 {
+            return Ok(io::copy(&mut stream.take(1), &mut &*copy)? == 1);
+        }
         let passed = io::copy(&mut stream.by_ref().take(self.start), &mut io::sink())?;
         hasher.update_reader(stream.by_ref().take(offset - self.start))?;
         io::copy(&mut stream.take(end - offset), &mut &*copy)?;
