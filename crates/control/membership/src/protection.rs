@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use causeway_wire::{
     AttemptId, Change, DomainId, Epoch, MemberId, NodeId, RankMap, SnapshotId, SnapshotPolicy,
-    Timeline, stored,
+    Timeline, codec, stored,
 };
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +21,11 @@ use crate::planted::{Bug, planted};
 use crate::snapshot::{HomeCopy, ImageSet, Snapshot, SnapshotStep};
 use crate::{Ending, Incarnation, Job, Keeping, Life, Misfit, NodeEntry, Pace, Token, Verdict};
 
-/// A job remembers this many of its rollbacks.
-const RECOVERIES_MAX: usize = 256;
+/// A job remembers this many of its rollbacks, which is 11 days of one a minute. From them a node that was lost learns
+/// which of its temporary files to take back.
+const RECOVERIES_MAX: usize = 1 << 14;
+/// And the causes of this many.
+const CAUSES_MAX: usize = 256;
 /// And this many answers to `causeway snapshot`, each of which is fetched at once.
 const VERDICTS_MAX: usize = 16;
 
@@ -105,14 +108,14 @@ pub enum RollbackStep {
     Restoring,
 }
 
-/// A rollback, for people to read.
+/// A rollback that has begun.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Recovery {
     /// The epoch that it made.
     pub epoch: Epoch,
     pub timeline: Timeline,
     pub snapshot: SnapshotId,
-    /// A clause, such as `east-3 stopped answering`.
+    /// A clause, such as `east-3 stopped answering`. An old one's is empty.
     pub cause: String,
 }
 
@@ -506,11 +509,21 @@ impl Job {
         rollback.agents = Arc::new(plan.targets.iter().map(|it| (it.id, it.incarnation)).collect());
         rollback.failed.extend(plan.failed);
         rollback.tokens.extend(plan.token);
-        let recoveries = Arc::make_mut(&mut protection.recoveries);
         let (timeline, cause) = (protection.timeline, plan.cause.clone());
-        recoveries.push(Recovery { epoch, timeline, snapshot: plan.snapshot, cause });
-        recoveries.drain(..recoveries.len().saturating_sub(RECOVERIES_MAX));
+        self.remember(Recovery { epoch, timeline, snapshot: plan.snapshot, cause });
         self.lose(&lost)
+    }
+
+    fn remember(&mut self, recovery: Recovery) {
+        let all = Arc::make_mut(&mut self.protection.recoveries);
+        all.push(recovery);
+        let Some(old) = all.len().checked_sub(CAUSES_MAX + 1) else { return };
+        all[old].cause = String::new();
+        if all.len() > RECOVERIES_MAX {
+            all.remove(0);
+        } else {
+            self.kept_bytes += codec::encode(&all[old]).len();
+        }
     }
 
     fn enter_rollback_step(&mut self, step: RollbackStep) {

@@ -120,6 +120,17 @@ fn an_agent_that_a_rollback_does_not_name_restores_nothing() {
 }
 
 #[test]
+fn a_node_that_was_lost_a_day_of_rollbacks_ago_can_still_learn_what_was_undone() {
+    let (lost, failed, moves, targets, token) = Default::default();
+    let (snapshot, cause) = (SnapshotId(1), "a node was lost".into());
+    let plan = RollbackPlan { snapshot, lost, failed, moves, targets, cause, token };
+    let rollbacks = std::iter::repeat_n(Event::Protect(Protect::RollBack(plan)), 24 * 60);
+    let job = after(protected_job(stored::FORMAT), rollbacks);
+    assert!(job.recoveries().iter().map(|it| it.timeline.0).eq(1..=24 * 60));
+    assert_eq!(job.recoveries().iter().filter(|it| !it.cause.is_empty()).count(), 256);
+}
+
+#[test]
 fn a_lost_console_keeps_no_job_from_before_there_were_shelves() {
     let status =
         |format| after(protected_job(format), [Event::End(Ending::ConsoleLost)]).exit_code();
