@@ -15,7 +15,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use causeway_watch::{Disk, Found};
+use causeway_watch::{Disk, Found, is_local};
 use rustix::fs::FileType;
 
 pub use self::looks::{Seen, is_large, nanoseconds};
@@ -97,6 +97,15 @@ pub fn explain(name: &Path) -> String {
 /// Whether no other host can reach a name, which is on the same disk as `near`.
 pub fn is_on_a_hosts_disk(places: &Places, name: &Path, near: &Found) -> bool {
     !places.is_in_root(name) && Disk::of(&near.path, near.device()).is_ok_and(|disk| disk.is_some())
+}
+
+/// The same, for an input. Hosts that share the disk of a store still have systems of their own, as a file server's
+/// clients do.
+pub fn is_a_hosts_input(places: &Places, name: &Path, near: &Found, is_beside_store: bool) -> bool {
+    match is_software(name) {
+        true => !places.is_in_root(name) && is_local(&near.path),
+        false => !is_beside_store && is_on_a_hosts_disk(places, name, near),
+    }
 }
 
 /// A feed covers the name at which its path ends, which need not exist, and that name's links.

@@ -186,7 +186,7 @@ impl Journal {
             let store = interval.store();
             let mut noter = Noter::new(interval.clone(), device, is_local(&store.directory));
             let mut note = || {
-                if beside.is_none() && inputs::is_on_a_hosts_disk(&self.places, &file.path, &file) {
+                if inputs::is_a_hosts_input(&self.places, &file.path, &file, beside.is_some()) {
                     noter.note_own_disk(&file.path)?;
                 }
                 noter.note_open(&file, beside.is_some())

@@ -305,7 +305,7 @@ impl Writer {
         }
         let Some(near) = found.cloned().or_else(|| nearest_directory(name)) else { return Ok(()) };
         let beside = self.with_store().find(|&at| self.shelves[at].device == near.device());
-        let is_on_disk = beside.is_none() && inputs::is_on_a_hosts_disk(&self.places, name, &near);
+        let is_on_disk = inputs::is_a_hosts_input(&self.places, name, &near, beside.is_some());
         if is_on_disk
             && may_differ_between_nodes(name, question)
             && !self.places.shares_consoles_kernel()
