@@ -21,4 +21,4 @@ pub use names::Directory;
 pub use node_list::NodeList;
 pub use pool::{pool, pool_of_names};
 pub use power::{Starts, Stopped, stop};
-pub use supplier::Supplier;
+pub use supplier::{NOT_STOPPED, Supplier};

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use causeway_controller::{Machine, Supply};
-use causeway_membership::{DomainView, OfferEvent, OfferView};
+use causeway_membership::{DomainView, Offer, OfferEvent, OfferView};
 use causeway_membership_driver::{Client, NoLeader};
 use causeway_wire::{DomainId, JobId, NodeId};
 use futures::stream::FuturesUnordered;
@@ -22,7 +22,8 @@ const LEADERLESS_TIME_MAX: Duration = Duration::from_secs(3600);
 /// A short cut, or the gathering of a small job, passes in this time.
 const STUCK_TIME_USUAL: Duration = Duration::from_secs(10);
 
-const NOT_STOPPED: &str = "NOT STOPPED, AND MAY STILL COST MONEY";
+/// Begins each note about machines that should have been stopped.
+pub const NOT_STOPPED: &str = "NOT STOPPED, AND MAY STILL COST MONEY";
 
 /// A start or stop that has ended. Of a start, only the machines that did not come are given.
 enum Ended {
@@ -34,21 +35,30 @@ pub struct Supplier<'a> {
     client: &'a Client,
     fleets: &'a Fleets,
     job: JobId,
+    /// Until then it only stops machines.
+    has_taken_over: bool,
 }
 
 impl<'a> Supplier<'a> {
-    /// Takes over from any other supplier of the job. There is none if the job has never had an offer.
+    /// Takes over from any other supplier of the job, unless that one has machines in a domain for which this has
+    /// no commands. There is none if the job has never had an offer.
     pub async fn take_over(
         client: &'a Client,
         fleets: &'a Fleets,
         job: JobId,
     ) -> anyhow::Result<Option<Self>> {
-        let view = client.offer(job, Some(OfferEvent::Supply(client.mesh().id()))).await?;
-        Ok(view.map(|_| Self { client, fleets, job }))
+        let Some(view) = client.offer(job, None).await? else { return Ok(None) };
+        let has_taken_over = !view.is_supplier_connected || fleets.cover(&view.offer);
+        let this = Self { client, fleets, job, has_taken_over };
+        if has_taken_over {
+            this.log(Some(OfferEvent::Supply(client.mesh().id()))).await?;
+        }
+        Ok(Some(this))
     }
 
     /// Lasts until the offer has ended and its machines are stopped, or another supplier takes over.
     pub async fn serve(&self) -> anyhow::Result<()> {
+        let (own, mut has_taken_over) = (self.client.mesh().id(), self.has_taken_over);
         let supplies = self.fleets.iter().map(|at| (at.domain, Supply::new(at.domain, at.wait)));
         let (mut supplies, clock) = (BTreeMap::from_iter(supplies), Instant::now());
         let (mut switchings, mut answered) = (FuturesUnordered::new(), clock);
@@ -79,10 +89,13 @@ impl<'a> Supplier<'a> {
                 seen => seen?,
             };
             answered = Instant::now();
-            let is_replaced = view.offer.supplier != Some(self.client.mesh().id());
-            if is_replaced || !self.fleets.have_work_for(&view.offer) {
+            let is_in_charge = view.offer.supplier == Some(own);
+            has_taken_over |= is_in_charge;
+            if has_taken_over && !is_in_charge || !self.fleets.have_work_for(&view.offer) {
                 while switchings.next().await.is_some() {}
                 return Ok(());
+            } else if !has_taken_over && self.fleets.cover(&view.offer) {
+                self.log(Some(OfferEvent::Supply(own))).await.ok();
             }
             match self.unstoppable(&domains, &view) {
                 Some(text) if stuck.get_or_insert(answered).elapsed() >= STUCK_TIME_USUAL => {
@@ -104,8 +117,9 @@ impl<'a> Supplier<'a> {
                 if !orders.stop.is_empty() {
                     switchings.push(self.stop(fleet, named(fleet, &orders.stop)).boxed_local());
                 }
-                let rent = OfferEvent::Rent(self.client.mesh().id(), orders.start.clone());
-                if !orders.start.is_empty()
+                let rent = OfferEvent::Rent(own, orders.start.clone());
+                if is_in_charge
+                    && !orders.start.is_empty()
                     && let Ok(after) = self.log(Some(rent)).await
                 {
                     let granted = named(fleet, &(&orders.start & &after.offer.rented));
@@ -215,8 +229,13 @@ fn named(fleet: &Fleet, nodes: &BTreeSet<NodeId>) -> NodeList {
 }
 
 impl Fleets {
+    /// Whether they have commands for each domain in which the offer has a machine.
+    fn cover(&self, offer: &Offer) -> bool {
+        offer.rented.iter().all(|node| self.get(node.domain()).is_some())
+    }
+
     /// Whether they could start a machine for the offer, or have one of its to stop.
-    pub fn have_work_for(&self, offer: &causeway_membership::Offer) -> bool {
+    pub fn have_work_for(&self, offer: &Offer) -> bool {
         self.iter().any(|fleet| {
             fleet.start.is_some() && offer.terms.contains_key(&fleet.domain)
                 || offer.rented.iter().any(|node| fleet.names.contains_key(node))

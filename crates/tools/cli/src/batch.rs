@@ -16,7 +16,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 pub use attend::announce_console;
 use causeway_console::ShelvedJob;
 use causeway_membership::{Batch, Job};
@@ -82,16 +82,20 @@ impl Request {
         let is_resume = arguments.first().is_some_and(|word| word == "resume");
         let verb = if is_resume { arguments.remove(0) } else { "run".into() };
         let line = [&["causeway".into(), verb.clone()], &placement(allocation, "")[..], &arguments];
-        let (name, ppn, shelved) = match Arguments::parse_from(line.concat()).command {
+        let (name, ppn, detach, shelved) = match Arguments::parse_from(line.concat()).command {
             crate::Command::Run(run::Command::Run(options)) => {
-                (options.name, options.placement.ppn, None)
+                (options.name, options.placement.ppn, options.detach, None)
             }
             crate::Command::Run(run::Command::Resume { mut options, .. }) => {
                 // The console reports a failure.
-                (None, options.placement.ppn, options.find_shelved().ok().flatten())
+                (None, options.placement.ppn, options.detach, options.find_shelved().ok().flatten())
             }
             _ => unreachable!("the verb is one of these"),
         };
+        ensure!(
+            !detach,
+            "`slurm.sbatch` takes no --detach, since Slurm would end the job as soon as it had returned"
+        );
         let identity = Identity { directory: std::env::current_dir()?.into(), name, arguments };
         let holders = shelved.and_then(|it| it.holders().ok()).unwrap_or_default();
         Ok(Self {
@@ -238,7 +242,10 @@ async fn settle(client: &Client, record: &mut Record) -> anyhow::Result<Option<A
     record.follow(&job)?;
     if !job.shelved().is_empty() {
         gather(client, &job).await.context("the job is kept on its nodes only")?;
-        record.follow(&*client.job_by_id(job.id()).await?)?;
+        // Once it has left its nodes, the registrars may forget it.
+        if let Ok(gathered) = client.job_by_id(job.id()).await {
+            record.follow(&gathered)?;
+        }
     }
     Ok(Some(job))
 }

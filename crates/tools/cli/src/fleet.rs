@@ -12,6 +12,7 @@ use causeway_fleet::{Fleets, watchdog};
 use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
 use causeway_resize::seconds;
+use tokio::runtime::{Builder, Runtime};
 
 use crate::Globals;
 
@@ -67,9 +68,13 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
         Command::Undrain { nodes } => as_operator(globals, async |client, fleets| {
             drain::undrain(client, fleets, &nodes, json).await
         }),
-        Command::Supply(arguments) => as_operator(globals, async |client, fleets| {
-            supply::serve(client, fleets, &arguments).await
-        }),
+        Command::Supply(arguments) => {
+            // Gathering a job blocks in place, which needs a worker.
+            let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+            as_operator_on(runtime, globals, async |client, fleets| {
+                supply::serve(client, fleets, &arguments).await
+            })
+        }
         Command::Stop { nodes } => as_operator(globals, async |client, fleets| {
             drain::stop_named(client, fleets, &nodes, json).await
         }),
@@ -81,9 +86,17 @@ pub fn as_operator(
     globals: &Globals,
     command: impl AsyncFnOnce(&Client, &Fleets) -> anyhow::Result<ExitCode>,
 ) -> anyhow::Result<ExitCode> {
+    as_operator_on(Builder::new_current_thread().enable_all().build()?, globals, command)
+}
+
+fn as_operator_on(
+    runtime: Runtime,
+    globals: &Globals,
+    command: impl AsyncFnOnce(&Client, &Fleets) -> anyhow::Result<ExitCode>,
+) -> anyhow::Result<ExitCode> {
     let cluster = Cluster::load(globals.cluster_file()?)?;
     let fleets = Fleets::load(&cluster)?;
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+    runtime.block_on(async {
         let client = Client::connect(&cluster).await?;
         let status = command(&client, &fleets).await;
         client.mesh().close().await;

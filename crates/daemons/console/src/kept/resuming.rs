@@ -47,7 +47,7 @@ pub struct ResumeOptions {
     output: OutputMode,
     /// Leave the job to a console on a home node, and print its name, as for `run`
     #[arg(long)]
-    detach: bool,
+    pub detach: bool,
     /// Leave the ranks where they were, and print as the first `run` did
     #[arg(long, hide = true)]
     as_before: bool,

@@ -114,6 +114,10 @@ impl ShelvedJob {
         const CAUSE: &str = "its console or its nodes were lost";
         let Self { journal, place, chosen } = self;
         let _locked = Handover::lock(journal)?;
+        // The job's `supply` tries too.
+        if is_gathered(place, journal) {
+            return Ok(());
+        }
         let mut handover = Handover::load(journal)?;
         let mut snapshots = snapshots_left(client, &mut handover.job).await?;
         snapshots.retain(Snapshot::is_safe);
@@ -122,7 +126,6 @@ impl ShelvedJob {
         let snapshot = snapshot.with_context(|| format!("its safe snapshots are {numbers:?}"))?;
         let has_read_input = load_transcript(journal, snapshot.id)?.effects.has_read_input;
         let input = async |file: &mut File| handover.input.save(has_read_input, file);
-        ensure!(!is_gathered(place, journal), "another command has gathered it meanwhile");
         let desk = Desk::take(journal, || ())?;
         let shelves = (client.mesh(), Source::Shelves);
         let gathered = handover.gather(shelves, (&desk, place), snapshot, CAUSE, input).await;
