@@ -1,6 +1,6 @@
 # `status` does not say that a finished job's machines were not stopped
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/fleet/status-does-not-say-that-a-finished-jobs-machines-were-not-stopped`
 - Rank: 2 (model-labelled)
 - Group: rentals
@@ -8,4 +8,5 @@
 - Promise: `supply` stops its machines when the job ends. If it cannot, `status` says `NOT STOPPED` (docs/offers.md).
 - Shows: The stop command fails once the job has ended. The machines run on, and neither `status` nor `status JOB` has the warning, with or without `--json`. Only `report JOB` does. `supply` has no standard error.
 - Cause: `Status::gather`, in `crates/tools/cli/src/inspect/status.rs`, asks for the offers of live jobs only. So the two cases that the manual names, a shelved job and a cut at the job's end, cannot show either (read).
-- Fix: None yet. Show an ended job's offer for as long as it has rentals.
+- Fix: the overview says which ended jobs have machines left. For those, and for a live job whose offer has ended, `status` shows the supplier's last three warnings. Its JSON has them as `unstopped`.
+- What is left: a supplier that has died leaves no warning.

@@ -67,6 +67,8 @@ pub struct EndedJob {
     pub kept: Option<String>,
     /// Whether only its nodes have it.
     pub shelved: bool,
+    /// Whether machines that were started for its offer are still to be stopped.
+    pub has_rentals: bool,
 }
 
 /// What a job has in one domain.

@@ -14,6 +14,8 @@ use crate::{
 };
 
 const ENDED_JOBS_MAX: usize = 256;
+/// Besides those, the ended jobs that are shelved or have machines left.
+const UNSETTLED_JOBS_MAX: usize = 512;
 
 /// The most that is kept of ended jobs, of live ones, and of the epochs that jobs have forgotten.
 /// With these, a copy of the whole log fits in one message between registrars.
@@ -113,6 +115,9 @@ pub struct Registry {
     /// For each job that has had a standing offer.
     #[serde(deserialize_with = "stored::since_7")]
     offers: BTreeMap<JobId, Offer>,
+    /// For each resumed job, the one of this log that it came from.
+    #[serde(deserialize_with = "stored::since_8")]
+    origins: BTreeMap<JobId, JobId>,
 }
 
 impl Registry {
@@ -233,6 +238,9 @@ impl Registry {
             job.apply(&Event::Console(spec.console, site.clone())).ok()?;
         }
         self.last_job = id;
+        if let Some(former) = origin.and_then(|it| self.find_same(&it.job)).map(|it| it.id()) {
+            self.origins.insert(id, former);
+        }
         if *time != WallTime::default() {
             self.accounts.insert(id, Account::open(&job, *time));
         }
@@ -260,14 +268,33 @@ impl Registry {
 
     fn archive(&mut self, job: Arc<Job>) {
         self.ended.push_back(job);
-        let mut bytes: usize = self.ended.iter().map(|job| job.kept_bytes).sum();
-        while self.ended.len() > ENDED_JOBS_MAX || bytes > ENDED_BYTES_MAX && self.ended.len() > 1 {
-            let Some(oldest) = self.ended.pop_front() else { break };
-            bytes -= oldest.kept_bytes;
+        while let Some(oldest) = self.next_to_forget().and_then(|at| self.ended.remove(at)) {
             self.pasts.remove(&oldest.id());
             self.accounts.remove(&oldest.id());
             self.offers.remove(&oldest.id());
+            self.origins.remove(&oldest.id());
         }
+    }
+
+    /// Its place among the ended jobs, if those are beyond a limit. Only the log protects a shelved job's nodes
+    /// and knows an offer's machines, so those jobs go last. The one that has just ended stays.
+    fn next_to_forget(&self) -> Option<usize> {
+        let tells_apart = !self.ended.back()?.began_before_format_8();
+        let (unsettled, settled): (Vec<_>, Vec<_>) = (0..self.ended.len()).partition(|&at| {
+            let job = &self.ended[at];
+            tells_apart && (!job.shelved().is_empty() || self.has_rentals(job.id()))
+        });
+        let bytes: usize = self.ended.iter().map(|job| job.kept_bytes).sum();
+        let from = |places: &[usize], count_max| {
+            let is_over = places.len() > count_max || bytes > ENDED_BYTES_MAX;
+            places.first().copied().filter(|at| is_over && at + 1 < self.ended.len())
+        };
+        from(&settled, ENDED_JOBS_MAX).or_else(|| from(&unsettled, UNSETTLED_JOBS_MAX))
+    }
+
+    /// Whether machines that were started for the job's offer are still to be stopped.
+    pub(crate) fn has_rentals(&self, job: JobId) -> bool {
+        self.offers.get(&job).is_some_and(|offer| !offer.rented.is_empty())
     }
 
     /// Keeps the epochs that `job` is about to forget. The longest past makes room.
@@ -296,6 +323,17 @@ impl Registry {
             account.advance(job, now);
         }
         Some(account)
+    }
+
+    /// This log's version of a job. Emptied registrars give its id to another.
+    pub(crate) fn find_same(&self, job: &Job) -> Option<&Arc<Job>> {
+        self.job(job.id()).filter(|it| it.spec().console == job.spec().console)
+    }
+
+    /// The kept jobs that have run on as others, and so cannot be resumed again.
+    pub(crate) fn superseded(&self) -> BTreeSet<JobId> {
+        let have_run = self.all().filter(|job| job.is_past_resuming());
+        have_run.filter_map(|job| self.origins.get(&job.id())).copied().collect()
     }
 
     pub fn drained(&self) -> &BTreeMap<NodeId, String> {

@@ -17,7 +17,7 @@ use causeway_fleet::Fleets;
 use causeway_membership::{Ending, Token, Verdict};
 use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
-use causeway_resize::{PENDING, REFUSED, failed_leavers};
+use causeway_resize::{PENDING, REFUSED};
 use serde::Serialize;
 
 use self::status::{Fate, Status};
@@ -122,12 +122,7 @@ async fn look_up(
     let verdict = job.fate_of(request).with_context(|| {
         format!("the registrars have no record of request {request}: it has not reached their log, or many others have followed it")
     })?;
-    let mut fate = Fate::new(&job, request, verdict);
-    if let Some(Verdict::Done { epoch, .. }) = verdict
-        && let Some(failure) = failed_leavers(client, &job, *epoch).await?
-    {
-        (fate.outcome, fate.reason) = ("incomplete", Some(failure));
-    }
+    let fate = Fate::find(client, &job, request, verdict).await?;
     print(globals, &fate, || format!("{fate}\n"))?;
     Ok(match verdict {
         Some(Verdict::Done { .. }) if fate.reason.is_none() => ExitCode::SUCCESS,

@@ -255,8 +255,7 @@ impl Coordinator {
 
     /// A job that goes on from another snapshot than its shelf's newest needs its nodes no more. True once it is logged.
     fn unshelve(&mut self, former: &Job, successor: JobId) -> bool {
-        let logged =
-            self.registry.job(former.id()).filter(|it| it.spec().console == former.spec().console);
+        let logged = self.registry.find_same(former);
         let Some(job) = logged.filter(|it| it.is_closed() && !it.shelved().is_empty()).cloned()
         else {
             return true;

@@ -20,13 +20,15 @@ impl Coordinator {
             let attempt_age = timers.map(|timers| self.vigil.now().saturating_sub(timers.since));
             JobView { job: job.clone(), attempt_age, waits: self.waits(job, timers) }
         });
+        let superseded = self.registry.superseded();
         let ended = self.registry.ended().map(|job| EndedJob {
             id: job.id(),
             name: job.spec().name.clone(),
             exit_code: job.exit_code(),
             failure: job.failure(),
-            kept: job.keeping_advice(),
+            kept: job.keeping_advice().filter(|_| !superseded.contains(&job.id())),
             shelved: !job.shelved().is_empty(),
+            has_rentals: self.registry.has_rentals(job.id()),
         });
         Overview {
             leader: self.own,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use causeway_fleet::NodeList;
+use causeway_fleet::{NOT_STOPPED, NodeList};
 use causeway_membership::{DomainView, Offer, OfferView};
 use serde::Serialize;
 
@@ -30,6 +30,14 @@ impl Note {
     pub fn all(offer: &Offer) -> Vec<Self> {
         let notes = offer.notes.iter().cloned();
         notes.map(|(time, text)| Self { time: timestamp(time), text }).collect()
+    }
+
+    /// The warnings of an offer that has ended, while any of its machines is left.
+    pub fn unstopped(offer: &Offer) -> Vec<Self> {
+        let has_leftovers = offer.terms.is_empty() && !offer.rented.is_empty();
+        let mut notes = Self::all(offer);
+        notes.retain(|it| has_leftovers && it.text.starts_with(NOT_STOPPED));
+        notes.split_off(notes.len().saturating_sub(NOTES_SHOWN_MAX))
     }
 
     pub fn line(&self) -> String {

@@ -10,10 +10,12 @@ use causeway_membership::{
 };
 use causeway_membership_driver::Client;
 use causeway_mesh::{Cluster, LinkStatistics};
+use causeway_resize::failed_leavers;
 use causeway_wire::{DomainId, Epoch, HostId, NodeId, SnapshotId};
+use futures::future::{join_all, try_join_all};
 use serde::Serialize;
 
-use super::offer::OfferStatus;
+use super::offer::{Note, OfferStatus};
 use super::waits::{self, RankWait};
 
 /// Over three times the longest round trip that Causeway is made for.
@@ -30,6 +32,8 @@ pub struct Status {
     /// The jobs that have not ended, or the one that was named.
     pub jobs: Vec<JobStatus>,
     pub ended: Vec<EndedJob>,
+    /// Warnings about machines that have outlasted their offer.
+    pub unstopped: Vec<String>,
     /// Why no job, resize or snapshot can begin.
     pub overflow: Option<String>,
 }
@@ -151,14 +155,19 @@ impl Status {
         let (mesh, cluster) = (client.mesh(), client.mesh().cluster());
         let (overview, links) = tokio::join!(client.overview(), mesh.all_links(LINKS_WAIT));
         let Overview { leader, registrars, domains, jobs, mut ended, overflow, .. } = overview?;
-        let mut shown: Vec<_> = jobs.iter().map(|view| JobStatus::new(view, &cluster)).collect();
+        let mut shown = Vec::new();
+        let made_offers = jobs.iter().map(|view| &view.job).filter(|job| job.epoch() > Epoch(0));
+        let mut offering =
+            Vec::from_iter(made_offers.map(|job| (job.id(), job.spec().name.clone())));
+        offering
+            .extend(ended.iter().filter(|it| it.has_rentals).map(|it| (it.id, it.name.clone())));
         let live = BTreeSet::from_iter(domains.iter().flat_map(|it| &it.nodes).map(|it| it.id));
         if let Some(name) = name {
             let job = client.job(name).await?;
             let view =
                 jobs.iter().find(|view| view.job.id() == job.id() && !job.is_closed()).cloned();
             let view = view.unwrap_or(JobView { job, attempt_age: None, waits: Vec::new() });
-            let mut status = JobStatus::new(&view, &cluster);
+            let mut status = JobStatus::gather(client, &view).await;
             let ask_ranks = async {
                 if view.job.life() == Life::Running {
                     let is_reachable =
@@ -170,14 +179,19 @@ impl Status {
             status.snapshots = Snapshots::of(&view.job, &lost?);
             shown = vec![status];
             ended.retain(|it| it.id == view.job.id() && it.kept.is_some());
+            offering.retain(|(id, _)| *id == view.job.id());
+        } else {
+            shown.extend(join_all(jobs.iter().map(|view| JobStatus::gather(client, view))).await);
         }
         let shelved = ended.iter_mut().filter(|it| it.shelved);
-        futures::future::try_join_all(shelved.map(|it| check_shelves(client, it, &live))).await?;
-        let made_offers = jobs.iter().filter(|view| view.job.epoch() > Epoch(0));
-        for id in made_offers.map(|view| view.job.id()) {
+        try_join_all(shelved.map(|it| check_shelves(client, it, &live))).await?;
+        let mut unstopped = Vec::new();
+        for (id, name) in offering {
+            let Some(view) = client.offer(id, None).await? else { continue };
+            let notes = Note::unstopped(&view.offer);
+            unstopped.extend(notes.iter().map(|note| format!("{name} ({id}): {}", note.line())));
             if let Some(status) = shown.iter_mut().find(|status| status.id == id.to_string()) {
-                let view = client.offer(id, None).await?;
-                status.offer = view.and_then(|view| OfferStatus::new(&view, &domains));
+                status.offer = OfferStatus::new(&view, &domains);
             }
         }
         let host = |&(id, up): &(HostId, bool)| Host { name: host_name(&cluster, id), up };
@@ -189,6 +203,7 @@ impl Status {
             links: links.iter().map(|link| Link::new(link, &cluster)).collect(),
             jobs: shown,
             ended,
+            unstopped,
             overflow,
         })
     }
@@ -286,6 +301,14 @@ impl Link {
 }
 
 impl JobStatus {
+    async fn gather(client: &Client, view: &JobView) -> Self {
+        let mut this = Self::new(view, &client.mesh().cluster());
+        if let Some((token, verdict)) = view.job.verdicts().last() {
+            this.last_resize = Fate::find(client, &view.job, *token, Some(verdict)).await.ok();
+        }
+        this
+    }
+
     fn new(JobView { job, attempt_age, waits }: &JobView, cluster: &Cluster) -> Self {
         let pending = job.attempt().map(|attempt| {
             let (phase, epoch) = match attempt.phase {
@@ -308,7 +331,7 @@ impl JobStatus {
             ranks: job.map().seats().len(),
             domains: domains.collect(),
             pending,
-            last_resize: job.verdicts().last().map(|(token, it)| Fate::new(job, *token, Some(it))),
+            last_resize: None,
             snapshots: Snapshots::of(job, &[]),
             offer: None,
             waits: waits.clone(),
@@ -340,14 +363,22 @@ impl Snapshots {
 }
 
 impl Fate {
-    pub fn new(job: &Job, request: Token, verdict: Option<&Verdict>) -> Self {
+    pub async fn find(
+        client: &Client,
+        job: &Job,
+        request: Token,
+        verdict: Option<&Verdict>,
+    ) -> anyhow::Result<Self> {
         let (outcome, epoch, reason) = match verdict {
-            Some(Verdict::Done { epoch, .. }) => ("done", Some(epoch.0), None),
+            Some(Verdict::Done { epoch, .. }) => match failed_leavers(client, job, *epoch).await? {
+                Some(failure) => ("incomplete", Some(epoch.0), Some(failure)),
+                None => ("done", Some(epoch.0), None),
+            },
             Some(Verdict::Refused(reason)) => ("refused", None, Some(reason.clone())),
             Some(Verdict::Overtaken(epoch)) => ("cut short", Some(epoch.0), job.failure()),
             None => ("pending", None, None),
         };
-        Self { request: request.to_string(), outcome, epoch, reason }
+        Ok(Self { request: request.to_string(), outcome, epoch, reason })
     }
 }
 

@@ -32,6 +32,7 @@ pub fn render(status: &Status) -> String {
         Some(format!("{} ({}) was {}\n", job.name, job.id, plain(job.kept.as_ref()?)))
     };
     parts.push(status.ended.iter().filter_map(kept).collect());
+    parts.push(status.unstopped.iter().map(|line| plain(line) + "\n").collect());
     parts.retain(|part| !part.is_empty());
     parts.join("\n")
 }
