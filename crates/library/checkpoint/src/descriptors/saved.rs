@@ -24,7 +24,7 @@ use crate::shared::async_syscall::AsyncSyscall;
 use crate::shared::image::{Handoff, OPENINGS_MAX, STREAM_DESCRIPTOR};
 use crate::shared::sys::{self, Attempt, Errno, syscall};
 use crate::shared::text::{Failure, Lossy, PathText, failure};
-use crate::temporary::TemporaryFiles;
+use crate::temporary::{TemporaryFiles, expect_closing, is_temporary};
 
 /// A snapshot holds the open inputs up to this size, such as namelists, since the user may edit or remove them.
 /// It reads them while the job stands still.
@@ -401,6 +401,10 @@ impl Descriptors {
                     Some(found) => self.choose(saved, found, handoff, is_rollback)?,
                     None => self.rebuild(saved, &streams, segments)?,
                 })?;
+                // The restore may have opened and closed files of its own under this number.
+                if self.name(saved).is_some_and(|name| is_temporary(name.to_bytes())) {
+                    expect_closing(saved.number);
+                }
             }
         }
         self.saved.iter().try_for_each(|saved| match saved.recipe {

@@ -15,7 +15,7 @@ pub const CLOSED: &str = "causeway-closed";
 /// By descriptor. The keeper finds the closing of any other by itself, within two seconds.
 static IS_TEMPORARY: [AtomicBool; 4096] = [const { AtomicBool::new(false) }; 4096];
 
-pub(super) fn expect(descriptor: RawFd) {
+pub fn expect_closing(descriptor: RawFd) {
     IS_TEMPORARY.get(descriptor as usize).inspect(|it| it.store(true, Ordering::Relaxed));
 }
 

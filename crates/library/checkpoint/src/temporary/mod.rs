@@ -26,6 +26,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use rustix::fs::{FileType, OFlags};
 
 pub use self::attributes::ACCESS_LISTS;
+pub(crate) use self::closing::expect_closing;
 pub use self::closing::{CLOSED, before_closing, note_closed};
 pub use self::gate::Gate;
 pub(crate) use self::gate::pass as await_neighbours;
@@ -85,7 +86,7 @@ fn note_opened_at(descriptor: RawFd, path: &PathText) {
         let flags = rustix::fs::fcntl_getfl(file);
         let writes = flags.is_ok_and(|flags| flags.intersects(OFlags::WRONLY | OFlags::RDWR));
         ledger::note(if writes { Entry::Written } else { Entry::Read }, path.bytes());
-        closing::expect(descriptor);
+        expect_closing(descriptor);
     } else if let Some(end) = pipe_end(file).filter(|_| path.bytes().starts_with(b"/")) {
         ledger::note(end, path.bytes());
     } else {
