@@ -13,4 +13,4 @@
 
 The search ends after 2 s, and the file then counts as nameless. The directory of the old name is always searched, as it was before.
 
-That gives up [a rarer case](a-shared-mapping-is-frozen-if-its-files-new-name-lies-behind-many-directories.md), which the refusal had covered.
+That gave up [a rarer case](a-shared-mapping-is-frozen-if-its-files-new-name-lies-behind-many-directories.md), which the refusal had covered.

@@ -1,6 +1,6 @@
 # A move freezes a shared mapping, if its file's new name lies behind many directories
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/moves/a-shared-mapping-is-frozen-if-its-files-new-name-lies-behind-many-directories`
 - Rank: 3 (model-labelled)
 - Group: backing
@@ -9,7 +9,18 @@
 - Shows: The mapping misses a write, with status 0. It takes a closed descriptor, a new name that 2 s of searching do not reach, a move and a later write to the file.
 - Cause: Nothing tells the rank such a file from a deleted one, so its image holds the bytes.
 
-## Why it is open
+## The fix
 
-Refusing the copy until the search had ended was tried. It kept a rank in its cloud, with no snapshots, whenever a user replaced a mapped input of a job with many directories.
-Home could tell a cloud how many links the file has, and only a file with some would then refuse the copy. That was not built.
+When the 2 s are up, a rank in a cloud asks its mount, and home looks at the file that it holds open for the mapping.
+
+| Home finds | The rank |
+|---|---|
+| No link | Copies the bytes, as before |
+| The new name, which its kernel knows after a rename on the console's host | Maps the file under that name |
+| [A link, but no name](a-shared-mapping-is-frozen-if-its-file-is-linked-behind-many-directories.md) | Refuses this copy, and searches on at the next |
+
+Refusing every copy until the search had ended was tried earlier. It kept a rank in its cloud, with no snapshots, whenever a user replaced a mapped input of a job with many directories.
+
+## Left
+
+A rank at home has no mount to ask, so its search still ends after 2 s. That matters only after a link, or a rename on another host, in a tree that home cannot list in that time. No script shows it.

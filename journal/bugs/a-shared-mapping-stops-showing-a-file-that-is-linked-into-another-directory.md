@@ -14,6 +14,6 @@
 The rank searches all of the job's directories and the temporary ones that lie on the file's disk, beginning beside the old name. Under a name of the job's the mapping goes on showing its file, and a temporary name refuses
 the copy. The agent's own search is gone.
 
-A file with no name never gets one again, so each file is searched for once, and not at all if the rank has a descriptor of it, as Python keeps. A search ends after 2 s, and [may so miss the name](a-shared-mapping-is-frozen-if-its-files-new-name-lies-behind-many-directories.md).
+A file with no name never gets one again, so each file is searched for once, and not at all if the rank has a descriptor of it, as Python keeps. A search ends after 2 s, [unless home knows that there is a name](a-shared-mapping-is-frozen-if-its-files-new-name-lies-behind-many-directories.md).
 
 Refusing every replaced input that is mapped as shared would stop ordinary jobs' snapshots. Keeping a descriptor for each mapping would use up the program's. A name outside all those directories is not found.

@@ -6,11 +6,13 @@
 
 mod walk;
 
-use std::ffi::CStr;
+use std::ffi::{CStr, CString};
 use std::sync::Mutex;
 use std::time::Duration;
 
 use causeway_watch::lstat_unwatched;
+use causeway_watch::mounted::PATH_OF;
+use rustix::fs::getxattr;
 
 use self::walk::Walk;
 use crate::birth::Inode;
@@ -21,7 +23,8 @@ use crate::shared::text::{Failure, Lossy, failure};
 use crate::temporary::{is_temporary, temporary_directories};
 use crate::{clock, descriptors};
 
-/// After this a file counts as nameless, as a replaced input is. In a cloud each directory costs round trips.
+/// After this a file counts as nameless, as a replaced input is, unless its mount knows better. In a cloud each
+/// directory costs round trips.
 const SEARCH_TIME_MAX: Duration = Duration::from_secs(2);
 
 pub struct Search {
@@ -75,6 +78,10 @@ pub fn review(mut earlier: Vec<Search>) -> Result<(), Failure> {
     outcome
 }
 
+fn keep(name: CString) -> &'static CStr {
+    Box::leak(name.into_boxed_c_str())
+}
+
 impl Search {
     fn new(file: Inode, old_name: &[u8]) -> Result<Self, Failure> {
         // A descriptor tells its file's links, and refuses the copy if there are any.
@@ -87,17 +94,40 @@ impl Search {
     }
 
     fn holds(&self) -> bool {
-        let leads_to_it = |name| lstat_unwatched(name).is_ok_and(|it| it.st_ino == self.file.1);
-        self.process == std::process::id() && self.new_name.is_none_or(leads_to_it)
+        self.process == std::process::id() && self.new_name.is_none_or(|it| self.is_name(it))
+    }
+
+    fn is_name(&self, path: &CStr) -> bool {
+        !path.to_bytes().split(|&byte| byte == b'/').any(walk::is_hidden)
+            && lstat_unwatched(path).is_ok_and(|it| it.st_ino == self.file.1)
+    }
+
+    /// See [`PATH_OF`]. Nothing, if the file has no name or is not served.
+    fn path_at_home(&self) -> Option<CString> {
+        let is_its =
+            |root: &CString| lstat_unwatched(root).is_ok_and(|it| it.st_dev == self.file.0);
+        let mount = job_directories().flat_map(CString::new).find(is_its)?;
+        let mut path = [0; libc::PATH_MAX as usize];
+        let length = getxattr(mount, format!("{PATH_OF}{}", self.file.1), &mut path[..]).ok()?;
+        CString::new(&path[..length]).ok()
     }
 
     fn finish(&mut self, deadline: Duration) -> Result<(), Failure> {
         let old = Lossy(&self.old_name);
         while self.new_name.is_none() && !self.walk.has_ended() {
-            let found = self.walk.search_next(self.file.1);
-            self.new_name = found.map(|name| &*Box::leak(name.into_boxed_c_str()));
-            if clock::now() > deadline {
-                self.walk = Walk::default();
+            self.new_name = self.walk.search_next(self.file.1).map(keep);
+            if self.new_name.is_none() && !self.walk.has_ended() && clock::now() > deadline {
+                match self.path_at_home() {
+                    None => self.walk = Walk::default(),
+                    Some(path) if is_in_job(path.as_bytes()) && self.is_name(&path) => {
+                        self.new_name = Some(keep(path))
+                    }
+                    Some(_) => {
+                        return Err(failure!(
+                            "it maps {old}, and is still looking for that file's new name; try again"
+                        ));
+                    }
+                }
             }
         }
         match self.new_name.map(CStr::to_bytes).filter(|new| is_temporary(new)) {

@@ -64,6 +64,10 @@ pub const MAY_GIVE: &str = "system.causeway.may-give.";
 /// A file's path at home. It exists only on a mount out of which something was renamed into another, since the
 /// kernel cannot follow that.
 pub const PATH: &str = "system.causeway.path";
+
+/// With an open or mapped file's number after it, this gives the file's path at home. That is empty if home knows
+/// only that the file has a name.
+pub const PATH_OF: &str = "system.causeway.path-of.";
 /// With an offset after it. Reading it says that a mapping of the file is about to reach that far. The
 /// error is `ENODEV` if the kernel shares no mapping of the mount's files.
 pub const MAPPED_TO: &str = "system.causeway.mapped-to.";

@@ -12,6 +12,11 @@ use causeway_watch::{
 
 use crate::descriptors::is_nfs_name;
 
+/// For one part of a path. The names that NFS and the undo journal give a file do not count.
+pub fn is_hidden(name: &[u8]) -> bool {
+    name.starts_with(STORE_PREFIX.as_bytes()) || is_nfs_name(name)
+}
+
 #[derive(Default)]
 pub struct Walk {
     /// On any other, the number is another file's.
@@ -36,7 +41,7 @@ impl Walk {
         self.pending.is_empty()
     }
 
-    /// The file's name in the next directory. Those that NFS and the undo journal give it do not count.
+    /// The file's name in the next directory.
     pub fn search_next(&mut self, inode: u64) -> Option<CString> {
         let path = self.pending.pop_front()?;
         let directory = open_directory_unwatched(&path).ok()?;
@@ -46,10 +51,7 @@ impl Walk {
         let visit = |name: &CStr, number, kind| {
             let name = name.to_bytes();
             let inside = || CString::new([path.as_bytes(), b"/", name].concat()).ok();
-            if matches!(name, b"." | b"..")
-                || name.starts_with(STORE_PREFIX.as_bytes())
-                || is_nfs_name(name)
-            {
+            if matches!(name, b"." | b"..") || is_hidden(name) {
                 return;
             }
             if number == inode {

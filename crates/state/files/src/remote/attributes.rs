@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use causeway_watch::mounted::{
-    GROUP, HAS_RENAMED, MAPPED_TO, MAY_GIVE, OWN_LOCKS, PATH, SYNC, TIMES,
+    GROUP, HAS_RENAMED, MAPPED_TO, MAY_GIVE, OWN_LOCKS, PATH, PATH_OF, SYNC, TIMES,
 };
 use fuser::{INodeNo, SetAttr, TimeOrNow};
 
@@ -115,6 +115,9 @@ impl Volume {
             } else {
                 then(Err(libc::ENODATA))
             };
+        }
+        if let Some(Ok(file)) = text.strip_prefix(PATH_OF).map(str::parse) {
+            return self.find_path(INodeNo(file), then);
         }
         if text == TIMES {
             return self.describe_to(thread, number, |_| then(Err(libc::ENODATA)));

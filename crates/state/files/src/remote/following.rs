@@ -7,11 +7,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use fuser::INodeNo;
 
 use super::knowledge::Asked;
 use super::volume::{State, Volume};
-use crate::protocol::{Anchor, Identity, Outcome, Request, Target};
+use crate::protocol::{Anchor, Answer, Identity, Outcome, Request, Target};
 
 /// A visit may need a lock that the waiting caller holds.
 const VISIT_TIME_MAX: Duration = Duration::from_secs(3);
@@ -70,6 +71,18 @@ impl Volume {
             Target::Path(inode.path.clone().into()),
             Anchor::File { directory: None, file: inode.identity },
         ))
+    }
+
+    /// Answers for [`PATH_OF`](causeway_watch::mounted::PATH_OF).
+    pub fn find_path(self: &Arc<Self>, file: INodeNo, then: impl FnOnce(Outcome) + Send + 'static) {
+        let volume = self.clone();
+        self.call_about(file, Request::Stat, move |outcome| match outcome {
+            Ok(Answer::Stat(stat)) if stat.links > 0 => {
+                let then = |path: Outcome| then(path.or(Ok(Answer::Bytes(Bytes::new()))));
+                volume.call_about(file, Request::Locate, then)
+            }
+            _ => then(Err(libc::ENODATA)),
+        });
     }
 
     /// Makes a call about this very file or directory.
