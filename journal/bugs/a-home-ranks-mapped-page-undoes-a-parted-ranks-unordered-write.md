@@ -15,3 +15,19 @@ the bytes that differ, as a mount does. Stopping the job whenever another node w
 A stop for one page needs the console to know each node's pages, which was not built.
 
 Refusing the move cannot close it either, since the ranks may open and map the file only after they have been parted, as they do in the script. A tie would have to hold the `mmap` or the write until the ranks are together again. That was not tried.
+
+## An attempt that failed
+
+A stop that needs only the mapping's keeper was built. Before each refresh it read from `smaps` which shared mappings had dirty pages, and asked the server for those files' sizes alone, which renews their times and sends no page.
+It stopped the job if such a file had changed since the last refresh. These ran on NFS 4.2:
+
+| Case | Result |
+|---|---|
+| This script | Stopped in 2 of 2 runs. In the one that was examined the file had lost the bytes all the same, and the job was killed with status 137 |
+| [Ordered changes](a-home-ranks-mapping-parts-from-a-cloud-ranks-file.md) | Still right, in one run |
+| This script, with an `fsync` after the store | Still wrong with status 0, in one run: the page had gone before the keeper looked. The kernel's own write-back would do the same |
+| The other rank writes a page of its own, inside the file | Stopped in one run, though the two share no page |
+| The other rank's write makes the file longer | Not noticed, in 2 of 2 runs. The cause was not found |
+
+So it misses programs that sync, and stops those that keep to their own pages. It was taken out again.
+A stop at every writable `mmap` of a parted rank would miss nothing, but would end the ordered case too.
