@@ -409,7 +409,10 @@ impl Journal {
             if !self.is_replaying() {
                 Parking::of(store).tidy()?;
             }
-            store.asides()?.iter().try_for_each(|aside| room::drop_replayed(aside, store.root()))
+            store.asides()?.iter().try_for_each(|aside| {
+                room::drop_replayed(aside, store.root())?;
+                room::relieve(aside)
+            })
         })
     }
 

@@ -224,10 +224,21 @@ impl Past {
         }
         reads.originals.extend(named.iter().map(|(was, name)| (name.clone(), (*was).into())));
         self.reads.append(&reads);
+        if interval.has_given_way() {
+            let is_freed = |id: &FileId| keys.binary_search(&Key::FirstName(*id)).is_err();
+            for id in named.iter().filter_map(|(was, _)| was.file()).filter(is_freed) {
+                self.reads.first_names.remove(&id);
+            }
+        }
         Ok(named)
     }
 
-    /// Fails if it has only notes and ledgers for some of the time.
+    /// Whether it has only notes and ledgers for some of the time.
+    pub fn has_given_way(&self) -> bool {
+        self.spent.is_some()
+    }
+
+    /// Fails if it has given way.
     pub fn require_old_states(&self) -> io::Result<()> {
         self.spent.as_ref().map_or(Ok(()), |interval| Err(disk::explain("read", interval)(lack())))
     }
@@ -259,6 +270,10 @@ impl Past {
         let names = present.names();
         for (name, was) in &self.names {
             let (Was::File { id, .. }, false) = (*was, self.is_kept(*was)) else { continue };
+            // The journal has let go of that file, so its number may be another's.
+            if self.has_given_way() && !self.reads.first_names.contains_key(&id) {
+                continue;
+            }
             let found =
                 names.get(&id).map(|names| names[0].into()).or_else(|| in_transit(id, name, self));
             let cause =

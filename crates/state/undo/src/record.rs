@@ -182,6 +182,10 @@ impl Was {
         }
     }
 
+    pub fn file(self) -> Option<FileId> {
+        if let Self::File { id, .. } = self { Some(id) } else { None }
+    }
+
     pub fn inode(self) -> Option<u64> {
         match self {
             Self::Absent => None,

@@ -12,6 +12,7 @@ use rustix::io::Errno;
 
 use crate::aside::{copy_across, origin};
 use crate::disk::{self, Entry, tolerate};
+use crate::identity::Volumes;
 use crate::interval::Interval;
 use crate::keeping::Annexes;
 use crate::record::{BLOCK_BYTES, Key};
@@ -25,6 +26,9 @@ const RESERVE_BYTES_MAX: u64 = 256 << 20;
 
 /// The same for inodes.
 const RESERVE_FILES_MAX: u64 = 4096;
+
+/// What a rollback has set aside stays on a disk that has this many times as much room.
+const ROOM_PER_BYTE_ASIDE: u64 = 4;
 
 /// A record takes one block of a usual disk, and an interval has a few of its own.
 const RECORD_BYTES: u64 = 4096;
@@ -135,21 +139,28 @@ fn held_bytes(stores: &Stores, device: u64) -> u64 {
 /// Frees all the old files and bytes that a store holds, or all its records. No rollback to an earlier time is then possible.
 pub fn give_up(store: &Store, need: Need) -> io::Result<()> {
     let ((counted, undone), annexes) = (store.intervals()?, Annexes::of(store)?);
+    let intervals = [counted, undone].concat();
+    let remove = |path| tolerate(io::ErrorKind::NotFound, std::fs::remove_file(path));
     let free = |interval: &Interval| {
         interval.give_way()?;
         if need == Need::Inodes {
             interval.forfeit_notes()?;
         }
-        let copies = interval
-            .keys()?
-            .into_iter()
-            .filter(|key| need.takes(key))
-            .map(|key| interval.path(key));
-        let remove = |path| tolerate(io::ErrorKind::NotFound, std::fs::remove_file(path));
-        copies.chain(annexes.links(interval)).try_for_each(remove)
+        let copies = interval.keys()?.into_iter().filter(|key| need.takes(key));
+        copies.map(|key| interval.path(key)).try_for_each(remove)
     };
     // The console may be discarding one.
-    counted.iter().chain(&undone).try_for_each(|it| tolerate(io::ErrorKind::NotFound, free(it)))
+    intervals.iter().try_for_each(|it| tolerate(io::ErrorKind::NotFound, free(it)))?;
+    let mut volumes = Volumes::new(Found::at(store.root().into())?.device());
+    for link in intervals.iter().flat_map(|it| annexes.links(it)) {
+        // Another file may now get its number, and must not pass for this one under a new name.
+        if let Some(last) = disk::look(&link)?.filter(|it| it.stat.stx_nlink == 1) {
+            let first_name = Key::FirstName(volumes.identify(&last, &link));
+            intervals.iter().map(|it| it.path(first_name)).try_for_each(remove)?;
+        }
+        remove(link)?;
+    }
+    Ok(())
 }
 
 /// All but the directories in a tree, relative to its top, and the bytes that each takes.
@@ -187,11 +198,26 @@ pub fn require(directory: &Path, bytes: u64, records: u64) -> io::Result<()> {
 
 /// The replay will write as much as is in `aside`. Says how much that is, if its disk has less room.
 pub fn shortage(aside: &Path) -> io::Result<Option<u64>> {
+    crowding(aside, 1)
+}
+
+/// What the replay does not write again stays, and the rest of the job needs room too. So it leaves a disk that is
+/// filling, if it can.
+pub fn relieve(aside: &Path) -> io::Result<()> {
+    if let Some(bytes) = crowding(aside, ROOM_PER_BYTE_ASIDE)? {
+        // It is whole where it was, and the next snapshot brings another try.
+        let _ = move_away(aside, bytes);
+    }
+    Ok(())
+}
+
+/// The bytes in `aside`, if its disk has less room than so many times that.
+fn crowding(aside: &Path, times: u64) -> io::Result<Option<u64>> {
     if !disk::look(aside)?.is_some_and(|it| it.kind().is_dir()) {
         return Ok(None);
     }
     let bytes = files(aside)?.iter().map(|(_, bytes)| bytes).sum();
-    Ok((Room::at(aside)?.bytes.free < bytes).then_some(bytes))
+    Ok((Room::at(aside)?.bytes.free / times < bytes).then_some(bytes))
 }
 
 /// Moves so many bytes to this host's own disk, and leaves a link to them.

@@ -28,8 +28,11 @@ fn can_judge(since: &Rollback) -> bool {
 /// The names at which the job has met something else than its own calls had left: no file, or one with others' bytes.
 pub fn disturbed<'a>(since: &'a Rollback) -> impl Iterator<Item = &'a PathBuf> {
     let past = &since.past;
+    // A journal that has given way keeps none of these.
+    let originals = HashSet::<_>::from_iter(past.names.values().filter_map(|was| was.file()));
     let is_older = |id| {
         past.kept.contains_key(&id)
+            || originals.contains(&id)
             || past.files.get(&id).is_some_and(|old| !past.names.contains_key(&old.name))
     };
     let overfull = past.account.lives.overfull().filter(|it| !is_older(it.1.id));

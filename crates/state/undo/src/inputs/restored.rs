@@ -112,7 +112,7 @@ impl<'a> Restored<'a> {
         if let Some(old) = old {
             (now.size, now.modified) = (old.shape.size, old.shape.modified.as_nanos() as i128);
             now.attributes = self.saved_attributes(Key::Attributes(id)).or(now.attributes);
-            bytes = old_bytes(old, &found.path);
+            bytes = old_bytes(old, &found.path).filter(|_| !past.has_given_way());
         }
         // The journal's links change a file's inode, and so has any earlier rollback that restored it.
         let is_handled = old.is_some()

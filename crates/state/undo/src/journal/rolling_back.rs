@@ -239,7 +239,7 @@ fn make_room(store: &Store, timeline: Timeline) -> io::Result<()> {
     if room::shortage(&aside)?.is_some() {
         store.intervals()?.1.iter().try_for_each(|undone| store.discard(undone))?;
     }
-    let Some(bytes) = room::shortage(&aside)? else { return Ok(()) };
+    let Some(bytes) = room::shortage(&aside)? else { return room::relieve(&aside) };
     room::move_away(&aside, bytes).map_err(|error| {
         let (root, size) = (store.root().display(), bytes.div_ceil(1 << 20));
         io::Error::other(format!(
