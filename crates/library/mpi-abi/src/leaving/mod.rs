@@ -11,11 +11,21 @@ use causeway_mpi::{ending, lifecycle, runtime};
 
 use crate::call_site::python;
 
-const PYTHON_CLEAN_UP: &CStr =
-    match CStr::from_bytes_with_nul(concat!(include_str!("clean_up.py"), "\0").as_bytes()) {
-        Ok(script) => script,
-        Err(_) => panic!("the script holds a null byte"),
-    };
+/// These run as one module, so they import from each other only for the type checker.
+const PYTHON_PARTS: &str = concat!(
+    include_str!("python/activity.py"),
+    include_str!("python/pools.py"),
+    include_str!("python/threads.py"),
+    include_str!("python/exit_handlers.py"),
+    include_str!("python/closing.py"),
+    include_str!("python/stages.py"),
+    "\0"
+);
+
+const PYTHON_CLEAN_UP: &CStr = match CStr::from_bytes_with_nul(PYTHON_PARTS.as_bytes()) {
+    Ok(script) => script,
+    Err(_) => panic!("the script holds a null byte"),
+};
 
 /// The loader runs this after the program's exit handlers and destructors, which may all use MPI.
 #[used]
