@@ -215,8 +215,7 @@ a judge that needed a killed leaver's last record, and a spawn that raced with i
 
 `threads_keep_their_registers_and_locks` had once failed after 123 s, with no output kept. With up to 14 copies side by side on a busy machine, it hung in 5 of 278 runs.
 A debugger showed one more such process, in the mode without namespaces: a thread waited in `pthread_create` for the loader's recursive lock, which no other thread was using. It had evidently been moved while it held that lock, and had come back with another id.
-That is the stated limit of `CAUSEWAY_NEW_IDS=allow`, for which the test already spared its own recursive locks. In that mode it now starts no threads during the moves. Jobs with default settings keep their ids.
-A reviewer (a model) agreed that the old test asked for more than is promised, but judged the new one less strict: no thread now ends or is joined while its id changes.
+At first the test was eased, and started no threads during such moves. A reviewer (a model) judged that less strict. So [the hang was fixed](bugs/a-move-inside-pthread-create-hangs-a-rank-that-gets-new-ids.md), and the test is as it was.
 
 The other untraced failure was a registrar's silence of 6 s in `a-replay-gets-other-answers-from-the-file-system`. It did not come back in eight runs at a load of up to 160.
 

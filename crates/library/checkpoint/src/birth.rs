@@ -83,6 +83,10 @@ pub fn streams_variable(streams: [BorrowedFd; 3]) -> (&'static str, String) {
     (STREAMS_VARIABLE, numbers.map(|(device, inode)| format!("{device} {inode}")).join(" "))
 }
 
+pub fn allows_new_ids() -> bool {
+    ALLOWS_NEW_IDS.load(Ordering::Relaxed)
+}
+
 pub fn has_launcher() -> bool {
     HAS_LAUNCHER.load(Ordering::Relaxed)
 }
@@ -142,7 +146,7 @@ pub fn needs(relatives: &[u32]) -> Needs {
     known.retain(|pid, _| relatives.contains(pid));
     let theirs = relatives.iter().map(|&pid| known.entry(pid).or_insert_with(here).0);
     let cpu = Cpu(theirs.fold(cpu().0, |all, one| all | one));
-    let same_ids = !relatives.is_empty() || !ALLOWS_NEW_IDS.load(Ordering::Relaxed);
+    let same_ids = !relatives.is_empty() || !allows_new_ids();
     let system_v = system_v::declare_use(same_ids);
     Needs { cpu, same_ids: same_ids || system_v != SystemVUse::None, system_v }
 }

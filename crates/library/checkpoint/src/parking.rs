@@ -18,7 +18,7 @@ use crate::signals::{self, Action, Pending, Taken};
 use crate::thread::{self, Rseq, Stopped, Thread};
 use crate::usage::{self, Account, Spent};
 use crate::vectors::{self, Area, Layout};
-use crate::{birth, clock, context, procfs, stacks, tracer};
+use crate::{birth, clock, context, procfs, stacks, steady_ids, tracer};
 
 /// glibc's own signal for `setuid`. No program can block, await or catch it through the C library,
 /// so it reaches the threads that block "every" signal too.
@@ -93,6 +93,7 @@ pub struct Parking(());
 
 impl Parking {
     pub fn stop_all(vdso: Span) -> Result<Parking, Failure> {
+        let _starts = steady_ids::Hold::begin(PATIENCE)?;
         let parking = Parking::begin(vdso)?;
         parking.stop_others(0).map(|()| parking)
     }

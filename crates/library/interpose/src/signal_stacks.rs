@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
+use causeway_checkpoint::with_steady_id;
 use libc::{pthread_attr_t, pthread_key_t, pthread_t, stack_t};
 
 use crate::next::{self, Routine};
@@ -131,7 +132,7 @@ fn launch(
 ) -> c_int {
     start_unique(|trial| {
         let start = Box::<Start>::into_raw(Box::new((routine, argument, trial)));
-        let result = create(begin, start.cast());
+        let result = with_steady_id(|| create(begin, start.cast()));
         if result != 0 {
             // SAFETY: no thread has taken it.
             drop(unsafe { Box::from_raw(start) });
@@ -149,7 +150,7 @@ unsafe extern "C-unwind" fn begin(start: *mut c_void) -> *mut c_void {
         }
         equip();
         causeway_checkpoint::start_thread_at_zero();
-        causeway_cores::bind_new_thread(routine as *const c_void);
+        with_steady_id(|| causeway_cores::bind_new_thread(routine as *const c_void));
         routine(argument)
     }
 }

@@ -68,6 +68,11 @@ async fn threads_keep_their_registers_and_locks() {
 }
 
 #[tokio::test]
+async fn threads_that_start_others_move() {
+    survives_moves("starts.c").await;
+}
+
+#[tokio::test]
 async fn a_node_without_namespaces_takes_no_rank_and_lets_none_leave_home() {
     let mut subject = Subject::running("threads.c", &[]);
     subject.forbid_namespaces();

@@ -26,14 +26,12 @@ __attribute__((target("avx512f"))) static void *count_in_zmm(void *unused) {
 
 static void *nothing(void *unused) { return malloc(100); }
 
-/* Stops find this one holding the allocator's lock, or halfway through starting a thread.
-   That holds a recursive lock of the loader's, which only a thread that keeps its id can release. */
+/* Stops find this one holding the allocator's lock, or halfway through starting a thread. */
 static void *churn(void *unused) {
     for (pthread_barrier_wait(&started); !stopping;) {
         pthread_t thread;
         void *memory;
-        if (keeps_ids()) CHECK(pthread_create(&thread, NULL, nothing, NULL) == 0 && pthread_join(thread, &memory) == 0);
-        else memory = nothing(NULL);
+        CHECK(pthread_create(&thread, NULL, nothing, NULL) == 0 && pthread_join(thread, &memory) == 0);
         free(realloc(memory, 1 << 20));
     }
     return NULL;
@@ -97,10 +95,6 @@ int main(void) {
     pthread_barrier_init(&started, NULL, count + 1);
     for (int at = 0; at < count; at++) CHECK(pthread_create(&threads[at], NULL, work[at], NULL) == 0);
     pthread_barrier_wait(&started);
-    if (!keeps_ids()) {
-#pragma omp parallel num_threads(3)
-        sched_yield();
-    }
 
     for (say("ready"); running();) {
         long sum = 0;
