@@ -13,12 +13,13 @@ def write_frame(number):
     time.sleep(0.2)
     with open(f"frame.{first_rank}.{number}", "w") as file:
         file.write("frame\n")
+    return number if sys.argv[1] == "numbers" else None
 
 
 world = MPI.COMM_WORLD
 first_rank, pool = world.rank, ThreadPool(1)
 frames = pool.imap(write_frame, range(20))
-if sys.argv[1] == "read":
+if sys.argv[1] != "unread":
     next(frames)
 step, size = 0, 2
 while size == 2:
