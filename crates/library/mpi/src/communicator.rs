@@ -211,7 +211,7 @@ impl Communicator {
 
     /// The same members and topology under a new context. It is collective, but sends nothing.
     pub fn duplicate(&self) -> Result<Arc<Self>> {
-        self.check_whole()?;
+        self.check_collective()?;
         let mut twin = self.child(self.derive_context(&()), self.local.clone());
         twin.remote = self.remote.clone();
         twin.topology = self.topology.clone();
@@ -285,8 +285,15 @@ impl Communicator {
     }
 
     #[inline]
-    pub(crate) fn take_owed_failure(&self) -> Result<()> {
-        if !self.owes_failure.load(Ordering::Relaxed) {
+    pub(crate) fn owes_failure(&self) -> bool {
+        self.owes_failure.load(Ordering::Relaxed)
+    }
+
+    /// Goes before each of the program's collective calls, also one that sends nothing. It takes the failure that is owed.
+    #[inline]
+    pub(crate) fn check_collective(&self) -> Result<()> {
+        self.check_whole()?;
+        if !self.owes_failure() {
             return Ok(());
         }
         self.owes_failure.store(false, Ordering::Relaxed);

@@ -87,7 +87,7 @@ fn check_subset(parent: &Communicator, group: &Group) -> Result<()> {
 /// For a call of all the parent's members, in which each knows its own group.
 fn subset(parent: &Communicator, group: Group, topology: Option<Topology>) -> Made {
     parent.check_intra()?;
-    parent.check_whole()?;
+    parent.check_collective()?;
     let context = parent.derive_context(&());
     if !group.contains(parent.member()) {
         return Ok(None);

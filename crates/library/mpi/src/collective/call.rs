@@ -91,8 +91,7 @@ impl Call {
     /// Refuses a call before it counts among the communicator's.
     #[inline]
     pub(super) fn check(&self, communicator: &Communicator) -> Result<()> {
-        communicator.check_whole()?;
-        communicator.take_owed_failure()?;
+        communicator.check_collective()?;
         let in_place =
             matches!(self, Call::Allgather { input: None, .. } | Call::Reduce { input: None, .. });
         ensure!(

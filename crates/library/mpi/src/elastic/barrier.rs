@@ -98,6 +98,7 @@ pub(super) fn poll(
         let is_coming = is_resizing || until.is_some_and(|until| now() < until);
         let (offer, wish) = match offer {
             Some(offer) if !library.unlocked(|| suits(offer.site)) => (None, Wish::GoOn),
+            Some(offer) if library.parts().0.puts_off(&offer) => (None, Wish::GoOn),
             _ if stays && is_coming => (offer, Wish::Stay),
             _ => (offer, Wish::None),
         };
@@ -182,9 +183,12 @@ fn vote(
 pub(super) fn gather(mut library: Library, offer: &Offer) -> Result<bool> {
     let attempt = offer.attempt;
     let Change::Leave(leavers) = &offer.change else { return await_decision(library, attempt) };
+    let world = library.parts().0.world.clone();
+    // No keeper gets past the next call before every leaver has got past this one.
+    let is_leaver = leavers.contains(&world.member());
+    let _paused = is_leaver.then(|| file::pause_shared_transfers(&mut library));
     // The leave would fail an open call here that has succeeded elsewhere. All ranks are in this barrier
     // and drive it on, so it ends if all have started it. Any other could not end, and fails after the leave.
-    let world = library.parts().0.world.clone();
     // Only a death fails this, and that may part a call's outcome in any case.
     let started = collective::started_by_all(&mut library, &world, leavers).unwrap_or_default();
     library.wait_on_membership(|_, engine| {
@@ -223,11 +227,16 @@ fn enter_next_world(mut library: Library) -> Result<bool> {
             return Ok(true);
         }
         let members = members_of(&map, FIRST_WORLD);
+        let old = &membership.world;
+        let owes_failure = old.owes_failure() && members.iter().all(|it| old.contains(it));
         membership.survivors.clear();
         if let Some(census) = membership.census.take() {
             engine.requests.abandon(census.request);
         }
         membership.set_world(make_world(FIRST_WORLD, member, members, map, properties).open()?);
+        if owes_failure {
+            membership.world.fail_next_collective();
+        }
         membership.barriers = 0;
         if let Some(joiner) = membership.world.dead_member() {
             engine.fail_wildcard_receives(joiner);

@@ -53,6 +53,8 @@ pub(crate) struct Membership {
     pub names: names::Server,
     /// The last request for whose next try this rank has held the world.
     held_for: Option<u64>,
+    /// Whether this rank has put a join off since the world last came to owe a failure.
+    has_put_off_join: bool,
     world_id: WorldId,
     /// In the newest epoch. Ranks of spawned worlds follow it too, as their parents may leave.
     first_world_size: usize,
@@ -156,6 +158,7 @@ impl Membership {
             world,
             names: names::Server::default(),
             held_for: None,
+            has_put_off_join: false,
             world_id,
             first_world_size: endpoint.map().map_or(0, |map| map.world(FIRST_WORLD).count()),
             elastic: welcome.settings.elastic && world_id == FIRST_WORLD,
@@ -279,9 +282,18 @@ impl Membership {
         self.agreed = outcome;
         if outcome == DROPPED_IN_DOUBT {
             self.world.fail_next_collective();
+            self.has_put_off_join = false;
         }
         self.note_voting(engine, false);
         offer.filter(|offer| offer.attempt == outcome)
+    }
+
+    /// Joiners cannot owe the world's failure, so the survivors get a step in which to take it. They get no more, since
+    /// a program may make no collective call but its barriers.
+    fn puts_off(&mut self, offer: &Offer) -> bool {
+        matches!(offer.change, Change::Join(_))
+            && self.world.owes_failure()
+            && !std::mem::replace(&mut self.has_put_off_join, true)
     }
 
     pub fn describe(&self) -> Option<String> {

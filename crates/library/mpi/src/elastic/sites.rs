@@ -241,13 +241,17 @@ impl Sites {
                     self.keeping.clear();
                     return Dead::in_doubt(is_told);
                 }
-                Err(objection) => is_told && objection == Objection::Headless,
+                Err(Objection::Headless) if is_told => {
+                    self.keeping.clear();
+                    return Dead::DropInDoubt;
+                }
+                Err(_) => false,
             },
         };
         // A program that recovers in a loop of its own would never reach the next step.
         if begins_step || is_for_recovery && barriers.is_none() || self.keeping.contains(&site) {
             self.keeping.clear();
-            return Dead::Drop;
+            return if begins_step { Dead::Drop } else { Dead::DropInDoubt };
         }
         if is_told && !(barriers.is_some() && self.is_at_first()) {
             self.keeping.push(site);
@@ -504,6 +508,13 @@ mod tests {
             assert_eq!(drops(count, &[20, 20]), [false, true], "they try its second half again");
         }
         assert_eq!(drops(None, &[30]), [true], "they have a barrier for the purpose");
+    }
+
+    #[test]
+    fn a_barrier_that_is_first_reached_after_an_error_may_lie_inside_a_step() {
+        let mut sites = after(&[10, ASK, 10, ASK, 20, ASK, 20]);
+        sites.visit(stack(30), false, true);
+        assert_eq!(sites.judge_dead(None, false, true), Dead::DropInDoubt);
     }
 
     #[test]

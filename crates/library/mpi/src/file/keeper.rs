@@ -1,6 +1,6 @@
 //! The rank that keeps a file's shared pointer and atomic mode's lock, and how they pass on when it leaves.
 
-use std::sync::MutexGuard;
+use std::sync::{MutexGuard, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use causeway_wire::MemberId;
 
@@ -12,6 +12,15 @@ use crate::window::{Action, LOCK_EXCLUSIVE, Place};
 use crate::{Buffer, Class, Datatype, Error, Result, collective};
 
 const SHARED_BYTES: usize = 2 * size_of::<u64>();
+
+/// Each transfer at a shared pointer reads this, from before it moves the pointer until its bytes are in the file.
+static SHARED_TRANSFERS: RwLock<()> = RwLock::new(());
+
+/// Waits for the transfers at shared pointers that this rank's threads have begun, and holds new ones. A leave in the
+/// middle of one would leave a hole. They may need any keeper's lock, so all leavers do this before one hands over.
+pub(crate) fn pause_shared_transfers(library: &mut Library) -> RwLockWriteGuard<'static, ()> {
+    library.unlocked(|| SHARED_TRANSFERS.write().unwrap_or_else(PoisonError::into_inner))
+}
 
 /// A leaving keeper's hold on its own lock, which keeps its heir's copy of the pointer true.
 struct Hold<'a> {
@@ -48,6 +57,12 @@ impl File {
             members.iter().position(|&it| communicator::has_outlasted(it, members[keeper]))
         };
         std::iter::successors(Some(0), heir).last().unwrap_or(0) as i32
+    }
+
+    /// This rank does not leave while the guard lasts. So the wait for other ranks' views comes before it.
+    pub(super) fn begin_shared_transfer(&self) -> Result<RwLockReadGuard<'static, ()>> {
+        self.await_view()?;
+        Ok(SHARED_TRANSFERS.read().unwrap_or_else(PoisonError::into_inner))
     }
 
     /// Runs `access` under the keeper's lock, with the keeper's rank.

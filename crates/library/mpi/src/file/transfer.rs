@@ -42,6 +42,8 @@ impl File {
             true => causeway_endpoint::file_turns::note_turn(),
             false => causeway_endpoint::file_turns::note_call(),
         }
+        let is_shared = matches!(position, Position::Shared);
+        let _stays = is_shared.then(|| self.begin_shared_transfer()).transpose()?;
         let view = self.view();
         let converts = view.representation == Representation::External32;
         let stored = match direction {
