@@ -65,6 +65,10 @@ impl Metadata {
         })
     }
 
+    pub fn is_newer_than_process(&self) -> bool {
+        !crate::birth::is_after(self.modified.tv_sec, self.modified.tv_nsec)
+    }
+
     /// Makes such a file, and opens it with `flags`. One that was made with `O_TMPFILE` may yet be given a name.
     pub fn rebuild(
         &self,

@@ -424,17 +424,23 @@ impl Descriptors {
         is_rollback: bool,
     ) -> Result<OwnedFd, Failure> {
         let Recipe::Named { path, is_unique, spare, .. } = saved.recipe else { return found };
+        let may_be_copy = handoff.is_replaced(saved.lasting_inode);
         let will_do = |file: &OwnedFd| {
             let Some(((_, inode), kind)) = birth::identify(file.as_fd()) else { return false };
             lasting_inode(file.as_raw_fd(), inode) as u32 == saved.lasting_inode as u32
                 || is_rollback && saved.is_directory && kind == FileType::Directory
-                || is_unique && handoff.is_replaced(saved.lasting_inode)
-                || !is_unique
-                    && match spare {
-                        Some((_, content)) => has_content(file.as_fd(), self.stored(content)),
-                        // The agents have compared them.
-                        None => !is_served(file.as_raw_fd()),
+                || handoff.lists_as_replaced(saved.lasting_inode)
+                || match spare {
+                    // Another rank may have written on after the spare was read.
+                    Some((metadata, _)) if may_be_copy && metadata.is_newer_than_process() => true,
+                    Some((_, content)) => {
+                        (may_be_copy || !is_unique)
+                            && has_content(file.as_fd(), self.stored(content))
                     }
+                    None if is_unique => may_be_copy,
+                    // The agents have compared them.
+                    None => !is_served(file.as_raw_fd()),
+                }
         };
         // A file that could be written may be an output that the user has moved, and no spare would take
         // its writes there. It passes for an input only if it was replaced, as by an editor.

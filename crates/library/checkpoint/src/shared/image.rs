@@ -405,11 +405,15 @@ pub fn parse_maps_line(line: &[u8]) -> Option<(Span, &[u8], usize, &[u8])> {
 }
 
 impl Handoff {
-    /// Whether a rollback has given the name of this file to a copy. [`ROLLBACK_VARIABLE`] has the low half
+    /// Whether a rollback may have given the name of this file to a copy. [`ROLLBACK_VARIABLE`] has the low half
     /// of each such inode's number, between commas, or a star if they are too many.
     pub fn is_replaced(&self, inode: u64) -> bool {
+        self.rollback.bytes() == b"*" || self.lists_as_replaced(inode)
+    }
+
+    pub fn lists_as_replaced(&self, inode: u64) -> bool {
         let low_half = Text::<16>::format(format_args!("{:x}", inode as u32));
         let mut listed = self.rollback.bytes().split(|&byte| byte == b',');
-        listed.any(|word| word == b"*" || word == low_half.bytes())
+        listed.any(|word| word == low_half.bytes())
     }
 }
