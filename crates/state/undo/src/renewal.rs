@@ -143,6 +143,7 @@ fn refusal(name: &Path, why: &str) -> io::Error {
 }
 
 const OTHER_OWNER: &str = "the copy would have another owner or group";
+const OTHER_NAMES: &str = "has other names that cannot be found";
 
 /// What would stop a rollback whichever node were lost.
 pub fn foresee(
@@ -151,11 +152,16 @@ pub fn foresee(
     (store, stores): (&Store, &Stores),
 ) -> io::Result<()> {
     let maker = maker(store)?;
-    let is_stuck = |it: &Candidate| it.is_archived && it.has_new_bytes && !it.can_be_owned(maker);
-    candidates(past, present, stores)?
-        .into_iter()
-        .find(is_stuck)
-        .map_or(Ok(()), |it| Err(refusal(it.name, OTHER_OWNER)))
+    let needs_copy = |it: &&Candidate| it.is_archived && it.has_new_bytes;
+    for file in candidates(past, present, stores)?.iter().filter(needs_copy) {
+        if !file.can_be_owned(maker) {
+            return Err(refusal(file.name, OTHER_OWNER));
+        } else if file.find_names(past, &[])?.is_none() {
+            let remedy = "replace the links that it has got since the snapshot by copies";
+            return Err(refusal(file.name, &format!("{OTHER_NAMES}; {remedy}")));
+        }
+    }
+    Ok(())
 }
 
 /// Changes nothing. `roots` are the job's directories.
@@ -181,7 +187,7 @@ pub fn choose(
         }
         let is_fixed = |name: &PathBuf| file.found.is_fixed_in(disk::parent(name));
         match file.find_names(past, roots)? {
-            None if is_required => Err(refusal(file.name, "has other names that cannot be found")),
+            None if is_required => Err(refusal(file.name, OTHER_NAMES)),
             Some(names) if is_required || !names.iter().any(is_fixed) => {
                 Ok(Some(Renewal { id, name, names, is_required }))
             }
