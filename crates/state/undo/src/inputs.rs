@@ -60,6 +60,8 @@ pub fn changed(
         changed.extend(own_names::disturbed(since).cloned());
         if which == Changes::All {
             changed.extend(own_names::closed(since)?);
+        } else {
+            changed.extend(replay::taken_unfinished(since)?);
         }
     }
     changed.retain(|name| !feeds.iter().any(|feed| name.starts_with(feed)));

@@ -133,6 +133,11 @@ impl Page {
         self.files.contains_key(&FileKey::of(file))
     }
 
+    /// The last that this writer knows.
+    pub fn name_of(&self, file: &Found) -> Option<PathBuf> {
+        self.files.get(&FileKey::of(file)).map(|touched| touched.name.clone())
+    }
+
     /// There is none before the first rollback.
     pub fn parking(&self) -> Option<Parking> {
         (self.interval.timeline.0 > 0).then(|| Parking::of(&self.interval.store()))

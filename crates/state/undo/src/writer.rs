@@ -3,8 +3,10 @@
 mod shelf;
 
 use std::collections::HashMap;
+use std::ffi::OsStr;
 use std::io::{self, Read};
 use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use causeway_access::Question;
@@ -458,7 +460,9 @@ impl Writer {
     fn before_edit(&mut self, caller: Caller, file: &Found, edit: Edit) -> Result<(), Refusal> {
         let is_about_attributes = matches!(edit, Edit::Attributes | Edit::Times);
         // A file without a name is in its rank's image.
-        if file.stat.stx_nlink == 0 || is_about_attributes && !may_alter(file) {
+        if file.stat.stx_nlink == 0 && !is_about_attributes {
+            return self.before_nameless_write(file);
+        } else if file.stat.stx_nlink == 0 || is_about_attributes && !may_alter(file) {
             return Ok(());
         }
         let name = || file.name().map_err(irreversible(&file.path));
@@ -499,6 +503,17 @@ impl Writer {
             .map_err(|(name, error)| self.quota.refusal(&name, error))
     }
 
+    /// An archiver may have taken a replay's half-written file for the lost course's finished one.
+    fn before_nameless_write(&mut self, file: &Found) -> Result<(), Refusal> {
+        if self.timeline.0 == 0 || !self.notes_answers()? {
+            return Ok(());
+        }
+        let known = self.pages().find_map(|page| page.name_of(file));
+        let Some(name) = known.or_else(|| last_name(file)) else { return Ok(()) };
+        let mut noters = self.shelves.iter_mut().filter_map(Shelf::noter);
+        noters.try_for_each(|it| it.note_nameless_write(&name)).map_err(irreversible(&name))
+    }
+
     /// The job's writes come before its snapshots: without a journal this one would have fitted.
     fn make_room(&mut self, file: &Found, edit: Edit) -> Result<(), Refusal> {
         let gauge = self.gauges.entry(file.device()).or_default();
@@ -529,6 +544,12 @@ impl Writer {
             name.display()
         )))
     }
+}
+
+/// For a file that has been removed.
+fn last_name(file: &Found) -> Option<PathBuf> {
+    let shown = file.name().ok()?;
+    Some(OsStr::from_bytes(shown.as_os_str().as_bytes().strip_suffix(b" (deleted)")?).into())
 }
 
 fn nearest_directory(name: &Path) -> Option<Found> {

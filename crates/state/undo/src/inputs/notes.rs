@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 
 use super::hold::Hold;
 use super::looks::{self, Seen, nanoseconds};
+use super::replay;
 use crate::disk::{in_parallel, tolerate};
 use crate::identity::{Volumes, own_kernel};
 use crate::interval::Interval;
@@ -245,6 +246,12 @@ impl Noter {
         let Ok(found) = looks::look(name) else { return false };
         let now = found.map_or(Answer::Absent, |found| self.answer(&found, name));
         !question.is_same(&then, &now) && !self.hold.is_own(name, &now) && self.hold.lasts()
+    }
+
+    /// For a write to a file that has lost this name. Only the ledgers tell who has taken it.
+    pub fn note_nameless_write(&mut self, name: &Path) -> io::Result<()> {
+        let replay = self.hold.replay_with(name);
+        replay.map_or(Ok(()), |replay| replay::mark_nameless_write(&replay, name))
     }
 
     /// For a large file whose time of change is about to stop showing another process's writes.

@@ -14,7 +14,7 @@ use super::progress::{self, Goals, Sources};
 use super::{ModeChange, Noter, Notes, Seen, hold, looks, own_names};
 use crate::account::Makers;
 use crate::disk::{in_parallel, tolerate};
-use crate::identity::{FileId, own_kernel};
+use crate::identity::{FileId, hash, own_kernel};
 use crate::interval::Interval;
 use crate::link_record;
 use crate::places::may_differ_between_nodes;
@@ -67,6 +67,41 @@ impl Course {
         self.has_asked_about(name)
             || name.parent().is_some_and(|parent| self.listed.contains(&NameId::of(parent)))
     }
+}
+
+/// How the marks begin, in a replay's interval, of the names whose files it has written after their removal.
+const NAMELESS_PREFIX: &str = "nameless-";
+
+pub(super) fn mark_nameless_write(replay: &Interval, name: &Path) -> io::Result<()> {
+    let hash = hash(name.as_os_str().as_encoded_bytes());
+    let mark = replay.directory.join(format!("{NAMELESS_PREFIX}{hash:x}"));
+    if mark.symlink_metadata().is_ok() {
+        return Ok(());
+    }
+    tolerate(io::ErrorKind::AlreadyExists, link_record::write(&mark, &(), name))
+}
+
+/// The names that another process has taken from a file before the replay had written all that the lost course did.
+/// The rest has gone nowhere, and counts for no progress.
+pub(super) fn taken_unfinished(since: &Rollback) -> io::Result<Vec<PathBuf>> {
+    let mut names = Vec::new();
+    let Some(replay) = since.store.intervals()?.0.into_iter().rfind(is_replay) else {
+        return Ok(names);
+    };
+    for entry in replay.directory.read_dir()? {
+        let entry = entry?;
+        if entry.file_name().as_encoded_bytes().starts_with(NAMELESS_PREFIX.as_bytes()) {
+            let ((), name) = link_record::read(&entry.path())?;
+            let is_taken = since.past.is_left_filled(&name)
+                && (looks::look(&name)?.is_none() || since.is_replaced(&name));
+            names.extend((is_taken && !since.past.is_half_undone).then_some(name));
+        }
+    }
+    if !names.is_empty() {
+        let left = Course::left(since.store)?;
+        names.retain(|name| left.contains_key(name));
+    }
+    Ok(names)
 }
 
 pub fn is_replay(interval: &Interval) -> bool {
