@@ -11,7 +11,7 @@ A model read the manual of 953f10fe and found 18 exceptions that allow a wrong r
 | 4 | Directories' times and inode numbers | | [The inode number](bugs/rollback-leaves-directory-times-inode-numbers-and-link-owners.md) | A directory's time is no input (`Answer::Directory`), and a large, foreign or changed one keeps its later time |
 | 5 | A node's own files are no inputs | [Data in `/usr`](bugs/a-replay-reads-a-changed-system-file-of-its-node.md) | | Programs, libraries, locales, time zones and `/etc` (`RUNTIME`, `MACHINES`) |
 | 6 | `--feed` shows changes sooner, and lets another writer's bytes be undone | | | Asked for by name. The bytes are set aside. By the manual |
-| 7 | A replay repeats what was sent | [Other traffic on the ports of name services and the log](bugs/a-replay-repeats-whatever-goes-to-a-name-services-port.md) | | `--may-repeat` asks for it. A connection to the node's name server passes whatever it carries, and so does one to LDAP or the port mapper by a process with the C library's module for that |
+| 7 | A replay repeats what was sent | [Other traffic on the ports of name services and the log](bugs/a-replay-repeats-whatever-goes-to-a-name-services-port.md) | | `--may-repeat` asks for it. A connection to LDAP or the port mapper passes whatever it carries, if the process has a module of the C library's that makes such connections |
 | 8 | A replaced console's late call; root's cached bytes on NFS | | | [Both are left](undone-bytes.md#the-manuals-limits). So are the later lines of an open writer on another NFS client, which go to a replaced file. By the manual |
 | 9 | The journal shows, and watched ranks lose `io_uring` | [libaio](bugs/a-snapshot-takes-asynchronous-io-from-a-home-rank.md) | [`nftw`](bugs/nftw-finds-a-detached-jobs-hidden-directory.md), [`inotify`](bugs/a-home-rank-lists-the-marker-of-a-node-that-shares-its-file-server.md), [`io_uring`](bugs/a-snapshot-takes-io-uring-from-a-home-rank.md) | |
 | 10 | A lost `run` takes its held lines; shelves go early | [The lines](bugs/a-lost-run-drops-lines-from-before-the-snapshot.md), and [the shelves](bugs/a-second-shelved-job-takes-the-first-ones-shelf.md) | | |

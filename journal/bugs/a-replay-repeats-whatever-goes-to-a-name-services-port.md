@@ -10,4 +10,4 @@
 - Fix: a datagram passes only if it begins as a DNS query or a log line does. A connection passes only to port 53 of a server in `resolv.conf`, or to the ports of LDAP or NIS from a process that has loaded the C library's
   module for that service. All else is an effect outside the job.
 - Cost: the keeper reads 12 bytes of such a datagram. A system log over TCP, and a resolver's connection to a server of its own choice, now need `--may-repeat`.
-- Left: a connection is judged before it carries anything. So a DNS update over TCP to the node's own name server still passes, and so does an LDAP change by a process that has `libnss_ldap` loaded. No real LDAP or NIS server was tried.
+- Left: a connection is judged before it carries anything. [A later fix](a-replay-repeats-a-change-that-it-sent-to-a-name-server.md) covers DNS and most of LDAP. No real LDAP or NIS server was tried.

@@ -8,7 +8,7 @@ use std::path::Path;
 use super::payload::Payload;
 use crate::thread::Thread;
 
-const DNS: u16 = 53;
+pub const DNS: u16 = 53;
 const PORT_MAPPER: u16 = 111;
 const LDAP: u16 = 389;
 /// Only for datagrams. A connection to this port is `rsh`.
@@ -30,27 +30,40 @@ const LOOKUP_PLACES: [&str; 9] = [
     "/var/lib/sss",
 ];
 
-/// That of DNS, which also holds a log line's priority.
-const HEADER_BYTES: u64 = 12;
+/// It holds several queries for the longest names.
+const READ_BYTES_MAX: u64 = 2048;
 
 pub fn is_lookup_place(socket: &Path) -> bool {
     LOOKUP_PLACES.iter().any(|place| socket.starts_with(place))
 }
 
-pub fn is_lookup_datagram(to: SocketAddr, payload: impl FnOnce() -> Option<Payload>) -> bool {
-    let has_form = match to.port() {
-        DNS | MULTICAST_DNS | LLMNR => is_query,
+pub fn is_lookup_message(to: SocketAddr, payload: impl FnOnce() -> Option<Payload>) -> bool {
+    let has_form: fn(&[u8]) -> bool = match to.port() {
+        DNS => |bytes| is_query(bytes) || are_framed_queries(bytes),
+        MULTICAST_DNS | LLMNR => is_query,
         SYSLOG => is_log_line,
         _ => return false,
     };
-    let mut header = Vec::new();
-    payload().is_some_and(|it| it.take(HEADER_BYTES).read_to_end(&mut header).is_ok())
-        && has_form(&header)
+    let mut bytes = Vec::new();
+    payload().is_some_and(|it| it.take(READ_BYTES_MAX + 1).read_to_end(&mut bytes).is_ok())
+        && has_form(&bytes)
+}
+
+/// On a stream each follows its length. The C library sends two at once.
+fn are_framed_queries(mut bytes: &[u8]) -> bool {
+    let is_whole = bytes.len() as u64 <= READ_BYTES_MAX;
+    while let Some((length, rest)) = bytes.split_first_chunk()
+        && let Some((query, rest)) = rest.split_at_checked(u16::from_be_bytes(*length).into())
+        && is_query(query)
+    {
+        bytes = rest;
+    }
+    is_whole && bytes.is_empty()
 }
 
 /// A standard query, with one question and no answer. An update has another operation code.
 fn is_query(header: &[u8]) -> bool {
-    matches!(header, [_, _, 0..8, _, 0, 1, 0, 0, 0, 0, 0, _])
+    matches!(header, [_, _, 0..8, _, 0, 1, 0, 0, 0, 0, 0, _, ..])
 }
 
 /// It begins with a priority, such as `<13>`.
@@ -69,9 +82,16 @@ pub fn is_lookup_connection(thread: Thread, to: SocketAddr) -> bool {
     match to.port() {
         DNS => name_servers(&read("root/etc/resolv.conf")).contains(&to.ip()),
         PORT_MAPPER => read("maps").contains("/libnss_nis"),
-        LDAP | LDAP_OVER_TLS => read("maps").contains("/libnss_ldap"),
+        LDAP | LDAP_OVER_TLS => ldap_module(&read("maps"))
+            .is_some_and(|module| read(&format!("root{module}")).contains("libldap")),
         _ => false,
     }
+}
+
+/// Only one that is linked with `libldap` connects to a server. Today's asks `nslcd`, through a local socket.
+fn ldap_module(maps: &str) -> Option<&str> {
+    let line = maps.lines().find(|line| line.contains("/libnss_ldap"))?;
+    Some(&line[line.find('/')?..])
 }
 
 fn name_servers(settings: &str) -> Vec<IpAddr> {

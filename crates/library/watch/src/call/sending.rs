@@ -1,4 +1,5 @@
 //! Where a call sends datagrams. A stream, and a socket with a name on this node, count when they are connected.
+//! A stream to a name server may have passed then, so its sends are judged like datagrams.
 
 use std::ffi::c_long;
 use std::mem::offset_of;
@@ -9,7 +10,7 @@ use rustix::net::sockopt::socket_type;
 use rustix::net::{SocketType, getpeername};
 
 use super::contact::{Peer, borrow_socket, read_address};
-use super::lookups::is_lookup_datagram;
+use super::lookups::{DNS, is_lookup_message};
 use super::payload::Payload;
 use crate::filter::{CONNECTIONS, SENDS};
 use crate::thread::{Thread, Unread};
@@ -40,7 +41,7 @@ pub fn peer(
 
 pub fn is_lookup(peer: &Peer, payload: impl FnOnce() -> Option<Payload>) -> bool {
     let Peer::Host(to) = peer else { return false };
-    is_lookup_datagram(*to, payload)
+    is_lookup_message(*to, payload)
 }
 
 /// For the messages of `sendmmsg`, or the one of `sendmsg`. The kernel stops at the first that fails.
@@ -70,9 +71,7 @@ pub fn peers(thread: Thread, socket: u64, messages: u64, count: u32) -> Result<V
 
 pub fn connected_peer(thread: Thread, socket: u64) -> Result<Option<Peer>, Unread> {
     let Some(socket) = borrow_socket(thread, socket)? else { return Ok(None) };
-    if socket_type(&socket).is_ok_and(|kind| kind == SocketType::STREAM) {
-        return Ok(None);
-    }
-    let address = getpeername(&socket).ok().flatten();
-    Ok(address.and_then(|it| SocketAddr::try_from(it).ok()).map(Peer::host))
+    let is_stream = socket_type(&socket).is_ok_and(|kind| kind == SocketType::STREAM);
+    let address = getpeername(&socket).ok().flatten().and_then(|it| SocketAddr::try_from(it).ok());
+    Ok(address.filter(|it| !is_stream || it.port() == DNS).map(Peer::host))
 }
