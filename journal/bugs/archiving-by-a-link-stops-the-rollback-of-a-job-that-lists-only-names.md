@@ -14,3 +14,7 @@
 |---|---|
 | Give the replay the old kind, as it gets the old order | A rollback stores orders only for directories that the job has changed, and they last until the job ends. An old kind would have to end with the replay, and `lstat` and `O_NOFOLLOW` would contradict it |
 | Count a link to a file as a file | That brings back the silently wrong count of `find -type f` |
+| Give the replay no kind, so that a program which wants one must call `lstat`, and is stopped then | A program that compares `d_type` with `DT_REG` and has no other way would silently skip the file |
+| Store the old kind apart from the orders, and remove it when the replay ends | A cloud's leased listing would keep it for longer, and an NFS client that misses the record would give the new kind. Either is a silent error, in place of a stop that keeps the job |
+
+A plain `mv` out of a listed directory stops the rollback too, by the same rule. `--feed` with the directory lifts both.
