@@ -12,8 +12,8 @@
 ## The fix
 
 A writer leaves a mark in the replay's interval when it writes to a removed file whose name the lost course has used. It is a departure if the ledgers show that the job has not taken that name itself, and the name is short of
-its goal. The job is then kept, or fails if it has ended, with the file's name. `resume --feed FILE` writes the file anew.
+its goal. The job is then kept, or fails if it has ended, with the file's name. `resume --feed FILE` writes the file anew, unless a snapshot has followed the removal. The lost course's bytes stay set aside.
 
 To judge by the goal alone was rejected. A file that is only moved is still written to its end, and one that is mapped, or shorter in the replay, never reaches its goal, so archiving either would have stopped a right job.
 
-Left: no write to a removed file shows if the archiver only copies it, if the replay ends it between the archiver's last read and the removal, if the stores go through a mapping, or if an NFS client hides the removed file.
+Left: [a file that is moved first](a-file-that-is-moved-and-compressed-while-its-replay-writes-it-stays-short.md). And no write to a removed file shows if the archiver only copies it, if the replay ends it between the archiver's last read and the removal, if the stores go through a mapping, or if an NFS client hides the removed file.
