@@ -9,3 +9,10 @@
 - Shows: a rollback gives a followed log's name to a copy, and ext4 later gives its inode number to the user's namelist. A rank opens that, the user replaces it with `sed -i`, and a second node is lost. The restored rank reads the new namelist, with status 0 and no word.
 - Cause: `Store::note_replaced` keeps a bare inode number until the job ends, with no disk, time of birth or snapshot. `choose` in crates/library/checkpoint/src/descriptors/saved.rs takes whatever has the name for such a number (read).
 - Repeats: 5 of 5 at 40c9f99f, and the control is right.
+
+## Still open
+
+Since [readers take a replaced file's copy](a-rollback-freezes-a-ranks-view-of-a-file-that-another-rank-writes.md), a home rank that only reads can meet this too (read, not tried).
+
+To compare the bytes for a listed number too would pass the script, but not cover a namelist that is newer than the process. It would also give a spare to a rank whose file another rank first wrote during the snapshot.
+A note should instead name the newest snapshot that can know its file, and count only in a rollback to that one or an earlier. Neither was built.
