@@ -294,6 +294,8 @@ impl Keeper {
             ToKeeper::Resume => self.stopped.iter_mut().for_each(Stopped::resume),
             ToKeeper::Kill => {
                 self.is_killed = true;
+                // A command would see its input end, and write what no undisturbed run has written by then.
+                Stopped::default().extend();
                 self.end_child(|child| child.kill().map(Some))?;
                 child::kill_descendants();
             }
