@@ -1,0 +1,11 @@
+# A replaced mapped input with a link elsewhere keeps a rank in its cloud
+
+- Status: open
+- Test: `tests/bugs/moves/a-replaced-mapped-input-with-another-link-keeps-a-rank-in-its-cloud`
+- Rank: 2 (model-labelled)
+- Group: backing
+- Found by: a tester (a model)
+- Promise: A job shrinks, and gets snapshots, after a user has replaced an input.
+- Shows: A cloud rank maps an input. The user moves it to an archive outside the job's directories, or replaces it while it has a hard link there. With 400 directories and a round trip of 60 ms, move after move is refused, and so are snapshots. The replacement has also spoilt the last snapshot.
+- Cause: `Search::finish` refuses the copy while home reports a link and the walk has not ended, and each try walks for only 2 s. It does so even if home has given the file's name, and that lies outside the job.
+- Repeats: 3 of 3 at 2a7cea20; the control is right. It is a regression of 0582fcde, and brings back part of [an earlier bug](a-replaced-mapped-input-keeps-a-rank-in-its-cloud-if-the-job-has-many-directories.md).
