@@ -52,6 +52,7 @@ A leaver with no record of its exit is now allowed as many such messages as it h
 | The simulator's three tries after a full disk | Was weaker | A resumed job inherits its origin's rollbacks, and they counted as tries. Only its own do now |
 | `deferred_datagrams_connect_a_node_only_to_its_row_and_column` | Was weaker | Its new urgent frames could have earned the eight connections that deferred ones must. It now counts before them too, and so is stricter |
 | `abandoning-a-cloud-drops-output-in-the-middle-of-a-ranks-stream` | As strict | Its new wait follows the last fault, and nothing takes a spliced line or a marker out of that pipe. It avoids only a true marker, for a rank that is told to finish before its replay has caught up |
+| `a-scripts-change-in-a-hosts-temporary-directory-goes-unseen`, as eefbf67c changed it | As strict | One row demanded a refused move home, which was a bug. Of its two successors, one still demands the stop of a rank that is away. The other fails on a refusal, a harmed file or old bytes. Only a written file still shows the stop after a refused move. Neither version has a symbolic link or a `resume`, where the fix did harm |
 
 ## Are these bugs?
 
