@@ -4,6 +4,6 @@
 - Test: `tests/bugs/moves/a-rollback-reads-on-in-a-staged-input-that-was-replaced`
 - Rank: 2 (model-labelled)
 - Group: single
-- Found by: a fixer (a model), as a guard for [a fix](replacing-a-finished-input-bars-its-reader-from-its-first-node.md)
+- Found by: a fixer (a model), as a guard for [a fix that was undone](replacing-a-finished-input-bars-its-reader-from-its-first-node.md)
 - Promise: A fault never gives a wrong answer.
 - Shows: Nothing, before or after that fix. It would show if a restore left a script's new file under the name of an input that the rank has open.

@@ -1,19 +1,24 @@
 # Replacing a finished input bars its reader from its first node
 
-- Status: fixed
+- Status: open
 - Test: `tests/bugs/moves/replacing-a-finished-input-bars-its-reader-from-its-first-node`
 - Rank: 2 (model-labelled)
 - Group: single
 - Found by: a tester (a model)
 - Promise: A job shrinks with no change to how it is used, and a staged input is free once the rank has closed it.
 - Shows: A moved rank reads and closes a file in `$TMPDIR`, and a script then overwrites it. If the job may use no other node at home, `shrink` is refused, and the loss of the cloud's nodes stops and keeps the job.
-- Cause: The rank's image still carries its old copy, and a restore failed if another process's file had the name.
+- Cause: The rank's image still carries its old copy, and a restore fails if another process's file has the name.
 - Repeats: 2 of 2 at 6177c290; the control is right.
 
-## The fix
+## A fix that was undone
 
-On the rank's first node, a restore leaves the script's file in place. It does so only for an input that the rank took from that directory, has neither open nor mapped, and that no rank has touched there.
-The agent lists the first node's directories in the rank's ledger for that.
+3c001b71 had a restore on the rank's first node leave the script's file in place. It did so only for an input with one name that the rank had taken from that directory, had neither open nor mapped, and that no rank had touched there.
+Doing so on any node would show a rank a stranger's file, and doing so for an open input would let the rank [read on in the new file](a-rollback-reads-on-in-a-staged-input-that-was-replaced.md).
 
-Doing so on any node would show a rank a stranger's file. Doing so for an open input would let the rank [read on in the new file](a-rollback-reads-on-in-a-staged-input-that-was-replaced.md), so that still stops and keeps the job.
-An input with several hard links is not covered either.
+It cured this bug, and relied on the first node's notes of the rank's looks to stop a replay. A tester found two silent wrong answers, where the restore's failure had been the only guard:
+
+- [A replay followed a link to its new target](a-replay-follows-a-staged-link-that-a-script-has-pointed-elsewhere.md), since no link on a path's way was noted.
+- [A plain `resume` replayed with the new file](resume-replays-with-the-replaced-staged-input-that-stopped-the-rollback.md), after the rollback had been refused for it.
+
+A refusal is better than those, so the fix was undone. So was its change to `a-scripts-change-in-a-hosts-temporary-directory-goes-unseen`, which again expects the refusal and must change with any fix.
+The next attempt should make the notes stop a `resume` first, or leave the script's file in place only in a move, which replays nothing.

@@ -304,8 +304,6 @@ impl Census {
             }
         }
         new.extend(self.withheld.iter().map(|path| record(Entry::Withheld, b"", path)));
-        let first_sites = origin.iter().flat_map(|origin| &origin.sites);
-        new.extend(first_sites.map(|it| record(Entry::FirstSite, it.1.bytes(), Path::new(""))));
         new.extend(origin.map(|origin| origin.record()));
         ledger.replace(new)
     }

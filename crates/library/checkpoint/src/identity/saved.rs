@@ -180,9 +180,7 @@ impl Identities {
         rules.cover_view()?;
         for ((path, _, kind), &shown) in files.identities().zip(self.temporary.iter()) {
             let path = PathText::from_bytes(path);
-            if !files.is_superseded(path.bytes())
-                && let Ok(copy) = causeway_watch::lstat_unwatched(path.as_c_str())
-            {
+            if let Ok(copy) = causeway_watch::lstat_unwatched(path.as_c_str()) {
                 copies.push(shown)?;
                 let birth = Place::named(path.as_c_str()).birth();
                 found.push(((copy.st_dev, copy.st_ino), kind.is_file(), shown, birth))?;

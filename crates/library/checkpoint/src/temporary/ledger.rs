@@ -77,8 +77,6 @@ pub enum Entry {
     PipeWritten,
     /// A file that an image has taken from a site: that, its seal, the attempt, one word for how, and its path.
     Seal,
-    /// From the agent: a site that the rank began with.
-    FirstSite,
 }
 
 impl Entry {

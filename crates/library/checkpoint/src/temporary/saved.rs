@@ -16,7 +16,6 @@ use super::version::{Identity, Stamp, is_older_than_process};
 use super::{attributes, placing, sparse};
 use crate::descriptors::{self, Descriptor};
 use crate::list::List;
-use crate::mappings;
 use crate::procfs::{self, DELETED};
 use crate::shared::sys::{Attempt, PAGE};
 use crate::shared::text::{Failure, PathText, failure};
@@ -30,10 +29,6 @@ struct Name {
     /// It follows, but in the image of a rank that it is shared with.
     is_anothers: bool,
     is_unplaced: Cell<bool>,
-    /// The process has it open or mapped.
-    is_open: bool,
-    /// A restore has left a script's newer file under this name.
-    is_superseded: Cell<bool>,
     /// These are parts of the byte store.
     path: Range<usize>,
     content: Range<usize>,
@@ -116,19 +111,7 @@ impl TemporaryFiles {
         this.add_listed(&Records::read()?)?;
         this.choose_inputs(working.bytes())?;
         this.find_hard_links()?;
-        this.find_open()?;
         Ok(this)
-    }
-
-    fn find_open(&mut self) -> Result<(), Failure> {
-        let mut open = List::new();
-        descriptors::list(&[])?.iter().try_for_each(|it| open.push(it.inode.1))?;
-        mappings::each(|region| open.push(region.inode.1))?;
-        open.sort_unstable();
-        // Some file systems give a mapping another device than its file.
-        let is_open = |name: &Name| open.binary_search(&name.status.st_ino).is_ok();
-        self.names.iter_mut().for_each(|name| name.is_open = is_open(name));
-        Ok(())
     }
 
     /// Adds what the keeper has seen, which covers programs that report nothing themselves.
@@ -233,8 +216,6 @@ impl TemporaryFiles {
                 is_carried: entry <= Entry::Written,
                 is_anothers: false,
                 is_unplaced: Cell::new(false),
-                is_open: false,
-                is_superseded: Cell::new(false),
                 site: None,
                 source: None,
                 path,
@@ -322,11 +303,6 @@ impl TemporaryFiles {
     pub fn outputs(&self) -> impl Iterator<Item = (u64, u64)> {
         let outputs = self.names.iter().filter(|name| name.is_output());
         outputs.map(|name| (name.status.st_dev, name.status.st_ino))
-    }
-
-    /// Whether a restore has found this name given to a file that the process has never had.
-    pub fn is_superseded(&self, path: &[u8]) -> bool {
-        self.find(path).is_some_and(|name| name.is_superseded.get())
     }
 
     pub fn has_written(&self, path: &[u8]) -> bool {

@@ -12,7 +12,7 @@ use crate::shared::text::{Failure, Lossy, PathText, Text, number};
 use crate::temporary::journal::{self, Deed, UNKNOWN};
 use crate::temporary::keeper;
 use crate::temporary::ledger::{self, Entry};
-use crate::temporary::placing::{self, Obstacle, Original};
+use crate::temporary::placing::{self, Original};
 use crate::temporary::roots::{self, Site};
 use crate::temporary::version::{self, Identity, Stamp};
 
@@ -109,17 +109,6 @@ impl Claims<'_> {
         let seals = self.records.iter().filter_map(|it| Site::split(Entry::Seal.of(it)?));
         let here = seals.filter(move |it| it.0 == site).filter_map(|it| version::split(it.1));
         here.filter(move |it| it.1 == path).map(|it| it.0)
-    }
-
-    /// Whether it is an input that the process has taken from its first node and closed, and that only others have
-    /// touched there. Had it never left, it would find what they have put under the name.
-    fn is_finished_input(&self, name: &Name, path: &[u8]) -> bool {
-        let is_first = |site: &Site| self.lists(Entry::FirstSite, site.bytes(), b"");
-        let is_jobs =
-            self.trace(name).is_some() || self.used.binary_search(&name.path.start).is_ok();
-        !(name.is_written() || name.is_open || is_jobs || kind(&name.status).is_dir())
-            && name.status.st_nlink == 1
-            && Site::around(path).filter(is_first).is_some_and(|site| self.has_taken(site, path))
     }
 
     fn may_replace(&self, name: &Name, path: &[u8]) -> bool {
@@ -220,11 +209,6 @@ impl TemporaryFiles {
             // The keeper stops a rank that comes to want an offered file that could not be put here.
             Err(_) if name.entry == Entry::Offered => {
                 name.is_unplaced.set(true);
-                Ok(())
-            }
-            Err(Obstacle::Other(Errno(libc::EEXIST))) if claims.is_finished_input(name, path) => {
-                let is_known = |it: Identity| claims.lists(Entry::Identity, it.bytes(), path);
-                name.is_superseded.set(!Identity::at(path).is_some_and(is_known));
                 Ok(())
             }
             placed => placed.map_err(|obstacle| obstacle.explain(path)),
