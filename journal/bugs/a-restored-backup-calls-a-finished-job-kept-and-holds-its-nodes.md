@@ -20,4 +20,4 @@ A resumption now frees the nodes, from whichever snapshot (read). For the job th
 | Give the shelf up when no node reports any image | An agent with another state directory reports none either, and the job could then never be resumed |
 | Let `drain` ask the node | `status`, `stop` and a node's own drain would still count the job as kept |
 
-Next to try: each agent lists the jobs on its shelf, and a node counts as a keeper only while it is silent or lists the job.
+Next to try: a node counts as a keeper only while it is silent or lists the job. Agents can list their shelves (`NodeQuestion::Shelf`), but only commands ask them, and it is the registrars that count keepers and refuse a stop.

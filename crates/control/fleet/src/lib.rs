@@ -13,6 +13,7 @@ mod node_list;
 mod pool;
 mod power;
 pub mod reach;
+mod shelves;
 mod supplier;
 pub mod watchdog;
 
@@ -21,4 +22,5 @@ pub use names::Directory;
 pub use node_list::NodeList;
 pub use pool::{pool, pool_of_names};
 pub use power::{Starts, Stopped, stop};
+pub use shelves::unlogged_keepers;
 pub use supplier::{NOT_STOPPED, Supplier};

@@ -19,6 +19,7 @@ use super::NodeList;
 use super::file::Program;
 use super::names::Machine;
 use super::reach::Reach;
+use super::shelves::unlogged_keepers;
 use super::watchdog::Watched;
 use super::{Fleet, Fleets};
 
@@ -190,12 +191,15 @@ async fn stop_free(
         let machines = fleet.machines(domains).into_values();
         Vec::from_iter(machines.filter(|machine| machine.is_among(nodes) && !machine.is_held))
     };
-    let wanted = names_of(&free(&client.domains(&[]).await?));
+    let domains = client.domains(&[]).await?;
+    let mut wanted = names_of(&free(&domains));
     if wanted.is_empty() {
         return Ok(Stopped::default());
     }
     let reach = Reach::of_jobs(client).await?;
     reach.admit(program)?;
+    let unlogged = unlogged_keepers(client, &domains, &wanted).await?;
+    wanted.remove(&unlogged);
     let token = Token(rand::random());
     let granted = begin(client, token, Switch::Stop, &wanted).await?;
     let mut switched = Switched { untouched: granted.ids().collect(), ..Switched::default() };
@@ -210,7 +214,7 @@ async fn stop_free(
                 "causeway: job {job} is kept on nodes that were to stop; `resume` or `cancel` it first"
             );
         }
-        if !unstopped.is_empty() && kept.is_empty() {
+        if !unstopped.is_empty() && kept.is_empty() && unlogged.is_empty() {
             eprintln!("causeway: another command is starting {}", unstopped.describe());
         }
         switched.untouched.retain(|&node| !names.contains(node));

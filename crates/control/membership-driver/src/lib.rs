@@ -9,6 +9,7 @@ mod courier;
 pub mod drain;
 mod follower;
 mod links;
+mod questions;
 
 pub use account::Account;
 pub use aggregator::run_aggregator;
@@ -16,6 +17,7 @@ pub use client::{Client, JOB_FORGOTTEN, NoLeader};
 pub use clock::Clock;
 pub use follower::{Capacity, Follower};
 pub use links::Links;
+pub use questions::ask_agent;
 
 /// A relay's service for its domain's agents.
 const FEED_SERVICE: &str = "control/feed";

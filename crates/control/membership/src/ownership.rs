@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use causeway_wire::{DomainId, JobId, NodeId};
+use causeway_wire::{DomainId, JobId, NodeId, SnapshotId};
 use serde::{Deserialize, Serialize};
 
-use crate::Job;
+use crate::{Ending, Job};
 
 /// What the jobs and commands have on one node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +55,13 @@ impl Job {
             snapshot.holders().filter(move |&node| !(can_spare_lost && is_lost(node)))
         });
         needed.collect()
+    }
+
+    /// Whether `resume` may need a snapshot that this log knows nothing of, since it was set back.
+    pub fn may_need_unlogged(&self, snapshot: SnapshotId) -> bool {
+        let is_newer = snapshot.attempt() > self.attempts
+            || self.shelved().last().is_some_and(|it| it.id < snapshot);
+        is_newer && !matches!(self.ending(), Some(Ending::Finished | Ending::Cancelled))
     }
 
     /// The keepers that count when a record is applied. Those from before format 8 were written with none.

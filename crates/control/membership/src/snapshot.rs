@@ -127,6 +127,16 @@ impl Snapshot {
         self.step == SnapshotStep::Safe
     }
 
+    /// As it became after this version, for one who has only other proof of that. Its ranks may have been tied.
+    pub fn as_safe(&self) -> Self {
+        Self { step: SnapshotStep::Safe, is_tied: true, ..self.clone() }
+    }
+
+    /// The nodes that are known to hold some of its images. A node may come more than once.
+    pub fn confirmed_holders(&self) -> impl Iterator<Item = NodeId> {
+        self.sets.iter().flat_map(|set| self.confirmed(set))
+    }
+
     /// Whether the ranks stand still for it, or are about to.
     pub fn is_frozen(&self) -> bool {
         self.step < SnapshotStep::Copying

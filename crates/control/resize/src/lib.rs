@@ -37,7 +37,7 @@ pub use report::{PENDING, REFUSED, Report, UNSTOPPED};
 pub use request::{Command, Grow, Options, seconds};
 pub use reunion::reunite_on_request;
 use scene::Scene;
-pub use scene::{ask_agent, inquire, profiles};
+pub use scene::{inquire, profiles};
 pub use sharing::divide;
 pub use straggling::{leave_slow_nodes, name_slow_relays};
 pub use tending::tend_offer;

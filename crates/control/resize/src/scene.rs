@@ -8,7 +8,7 @@ use anyhow::Context;
 use causeway_checkpoint::Survey;
 use causeway_fleet::NodeList;
 use causeway_membership::{DomainView, Job, OfferView};
-use causeway_membership_driver::Client;
+use causeway_membership_driver::{Client, ask_agent};
 use causeway_mesh::{LinkStatistics, Mesh};
 use causeway_mover::Platform;
 use causeway_placement::{
@@ -77,19 +77,6 @@ pub async fn inquire(
     let (mut reader, mut writer) = mesh.connect(node.0, inquiry::SERVICE, Lane::Control).messages();
     writer.send(&Inquiry { job, question }).await?;
     reader.expect().await
-}
-
-/// Puts a question to a node itself. It waits for as long as the node is silent.
-pub async fn ask_agent<T: DeserializeOwned>(
-    mesh: &Mesh,
-    node: NodeId,
-    question: NodeQuestion,
-) -> std::io::Result<T> {
-    let stream = mesh.connect(node.0, inquiry::NODE_SERVICE, Lane::Control);
-    let (mut reader, mut writer) = stream.messages();
-    writer.send(&question).await?;
-    let answer: Vec<u8> = reader.expect().await?;
-    codec::decode(&answer)
 }
 
 #[derive(Clone)]

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::local::Question;
-use crate::{JobId, MemberId};
+use crate::{HostId, JobId, MemberId, SnapshotId};
 
 /// The agent's service. A stream carries one [`Inquiry`] and then one [`Answers`]. Only operators may ask.
 pub const SERVICE: &str = "inquiry";
@@ -28,4 +28,27 @@ pub enum NodeQuestion {
     Undrain,
     /// Its speed, and the load of all jobs but this one, as placement's `NodeReading`.
     Condition(JobId),
+    /// The jobs whose images are on its shelf, as a `Vec<Shelved>`.
+    Shelf,
+}
+
+/// What a node has on its shelf of one job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Shelved {
+    pub job: JobId,
+    /// Emptied registrars give the job's own id to another.
+    pub first_console: HostId,
+    pub newest: SnapshotId,
+}
+
+impl Shelved {
+    /// The name of a job's directory on a shelf.
+    pub fn directory_name(first_console: HostId) -> String {
+        format!("job-{:016x}", first_console.0)
+    }
+
+    /// The reverse of [`Self::directory_name`].
+    pub fn first_console_of(directory_name: &str) -> Option<HostId> {
+        u64::from_str_radix(directory_name.strip_prefix("job-")?, 16).ok().map(HostId)
+    }
 }

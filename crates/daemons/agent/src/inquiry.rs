@@ -36,6 +36,10 @@ pub async fn serve_node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> 
     let answer = match reader.expect().await? {
         NodeQuestion::FreeBytes => codec::encode(&node.mover.free_bytes().await),
         NodeQuestion::Condition(job) => codec::encode(&condition::read(&agent, job).await),
+        NodeQuestion::Shelf => {
+            ensure!(peer.commands_all_jobs(), "{peer:?} may not list a node's shelf");
+            codec::encode(&node.list_shelf().await)
+        }
         NodeQuestion::Undrain => {
             ensure!(peer.commands_all_jobs(), "{peer:?} may not undrain a node");
             codec::encode(&node.follower.set_drained(false).map_err(|error| format!("{error:#}")))

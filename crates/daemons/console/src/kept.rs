@@ -34,7 +34,7 @@ use self::handover::Handover;
 #[cfg(test)]
 pub use self::handover::load_transcript;
 use self::images::Source;
-pub use self::images::find_lost_snapshots;
+pub use self::images::{clear_live_shelves, find_lost_snapshots};
 pub use self::order::SuspendOrder;
 pub use self::resuming::{KeptJob, ResumeOptions, Resumption};
 pub use self::shelved::ShelvedJob;

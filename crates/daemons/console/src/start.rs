@@ -18,7 +18,7 @@ use causeway_wire::{DomainId, JobSpec, NodeId, Program, RankSettings, Seat, Send
 
 use crate::console::Console;
 use crate::daemon::{Daemon, Duty};
-use crate::kept::{Custodian, Invocation, KeptJob};
+use crate::kept::{Custodian, Invocation, KeptJob, clear_live_shelves};
 use crate::options::{Options, Part, Placement};
 use crate::output::OutputMode;
 use crate::protection::Protector;
@@ -91,9 +91,10 @@ impl<'a> Launch<'a> {
                 let places = place(client, cluster, options, &sizes, waiting).await?;
                 let spool = detach::make_spool(&self.programs[0], self.resumed.as_ref())?;
                 let allocation = places.1.clone();
+                let former = self.resumed.as_ref().map(|it| it.job().clone());
                 let resumption = self.resumed.map(|it| it.pass_on(&cluster.file, options, places));
                 let basis = (spool, resumption);
-                return detach::start(
+                let status = detach::start(
                     client,
                     arguments,
                     basis,
@@ -102,7 +103,11 @@ impl<'a> Launch<'a> {
                     self.limits,
                     json,
                 )
-                .await;
+                .await?;
+                if let Some(former) = former.filter(|_| status == 0) {
+                    clear_live_shelves(client, &former).await;
+                }
+                return Ok(status);
             }
             None => Tenure::foreground(options.label, self.resumed.as_ref())?,
             Some(duty) => match Daemon::await_turn(duty, client, options.label).await? {
@@ -243,7 +248,7 @@ async fn run(
         tenure.daemon.is_none().then(|| Signals::catch(&RANKS_SIGNALS)).transpose()?;
     let job = match &tenure.inherited {
         None => {
-            let founder = (tenure.daemon.as_deref(), origin);
+            let founder = (tenure.daemon.as_deref(), origin.clone());
             match create(client, (spec, seats), founder, options, waiting, &mut signals).await? {
                 Created::Job(job) => job,
                 Created::Interrupted(status) => return Ok(status),
@@ -251,6 +256,11 @@ async fn run(
         }
         Some(job) => job.clone(),
     };
+    // A daemon may not command the former job's nodes, so its sponsor does.
+    let clearing = origin.filter(|_| tenure.daemon.is_none()).map(|origin| {
+        let client = client.clone();
+        tokio::spawn(async move { clear_live_shelves(&client, &origin.job).await })
+    });
     let _scribe = match &tenure.daemon {
         None => Scribe::start_if_in_file(&tenure.book)?,
         Some(_) => None,
@@ -274,6 +284,7 @@ async fn run(
     tenure.book.print_held_output().await;
     let status = status?;
     attendant.finish().await;
+    futures::future::OptionFuture::from(clearing).await;
     record.map(|record| record.ended(status.into(), options.elastic.is_some())).transpose()?;
     Ok(status)
 }

@@ -17,6 +17,7 @@ use causeway_membership::timing::SHELF_LIFE;
 use causeway_membership::{ImageId, Job, Jobs, Progress};
 use causeway_mesh::Stream;
 use causeway_mover::{SHELF_DIRECTORY, read_message, write_message};
+use causeway_wire::inquiry::Shelved;
 use causeway_wire::{HostId, JobId};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
@@ -55,7 +56,7 @@ pub struct Shelf {
 }
 
 fn name_of(first_console: HostId) -> PathBuf {
-    format!("job-{:016x}", first_console.0).into()
+    Shelved::directory_name(first_console).into()
 }
 
 impl Shelf {
@@ -149,6 +150,18 @@ impl Node {
                 self.shelf.directory.display()
             );
         }
+    }
+
+    /// A directory that cannot be read is left out, since no image could be supplied from it either.
+    pub async fn list_shelf(&self) -> Vec<Shelved> {
+        let describe = async |directory: PathBuf| {
+            let first_console = Shelved::first_console_of(directory.file_name()?.to_str()?)?;
+            let images = self.mover.with_images_in(&directory).list_images().await.ok()?;
+            let last = images.into_iter().max_by_key(|it| it.attempt)?;
+            Some(Shelved { job: last.job, first_console, newest: image_of(last).snapshot })
+        };
+        let all = futures::future::join_all(shelved_jobs(&self.shelf.directory).map(describe));
+        all.await.into_iter().flatten().collect()
     }
 
     /// Whether the images of this node's last life show that the job's log was set back.

@@ -172,18 +172,59 @@ pub async fn live_nodes(client: &Client) -> BTreeSet<NodeId> {
 
 /// Those of these snapshots' holders, and of the nodes that the job has lost. One that is not reached clears its own in time.
 pub async fn clear_shelves(client: &Client, job: &Job, snapshots: &[Snapshot]) {
-    let clear = |node| ask_shelf::<bool>(client.mesh(), job, node, ShelfWish::Clear);
     let holders = BTreeSet::from_iter(snapshots.iter().flat_map(Snapshot::holders));
-    let returned = async {
-        let live = live_nodes(client).await;
-        let mut others = BTreeSet::from_iter(job.snapshots().iter().flat_map(Snapshot::holders));
-        others.extend(job.former_hosts());
-        join_all((&others & &live).difference(&holders).copied().map(clear)).await
+    let returned = async { clear(client, job, &live_hosts(client, job).await - &holders).await };
+    let _ = tokio::join!(clear(client, job, holders.clone()), timeout(COURTESY_WAIT, returned));
+}
+
+/// For a job that has been resumed as another, whose directory has all that it needs.
+pub async fn clear_live_shelves(client: &Client, job: &Job) {
+    let all = async { clear(client, job, live_hosts(client, job).await).await };
+    let _ = timeout(SILENCE_MAX, all).await;
+}
+
+/// The live nodes that may have shelved some of its images.
+async fn live_hosts(client: &Client, job: &Job) -> BTreeSet<NodeId> {
+    let holders = job.snapshots().iter().flat_map(Snapshot::holders);
+    &BTreeSet::from_iter(holders.chain(job.former_hosts())) & &live_nodes(client).await
+}
+
+async fn clear(client: &Client, job: &Job, nodes: BTreeSet<NodeId>) {
+    let clear_one = |node| ask_shelf::<bool>(client.mesh(), job, node, ShelfWish::Clear);
+    join_all(nodes.into_iter().map(clear_one)).await;
+}
+
+/// The job's images on each of the nodes that answers in time.
+async fn list_images(
+    client: &Client,
+    job: &Job,
+    nodes: BTreeSet<NodeId>,
+    wait: Duration,
+) -> BTreeMap<NodeId, BTreeSet<ImageId>> {
+    let list = async |node| {
+        let answer = ask_shelf(client.mesh(), job, node, ShelfWish::List);
+        Some((node, timeout(wait, answer).await.ok()?.ok()?))
     };
-    let _ = tokio::join!(
-        join_all(holders.iter().copied().map(clear)),
-        timeout(COURTESY_WAIT, returned)
-    );
+    join_all(nodes.into_iter().map(list)).await.into_iter().flatten().collect()
+}
+
+/// The snapshot that was being taken when the console `last_seen` the job, if the nodes show that it became safe
+/// after all that are `known` to have. A holder lets one go for the next only then.
+pub async fn find_successor(
+    client: &Client,
+    last_seen: &Job,
+    known: &[Snapshot],
+) -> Option<Snapshot> {
+    let is_news = |it: &&Snapshot| !it.is_safe() && known.iter().all(|old| old.id < it.id);
+    let begun = last_seen.snapshots().last().filter(is_news)?;
+    let former = last_seen.snapshots().iter().rfind(|it| it.id < begun.id)?;
+    let holders = &BTreeSet::from_iter(former.confirmed_holders()) & &live_nodes(client).await;
+    let has_replaced = |images: &BTreeSet<ImageId>| {
+        let has = |snapshot: &Snapshot| images.iter().any(|image| image.snapshot == snapshot.id);
+        has(begun) && !has(former)
+    };
+    let held = list_images(client, last_seen, holders, SILENCE_MAX).await;
+    held.values().any(has_replaced).then(|| begun.as_safe())
 }
 
 /// The job's safe or shelved snapshots whose images have gone from their holders' disks. A node that is not
@@ -196,13 +237,8 @@ pub async fn find_lost_snapshots(
     fn snapshots(job: &Job) -> impl Iterator<Item = &Snapshot> {
         job.snapshots().iter().chain(job.shelved()).filter(|it| it.is_safe())
     }
-    let list = async |&node: &NodeId| {
-        let answer = ask_shelf::<BTreeSet<ImageId>>(client.mesh(), job, node, ShelfWish::List);
-        Some((node, timeout(COURTESY_WAIT, answer).await.ok()?.ok()?))
-    };
     let holders = BTreeSet::from_iter(snapshots(job).flat_map(Snapshot::holders));
-    let held = join_all(holders.intersection(live).map(list)).await;
-    let held = BTreeMap::from_iter(held.into_iter().flatten());
+    let held = list_images(client, job, &holders & live, COURTESY_WAIT).await;
     let lacks = |node, image| held.get(&node).is_some_and(|images| !images.contains(&image));
     let mut lost = Vec::from_iter(snapshots(job).filter(|it| !it.is_whole_without(lacks)));
     if !lost.is_empty() {

@@ -121,6 +121,7 @@ impl ShelvedJob {
         let mut handover = Handover::load(journal)?;
         let mut snapshots = snapshots_left(client, &mut handover.job).await?;
         snapshots.retain(Snapshot::is_safe);
+        snapshots.extend(images::find_successor(client, &handover.job, &snapshots).await);
         let numbers = Vec::from_iter(snapshots.iter().map(|it| it.id.0));
         let snapshot = snapshots.iter().rfind(|it| chosen.is_none_or(|id| id == it.id));
         let snapshot = snapshot.with_context(|| format!("its safe snapshots are {numbers:?}"))?;

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use causeway_fleet::{Directory, Fleets, NodeList, Stopped, stop};
+use causeway_fleet::{Directory, Fleets, NodeList, Stopped, stop, unlogged_keepers};
 use causeway_membership::{DomainView, Job, Life, Outcome};
-use causeway_membership_driver::{Client, NoLeader};
+use causeway_membership_driver::{Client, NoLeader, ask_agent};
 use causeway_resize::{PENDING, REFUSED, Report, UNSTOPPED};
 use causeway_wire::inquiry::NodeQuestion;
 use causeway_wire::{JobId, NodeId};
@@ -88,6 +88,7 @@ pub async fn drain(
     } else {
         released_nodes = nodes.only(|node| status == 0 && kept_on(&domains, node).next().is_none());
     }
+    released_nodes.remove(&unlogged_keepers(client, &domains, &released_nodes).await?);
     if status == 0 && released_nodes.len() < nodes.len() {
         status = if arguments.dry_run { REFUSED } else { PENDING };
     }
@@ -242,7 +243,7 @@ pub async fn undrain(
     let forget = async {
         for node in own.ids() {
             let answer: Result<(), String> =
-                causeway_resize::ask_agent(client.mesh(), node, NodeQuestion::Undrain).await?;
+                ask_agent(client.mesh(), node, NodeQuestion::Undrain).await?;
             answer.map_err(anyhow::Error::msg)?;
         }
         while !is_open().await? {
