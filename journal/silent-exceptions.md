@@ -8,8 +8,8 @@ A model read the manual of 953f10fe and found 18 exceptions that allow a wrong r
 | 1 | A departed sender's list of unknown sends | [One lost node](bugs/a-lost-node-takes-a-leavers-messages-and-their-witness.md) | | It is lost if its three keepers die together (`WITNESSES`) |
 | 2 | Plain `--elastic` and `CAUSEWAY_ONE_BARRIER=1` trust the user | [A death](bugs/a-death-renumbers-the-world-in-mid-step-with-no-error.md) or [a leave](bugs/a-leave-in-the-first-step-changes-the-world-in-mid-step.md) in mid-step | | A join in mid-step, if one call stands for all barriers. It was closed [by contract](bugs/joiner-of-a-table-driven-program-is-admitted-in-mid-step.md) |
 | 3 | A restored rank overwrites an edit of its temporary file | [All of it](bugs/a-restored-rank-overwrites-an-edit-of-its-temporary-file.md): the edit is set aside and named, or `resume` is refused | | |
-| 4 | Directories' times and inode numbers | | [The inode number](bugs/rollback-leaves-directory-times-inode-numbers-and-link-owners.md) | A directory's time is no input (`Answer::Directory`), and a large, foreign or changed one keeps its later time |
-| 5 | A node's own files are no inputs | [Data in `/usr`](bugs/a-replay-reads-a-changed-system-file-of-its-node.md) | | Programs, libraries, locales, time zones and `/etc` (`RUNTIME`, `MACHINES`) |
+| 4 | Directories' times and inode numbers | | [The inode number](bugs/rollback-leaves-directory-times-inode-numbers-and-link-owners.md), [a large one's time](bugs/a-replay-sees-a-later-time-of-a-large-directory.md) | A directory's time is no input (`Answer::Directory`), and a foreign or changed one keeps its later time |
+| 5 | A node's own files are no inputs | [Data in `/usr`](bugs/a-replay-reads-a-changed-system-file-of-its-node.md) | [Libraries' directories](bugs/a-replay-reads-a-changed-table-among-its-nodes-libraries.md), [`/etc`](bugs/a-replay-reads-changed-settings-in-its-nodes-etc.md) | Locales and time zones (`RUNTIME`) |
 | 6 | `--feed` shows changes sooner, and lets another writer's bytes be undone | | | Asked for by name. The bytes are set aside. By the manual |
 | 7 | A replay repeats what was sent | [Other traffic on the ports of name services and the log](bugs/a-replay-repeats-whatever-goes-to-a-name-services-port.md) | | `--may-repeat` asks for it. A connection to LDAP or the port mapper passes whatever it carries, if the process has a module of the C library's that makes such connections |
 | 8 | A replaced console's late call; root's cached bytes on NFS | | | [Both are left](undone-bytes.md#the-manuals-limits). So are the later lines of an open writer on another NFS client, which go to a replaced file. By the manual |

@@ -107,11 +107,11 @@ Those about inputs and old kernels have pages of their own.
 ## Swapped lines
 
 Two writers appended a line each, and another process then swapped the lines in place. Its time stamp refused the rollback. With that set back by `touch -r`, the rollback ran, and the swapped file was kept among the undone.
-Checksums cannot tell, since racing appends land in either order. The time of change could, but an archiver's `chmod` or `ln` moves that too. It was left so.
+Checksums cannot tell, since racing appends land in either order. The time of change could, but an archiver's `chmod` or `ln` moves that too. It was left as [an open bug](bugs/a-rollback-undoes-a-sorting-of-a-shared-log-that-keeps-its-time.md).
 
 ## Limits that were weighed again
 
-None of these was built or run.
+Only [the second](bugs/a-replay-reads-a-changed-table-among-its-nodes-libraries.md#what-was-tried) was built and run.
 
 | Limit | Option | Against it |
 |---|---|---|

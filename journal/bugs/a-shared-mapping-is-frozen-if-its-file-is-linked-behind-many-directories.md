@@ -9,4 +9,4 @@
 - Shows: After `ln`, `rm` and a move out of a cloud, the mapping misses a write, with status 0.
 - Cause: The search for the new name ended after 2 s, and the file then counted as deleted.
 - Fix: If home says that the file has a link, the copy is refused, and the search goes on at the next.
-- Cost: With 40 directories and a round trip of 60 ms, five moves were refused before one passed. A replaced input with a hard link outside the job's directories waits for the whole search too, once.
+- Cost: With 40 directories and a round trip of 60 ms, five moves were refused before one passed. A removed input with a hard link outside the job's directories waits for the whole search too, once.

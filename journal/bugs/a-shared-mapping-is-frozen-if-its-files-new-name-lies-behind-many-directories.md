@@ -21,6 +21,4 @@ When the 2 s are up, a rank in a cloud asks its mount, and home looks at the fil
 
 Refusing every copy until the search had ended was tried earlier. It kept a rank in its cloud, with no snapshots, whenever a user replaced a mapped input of a job with many directories.
 
-## Left
-
-A rank at home has no mount to ask, so its search still ends after 2 s. That matters only after a link, or a rename on another host, in a tree that home cannot list in that time. No script shows it.
+[A rank at home](a-home-ranks-shared-mapping-is-frozen-if-its-file-is-linked-behind-many-directories.md) has no mount to ask, and is refused too. [A replaced file](a-shared-mapping-is-frozen-if-its-replaced-file-is-linked-behind-many-directories.md) refuses nothing.

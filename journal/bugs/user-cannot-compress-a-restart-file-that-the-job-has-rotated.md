@@ -17,10 +17,18 @@ A file outlasts another process's removal only through a second link, a copy or 
 | Option | Outcome |
 |---|---|
 | No link for a rename | Built and undone. The script passed. But a job that rotates its restart file, whose user moves that to an archive, then ended at a lost node with "another process has taken the file". With the link it survives |
-| A copy | Not built. Each rename would wait for it and need its room, and a quota is not foreseen, so the next restart file could be cut short with no fault. Copying only small files would leave the bug for real ones |
+| A copy | Built and undone, as below. Each rename would wait for it and need its room, and a quota is not foreseen, so the next restart file could be cut short with no fault. Copying only small files would leave the bug for real ones |
 | A descriptor in the console | Not built. It keeps nothing against another NFS client, and goes with the console |
 
 The console now holds [descriptors of changed files](../archived-output.md). They do not replace this link, for the reasons in the last row.
 
 The first option was built again once rollbacks could read archived files back. With no link, both `gzip` and a move into `archive/` refused the rollback, and the seeded outsider failed at its second seed, by `cp` and `rm`.
 Reading back cannot make up for it: an unpacked file is proved by the checksums of the job's writes, and a file that was only renamed has none. The change was undone.
+
+The copy was then built too: a rename kept a synced copy in the journal, and no link. The script passed, and so did two about rotated logs. It was undone for these results, from one run each.
+
+| | With the link | With a copy |
+|---|---|---|
+| Renaming 256 MiB on ext4 | 7 ms | 388 ms |
+| The file's inode number after a rollback | The old one | Another |
+| The rollback in `undone-copy-of-a-rotated-file-is-dropped` | Runs | Refused, as the file "was changed where no recorded call of the job's wrote" |

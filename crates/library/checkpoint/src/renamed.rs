@@ -13,6 +13,7 @@ use std::time::Duration;
 use causeway_watch::lstat_unwatched;
 use causeway_watch::mounted::PATH_OF;
 use rustix::fs::getxattr;
+use rustix::io::Errno;
 
 use self::walk::Walk;
 use crate::birth::Inode;
@@ -23,8 +24,8 @@ use crate::shared::text::{Failure, Lossy, failure};
 use crate::temporary::{is_temporary, temporary_directories};
 use crate::{clock, descriptors};
 
-/// After this a file counts as nameless, as a replaced input is, unless its mount knows better. In a cloud each
-/// directory costs round trips.
+/// After this the file's mount is asked. If that leaves doubt, the copy is refused and the search goes on at the next.
+/// In a cloud each directory costs round trips.
 const SEARCH_TIME_MAX: Duration = Duration::from_secs(2);
 
 pub struct Search {
@@ -102,14 +103,25 @@ impl Search {
             && lstat_unwatched(path).is_ok_and(|it| it.st_ino == self.file.1)
     }
 
-    /// See [`PATH_OF`]. Nothing, if the file has no name or is not served.
-    fn path_at_home(&self) -> Option<CString> {
+    /// See [`PATH_OF`]. The error is `NODATA` if the file has no name, and another if it is not served.
+    fn path_at_home(&self) -> Result<CString, Errno> {
         let is_its =
             |root: &CString| lstat_unwatched(root).is_ok_and(|it| it.st_dev == self.file.0);
-        let mount = job_directories().flat_map(CString::new).find(is_its)?;
+        let mount = job_directories().flat_map(CString::new).find(is_its).ok_or(Errno::XDEV)?;
         let mut path = [0; libc::PATH_MAX as usize];
-        let length = getxattr(mount, format!("{PATH_OF}{}", self.file.1), &mut path[..]).ok()?;
-        CString::new(&path[..length]).ok()
+        let length = getxattr(mount, format!("{PATH_OF}{}", self.file.1), &mut path[..])?;
+        CString::new(&path[..length]).map_err(|_| Errno::INVAL)
+    }
+
+    /// The rest of a search may take minutes. Replacing an input, archiving one and removing a temporary file are
+    /// everyday acts, which must not hold a rank for so long.
+    fn is_worth_a_refusal(&self, path_at_home: &Result<CString, Errno>) -> bool {
+        let may_be_in_job = match path_at_home {
+            Ok(path) => path.is_empty() || is_in_job(path.as_bytes()),
+            Err(error) => *error != Errno::NODATA && is_in_job(&self.old_name),
+        };
+        let is_taken = |name: CString| lstat_unwatched(&name).is_ok();
+        may_be_in_job && !CString::new(&*self.old_name).is_ok_and(is_taken)
     }
 
     fn finish(&mut self, deadline: Duration) -> Result<(), Failure> {
@@ -118,15 +130,15 @@ impl Search {
             self.new_name = self.walk.search_next(self.file.1).map(keep);
             if self.new_name.is_none() && !self.walk.has_ended() && clock::now() > deadline {
                 match self.path_at_home() {
-                    None => self.walk = Walk::default(),
-                    Some(path) if is_in_job(path.as_bytes()) && self.is_name(&path) => {
+                    Ok(path) if is_in_job(path.as_bytes()) && self.is_name(&path) => {
                         self.new_name = Some(keep(path))
                     }
-                    Some(_) => {
+                    answer if self.is_worth_a_refusal(&answer) => {
                         return Err(failure!(
                             "it maps {old}, and is still looking for that file's new name; try again"
                         ));
                     }
+                    _ => self.walk = Walk::default(),
                 }
             }
         }
