@@ -1,6 +1,6 @@
 # A Python leaver commits half of an SQLite transaction
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/clients/a-python-leaver-commits-half-of-an-sqlite-transaction`
 - Rank: 2 (model-labelled)
 - Group: leavers
@@ -9,3 +9,7 @@
 - Shows: One `with` block deletes the old rows, runs the steps, and adds the new rows. The leaver commits the deletion alone. Its database has neither state, while `leave` and the job give 0 and say nothing. The manual says that open blocks are committed, but no run of the program itself could leave this state.
 - Cause: `commit_databases` in mpi-abi/src/leaving/python/databases.py commits a block whose code after the loop has not run (read). Exiting with 1 and committing nothing would also satisfy [the earlier bug's](a-python-leaver-silently-loses-the-rows-of-its-sqlite-with-block.md) script.
 - Repeats: 2 of 2 at 2a7cea20; the control is right. The build from before 8b59f6da keeps the old row, so this is a regression.
+
+## The fix
+
+`8b59f6da` was undone.

@@ -19,3 +19,5 @@ These ways were weighed, and none was built.
 | Drop only one over which a `for` loop runs | The same, for a loop that calls `next`. Python does not show a running frame's stack |
 | Look at the workers' `write_bytes` in `/proc` | It counts only pages that wait for a disk, and a pool may also have other tasks that write |
 | Look at their `wchar` | It counts printed lines, and the results that a process sends |
+
+The fix that this page speaks of, `8b59f6da`, [was undone](a-python-leaver-silently-drops-the-writes-of-a-partly-read-imap.md#a-fix-that-was-undone), so the leaver again says nothing.

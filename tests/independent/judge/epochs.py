@@ -1,6 +1,7 @@
 """Promise 2, and what the outcome of a resize means."""
 
 from collections.abc import Iterator
+from datetime import datetime
 from itertools import pairwise
 from typing import Any
 
@@ -93,8 +94,20 @@ def fits(facts: Facts, resize: dict[str, Any], number: int) -> bool:
     )
 
 
+def time_of(epoch: dict[str, Any]) -> float:
+    return datetime.fromisoformat(epoch["time"]).timestamp()
+
+
+def came_of_an_offer(facts: Facts, number: int) -> bool:
+    """A `grow` that was not refused leaves an offer standing, and `run` announces each move onto its nodes."""
+    made = time_of(facts.epochs[number])
+    grows = (resize for resize in facts.resizes if resize["words"][0] == "grow" and resize["began"] < made)
+    notices = (line for line in facts.record.stderr if line.startswith(f"causeway: epoch {number} takes "))
+    return facts.epochs[number]["change"] == "move" and any(notices) and any(it["status"] != REFUSED for it in grows)
+
+
 def outcomes_are_true(facts: Facts) -> Iterator[str]:
-    """Each *done* has its epoch. Any other needs a command of its own that was not refused."""
+    """Each *done* has its epoch. Any other needs an offer, or a command of its own that was not refused."""
     unclaimed = {number for number, epoch in enumerate(facts.epochs) if epoch["change"] in CHANGES.values()}
     # The end of a spawned world is a leave too.
     unclaimed -= {
@@ -117,7 +130,7 @@ def outcomes_are_true(facts: Facts) -> Iterator[str]:
     for number in sorted(unclaimed):
         if resize := next((resize for resize in unsettled if fits(facts, resize, number)), None):
             unsettled.remove(resize)
-        else:
+        elif not came_of_an_offer(facts, number):
             yield f"epoch {number} came of a refused resize, or of none"
 
 

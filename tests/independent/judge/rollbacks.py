@@ -2,7 +2,6 @@
 
 import re
 from collections.abc import Iterator
-from datetime import datetime
 from math import inf
 from typing import Any
 
@@ -10,12 +9,9 @@ from lab import DOMAINS, DONE
 from record import Facts
 
 from .endings import DEATH_KNOWN_SECONDS
+from .epochs import time_of
 
 NODE = re.compile(r"[a-z]+-\d+")
-
-
-def time_of(epoch: dict[str, Any]) -> float:
-    return datetime.fromisoformat(epoch["time"]).timestamp()
 
 
 def times(facts: Facts) -> list[float]:

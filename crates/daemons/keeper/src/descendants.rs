@@ -35,6 +35,14 @@ impl Stopped {
     }
 }
 
+/// Kills the descendants that run, and lets none see another end. A command whose input ended would write what no
+/// undisturbed run has written by then. It collects none.
+pub fn kill_together() {
+    let mut stopped = Stopped::default();
+    stopped.extend();
+    stopped.0.into_iter().rev().for_each(|pid| signal_descendant(pid, libc::SIGKILL));
+}
+
 /// Does nothing if the pid has become a stranger's.
 pub fn signal_descendant(pid: u32, signal: i32) {
     if ProcessStatus::ancestors(pid).any(|it| it == std::process::id()) {

@@ -16,7 +16,7 @@ use self::commands::{Commands, Fate};
 use crate::EXTRA_DESCRIPTOR;
 use crate::address::{Address, PROCESS_NAME};
 use crate::child::{self, Child};
-use crate::descendants::{Stopped, signal_descendant};
+use crate::descendants::{Stopped, kill_together, signal_descendant};
 use crate::late_signals::{self, LateSignal};
 use crate::pipes::{InputPipe, Outputs};
 use crate::pmi::{self, Pmi};
@@ -294,8 +294,7 @@ impl Keeper {
             ToKeeper::Resume => self.stopped.iter_mut().for_each(Stopped::resume),
             ToKeeper::Kill => {
                 self.is_killed = true;
-                // A command would see its input end, and write what no undisturbed run has written by then.
-                Stopped::default().extend();
+                kill_together();
                 self.end_child(|child| child.kill().map(Some))?;
                 child::kill_descendants();
             }

@@ -7,7 +7,6 @@
 mod blocks;
 mod cache;
 mod census;
-pub mod compression;
 mod descriptors;
 mod home;
 pub mod listener;

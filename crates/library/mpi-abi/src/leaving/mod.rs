@@ -17,7 +17,6 @@ const PYTHON_PARTS: &str = concat!(
     include_str!("python/pools.py"),
     include_str!("python/threads.py"),
     include_str!("python/exit_handlers.py"),
-    include_str!("python/databases.py"),
     include_str!("python/closing.py"),
     include_str!("python/stages.py"),
     "\0"

@@ -7,9 +7,8 @@ use std::cell::Cell;
 use std::fs::File;
 use std::io::{self, Read, Seek};
 
-use crate::compression::Format;
 use crate::descriptors::path_of;
-use packed::{packs_key, packs_key_within};
+use packed::{Format, packs_key, packs_key_within};
 use readers::{Cursor, Rationed};
 
 /// How much of a file's start is searched. A credential has about 1.3 KB.

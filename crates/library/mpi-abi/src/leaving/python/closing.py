@@ -10,7 +10,6 @@ from typing import TYPE_CHECKING, Any, Callable, Iterator
 
 if TYPE_CHECKING:
     from activity import OWING_SECONDS
-    from databases import commit_databases
     from pools import is_pool
 
 
@@ -159,7 +158,6 @@ def files_stage(failures: "list[str]", postponed: "list[Any]") -> Callable[[], N
                 failures.append(f"a task that waited for a command did not finish: {failure!r}")
             unclosed = None
             close_writers()
-        commit_databases(failures)
         if failures:
             raise OSError("; ".join(failures))
 

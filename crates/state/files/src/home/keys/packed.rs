@@ -7,6 +7,7 @@ use std::io::{self, BufReader, Read};
 use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
+use liblzma::stream::{CONCATENATED, Stream};
 use zip::ZipArchive;
 use zip::result::ZipError;
 
@@ -15,7 +16,6 @@ use super::{
     MEMBER_BYTES_MAX, MEMBER_READ_BYTES_MAX, SEARCHED_MEMBERS_MAX, archives_key, has_key,
     member_has_key, no_key, read_some,
 };
-use crate::compression::Format;
 use crate::protocol::{FileTime, Stat};
 
 /// So much of any stream is searched. That holds the credentials of a large site many times over.
@@ -23,6 +23,9 @@ const START_BYTES_MAX: u64 = 1 << 20;
 
 /// A stream that is a tar archive is followed so far.
 const ARCHIVE_BYTES_MAX: u64 = 1 << 30;
+
+/// As much as zstd allows by default, and twice what `xz -9` needs.
+const DECODER_BYTES_MAX: u64 = 128 << 20;
 
 /// The list of a zip file's members is kept in memory. This is enough for about 150,000.
 const LIST_BYTES_MAX: u64 = 16 << 20;
@@ -36,6 +39,28 @@ type Verdict = Arc<Mutex<Option<bool>>>;
 
 static VERDICTS: LazyLock<Mutex<HashMap<Version, Verdict>>> = LazyLock::new(Mutex::default);
 
+pub enum Format {
+    Gzip,
+    Bzip2,
+    Xz,
+    Zstd,
+    Zip,
+}
+
+impl Format {
+    pub fn of(start: &[u8]) -> Option<Self> {
+        match start {
+            [0x1f, 0x8b, 8, ..] => Some(Self::Gzip),
+            [b'B', b'Z', b'h', ..] => Some(Self::Bzip2),
+            [0xfd, b'7', b'z', b'X', b'Z', ..] => Some(Self::Xz),
+            // The second is a frame to skip, with which `pzstd` begins.
+            [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50, 0x2a, 0x4d, 0x18, ..] => Some(Self::Zstd),
+            [b'P', b'K', 3, 4, ..] => Some(Self::Zip),
+            _ => None,
+        }
+    }
+}
+
 /// Whether a file that begins with `start` is compressed and holds a key.
 pub fn packs_key(file: &File, start: &[u8]) -> io::Result<bool> {
     let Some(format) = Format::of(start) else { return Ok(false) };
@@ -44,9 +69,16 @@ pub fn packs_key(file: &File, start: &[u8]) -> io::Result<bool> {
 
 /// Unpacks only so much of a stream.
 pub fn packs_key_within(file: &File, format: Format, bytes_max: u64) -> io::Result<bool> {
-    match format.unpack(Cursor::new(file).take(bytes_max))? {
-        Some(unpacked) => unpacks_key(unpacked),
-        None => zips_key(file),
+    let packed = Cursor::new(file).take(bytes_max);
+    match format {
+        Format::Gzip => unpacks_key(flate2::read::MultiGzDecoder::new(packed)),
+        Format::Bzip2 => unpacks_key(bzip2::read::MultiBzDecoder::new(packed)),
+        Format::Xz => {
+            let decoder = Stream::new_stream_decoder(DECODER_BYTES_MAX, CONCATENATED)?;
+            unpacks_key(liblzma::read::XzDecoder::new_stream(packed, decoder))
+        }
+        Format::Zstd => unpacks_key(zstd::Decoder::new(packed)?),
+        Format::Zip => zips_key(file),
     }
 }
 
