@@ -248,9 +248,11 @@ impl Protector {
         }
         match self.journal.close() {
             Ok(staying) => staying.iter().for_each(|aside| {
+                let link = aside.read_link().map(|it| format!(", a link to {}", it.display()));
                 self.book.say(format!(
-                    "what a rollback took out of the job's files is in {}",
-                    aside.display()
+                    "what a rollback took out of the job's files is in {}{}",
+                    aside.display(),
+                    link.unwrap_or_default()
                 ))
             }),
             Err(error) => {

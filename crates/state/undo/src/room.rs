@@ -229,8 +229,10 @@ pub fn move_away(aside: &Path, bytes: u64) -> io::Result<()> {
         return Err(io::Error::other(format!("{SPARE_DIRECTORY} has no room for it")));
     }
     let private = std::os::unix::fs::PermissionsExt::from_mode(0o700);
+    // On any other host the link leads nowhere, and must say where to look.
+    let host = rustix::system::uname();
     let place = tempfile::Builder::new()
-        .prefix("causeway-undone-")
+        .prefix(&format!("causeway-undone-on-{}-", host.nodename().to_string_lossy()))
         .permissions(private)
         .tempdir_in(spare)?;
     for (name, _) in files(aside)? {
