@@ -10,10 +10,8 @@
 - Cause: `is_receipt` in mpi-abi/src/leaving/python/pools.py takes the name of a file for a sign that the task is a writer. Each task that ends restarts the time limit, so an endless iterator would hold the leaver for good (read).
 - Repeats: 2 of 2 at 2a7cea20; the control is right. The build from before 8b59f6da is right, so this is a regression.
 
-<<<<<<< HEAD
 If the tasks bound their lead with a semaphore, the leaver gives the pool up after 60 s. `leave` gives 4 and the job 1 (1 of 1). The earlier build is right there too.
-=======
+
 ## The fix
 
 `8b59f6da` was undone.
->>>>>>> 8089759f (Undo two fixes that lost more than they saved, and kill a stopped tracer)
