@@ -13,7 +13,7 @@ use causeway_wire::codec;
 use crate::Journal;
 use crate::counted::{PathHash, hash, seal};
 use crate::journal::{identity, is_users, link_name};
-use crate::report::Found;
+use crate::report::{Found, link_digest};
 
 /// In a store. Each is a link to its path, and is named by the timeline, the attempt, the answer and that path.
 const ANSWERS: &str = "answers";
@@ -37,6 +37,10 @@ impl Journal {
     pub(crate) fn answer_for(&self, path: &Path) -> Option<u64> {
         let Ok(status) = self.reach(path).symlink_metadata() else { return Some(ABSENT) };
         let is_jobs = self.author(path, &status).is_some_and(|it| it.deed != Deed::Placed);
+        // A script may make the same link again.
+        if let Some(text) = link_digest(&self.reach(path)).filter(|_| !is_jobs) {
+            return Some(hash(&text) | 2);
+        }
         (!is_jobs).then(|| match Found::of(&status) {
             Found::Directory { .. } => 1,
             Found::File { version } => {

@@ -6,12 +6,14 @@
 //! |---|---|
 //! | `claiming` | The claims that the console's table has granted |
 //! | `staged` | What a job script has left on the rank's first node |
+//! | `links` | Nothing: it holds each link that a call goes through against the first node's |
 //! | `seals` | What that node had under the names that the rank has taken along |
 //! | `recording` | The rank's records in the node's journal, for a rollback |
 //! | `pids` | The pids of the host's other ranks |
 
 mod claiming;
 mod keys;
+mod links;
 mod manifest;
 mod namesakes;
 mod pids;
@@ -51,7 +53,7 @@ use crate::open_files::{open_files, path_of_descriptor};
 use crate::origin::site_of;
 use crate::originals::Provenance;
 use crate::report::digest;
-use crate::resolver::Resolver;
+use crate::resolver::{Resolved, Resolver};
 use crate::{AgentPlan, Covered, Directories, Instances, OpenCopies, Origin, Topic};
 
 /// The names of the library's own thread, which looks at a rank's files for its image.
@@ -162,11 +164,12 @@ impl Guard {
             _ => true,
         };
         let origin = self.parted_origin();
-        let Some(name) = (is_recorded || origin.is_some()).then(|| self.name_of(call)).flatten()
-        else {
-            return Ok(());
-        };
+        let resolved = (is_recorded || origin.is_some()).then(|| self.name_of(call)).flatten();
+        let Some(Resolved { name, mut links }) = resolved else { return Ok(()) };
         let other = call.intent.second_path().map(|path| self.resolve(path, false));
+        links.extend(other.iter().flat_map(|it| it.links.clone()));
+        let other = other.map(|it| it.name);
+        self.before_following(origin.as_deref(), call, links)?;
         let directories = &self.plan.directories;
         let root = directories.root_of(&name).map(Path::to_owned);
         if root.is_some() || other.as_ref().is_some_and(|it| directories.root_of(it).is_some()) {
@@ -180,7 +183,7 @@ impl Guard {
         }
         if matches!(call.intent, Intent::Make | Intent::Remove) || other.is_some() {
             let paths = [&*call.path].into_iter().chain(call.intent.second_path());
-            paths.for_each(|path| self.resolver.forget(path));
+            paths.chain([&*name]).chain(other.as_deref()).for_each(|it| self.resolver.forget(it));
         }
         self.writer.take_irreversible().map_or(Ok(()), |cause| Err(Objection::Irreversible(cause)))
     }
@@ -299,14 +302,14 @@ impl Guard {
     }
 
     /// Nothing, for a file that has lost its name.
-    fn name_of(&mut self, call: &Naming) -> Option<PathBuf> {
+    fn name_of(&mut self, call: &Naming) -> Option<Resolved> {
         match call.intent {
-            Intent::Write | Intent::Lock { .. } => path_of_descriptor(&call.path),
+            Intent::Write | Intent::Lock { .. } => path_of_descriptor(&call.path).map(Into::into),
             _ => Some(self.resolve(&call.path, call.follows)),
         }
     }
 
-    fn resolve(&mut self, path: &Path, follows: bool) -> PathBuf {
+    fn resolve(&mut self, path: &Path, follows: bool) -> Resolved {
         // Looking at a link may wait for home, but one anywhere may lead to a file that lies on another node.
         let is_suspect =
             |name: &Path| self.origin.is_some() || self.plan.directories.root_of(name).is_some();
@@ -353,6 +356,12 @@ impl Guard {
         let Some(root) = self.plan.directories.checked_root_of(name).map(Path::to_owned) else {
             return Ok(());
         };
+        if need == Need::Content && name != root && name.is_symlink() {
+            self.check_link(origin, (&root, name))?;
+            if one.access == Access::Look {
+                return Ok(());
+            }
+        }
         let wish = self.claimer.wish(origin, name, one.access);
         let is_own =
             need != Need::Listing && (name == root || self.claimer.has_written(origin, name));
@@ -380,7 +389,8 @@ impl Guard {
         let (lists, overwrites) = (need == Need::Listing, need == Need::Way);
         let topic = Topic { path: name.into(), lists, digest: None, moment, overwrites };
         // A job script does not take a directory away from under its job.
-        let question = Some(topic.clone()).filter(|it| has_left && (it.lists || !name.is_dir()));
+        let is_asked = lists || !name.is_dir() || overwrites && name.is_symlink();
+        let question = Some(topic.clone()).filter(|_| has_left && is_asked);
         let (grant, report) = match wish.is_some() || question.is_some() {
             true => {
                 let is_pending = |name: &Path| self.writer.is_pending(name);
@@ -534,9 +544,12 @@ fn is_refused(call: &Naming, name: &Path) -> bool {
 }
 
 fn is_librarys_look(call: &Naming) -> bool {
-    matches!(call.intent, Intent::Look | Intent::List)
-        && fs::read(format!("/proc/{}/comm", call.thread))
-            .is_ok_and(|it| LIBRARY_THREAD.contains(&&it[..]))
+    matches!(call.intent, Intent::Look | Intent::List) && is_librarys(call)
+}
+
+fn is_librarys(call: &Naming) -> bool {
+    fs::read(format!("/proc/{}/comm", call.thread))
+        .is_ok_and(|it| LIBRARY_THREAD.contains(&&it[..]))
 }
 
 /// The message and the token, if this path is a rank's word on a subject.

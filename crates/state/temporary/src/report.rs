@@ -36,6 +36,12 @@ pub fn digest(path: &Path) -> std::io::Result<[u8; 32]> {
     Ok(blake3::Hasher::new().update_reader(std::fs::File::open(path)?)?.finalize().into())
 }
 
+/// That of a symbolic link's text. Nothing, for any other file.
+pub fn link_digest(path: &Path) -> Option<[u8; 32]> {
+    // It must differ from that of a file which holds the same text.
+    Some(blake3::derive_key("link", path.read_link().ok()?.as_os_str().as_encoded_bytes()))
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Found {
     Directory { mode: u32 },
@@ -146,7 +152,8 @@ impl Journal {
                 report.permissions = status.is_file().then(|| description.permissions());
             }
             if let Some(theirs) = topic.digest.filter(|_| step == path) {
-                report.is_equal = holds(&self.reach(path), theirs);
+                let place = self.reach(path);
+                report.is_equal = link_digest(&place) == Some(theirs) || holds(&place, theirs);
             }
             if !is_directory {
                 // What lay in it has gone with it, or has been renamed.
