@@ -1,6 +1,6 @@
 # A table with no commands leaves the first cloud's machines running
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/fleet/a-table-with-no-commands-leaves-the-first-clouds-machines-running`
 - Rank: 3 (model-labelled)
 - Group: rentals
@@ -9,3 +9,7 @@
 - Shows: One operator grows a job into east. Another, whose table for east has its names but no commands, grows it into west. East's machine runs on after the job's end, and nothing says so.
 - Cause: `Fleets::cover`, in `crates/control/fleet/src/supplier.rs`, asks only whether the domain has a table. The new supplier takes over, and strikes east's machine off. A table with other `names` passes too, and its supplier never sees the machine (read).
 - Repeats: also with a build from before e7137394. The control is right.
+
+## The fix
+
+The tester's cause held. A supplier now takes over from one that runs only if it has a stop command and a name for each of the offer's machines.

@@ -229,9 +229,11 @@ fn named(fleet: &Fleet, nodes: &BTreeSet<NodeId>) -> NodeList {
 }
 
 impl Fleets {
-    /// Whether they have commands for each domain in which the offer has a machine.
+    /// Whether they can stop each of the offer's machines.
     fn cover(&self, offer: &Offer) -> bool {
-        offer.rented.iter().all(|node| self.get(node.domain()).is_some())
+        let can_stop =
+            |node| self.iter().any(|it| it.stop.is_some() && it.names.contains_key(node));
+        offer.rented.iter().all(can_stop)
     }
 
     /// Whether they could start a machine for the offer, or have one of its to stop.
