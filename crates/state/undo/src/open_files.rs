@@ -169,7 +169,9 @@ pub fn hand_on(from: &Interval, pasts: &[&Past], places: &Places, to: &Interval)
     let mut list = Vec::new();
     for noted in untouched {
         if noted.is_restored(&store)? {
-            noted.inode().map_or(Ok(()), |inode| from.store().note_replaced(inode))?;
+            noted
+                .inode()
+                .map_or(Ok(()), |inode| from.store().note_replaced(inode, from.snapshot))?;
             restored.push(noted);
         } else {
             list.push(noted);

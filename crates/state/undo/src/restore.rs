@@ -37,7 +37,7 @@ impl Restorer<'_> {
     pub fn run(&self) -> io::Result<()> {
         let (past, layout) = (self.past, self.layout);
         for id in self.plan.successors.keys() {
-            self.passage.store().note_replaced(id.inode)?;
+            self.passage.store().note_replaced(id.inode, self.interval.snapshot)?;
         }
         let in_place = past.files.iter().filter(|(id, _)| past.successor(**id).is_none());
         in_parallel(&Vec::from_iter(in_place), |&(&id, old)| {

@@ -1,5 +1,6 @@
 //! A job's hidden directory: its intervals, and the file that tells writers which one is open.
 
+use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io;
@@ -206,14 +207,25 @@ impl Store {
         Ok(names.iter().map(|name| self.directory.join(name)).collect())
     }
 
-    /// Notes that a copy stands in for the file with this inode number.
-    pub fn note_replaced(&self, inode: u64) -> io::Result<()> {
-        std::fs::write(self.directory.join(format!("{REPLACED_PREFIX}{inode}")), "")
+    /// Notes that a copy stands in for the file with this inode number, since a rollback to the `snapshot`. In any later
+    /// one the number is another file's.
+    pub fn note_replaced(&self, inode: u64, snapshot: SnapshotId) -> io::Result<()> {
+        let name = format!("{REPLACED_PREFIX}{inode}-{}", snapshot.0);
+        std::fs::write(self.directory.join(name), "")
     }
 
+    /// Those that the snapshot of the last rollback can know. An old note names no snapshot, and counts in all.
     pub fn replaced(&self) -> io::Result<Vec<u64>> {
-        let inode = |name: &OsString| name.to_str()?.strip_prefix(REPLACED_PREFIX)?.parse().ok();
-        Ok(self.names()?.iter().filter_map(inode).collect())
+        let intervals = self.intervals()?.0;
+        let timeline = intervals.last().map(|it| it.timeline);
+        let restored = intervals.iter().find(|it| Some(it.timeline) == timeline);
+        let inode = |name: &OsString| {
+            let mut words = name.to_str()?.strip_prefix(REPLACED_PREFIX)?.split('-');
+            let inode = words.next()?.parse().ok()?;
+            let newest = words.next().and_then(|it| it.parse().ok()).map(SnapshotId);
+            newest.zip(restored).is_none_or(|(newest, it)| it.snapshot <= newest).then_some(inode)
+        };
+        Ok(BTreeSet::from_iter(self.names()?.iter().filter_map(inode)).into_iter().collect())
     }
 
     /// Removes its annexes, and the notes and links that are left once it has no intervals.
