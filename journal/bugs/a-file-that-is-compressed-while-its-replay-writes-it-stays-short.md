@@ -16,4 +16,6 @@ its goal. The job is then kept, or fails if it has ended, with the file's name. 
 
 To judge by the goal alone was rejected. A file that is only moved is still written to its end, and one that is mapped, or shorter in the replay, never reaches its goal, so archiving either would have stopped a right job.
 
-Left: [a file that is moved first](a-file-that-is-moved-and-compressed-while-its-replay-writes-it-stays-short.md). And no write to a removed file shows if the archiver only copies it, if the replay ends it between the archiver's last read and the removal, if the stores go through a mapping, or if an NFS client hides the removed file.
+[A file that is moved first](a-file-that-is-moved-and-compressed-while-its-replay-writes-it-stays-short.md) is known by its handle.
+
+Left: no write to a removed file shows if the archiver only copies it, if the replay ends it between the archiver's last read and the removal, if the stores go through a mapping, or if an NFS client hides the removed file.

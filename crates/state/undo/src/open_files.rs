@@ -184,6 +184,11 @@ pub fn hand_on(from: &Interval, pasts: &[&Past], places: &Places, to: &Interval)
     append(to, &list)
 }
 
+pub fn births(interval: &Interval) -> io::Result<Vec<(PathBuf, Birth)>> {
+    let birth = |it: &Noted| Some((it.name().into(), it.state.as_ref()?.birth));
+    Ok(read(interval)?.iter().filter_map(birth).collect())
+}
+
 pub fn lock_files(interval: &Interval) -> io::Result<Vec<PathBuf>> {
     Ok(read(interval)?
         .iter()

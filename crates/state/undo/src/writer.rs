@@ -510,8 +510,10 @@ impl Writer {
         }
         let known = self.pages().find_map(|page| page.name_of(file));
         let Some(name) = known.or_else(|| last_name(file)) else { return Ok(()) };
+        let moved =
+            Some(file).filter(|_| self.places.may_be_input(&name) && was_named(file, &name));
         let mut noters = self.shelves.iter_mut().filter_map(Shelf::noter);
-        noters.try_for_each(|it| it.note_nameless_write(&name)).map_err(irreversible(&name))
+        noters.try_for_each(|it| it.note_nameless_write(&name, moved)).map_err(irreversible(&name))
     }
 
     /// The job's writes come before its snapshots: without a journal this one would have fitted.
@@ -550,6 +552,12 @@ impl Writer {
 fn last_name(file: &Found) -> Option<PathBuf> {
     let shown = file.name().ok()?;
     Some(OsStr::from_bytes(shown.as_os_str().as_bytes().strip_suffix(b" (deleted)")?).into())
+}
+
+/// Linux makes up a name for a file from `O_TMPFILE` or `memfd_create`.
+fn was_named(file: &Found, shown: &Path) -> bool {
+    !shown.ends_with(format!("#{}", file.stat.stx_ino))
+        && !shown.as_os_str().as_bytes().starts_with(b"/memfd:")
 }
 
 fn nearest_directory(name: &Path) -> Option<Found> {

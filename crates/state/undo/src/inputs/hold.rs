@@ -81,9 +81,9 @@ impl Hold {
         answer(question).or_else(|| Question::ALL.into_iter().find_map(answer))
     }
 
-    /// The interval that began the replay, if the lost course has used this name.
-    pub fn replay_with(&mut self, name: &Path) -> Option<Interval> {
-        self.lost_answer(name, Question::Status).and(self.since().first().cloned())
+    /// The interval that began the replay, while that is watched.
+    pub fn replay(&mut self) -> Option<Interval> {
+        self.lost_notes().and(self.since().first().cloned())
     }
 
     pub fn is_own(&self, name: &Path, answer: &Answer) -> bool {

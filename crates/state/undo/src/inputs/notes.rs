@@ -14,7 +14,7 @@ use super::hold::Hold;
 use super::looks::{self, Seen, nanoseconds};
 use super::replay;
 use crate::disk::{in_parallel, tolerate};
-use crate::identity::{Volumes, own_kernel};
+use crate::identity::{Birth, Volumes, own_kernel};
 use crate::interval::Interval;
 use crate::record::{Key, NameId, Shape, Was};
 use crate::{link_record, listing_order};
@@ -248,10 +248,20 @@ impl Noter {
         !question.is_same(&then, &now) && !self.hold.is_own(name, &now) && self.hold.lasts()
     }
 
-    /// For a write to a file that has lost this name. Only the ledgers tell who has taken it.
-    pub fn note_nameless_write(&mut self, name: &Path) -> io::Result<()> {
-        let replay = self.hold.replay_with(name);
-        replay.map_or(Ok(()), |replay| replay::mark_nameless_write(&replay, name))
+    /// For a write to a file that has lost this name. Only the ledgers tell who has taken it, and from which name
+    /// another process may have `moved` it there.
+    pub fn note_nameless_write(&mut self, name: &Path, moved: Option<&Found>) -> io::Result<()> {
+        let Some(replay) = self.hold.replay() else { return Ok(()) };
+        if self.hold.lost_answer(name, Question::Status).is_some() {
+            return replay::mark_nameless_write(&replay, name, None);
+        }
+        // The job's own scratch files would each leave a mark.
+        let Some(file) = moved else { return Ok(()) };
+        if self.notes.interval.has(Key::Name(NameId::of(name)))? {
+            return Ok(());
+        }
+        // Its rank may have ended meanwhile.
+        Birth::of(file).map_or(Ok(()), |it| replay::mark_nameless_write(&replay, name, Some(it)))
     }
 
     /// For a large file whose time of change is about to stop showing another process's writes.

@@ -8,15 +8,18 @@ use std::path::{Path, PathBuf};
 
 use causeway_access::{Answer, Progress, Question, ReadSet, Records, Version};
 use causeway_watch::Found;
+use causeway_wire::codec;
 use serde::{Deserialize, Serialize};
 
 use super::progress::{self, Goals, Sources};
 use super::{ModeChange, Noter, Notes, Seen, hold, looks, own_names};
-use crate::account::Makers;
+use crate::account::{History, Makers};
 use crate::disk::{in_parallel, tolerate};
-use crate::identity::{FileId, hash, own_kernel};
+use crate::identity::{Birth, FileId, hash, own_kernel};
 use crate::interval::Interval;
 use crate::link_record;
+use crate::open_files;
+use crate::past::Past;
 use crate::places::may_differ_between_nodes;
 use crate::record::{Key, NameId, Was};
 use crate::rollback::Rollback;
@@ -72,36 +75,64 @@ impl Course {
 /// How the marks begin, in a replay's interval, of the names whose files it has written after their removal.
 const NAMELESS_PREFIX: &str = "nameless-";
 
-pub(super) fn mark_nameless_write(replay: &Interval, name: &Path) -> io::Result<()> {
-    let hash = hash(name.as_os_str().as_encoded_bytes());
+/// The `file` is given if the lost course does not know the name.
+pub(super) fn mark_nameless_write(
+    replay: &Interval,
+    name: &Path,
+    file: Option<Birth>,
+) -> io::Result<()> {
+    let hash = hash(&codec::encode(&(NameId::of(name), file)));
     let mark = replay.directory.join(format!("{NAMELESS_PREFIX}{hash:x}"));
     if mark.symlink_metadata().is_ok() {
         return Ok(());
     }
-    tolerate(io::ErrorKind::AlreadyExists, link_record::write(&mark, &(), name))
+    tolerate(io::ErrorKind::AlreadyExists, link_record::write(&mark, &file, name))
+}
+
+/// The names under which the job has put these files, has first changed them, or had them open as the `replay` began.
+fn names_of(files: &[Birth], past: &Past, replay: &Interval) -> io::Result<Vec<PathBuf>> {
+    let put = past.names.keys().flat_map(|name| {
+        let history = past.account.names.get(&NameId::of(name));
+        history.into_iter().flat_map(History::arrivals).map(move |file| (name, file))
+    });
+    let changed = past.files.values().filter_map(|old| Some((&old.name, old.shape.birth?)));
+    let open = open_files::births(replay)?;
+    let all = put.chain(changed).chain(open.iter().map(|(name, file)| (name, *file)));
+    // Without a handle, it may be a later file with the same number.
+    let wanted = HashSet::<_>::from_iter(files.iter().filter(|file| file.handle.is_some()));
+    Ok(all.filter(|(_, file)| wanted.contains(file)).map(|(name, _)| name.clone()).collect())
 }
 
 /// The names that another process has taken from a file before the replay had written all that the lost course did.
 /// The rest has gone nowhere, and counts for no progress.
 pub(super) fn taken_unfinished(since: &Rollback) -> io::Result<Vec<PathBuf>> {
-    let mut names = Vec::new();
+    let (mut names, mut moved) = (Vec::new(), Vec::new());
     let Some(replay) = since.store.intervals()?.0.into_iter().rfind(is_replay) else {
         return Ok(names);
     };
     for entry in replay.directory.read_dir()? {
         let entry = entry?;
         if entry.file_name().as_encoded_bytes().starts_with(NAMELESS_PREFIX.as_bytes()) {
-            let ((), name) = link_record::read(&entry.path())?;
-            let is_taken = since.past.is_left_filled(&name)
-                && (looks::look(&name)?.is_none() || since.is_replaced(&name));
-            names.extend((is_taken && !since.past.is_half_undone).then_some(name));
+            match link_record::read(&entry.path())? {
+                (Some(file), _) => moved.push(file),
+                (None, name) => names.push(name),
+            }
         }
     }
-    if !names.is_empty() {
-        let left = Course::left(since.store)?;
-        names.retain(|name| left.contains_key(name));
+    if !moved.is_empty() {
+        names.extend(names_of(&moved, &since.past, &replay)?);
     }
-    Ok(names)
+    let mut taken = Vec::new();
+    for name in names {
+        let is_taken = since.past.is_left_filled(&name)
+            && (looks::look(&name)?.is_none() || since.is_replaced(&name));
+        taken.extend((is_taken && !since.past.is_half_undone).then_some(name));
+    }
+    if !taken.is_empty() {
+        let left = Course::left(since.store)?;
+        taken.retain(|name| left.contains_key(name));
+    }
+    Ok(taken)
 }
 
 pub fn is_replay(interval: &Interval) -> bool {
