@@ -9,5 +9,4 @@
 - Cause: `rollback_value` in crates/library/checkpoint/src/carrier.rs sends a star once the list of replaced inodes has 500 characters, which is about 70 files. `choose` in descriptors/saved.rs then takes whatever has the name, and passes over the spare. The list grows for the job's whole life. On a network's disk every changed file is on it, so no reader should be needed there (not tried).
 - Repeats: 3 of 3 at 40c9f99f. It is right with 10 logs open, with no loss, and at 953f10fe.
 - Fix: a star no longer vouches for a file that has a spare and is older than the process. What has the name must hold the spare's bytes, or the rank gets the spare.
-- Left: under a star, a small file that was changed after the process began is taken by its name, since [another rank may have been writing it](a-rollback-freezes-a-ranks-view-of-a-file-that-another-rank-writes.md). So a rank gets the new one if the user replaces
-  such a file after the snapshot. An older file whose first write falls between two ranks' stops gives its spare, which takes no writes. A whole list would end both, but the restorer hands it on in a field of 512 bytes.
+- Later: [the list has room for about 7,000 files](a-rank-gets-the-users-replacement-of-a-new-file-if-many-go-to-copies.md).

@@ -25,9 +25,8 @@ use core::convert::Infallible;
 use runtime::Arguments;
 use shared::clocks::{Clocks, signed};
 use shared::image::{
-    ABANDONED, ACCEPTED, HOSTS_SYSTEM_V, Handoff, Header, OPENINGS_MAX, OWN_SYSTEM_V,
-    PROCESSES_MAX, ROLLBACK_VARIABLE, Record,
-    STREAM_DESCRIPTOR, frame_layout,
+    ABANDONED, ACCEPTED, COPIED_BYTES_MAX, Copied, HOSTS_SYSTEM_V, Handoff, Header, OPENINGS_MAX,
+    OWN_SYSTEM_V, PROCESSES_MAX, ROLLBACK_VARIABLE, Record, STREAM_DESCRIPTOR, Span, frame_layout,
 };
 use shared::sys;
 use shared::text::{Failure, Text, failure, number};
@@ -55,17 +54,24 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
     let mut header = read_header(&mut stream)?;
     let leads = Clocks([header.monotonic_nanoseconds - monotonic, header.boottime_nanoseconds - boottime]);
 
+    static mut COPIED: Text<COPIED_BYTES_MAX> = Text::EMPTY;
+    // SAFETY: this is its only use, and the restorer has one thread.
+    let kept = unsafe { &mut *&raw mut COPIED };
+    kept.set(arguments.variable(ROLLBACK_VARIABLE.as_bytes()).unwrap_or(b""));
+    let (copied, place) = (Copied(kept.bytes()), kept.bytes().as_ptr_range());
+
     let mut handoff = Handoff {
         keeps_ids,
         borrowed_capabilities: false,
         is_with_host: is_mode(HOSTS_SYSTEM_V),
-        rollback: Text::from_bytes(arguments.variable(ROLLBACK_VARIABLE.as_bytes()).unwrap_or(b"")),
+        rollback: copied.abridged(),
         clock_step_nanoseconds: 0,
         age_nanoseconds,
         executable: -1,
         opened: [-1; OPENINGS_MAX],
         channels: [-1; PROCESSES_MAX],
         greeting: Text::from_bytes(greeting),
+        copied: Span { start: place.start as usize, end: place.end as usize },
     };
     if keeps_ids {
         handoff.borrowed_capabilities = namespaces::enter(&header, leads)? || has_system_v && !namespaces::is_root();
@@ -82,7 +88,7 @@ fn main(arguments: &Arguments) -> Result<Infallible, Failure> {
     let openings = openings::start(&mut stream)?;
     let own_vdso = vdso::park()?;
     memory::unmap_all_but_the_restorer()?;
-    let is_replaced = |inode| handoff.is_replaced(inode);
+    let is_replaced = |inode| copied.may_have(inode);
     handoff.executable =
         memory::map(&mut stream, header.executable, |path| arguments.replacement(6, path), is_replaced)?;
     memory::fill(&mut stream)?;

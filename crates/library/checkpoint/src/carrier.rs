@@ -27,8 +27,9 @@ pub static RESTORER: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/restorer"
 /// The value of [`ROLLBACK_VARIABLE`], if the names of the files with these inode numbers have gone to copies.
 pub fn rollback_value(replaced: &[u64]) -> String {
     let listed: String = replaced.iter().map(|&inode| format!("{:x},", inode as u32)).collect();
+    let listed = format!(",{listed}");
     // The agent has checked all but the served files anyway.
-    if listed.len() < 500 { format!(",{listed}") } else { "*".into() }
+    if listed.len() < crate::shared::image::COPIED_BYTES_MAX { listed } else { "*".into() }
 }
 
 /// Whether this node lets a process trace its threads, without which none can be stopped.

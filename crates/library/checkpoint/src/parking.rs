@@ -11,9 +11,9 @@ use rustix::thread::futex;
 
 use crate::interrupted::Resumed;
 use crate::list::List;
-use crate::shared::image::{ABANDONED, Handoff, STREAM_DESCRIPTOR, Span};
+use crate::shared::image::{ABANDONED, COPIED_BYTES_MAX, Copied, Handoff, STREAM_DESCRIPTOR, Span};
 use crate::shared::sys::{self, Attempt, SignalInfo};
-use crate::shared::text::{Failure, failure};
+use crate::shared::text::{Failure, Text, failure};
 use crate::signals::{self, Action, Pending, Taken};
 use crate::thread::{self, Rseq, Stopped, Thread};
 use crate::usage::{self, Account, Spent};
@@ -73,6 +73,13 @@ struct Facts {
 
 fn facts() -> Facts {
     *FACTS.lock().unwrap()
+}
+
+/// What [`Handoff::copied`] pointed to, since the restorer is unmapped before any file is opened.
+static COPIED: Mutex<Text<COPIED_BYTES_MAX>> = Mutex::new(Text::EMPTY);
+
+pub fn with_copied<T>(ask: impl FnOnce(Copied) -> T) -> T {
+    ask(Copied(COPIED.lock().unwrap().bytes()))
 }
 
 struct Link {
@@ -339,6 +346,10 @@ fn park(stopped: Stopped) -> bool {
 /// Where the restorer jumps to. Its thread becomes the old leader, whichever thread asked to move.
 pub extern "C" fn entry(handoff: &Handoff) -> ! {
     FACTS.lock().unwrap().handoff = Some(*handoff);
+    let copied = handoff.copied;
+    // SAFETY: the restorer is still mapped, and has these bytes there.
+    let copied = unsafe { std::slice::from_raw_parts(copied.start as *const u8, copied.length()) };
+    COPIED.lock().unwrap().set(copied);
     usage::clear();
     let pid = facts().pid;
     match threads().find(|thread| thread.id == pid) {

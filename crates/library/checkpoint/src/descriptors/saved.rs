@@ -19,6 +19,7 @@ use crate::birth::{self, Inode};
 use crate::freeze::Purpose;
 use crate::inventory::Inventory;
 use crate::list::List;
+use crate::parking::with_copied;
 use crate::segments::{Opened, Segments};
 use crate::shared::async_syscall::AsyncSyscall;
 use crate::shared::image::{Handoff, OPENINGS_MAX, STREAM_DESCRIPTOR};
@@ -398,7 +399,7 @@ impl Descriptors {
             });
             for (saved, named) in batch.iter().zip(named) {
                 saved.install(match named {
-                    Some(found) => self.choose(saved, found, handoff, is_rollback)?,
+                    Some(found) => self.choose(saved, found, is_rollback)?,
                     None => self.rebuild(saved, &streams, segments)?,
                 })?;
                 // The restore may have opened and closed files of its own under this number.
@@ -420,16 +421,16 @@ impl Descriptors {
         &self,
         saved: &Saved,
         found: Result<OwnedFd, Failure>,
-        handoff: &Handoff,
         is_rollback: bool,
     ) -> Result<OwnedFd, Failure> {
         let Recipe::Named { path, is_unique, spare, .. } = saved.recipe else { return found };
-        let may_be_copy = handoff.is_replaced(saved.lasting_inode);
+        let (may_be_copy, is_copy) =
+            with_copied(|it| (it.may_have(saved.lasting_inode), it.lists(saved.lasting_inode)));
         let will_do = |file: &OwnedFd| {
             let Some(((_, inode), kind)) = birth::identify(file.as_fd()) else { return false };
             lasting_inode(file.as_raw_fd(), inode) as u32 == saved.lasting_inode as u32
                 || is_rollback && saved.is_directory && kind == FileType::Directory
-                || handoff.lists_as_replaced(saved.lasting_inode)
+                || is_copy
                 || match spare {
                     // Another rank may have written on after the spare was read.
                     Some((metadata, _)) if may_be_copy && metadata.is_newer_than_process() => true,

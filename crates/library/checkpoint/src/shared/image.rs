@@ -47,7 +47,7 @@ pub const HOSTS_SYSTEM_V: &str = "hosts-system-v";
 pub const KEEPER_NAME: &CStr = c"causeway-keeper";
 
 /// Set in a restorer's environment if the process ran on after its image was made. Its temporary
-/// files then replace whatever has their names. For its value, see [`Handoff::is_replaced`].
+/// files then replace whatever has their names. For its value, see [`Copied`].
 pub const ROLLBACK_VARIABLE: &str = "CAUSEWAY_ROLLBACK";
 /// The exit status of a restorer or new copy that has given up, and has written its reason.
 pub const ABANDONED: i32 = 125;
@@ -378,7 +378,7 @@ pub struct Handoff {
     pub borrowed_capabilities: bool,
     /// See [`HOSTS_SYSTEM_V`].
     pub is_with_host: bool,
-    /// The value of [`ROLLBACK_VARIABLE`], which is empty in a move.
+    /// It is empty in a move. For an older release's image it has what [`Copied::abridged`] gives.
     pub rollback: Text<512>,
     /// What to add to the monotonic clock here, to continue from the source's.
     pub clock_step_nanoseconds: i64,
@@ -391,6 +391,8 @@ pub struct Handoff {
     /// For a rank, the socket to each relative, by that one's place in the tree.
     pub channels: [i32; PROCESSES_MAX],
     pub greeting: Text<512>,
+    /// Where the restorer has the value of [`ROLLBACK_VARIABLE`]. An older release's image reads only the fields above.
+    pub copied: Span,
 }
 
 /// Splits a line of /proc/self/maps into its range, its flags, its offset and its name.
@@ -404,16 +406,25 @@ pub fn parse_maps_line(line: &[u8]) -> Option<(Span, &[u8], usize, &[u8])> {
     Some((span, flags, offset, fields.nth(2).unwrap_or_default().trim_ascii_start()))
 }
 
-impl Handoff {
-    /// Whether a rollback may have given the name of this file to a copy. [`ROLLBACK_VARIABLE`] has the low half
-    /// of each such inode's number, between commas, or a star if they are too many.
-    pub fn is_replaced(&self, inode: u64) -> bool {
-        self.rollback.bytes() == b"*" || self.lists_as_replaced(inode)
+/// The files whose names rollbacks have given to copies: the low half of each one's inode number, between commas, or a star
+/// if they are too many.
+#[derive(Clone, Copy)]
+pub struct Copied<'a>(pub &'a [u8]);
+
+/// Half of what Linux takes for one variable.
+pub const COPIED_BYTES_MAX: usize = 64 << 10;
+
+impl Copied<'_> {
+    pub fn may_have(self, inode: u64) -> bool {
+        self.0 == b"*" || self.lists(inode)
     }
 
-    pub fn lists_as_replaced(&self, inode: u64) -> bool {
+    pub fn lists(self, inode: u64) -> bool {
         let low_half = Text::<16>::format(format_args!("{:x}", inode as u32));
-        let mut listed = self.rollback.bytes().split(|&byte| byte == b',');
-        listed.any(|word| word == low_half.bytes())
+        self.0.split(|&byte| byte == b',').any(|word| word == low_half.bytes())
+    }
+
+    pub fn abridged<const N: usize>(self) -> Text<N> {
+        Text::from_bytes(if self.0.len() < N { self.0 } else { b"*" })
     }
 }
