@@ -13,7 +13,7 @@ use crate::clash::Clash;
 use crate::directory_times::DirectoryTime;
 use crate::disk::{self, Entry, in_parallel, tolerate};
 use crate::durability::is_synced;
-use crate::identity::{FileId, own_kernel};
+use crate::identity::{Birth, FileId, own_kernel};
 use crate::inputs::{self, Notes};
 use crate::interval::Interval;
 use crate::keeping::Annexes;
@@ -252,6 +252,15 @@ impl Past {
     pub fn is_left_filled(&self, name: &Path) -> bool {
         let known = self.names.get(name).zip(self.account.names.get(&NameId::of(name)));
         known.is_none_or(|(&was, history)| history.has_left_a_file(was))
+    }
+
+    /// The same for one file, which has had that name.
+    pub fn is_left_with(&self, name: &Path, file: &Birth) -> bool {
+        let known = self.names.get(name).zip(self.account.names.get(&NameId::of(name)));
+        known.is_none_or(|(was, history)| {
+            (was.may_be(file) || history.arrivals().any(|it| it.may_be(file)))
+                && !history.departures().any(|it| it.may_be(file))
+        })
     }
 
     /// Whether the job has asked about a name, or listed its directory, only on other hosts' own disks.

@@ -510,10 +510,11 @@ impl Writer {
         }
         let known = self.pages().find_map(|page| page.name_of(file));
         let Some(name) = known.or_else(|| last_name(file)) else { return Ok(()) };
-        let moved =
-            Some(file).filter(|_| self.places.may_be_input(&name) && was_named(file, &name));
+        let may_be_moved = self.places.may_be_input(&name) && was_named(file, &name);
         let mut noters = self.shelves.iter_mut().filter_map(Shelf::noter);
-        noters.try_for_each(|it| it.note_nameless_write(&name, moved)).map_err(irreversible(&name))
+        noters
+            .try_for_each(|it| it.note_nameless_write(file, &name, may_be_moved))
+            .map_err(irreversible(&name))
     }
 
     /// The job's writes come before its snapshots: without a journal this one would have fitted.

@@ -249,19 +249,21 @@ impl Noter {
     }
 
     /// For a write to a file that has lost this name. Only the ledgers tell who has taken it, and from which name
-    /// another process may have `moved` it there.
-    pub fn note_nameless_write(&mut self, name: &Path, moved: Option<&Found>) -> io::Result<()> {
+    /// another process may have moved it there.
+    pub fn note_nameless_write(
+        &mut self,
+        file: &Found,
+        name: &Path,
+        may_be_moved: bool,
+    ) -> io::Result<()> {
         let Some(replay) = self.hold.replay() else { return Ok(()) };
-        if self.hold.lost_answer(name, Question::Status).is_some() {
-            return replay::mark_nameless_write(&replay, name, None);
-        }
+        let is_known = self.hold.lost_answer(name, Question::Status).is_some();
         // The job's own scratch files would each leave a mark.
-        let Some(file) = moved else { return Ok(()) };
-        if self.notes.interval.has(Key::Name(NameId::of(name)))? {
+        if !is_known && (!may_be_moved || self.notes.interval.has(Key::Name(NameId::of(name)))?) {
             return Ok(());
         }
-        // Its rank may have ended meanwhile.
-        Birth::of(file).map_or(Ok(()), |it| replay::mark_nameless_write(&replay, name, Some(it)))
+        let file = Birth::of(file).unwrap_or(Birth { inode: file.stat.stx_ino, handle: None });
+        replay::mark_nameless_write(&replay, file, name, is_known)
     }
 
     /// For a large file whose time of change is about to stop showing another process's writes.

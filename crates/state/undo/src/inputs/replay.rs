@@ -75,13 +75,14 @@ impl Course {
 /// How the marks begin, in a replay's interval, of the names whose files it has written after their removal.
 const NAMELESS_PREFIX: &str = "nameless-";
 
-/// The `file` is given if the lost course does not know the name.
+/// A name that `is_known` to the lost course gets one mark, since a scratch file may have it at every step.
 pub(super) fn mark_nameless_write(
     replay: &Interval,
+    file: Birth,
     name: &Path,
-    file: Option<Birth>,
+    is_known: bool,
 ) -> io::Result<()> {
-    let hash = hash(&codec::encode(&(NameId::of(name), file)));
+    let hash = hash(&codec::encode(&(NameId::of(name), (!is_known).then_some(file))));
     let mark = replay.directory.join(format!("{NAMELESS_PREFIX}{hash:x}"));
     if mark.symlink_metadata().is_ok() {
         return Ok(());
@@ -90,7 +91,7 @@ pub(super) fn mark_nameless_write(
 }
 
 /// The names under which the job has put these files, has first changed them, or had them open as the `replay` began.
-fn names_of(files: &[Birth], past: &Past, replay: &Interval) -> io::Result<Vec<PathBuf>> {
+fn names_of(files: &[Birth], past: &Past, replay: &Interval) -> io::Result<Vec<(Birth, PathBuf)>> {
     let put = past.names.keys().flat_map(|name| {
         let history = past.account.names.get(&NameId::of(name));
         history.into_iter().flat_map(History::arrivals).map(move |file| (name, file))
@@ -100,31 +101,32 @@ fn names_of(files: &[Birth], past: &Past, replay: &Interval) -> io::Result<Vec<P
     let all = put.chain(changed).chain(open.iter().map(|(name, file)| (name, *file)));
     // Without a handle, it may be a later file with the same number.
     let wanted = HashSet::<_>::from_iter(files.iter().filter(|file| file.handle.is_some()));
-    Ok(all.filter(|(_, file)| wanted.contains(file)).map(|(name, _)| name.clone()).collect())
+    Ok(all
+        .filter(|(_, file)| wanted.contains(file))
+        .map(|(name, file)| (file, name.clone()))
+        .collect())
 }
 
 /// The names that another process has taken from a file before the replay had written all that the lost course did.
 /// The rest has gone nowhere, and counts for no progress.
 pub(super) fn taken_unfinished(since: &Rollback) -> io::Result<Vec<PathBuf>> {
-    let (mut names, mut moved) = (Vec::new(), Vec::new());
+    let mut marks: Vec<(Birth, PathBuf)> = Vec::new();
     let Some(replay) = since.store.intervals()?.0.into_iter().rfind(is_replay) else {
-        return Ok(names);
+        return Ok(Vec::new());
     };
     for entry in replay.directory.read_dir()? {
         let entry = entry?;
         if entry.file_name().as_encoded_bytes().starts_with(NAMELESS_PREFIX.as_bytes()) {
-            match link_record::read(&entry.path())? {
-                (Some(file), _) => moved.push(file),
-                (None, name) => names.push(name),
-            }
+            marks.push(link_record::read(&entry.path())?);
         }
     }
-    if !moved.is_empty() {
-        names.extend(names_of(&moved, &since.past, &replay)?);
+    if !marks.is_empty() {
+        let files = Vec::from_iter(marks.iter().map(|it| it.0));
+        marks.extend(names_of(&files, &since.past, &replay)?);
     }
     let mut taken = Vec::new();
-    for name in names {
-        let is_taken = since.past.is_left_filled(&name)
+    for (file, name) in marks {
+        let is_taken = since.past.is_left_with(&name, &file)
             && (looks::look(&name)?.is_none() || since.is_replaced(&name));
         taken.extend((is_taken && !since.past.is_half_undone).then_some(name));
     }
