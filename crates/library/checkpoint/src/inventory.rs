@@ -73,6 +73,7 @@ const SHARED: u8 = 2;
 const NAMED_APPENDED: u8 = 16;
 const NAMED_WRITTEN: u8 = 17;
 const NAMED_GUARD: u8 = 18;
+const NAMED_SPARED: u8 = 19;
 
 /// [`Files`] without a heap. Each record is a kind, an inode's number, and a path with a zero after it.
 pub(crate) struct Inventory(List<u8>);
@@ -133,6 +134,7 @@ impl Inventory {
             OpenFor::Appending => NAMED_APPENDED,
             OpenFor::WritingAtOffset => NAMED_WRITTEN,
             OpenFor::Guarding => NAMED_GUARD,
+            OpenFor::ReadingWithSpare => NAMED_SPARED,
         };
         self.add(kind, inode.unwrap_or(0), path)
     }
@@ -169,6 +171,7 @@ impl Files {
                 NAMED_APPENDED => files.named.push((path, number, OpenFor::Appending)),
                 NAMED_WRITTEN => files.named.push((path, number, OpenFor::WritingAtOffset)),
                 NAMED_GUARD => files.named.push((path, number, OpenFor::Guarding)),
+                NAMED_SPARED => files.named.push((path, number, OpenFor::ReadingWithSpare)),
                 READABLE => files.readable.push(path),
                 MAPPED.. => {
                     let file = mapped.entry((name, inode)).or_insert_with(|| MappedFile {

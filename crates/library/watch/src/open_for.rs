@@ -10,6 +10,8 @@ pub enum OpenFor {
     WritingAtOffset,
     /// It has a shared lock on a directory or an empty file, which must stand for other files.
     Guarding,
+    /// It only reads, and the snapshot holds the bytes. So the file needs its name only as the snapshot is taken.
+    ReadingWithSpare,
 }
 
 impl OpenFor {

@@ -9,7 +9,7 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use causeway_watch::{BootId, Found, is_local};
+use causeway_watch::{BootId, Found, OpenFor, is_local};
 use causeway_wire::{SnapshotId, Timeline};
 use rustix::fs::FileType;
 use serde::{Deserialize, Serialize};
@@ -152,6 +152,11 @@ impl Journal {
         readable: BTreeSet<OsString>,
     ) -> io::Result<()> {
         let Some(first) = self.stores.first() else { return Ok(()) };
+        let intervals =
+            Vec::from_iter(self.stores.iter().map(|it| it.interval(timeline, snapshot)));
+        let (spared, named): (BTreeSet<_>, BTreeSet<_>) =
+            named.into_iter().partition(|it| it.2 == OpenFor::ReadingWithSpare);
+        open_files::confirm_names(&intervals, &self.places, spared)?;
         named.iter().for_each(|(name, ..)| self.pins.add(name.as_ref(), snapshot));
         // Nothing else may know of one that was written before the first snapshot.
         for (name, ..) in named.iter().filter(|it| it.2.writes()) {
@@ -161,10 +166,7 @@ impl Journal {
         }
         open_files::note(&first.interval(timeline, snapshot), &self.places, named)
             .map_err(explain("write in", &first.directory))?;
-        self.note_readable(
-            &Vec::from_iter(self.stores.iter().map(|it| it.interval(timeline, snapshot))),
-            readable,
-        )
+        self.note_readable(&intervals, readable)
     }
 
     /// Each goes to the interval on its disk, or else to the first.

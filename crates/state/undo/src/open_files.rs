@@ -5,10 +5,10 @@ use std::ffi::OsString;
 use std::fmt;
 use std::fs::File;
 use std::io::{self, BufReader, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirEntryExt, FileExt};
 use std::path::{Path, PathBuf};
 
-use causeway_watch::{Found, OpenFor};
+use causeway_watch::{Found, OpenFor, is_local};
 use causeway_wire::codec;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +18,7 @@ use crate::inputs::is_on_a_hosts_disk;
 use crate::interval::Interval;
 use crate::past::Past;
 use crate::places::Places;
-use crate::record::Was;
+use crate::record::{Key, NameId, Was};
 use crate::renewal::names_of;
 
 /// In the snapshot's interval. It has a list from each node.
@@ -124,6 +124,43 @@ pub fn note(interval: &Interval, places: &Places, named: BTreeSet<OpenFile>) -> 
         None => places.is_in_root(it.name()),
     });
     append(interval, &list)
+}
+
+/// Fails if a rank has renamed one of these files after its reader stopped, but before the snapshot's `intervals` began.
+/// A rollback would take it for a removed input, and the reader would miss what is written later.
+pub fn confirm_names(
+    intervals: &[Interval],
+    places: &Places,
+    spared: BTreeSet<OpenFile>,
+) -> io::Result<()> {
+    let confirm = |file: &OpenFile| {
+        let name = Path::new(&file.0);
+        let is_misplaced = places.is_in_root(name)
+            && places.may_be_input(name)
+            && find(file).is_ok_and(|it| it.is_none());
+        if is_misplaced && was_renamed_before(intervals, file)? {
+            return Err(io::Error::other(format!("{} has just been renamed", name.display())));
+        }
+        Ok(())
+    };
+    in_parallel(&Vec::from_iter(spared), confirm).map(drop)
+}
+
+/// The user may take an input away at any time. So the job must have changed the name, or the file must lie beside
+/// it, since nothing is recorded before the first snapshot.
+fn was_renamed_before(intervals: &[Interval], (name, inode, _): &OpenFile) -> io::Result<bool> {
+    let (name, mut is_changed) = (Path::new(name), false);
+    let key = Key::Name(NameId::of(name));
+    let is_it = |other: u64| inode.map(short) == Some(short(other));
+    for interval in intervals {
+        if interval.has_afresh(key, is_local(interval.store().directory))? {
+            return Ok(!interval.read::<Was>(key)?.0.inode().is_some_and(is_it));
+        }
+        let earlier = interval.store().intervals()?.0.into_iter().rfind(|it| it < interval);
+        is_changed |= earlier.is_some_and(|it| it.has(key).unwrap_or(false));
+    }
+    let mut beside = disk::parent(name).read_dir().into_iter().flatten().flatten();
+    Ok(is_changed || beside.any(|entry| is_it(entry.ino())))
 }
 
 fn append(interval: &Interval, list: &[Noted]) -> io::Result<()> {
