@@ -235,7 +235,7 @@ pub fn explain_unproved(name: &Path) -> String {
 /// used too. It holds nothing that the replay could destroy, so it can stay.
 pub fn is_others_flag(past: &Past, name: &Path, holder: &Holder) -> bool {
     let history = past.account.names.get(&NameId::of(name));
-    past.names[name] == Was::Absent
+    past.names.get(name) == Some(&Was::Absent)
         && past.account.has_all_arrivals()
         && holder.found.kind() == FileType::RegularFile
         && holder.found.stat.stx_size == 0

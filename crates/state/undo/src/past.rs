@@ -254,11 +254,13 @@ impl Past {
         known.is_none_or(|(&was, history)| history.has_left_a_file(was))
     }
 
-    /// The same for one file, which has had that name.
+    /// The same for one file, which has had that name. It goes by the ledgers, since a survey drops from `names` an empty
+    /// file that is newer than they are.
     pub fn is_left_with(&self, name: &Path, file: &Birth) -> bool {
-        let known = self.names.get(name).zip(self.account.names.get(&NameId::of(name)));
-        known.is_none_or(|(was, history)| {
-            (was.may_be(file) || history.arrivals().any(|it| it.may_be(file)))
+        let history = self.account.names.get(&NameId::of(name)).filter(|it| it.is_changed);
+        let was_first = self.names.get(name).is_some_and(|was| was.may_be(file));
+        history.is_none_or(|history| {
+            (was_first || history.arrivals().any(|it| it.may_be(file)))
                 && !history.departures().any(|it| it.may_be(file))
         })
     }

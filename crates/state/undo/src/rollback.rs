@@ -64,9 +64,15 @@ impl<'a> Rollback<'a> {
         }
         caches::forget_names(&past)?;
         let mut present = Present::of(past.names.keys(), store.root())?;
-        let flags = present.0.extract_if(|name, holder| clash::is_others_flag(&past, name, holder));
-        for (name, _) in Vec::from_iter(flags) {
-            past.names.remove(&name);
+        if present.0.iter().any(|(name, holder)| clash::is_others_flag(&past, name, holder)) {
+            // A job that runs may have made the file since its ledgers were read.
+            let later = Past::read(&earlier, &undone, &Annexes::of(store)?)?;
+            let flags = present.0.extract_if(|name, holder| {
+                [&past, &later].iter().all(|past| clash::is_others_flag(past, name, holder))
+            });
+            for (name, _) in Vec::from_iter(flags) {
+                past.names.remove(&name);
+            }
         }
         let strays = past.find_strays(&present, |id, name, past| {
             let is_it = |path: &PathBuf| {
