@@ -2,7 +2,7 @@
 
 - Status: open
 - Test: `tests/bugs/moves/removed-mapped-inputs-keep-a-home-rank-from-being-drained`
-- Rank: 2 (model-labelled)
+- Rank: 3 (model-labelled)
 - Group: backing
 - Found by: a tester (a model)
 - Promise: `drain` takes a job's ranks off a node. The manual allows a refusal while a removed file's other link is looked for, but names no such cost.
