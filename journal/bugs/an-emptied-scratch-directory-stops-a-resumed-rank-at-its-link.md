@@ -11,3 +11,4 @@
 - Repeats: 3 of 3 at 1766b86d; the control is right. It is a regression: the code before [the check of links](a-moved-rank-goes-on-following-a-staged-link-to-its-old-target.md) is right 2 of 2.
 
 It also stops for a link in `/tmp` that the new node has with the same text. It goes on if the directory itself was removed. A staged file in the link's place stopped the job before too.
+A running cloud rank stops in the same way if its first node restarts without the link, as after a reboot that clears its scratch: 3 of 3, and none of 3 before.
