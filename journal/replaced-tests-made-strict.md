@@ -53,7 +53,7 @@ A leaver with no record of its exit is now allowed as many such messages as it h
 | `deferred_datagrams_connect_a_node_only_to_its_row_and_column` | Was weaker | Its new urgent frames could have earned the eight connections that deferred ones must. It now counts before them too, and so is stricter |
 | `abandoning-a-cloud-drops-output-in-the-middle-of-a-ranks-stream` | As strict | Its new wait follows the last fault, and nothing takes a spliced line or a marker out of that pipe. It avoids only a true marker, for a rank that is told to finish before its replay has caught up |
 | `a-scripts-change-in-a-hosts-temporary-directory-goes-unseen`, as eefbf67c changed it | As strict | One row demanded a refused move home, which was a bug. Of its two successors, one still demands the stop of a rank that is away. The other fails on a refusal, a harmed file or old bytes. Only a written file still shows the stop after a refused move. Neither version has a symbolic link or a `resume`, where the fix did harm |
-| `outcomes_are_true`, the moves of a standing offer | Weaker than it need be | The old demand for a command was wrong, since an offer replaces nodes by itself. A refused command's epoch still fails, as `run` does not announce it. But any earlier `grow` excuses an announced move, even into a cloud whose offer a `shrink` has ended, which the old check caught. Nor are the announced nodes compared with the epoch's, and no forgery tries the excuse |
+| `outcomes_are_true`, the moves of a standing offer | Was weaker than it need be | The old demand for a command was wrong, since an offer replaces nodes by itself. A refused command's epoch still fails, as `run` does not announce it. At first any earlier `grow` excused an announced move, even into a cloud whose offer a `shrink` had ended. It no longer does, and that change has had no second reader. The announced nodes are not compared with the epoch's, and no forgery tries the excuse |
 | [A PID namespace for each bug's script](process-numbers-of-scripts.md) | As strict | Statuses pass through unchanged, and a script still sees all its own processes. Its leftovers are killed only after its verdict. One script's user id still came from `$$`, and so was the same in every checkout. It is now drawn at random |
 
 ## Are these bugs?

@@ -5,7 +5,7 @@ from datetime import datetime
 from itertools import pairwise
 from typing import Any
 
-from lab import DONE, ERROR, KILLED, PENDING, REFUSED
+from lab import DOMAINS, DONE, ERROR, KILLED, PENDING, REFUSED
 from record import Facts
 
 CHANGES = {"move": "move", "grow": "move", "shrink": "move", "join": "join", "leave": "leave"}
@@ -99,11 +99,19 @@ def time_of(epoch: dict[str, Any]) -> float:
 
 
 def came_of_an_offer(facts: Facts, number: int) -> bool:
-    """A `grow` that was not refused leaves an offer standing, and `run` announces each move onto its nodes."""
+    """A `grow` that is not refused leaves an offer standing until a `shrink`. `run` announces each move onto its nodes."""
     made = time_of(facts.epochs[number])
-    grows = (resize for resize in facts.resizes if resize["words"][0] == "grow" and resize["began"] < made)
-    notices = (line for line in facts.record.stderr if line.startswith(f"causeway: epoch {number} takes "))
-    return facts.epochs[number]["change"] == "move" and any(notices) and any(it["status"] != REFUSED for it in grows)
+    earlier = [resize for resize in facts.resizes if resize["status"] != REFUSED and resize["began"] < made]
+    ends = [it for it in earlier if it["words"][0] == "shrink" and it["status"] == DONE and it["ended"] < made]
+    offered = {
+        domain
+        for grow in earlier
+        if grow["words"][0] == "grow"
+        for domain in set(grow["words"]) & set(DOMAINS)
+        if not any(end["words"][1] == domain and end["began"] > grow["ended"] for end in ends)
+    }
+    notices = [line for line in facts.record.stderr if line.startswith(f"causeway: epoch {number} takes ")]
+    return facts.epochs[number]["change"] == "move" and any(it in line for line in notices for it in offered)
 
 
 def outcomes_are_true(facts: Facts) -> Iterator[str]:

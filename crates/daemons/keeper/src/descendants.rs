@@ -13,6 +13,15 @@ pub fn children_of(process: u32) -> Vec<u32> {
     String::from_iter(lists).split_whitespace().flat_map(str::parse).collect()
 }
 
+/// Comes to each of this keeper's descendants before it looks for that one's children.
+fn visit(mut meet: impl FnMut(u32)) {
+    let mut unseen = children_of(std::process::id());
+    while let Some(pid) = unseen.pop() {
+        meet(pid);
+        unseen.extend(children_of(pid));
+    }
+}
+
 /// The descendants that this keeper has stopped, parents first. In that order no shell sees a child stop.
 #[derive(Default)]
 pub struct Stopped(Vec<u32>);
@@ -20,14 +29,12 @@ pub struct Stopped(Vec<u32>);
 impl Stopped {
     /// Stops those that run. A child that is just being forked is left for the next call.
     pub fn extend(&mut self) {
-        let mut unseen = children_of(std::process::id());
-        while let Some(pid) = unseen.pop() {
+        visit(|pid| {
             if ProcessStatus::read(pid).is_ok_and(|it| !it.is_in_state(&['T', 'Z'])) {
                 send_signal(pid as i32, libc::SIGSTOP);
                 self.0.extend((!self.0.contains(&pid)).then_some(pid));
             }
-            unseen.extend(children_of(pid));
-        }
+        });
     }
 
     pub fn resume(&mut self) {
@@ -35,12 +42,15 @@ impl Stopped {
     }
 }
 
-/// Kills the descendants that run, and lets none see another end. A command whose input ended would write what no
+/// Kills the descendants, and lets none see another end. A command whose input ended would write what no
 /// undisturbed run has written by then. It collects none.
 pub fn kill_together() {
-    let mut stopped = Stopped::default();
-    stopped.extend();
-    stopped.0.into_iter().rev().for_each(|pid| signal_descendant(pid, libc::SIGKILL));
+    let mut all = Vec::new();
+    visit(|pid| {
+        send_signal(pid as i32, libc::SIGSTOP);
+        all.push(pid);
+    });
+    all.into_iter().rev().for_each(|pid| signal_descendant(pid, libc::SIGKILL));
 }
 
 /// Does nothing if the pid has become a stranger's.
