@@ -14,7 +14,7 @@ All ran on 9 January 2027, with debug builds, on 32 cores that others used too. 
 ## A plan that waits for a snapshot which cannot come
 
 The fourth job of seed 0 both writes outside its directories from a cloud and loses nodes. Causeway refuses a snapshot of a job that such a write has failed, and the driver waits for one before its first loss.
-It gave up after two minutes. The driver does not know of that refusal, and has not been mended, so `scripts/faults` fails there.
+It gave up after two minutes. A job that is to lose nodes now makes no such write. None of CI's plans had both, and other jobs still make it. That change has had no second reader.
 
 ## A stop that is not traced
 

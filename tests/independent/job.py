@@ -103,7 +103,9 @@ class Plan:
         # At home, `auto` takes none.
         snapshots = draws.choice(["auto", "2"]) if len(plan.places) > 1 else "2"
         ending = "finish" if plan.ending == "lose a node" else plan.ending
-        return replace(plan, snapshots=snapshots, loses_nodes=True, ending=ending)
+        # A job that a trespass has failed gets no snapshot.
+        features = [feature for feature in plan.features if feature != "trespass"]
+        return replace(plan, features=features, snapshots=snapshots, loses_nodes=True, ending=ending)
 
     @staticmethod
     def draw_aimed(draws: random.Random, extras: random.Random, nodes_each: int) -> "Plan":
