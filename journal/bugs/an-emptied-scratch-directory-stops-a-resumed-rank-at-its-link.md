@@ -12,3 +12,8 @@
 
 It also stops for a link in `/tmp` that the new node has with the same text. It goes on if the directory itself was removed. A staged file in the link's place stopped the job before too.
 A running cloud rank stops in the same way if its first node restarts without the link, as after a reboot that clears its scratch: 3 of 3, and none of 3 before.
+
+## Why it is open
+
+Letting a link pass that the first node merely lacks would cure this. But a rank would then silently go on reading through a link that a script has removed on purpose, and the first node's report does not tell the two apart.
+The stop names the link and keeps the job, as it does for a staged file in the same place. The fix that brought it was not undone, since the bug before it was a silent wrong answer with no fault.
