@@ -9,14 +9,9 @@ All ran on 9 January 2027, with debug builds, on 32 cores that others used too. 
 | The soak, seed 0, 15 minutes | `2310510c` | 60 to 100 | Clean: 49 jobs, 10,051,148 messages, 349 faults |
 | The independent check, seeds 0 and 1 | `2a7cea20` | 130 | Void and stopped, since its checkout was in `/tmp`, which is each node's own. One job showed that [a rule was wrong](replaced-tests-made-strict.md) |
 | The same, seed 0 | `141b835f` less `5df9b5b5` | 60 to 100 | Three jobs clean. The fourth ended the run: see below |
-| The same, seed 1 with `--defaults`, 15 minutes | The same | 60 to 100 | Eight of nine jobs clean, with 432,610 messages, 145 faults and 16 rollbacks in all. One was stopped: see below |
+| The same, seed 1 with `--defaults`, 15 minutes | The same | 60 to 100 | Eight of nine jobs clean, with 432,610 messages, 145 faults and 16 rollbacks in all. One was stopped, which is [a bug](bugs/a-rank-that-only-changes-its-own-temporary-files-is-stopped-after-faults.md) |
 
 ## A plan that waits for a snapshot which cannot come
 
 The fourth job of seed 0 both writes outside its directories from a cloud and loses nodes. Causeway refuses a snapshot of a job that such a write has failed, and the driver waits for one before its first loss.
 It gave up after two minutes. A job that is to lose nodes now makes no such write. None of CI's plans had both, and other jobs still make it. That change has had no second reader.
-
-## A stop that is not traced
-
-The fourth job of seed 1 (`--seed 1 --defaults --first-job 3`) was stopped and kept, with status 75: a moved rank used one of its temporary trees, "which it has changed on another node in a way that could not follow it".
-That came just after all five ranks had moved to one cloud node. Before it, one move of them had missed its deadline, and the agent of a home node had been restarted. No answer was wrong. It was seen once, and has no script.

@@ -1,0 +1,16 @@
+# A rank that only changes its own temporary files is stopped after faults
+
+- Status: open
+- Test: `tests/bugs/moves/a-rank-that-only-changes-its-own-temporary-files-is-stopped-after-faults`
+- Rank: 2 (model-labelled)
+- Group: own-temporary-files
+- Found by: the independent check, in a long run
+- Promise: A rank's own temporary files follow it, and a job outlives a lost node. Only another process's change stops a moved rank.
+- Shows: Each rank creates, links, renames and removes five temporary names that no other process uses. The job is stopped and kept, with status 75. No answer was wrong.
+- Cause: Not traced, and the two stops may have different causes.
+- Repeats: 2 of the first 4 runs of this job, with different messages. No fix was tried.
+
+| Message | Before it |
+|---|---|
+| "which it has changed on another node in a way that could not follow it" | A home node's agent was restarted, one move missed its deadline, and then all five ranks moved to one cloud node |
+| "which another process has changed or removed on the node that it has left" | The rank's first node was paused until the job rolled back, came back, and was then cut off for 6 s. That node's late undoing of its temporary files may have passed for another process's change (a guess) |
