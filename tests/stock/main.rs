@@ -61,6 +61,16 @@ fn a_job_runs_under_valgrind_and_it_finds_no_fault() {
 }
 
 #[test]
+fn a_job_under_valgrind_may_open_a_file_and_outlives_being_watched_and_surveyed() {
+    let (lab, program) = (lab(), build("patient", &[]));
+    let job = lab.run(&format!("--name job -n 2 valgrind --quiet --error-exitcode=9 {program}"));
+    job.wait_for("waiting");
+    lab.causeway("move job 0:home-1 --watch 1").exited(3).said("Valgrind");
+    lab.causeway("snapshot job").exited(3);
+    assert_eq!(job.wait().succeeded().stdout, "waiting\ndone\n");
+}
+
+#[test]
 fn a_wrapper_may_reset_the_loaders_variables() {
     let (lab, program) = (lab(), build("plain", &[]));
     let reset = "export LD_PRELOAD=libm.so.6 LD_LIBRARY_PATH=/usr/lib/x86_64-linux-gnu";

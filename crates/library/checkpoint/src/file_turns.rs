@@ -7,8 +7,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
-
 /// Formatting one small file takes less processor time than this, and a model's step takes more.
 const GAP_MIN: Duration = Duration::from_millis(5);
 
@@ -30,8 +28,7 @@ pub(crate) fn note_path(path: &[u8]) {
 
 /// A file call that is part of a turn, unless the process has computed since the last one.
 pub fn note_call() {
-    let spent = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-    let spent = spent.as_micros() as u64;
+    let spent = crate::clock::thread_time().as_micros() as u64;
     if LAST_CALL.swap(spent, Relaxed).abs_diff(spent) >= GAP_MIN.as_micros() as u64 {
         note_turn();
     }

@@ -3,6 +3,7 @@
 mod lasting;
 mod threads;
 
+use std::arch::asm;
 use std::ffi::OsStr;
 use std::ops::Range;
 use std::os::fd::RawFd;
@@ -77,6 +78,11 @@ pub fn survey(review: Review, our_descriptors: &[RawFd], our_ranges: &[Range<usi
         first_pid: (!crate::has_moved()).then(tree::root),
         ..Survey::default()
     };
+    // The other checks start children in a way for which Valgrind ends the program.
+    if is_under_valgrind() {
+        survey.add_obstacle(&failure!("it runs under Valgrind"));
+        return survey;
+    }
     let outcomes = [
         found.as_ref().map(drop).map_err(|failure| *failure),
         survey.add_relatives(relatives),
@@ -94,6 +100,19 @@ pub fn survey(review: Review, our_descriptors: &[RawFd], our_ranges: &[Range<usi
         survey.add_obstacle(&failure);
     }
     survey
+}
+
+/// The request `RUNNING_ON_VALGRIND` of `valgrind.h`.
+fn is_under_valgrind() -> bool {
+    let request = [0x1001_usize, 0, 0, 0, 0, 0];
+    let mut layers = 0_usize;
+    // SAFETY: the rotations add up to two whole turns, so a real processor changes only its flags. Valgrind
+    // knows the sequence, reads the request, and answers in rdx.
+    unsafe {
+        asm!("rol rdi, 3", "rol rdi, 13", "rol rdi, 61", "rol rdi, 51", "xchg rbx, rbx",
+            in("rax") request.as_ptr(), inout("rdx") layers, options(nostack, readonly));
+    }
+    layers > 0
 }
 
 fn private_bytes(pid: u32) -> u64 {

@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
+pub(crate) use causeway_checkpoint::process_time as processor;
 
 /// The job clock: time since this rank first read it. It needs no lock, and never goes back or leaps,
 /// even in a move.
@@ -19,10 +19,6 @@ pub fn program_time() -> Duration {
     static START: OnceLock<Duration> = OnceLock::new();
     let start = *START.get_or_init(causeway_checkpoint::program_time);
     causeway_checkpoint::program_time().saturating_sub(start)
-}
-
-pub(crate) fn processor() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
 /// How long the main thread has been ready to run with no core to run on, where the kernel counts that.
