@@ -81,7 +81,13 @@ fn a_job_that_cannot_be_protected_is_told_once_and_runs_on() {
     }
     job.wait_for_more("step ", 3);
     lab.write("out/stop", "");
-    assert_eq!(job.wait().succeeded().stderr.matches("descriptor 7 is /proc/uptime").count(), 1);
+    let ending = job.wait().succeeded();
+    // Once the job is six seconds old, the console's own look at its ranks finds the cause too.
+    let told = ending.stderr.lines().filter(|line| line.contains("descriptor 7 is /proc/uptime"));
+    let (looks, failures): (Vec<_>, Vec<_>) =
+        told.partition(|line| line.contains("could not burst"));
+    assert!(matches!(failures[..], [only] if only.contains("would not survive")), "{ending}");
+    assert!(looks.len() <= 1, "{ending}");
 }
 
 #[test]
