@@ -14,7 +14,7 @@ fn holds_through_moves(case: &str) {
         lab.run(&format!("--name j --hosts east-0:2 -n 1 ./kinds {case} : -n 1 ./kinds none"));
     for (moves, place) in ["home", "east-1", "east-0", "east-1", "home"].into_iter().enumerate() {
         job.wait_for_lines("ready", moves + 1);
-        lab.resize(&format!("move j 0:{place}")).done();
+        lab.resize_and_settle("j", &format!("move j 0:{place}")).done();
         job.write_input("\n");
     }
     assert!(job.wait().succeeded().stdout.ends_with(&format!("{case} holds\n")));
@@ -33,6 +33,19 @@ fn a_file_that_gets_a_removed_copys_number_keeps_its_own() {
 #[test]
 fn so_does_one_that_waited_for_home_to_make_it() {
     holds_through_moves("recycled_exclusively");
+}
+
+/// The link's round trips set this move's time, and the machine's speed hardly does.
+#[test]
+fn a_few_scratch_files_cross_a_long_link_within_the_default_deadline() {
+    let lab = Lab::up(LAB);
+    fs::copy(&*compile("tests/files/programs/kinds.c"), lab.path("kinds")).unwrap();
+    let job = lab.run("--name j --snapshots off --hosts east-0:1 -n 1 ./kinds scratch");
+    job.wait_for("ready");
+    lab.control("set --rtt-ms 200");
+    lab.resize("move j 0:home").done();
+    job.write_input("\n");
+    job.wait().succeeded().said("scratch holds");
 }
 
 #[test]

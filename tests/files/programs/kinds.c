@@ -78,6 +78,11 @@ static void recycled(void) { recycle(O_TRUNC); }
 /* A mount waits for home to make these, and so gives them home's numbers. */
 static void recycled_exclusively(void) { recycle(O_EXCL); }
 
+static void scratch(void) {
+    for (int at = 0; at < 4; at++) REQUIRE(open(".", O_TMPFILE | O_RDWR, 0600) >= 0);
+    pause_for_test();
+}
+
 static void publish(int file, const char *name) {
     char link[32], text[8] = "";
     struct stat status;
@@ -137,7 +142,7 @@ static void pipes(void) {
 int main(int argc, char **argv) {
 #define CASE(name) {#name, name}
     struct { const char *name; void (*run)(void); } cases[] = {CASE(numbers), CASE(recycled), CASE(recycled_exclusively),
-        CASE(unnamed), CASE(attributes), CASE(pipes)};
+        CASE(scratch), CASE(unnamed), CASE(attributes), CASE(pipes)};
     MPI_Init(&argc, &argv);
     umask(022);
     for (size_t at = 0; at < sizeof cases / sizeof *cases; at++)
