@@ -6,6 +6,7 @@ use causeway_wire::{Change, DomainId};
 
 use super::Coordinator;
 use super::decide::{AttemptTimers, blocks};
+use super::snapshots::is_needed_by_resize;
 use crate::{
     Attempt, DomainView, EndedJob, Finding, Job, JobView, Life, Overview, Phase, RollbackStep,
 };
@@ -115,6 +116,9 @@ impl Coordinator {
         let unheard: Vec<_> = ballot.holdouts(|_| false).collect();
         let unread = timers.map(|timers| timers.unread.clone()).unwrap_or_default();
         holdouts.extend(&unread);
+        if holdouts.is_empty() && job.rollback().is_none() {
+            return Vec::from_iter(awaited_of_no_domain(job).map(String::from));
+        }
         let sentence = |domain| {
             let name = self.settings.domain_name(domain);
             let hosts = job.hosts().range(crate::job::span(domain));
@@ -135,6 +139,16 @@ impl Coordinator {
             }
         };
         holdouts.into_iter().map(sentence).collect()
+    }
+}
+
+/// What holds up an attempt that every domain is ready for.
+fn awaited_of_no_domain(job: &Job) -> Option<&'static str> {
+    match job.attempt()?.phase {
+        Phase::Adopting(epoch) if epoch > job.drained => {
+            Some("leavers have not accounted for their messages")
+        }
+        _ => is_needed_by_resize(job).then_some("the resize needs a snapshot that is not yet safe"),
     }
 }
 

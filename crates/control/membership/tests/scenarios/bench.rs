@@ -91,6 +91,10 @@ pub struct Bench {
 
 impl Bench {
     pub fn new(elastic: bool) -> Self {
+        Self::of(spec(elastic))
+    }
+
+    pub fn of(spec: JobSpec) -> Self {
         let (now, mut registry) = (Duration::ZERO, Registry::default());
         registry.apply(&Record::Found { lineage: 1 });
         let mut bench = Self {
@@ -107,11 +111,7 @@ impl Bench {
             delayed: Vec::new(),
         };
         bench.connect();
-        bench.ask(
-            Token(0),
-            false,
-            Request::Create { spec: spec(elastic), seats: seats(), site: None },
-        );
+        bench.ask(Token(0), false, Request::Create { spec, seats: seats(), site: None });
         bench
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use causeway_membership::messages::{FromAggregator, Link, Reply, Request};
 use causeway_membership::{NodeInfo, Outcome, Resize, Token};
-use causeway_wire::{Change, DomainId, Epoch, MemberId, NodeId, Role};
+use causeway_wire::{Change, DomainId, Epoch, JobSpec, MemberId, NodeId, Role, SnapshotPolicy};
 
 use crate::bench::{Bench, JOB, host, node, seats, spec};
 
@@ -91,6 +91,19 @@ fn a_deadline_refuses_ranks_that_never_gather() {
     assert_eq!(refusal(&bench, 1), None);
     bench.pass(2);
     assert!(refusal(&bench, 1).unwrap().contains("in east, ranks have not gathered"));
+}
+
+#[test]
+fn a_resize_that_waits_for_its_snapshot_says_so() {
+    let snapshots = SnapshotPolicy::Every(Duration::from_secs(3600));
+    let mut bench = Bench::of(JobSpec { snapshots, ..spec(false) });
+    bench.ask(Token(1), false, Request::Resize(JOB, resize(Change::Move(vec![]))));
+    // These ranks never stop for a snapshot.
+    bench.pass(30);
+    let Reply::Outcome(Outcome::Pending { reason, .. }) = &bench.replies[&Token(1)] else {
+        panic!("it is not pending");
+    };
+    assert!(reason.contains("needs a snapshot"), "{reason:?}");
 }
 
 #[test]
