@@ -44,12 +44,15 @@ fn the_world_changes_only_at_the_joiners_call_site_in_python() {
         std::fs::copy(repository().join("tests/mpi/programs/sites.py"), lab.path("sites.py"))
             .unwrap();
         // A cloud sees a private installation, such as pyenv's, only if it is served.
-        let prefix =
-            lab.exec("home-login", &format!("{python} -c 'import sys; print(sys.prefix)'"));
-        let prefix = prefix.succeeded().stdout.trim().to_owned();
+        let ask = |name: &str| {
+            let line = format!("{python} -c 'import sys; print(sys.{name})'");
+            lab.exec("home-login", &line).succeeded().stdout.trim().to_owned()
+        };
+        // What pyenv puts on the path is a script, whose many commands can use up a join's deadline.
+        let (prefix, interpreter) = (ask("prefix"), ask("executable"));
         let files =
             if prefix.starts_with("/usr") { String::new() } else { format!("--files {prefix}") };
-        grows_and_shrinks(&lab, format!("{files} {python} sites.py"));
+        grows_and_shrinks(&lab, format!("{files} {interpreter} sites.py"));
     }
 }
 

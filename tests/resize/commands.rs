@@ -1,6 +1,6 @@
 //! What each command does, prints and exits with.
 
-use causeway_harness::{Lab, example};
+use causeway_harness::{Lab, eventually, example};
 
 use crate::{assert_same_bits, domains};
 
@@ -79,7 +79,14 @@ fn relays_that_restart_do_not_make_a_link_seem_slow() {
         lab.wait_until_ready();
     }
     job.wait_for_more("step ", 3);
-    lab.resize("shrink model east --deadline 15").done();
+    let mut plan = serde_json::Value::Null;
+    eventually("the rank tells its size", || {
+        plan = lab.resize("shrink model east --dry-run").0.succeeded().json()["plan"].take();
+        plan["bytes"].as_u64() >= Some(20_000_000)
+    });
+    // The link needs about 5 s. No deadline above the forecast is refused.
+    assert!(plan["stall_seconds"].as_f64().unwrap() < 15.0, "{plan}");
+    lab.resize("shrink model east").done();
     assert_same_bits(&lab, &job, &model);
 }
 
