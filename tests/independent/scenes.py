@@ -16,7 +16,7 @@ from record import AFTERMATH_SECONDS, Facts
 
 # As the client numbers them.
 ONE_WAY_SCENES, SILENCE_SCENE, BUFFERED_SCENE, BACKLOG_SCENE = range(1, 6), 6, 7, 8
-# On a loaded machine a copy may take longer than a cut allows, and the move is then refused.
+# A move is refused if its last vote comes after the cut is known, or its copies outlast its deadline.
 MOVE_TRIES = 4
 
 
@@ -27,11 +27,29 @@ def told(job: Job, name: str) -> Iterator[None]:
     (job.logs / name).unlink()
 
 
+def counts(job: Job, text: bytes) -> list[int]:
+    """How often each client has logged that."""
+    return [log.read_bytes().count(text) for log in job.logs.glob("*.log")]
+
+
+@contextmanager
+def lingering(job: Job) -> Iterator[None]:
+    """Enters when all clients have come to a step that one of them will not end. None may have left the job."""
+    earlier = sum(counts(job, b" lingering\n"))
+
+    def have_come() -> bool:
+        return sum(counts(job, b" lingering\n")) > earlier and len(set(counts(job, b" memory "))) == 1
+
+    with told(job, "linger"):
+        eventually("all linger", lambda: job.has_ended() or have_come())
+        yield
+
+
 def gather_for(job: Job, scene: int) -> Callable[[], None]:
     """Returns when all clients wait for the scene, with the way to begin it."""
 
     def waiting() -> int:
-        return sum(log.read_bytes().count(b" waiting\n") for log in job.logs.glob("*.log"))
+        return sum(counts(job, b" waiting\n"))
 
     everybody = waiting() + len(job.seats())
     (job.logs / "scene").mkdir()
@@ -73,16 +91,27 @@ def give_into_cuts(job: Job, draws: random.Random) -> None:
 
 
 def cut_a_half_finished_move(job: Job, draws: random.Random) -> None:
-    """A rank has been copied out of east, and east is cut off before it hears that the copy is the one to live."""
+    """A rank has been copied out of east, and east is cut off before it hears that the copy is the one to live.
+
+    No move commits until every rank has been warned of it. So a paused rank in west holds it for as long as the
+    copies take, and only that rank's word has to come between the cut and the registrars' knowing of it."""
+
+    def waits_only_for_west() -> bool:
+        status, answer, _ = job.lab.ask("status")
+        return status == 0 and all(wait.startswith("in west,") for it in answer["jobs"] for wait in it["waits"])
+
     seats = job.seats()
-    mover, slow = ([seat for seat in seats if seat["domain"] == domain][-1] for domain in ("east", "west"))
-    words = ["move", f"{mover['rank']}:home", f"{slow['rank']}:home"]
+    east, west = ([seat for seat in seats if seat["domain"] == domain] for domain in ("east", "west"))
+    mover, bystander = east[-1], west[0]
+    words = ["move", f"{mover['rank']}:home", f"{west[-1]['rank']}:home"]
     for _ in range(MOVE_TRIES):
-        with told(job, "linger"), resizing(job, words, "preparing", 100), ExitStack() as cut:
-            with job.faults.interrupting("pause daemon", [slow["node"]]):
-                time.sleep(2)
-                cut.enter_context(job.faults.cutting("east", []))
-            time.sleep(6)
+        with lingering(job), ExitStack() as pause:
+            pause.enter_context(job.faults.interrupting("pause a rank", [bystander["node"]]))
+            with resizing(job, words, "preparing", 100):
+                eventually("the copies are whole", waits_only_for_west)
+                with job.faults.cutting("east", []):
+                    pause.close()
+                    time.sleep(6)
         job.settle()
         if job.resizes[-1]["status"] != REFUSED:
             job.resizes[-1]["half_moved"] = mover["member"]

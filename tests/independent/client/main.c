@@ -115,7 +115,10 @@ static int meet(int *finishes) {
 
 /* While FOLDER/NAME exists no collective call begins, and so none can keep sends out of a cut, or make a rank wait. */
 static void linger(const char *name, void (*exchange)(void)) {
-    while (is_told(name)) exchange();
+    if (!is_told(name)) return;
+    record("lingering");
+    do exchange();
+    while (is_told(name));
 }
 
 /* All wait until the scene's name is taken away, so that it begins at an instant of the driver's choice. */
