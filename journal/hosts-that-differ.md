@@ -83,3 +83,8 @@ cable, name and address, and everything else stays outside, at full speed.
 
 It boots in 9 s without `/dev/kvm`. The test took 59 s on two cores, and 80 s on four that other work was using. Beside ten more labs on those four, its first move missed
 the 31 s deadline. It found no fault in the product: the one refusal, of an agent with another `--library`, was right.
+
+The test still fails on a machine that runs four times slower than usual. The running job alone then fills the guest's two processors. The first snapshot missed its 15 s,
+the first move its deadline, and twice the snapshot after the third move was refused, since "a node does not answer, or a rank has not called MPI_Init or has exited".
+In another run that snapshot took 56 s and the rollback 58 s, and both succeeded. So this looks like slowness, though the cause of the two refusals was not proved.
+Waiting for the first snapshot before the first move would not help: after a miss, the job had none until it was 114 s old. The test needs cores of its own.
