@@ -165,3 +165,18 @@ It noted that the wait would also hide a stop that came too soon, and that `shri
 `ten_bursts_leak_nothing` compared the ranks' resident memory, which counts what `malloc` keeps after the longest backlog: 18 pauses and no move took six ranks from 26 to 102 MB.
 The witness now trims its heap before each reading. A model that did not write this planted leaks: at 1 MiB a move both tests fail, at 0.75 only the new one, and at 0.5 neither.
 With no leak the old test used up to 83% of its margin, and the new one 65%.
+
+## Five tests that failed on a starved machine
+
+A tester (a model) that wrote none of these read each against its commit. It built nothing, so it planted no bugs in them.
+
+| Test | The author's reason | Verdict |
+|---|---|---|
+| `a_job_that_cannot_be_protected_is_told_once_and_runs_on` | It counted the cause's text once, but after six seconds the console's own look names the cause too, by design | The old test was wrong. The new one is stricter: the one other line must be the warning that the job would not survive |
+| `the_world_changes_only_at_the_joiners_call_site_in_python` | Joiners spent their 30 s in pyenv's shell shim | The old test measured the shim. The new one has the same interpreters, resizes and checks, and is as strict about call sites. It no longer joins through that script |
+| `cut_a_half_finished_move` | West's copy had to fit in the seconds before the registrars know of the cut, and a late pause let the move commit before the cut | The old scene was wrong. The new one is stricter, since a paused rank holds the commit until the cut has begun. With `--nodes 1`, which CI does not use, the rank that it pauses may be west's mover |
+| `relays_that_restart_do_not_make_a_link_seem_slow` | Its subject is a forecast, yet it needed 20 MB to move within 15 s. It also passed when the rank had not told its size | Stricter about the forecast, which now needs the real size, and is never below the figure that refuses a deadline. **Eased about time**: the move has the default deadline, of over 30 s, and `--deadline 15` is never passed |
+| `holds_through_moves`, in tests/files/kinds.rs | A move that is pending on its closing snapshot is a right answer | The checks of files are unchanged, and a refusal still fails. **Eased about time**: a pending move now has the harness's patience to settle |
+
+Neither time was a promise, so both old tests could fail a correct system. But nothing now bounds a move's speed after relays restart more tightly than the default deadline.
+The last test had caught a real slowness, and `a_few_scratch_files_cross_a_long_link_within_the_default_deadline` guards that for a move. It runs with snapshots off, so it does not time a snapshot of such a rank.
