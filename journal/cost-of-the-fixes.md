@@ -5,6 +5,7 @@ The later median is 1.3% higher, but lies inside the earlier build's range, whic
 
 ## Method
 
+    scripts/install-dependencies
     cargo build --release --locked
     bench/burst --burst-only
 
@@ -67,3 +68,7 @@ Debug builds of `953f10fe` and `816ad26d` ran in turn, three times each, on 32 v
 
 A snapshot's added bytes match the job's own unsynced output, which the earlier build left in the cache. A rollback writes 1% more than it did.
 The medians rose by 0.3 s, 0.08 s and 0.5 s. At that load the times are only a guide, and a rollback's includes the wait before a node counts as lost. No network disk was measured.
+
+## At `6dd7cb05`
+
+By the same method, the median was 24,480 steps an hour (24,300, 24,600, 24,480), against 24,240 for `953f10fe` (24,240, 24,840, 23,400). That too shows no cost.
