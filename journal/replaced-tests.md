@@ -178,5 +178,5 @@ A tester (a model) that wrote none of these read each against its commit. It bui
 | `relays_that_restart_do_not_make_a_link_seem_slow` | Its subject is a forecast, yet it needed 20 MB to move within 15 s. It also passed when the rank had not told its size | Stricter about the forecast, which now needs the real size, and is never below the figure that refuses a deadline. **Eased about time**: the move has the default deadline, of over 30 s, and `--deadline 15` is never passed |
 | `holds_through_moves`, in tests/files/kinds.rs | A move that is pending on its closing snapshot is a right answer | The checks of files are unchanged, and a refusal still fails. **Eased about time**: a pending move now has the harness's patience to settle |
 
-Neither time was a promise, so both old tests could fail a correct system. But nothing now bounds a move's speed after relays restart more tightly than the default deadline.
-The last test had caught a real slowness, and `a_few_scratch_files_cross_a_long_link_within_the_default_deadline` guards that for a move. It runs with snapshots off, so it does not time a snapshot of such a rank.
+Neither time was a promise, so both old tests could fail a correct system. But a replacement must be as strict, and the last test had caught a real slowness. So both limits are back:
+`holds_through_moves` is as it was, and the relays' test keeps its new check of the forecast and again passes `--deadline 15`. Both can still fail on a starved machine.

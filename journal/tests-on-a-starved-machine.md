@@ -11,7 +11,8 @@ Only two failures' output survived. Fixers (models) reproduced the others under 
 |---|---|
 | Two of `kinds::` | [A regression](bugs/a-few-scratch-files-on-a-long-link-make-a-move-miss-its-deadline.md), which had made them take 110 s on a good day. Nobody had compared their times |
 | Valgrind | [Two bugs](bugs/a-rank-under-valgrind-crashes.md) that show once a job is a few seconds old. The test's job had always ended sooner |
-| A job that cannot be protected, Python's call sites, restarted relays, and the independent check's half-finished move | The tests raced, or measured the machine's speed. They are [replaced](replaced-tests.md) |
+| A job that cannot be protected, Python's call sites, and the independent check's half-finished move | The tests raced, or timed a shell shim. They are [replaced](replaced-tests.md) |
+| Restarted relays | The test needs 20 MB to move within 15 s. Its limit stays |
 | The second kernel | The emulator misses the product's deadlines. It [is not fixed](hosts-that-differ.md). The test now runs alone |
 
 So the slow machine was a good tester: it found three bugs that the fast one hid.

@@ -14,7 +14,7 @@ fn holds_through_moves(case: &str) {
         lab.run(&format!("--name j --hosts east-0:2 -n 1 ./kinds {case} : -n 1 ./kinds none"));
     for (moves, place) in ["home", "east-1", "east-0", "east-1", "home"].into_iter().enumerate() {
         job.wait_for_lines("ready", moves + 1);
-        lab.resize_and_settle("j", &format!("move j 0:{place}")).done();
+        lab.resize(&format!("move j 0:{place}")).done();
         job.write_input("\n");
     }
     assert!(job.wait().succeeded().stdout.ends_with(&format!("{case} holds\n")));

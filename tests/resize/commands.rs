@@ -86,7 +86,7 @@ fn relays_that_restart_do_not_make_a_link_seem_slow() {
     });
     // The link needs about 5 s. No deadline above the forecast is refused.
     assert!(plan["stall_seconds"].as_f64().unwrap() < 15.0, "{plan}");
-    lab.resize("shrink model east").done();
+    lab.resize("shrink model east --deadline 15").done();
     assert_same_bits(&lab, &job, &model);
 }
 

@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 
-use crate::{Finished, Lab, eventually};
+use crate::{Finished, Lab};
 
 /// How a resize command ended.
 #[derive(Clone, Debug)]
@@ -39,21 +39,6 @@ impl Lab {
     #[track_caller]
     pub fn resize(&self, line: &str) -> Resize {
         Resize(self.causeway(&format!("--json {line}")))
-    }
-
-    /// As [`Lab::resize`], but waits for an outcome that is *pending* to settle.
-    #[track_caller]
-    pub fn resize_and_settle(&self, job: &str, line: &str) -> Resize {
-        const PENDING: i32 = 4;
-        let Resize(mut finished) = self.resize(line);
-        if finished.code == PENDING {
-            let inquiry = format!("--json status {job} --request {}", finished.json()["request"]);
-            eventually("the resize settles", || {
-                finished = self.causeway(&inquiry);
-                finished.code != PENDING
-            });
-        }
-        Resize(finished)
     }
 
     /// The ranks of each of a job's epochs.
