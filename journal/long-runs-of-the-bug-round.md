@@ -12,7 +12,7 @@ All ran on 9 January 2027, with debug builds, on 32 cores that others used too. 
 | The same, seed 1 with `--defaults`, 15 minutes | The same | 60 to 100 | Eight of nine jobs clean, with 432,610 messages, 145 faults and 16 rollbacks in all. One was stopped, which is [a bug](bugs/a-rank-that-only-changes-its-own-temporary-files-is-stopped-after-faults.md) |
 | The outside suites | `6dd7cb05` | Up to 220 | 1,079 passed, and the 6 known failures. Stopped before the full mpi4py, ScaLAPACK, conda and move suites |
 | The independent check, seed 0 | `6dd7cb05` | | Ten jobs clean |
-| The simulator, 40,000 new seeds in each of five modes | `6dd7cb05` | | One failed: with `--keeping --seed 7016019`, a job ends as if its console were lost, after one registrar is wiped and another paused. It is not traced |
+| The simulator, 40,000 new seeds in each of five modes | `6dd7cb05` | | One failed: with `--keeping --seed 7016019`, a job ends as if its console were lost, after one registrar is wiped and another paused. That was [the check's mistake](simulator.md#a-resume-that-gets-no-answer) |
 
 ## A plan that waits for a snapshot which cannot come
 

@@ -58,3 +58,8 @@ A resumed job has a new id, and every check files its facts by job. Judging both
 So the heir gets a copy of its origin's snapshot, messages and output, and is judged from there as after a rollback. The first try copied the messages but left the snapshot's own record of them under the old id, which failed 25 of 1,500 seeds at the heir's second rollback.
 The other two failures were real: [a restore that outlived its job](bugs/a-rank-is-restored-after-its-job-has-closed.md). Then 4,000 seeds of `--keeping` and 2,000 of `--mishaps` passed, with 1,148 resumed jobs.
 Another 20,000 of each found [a job that failed after every `resume`](bugs/a-job-whose-spawned-rank-was-killed-as-it-left-fails-after-every-resume.md), in two seeds.
+
+## A resume that gets no answer
+
+One of 40,000 seeds of `--keeping`, 7016019, failed with a job that lost its console "without cause". A `resume` had reached a leader with no quorum, and gave up after 7 s. The registrars later committed it, and so made a job whose console had gone.
+The check already counted an unanswered `run` as a console's fault, and now counts an unanswered `resume` too. A refused one still excuses nothing. With that, the seed's job is kept again after 30 s, resumes and finishes.

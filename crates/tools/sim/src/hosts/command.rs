@@ -108,6 +108,10 @@ impl Command {
                 context.checks.see_protection_outcome(*job, token, request, &outcome);
             }
             Request::Create { .. } | Request::Find(_) => return context.checks.see_console_fault(),
+            // The job may yet be made, and this console will not hear of it.
+            Request::Resume { .. } if matches!(outcome, Outcome::Pending { .. }) => {
+                return context.checks.see_console_fault();
+            }
             _ => return,
         }
         context.trace(|| format!("{:?} ends with {outcome:?}", self.id));
