@@ -171,7 +171,7 @@ impl Job {
     }
 
     /// Whether its events mean what they did before format 8 of the log.
-    pub(crate) fn began_before_format_8(&self) -> bool {
+    pub fn began_before_format_8(&self) -> bool {
         self.format < 8
     }
 

@@ -234,6 +234,8 @@ impl Process {
             Exit::Code(0) if self.has_killed_leftovers && !job.spec().allowances.kill_leftovers => {
                 Exit::KilledLeftovers
             }
+            // The upgrade has killed it: its keeper is the last release's, and cannot understand this agent.
+            Exit::Signal(libc::SIGKILL) if job.began_before_format_8() => Exit::Vanished,
             exit => exit,
         }
     }
