@@ -1,4 +1,5 @@
-//! Finds the nodes that keep a job without the log's knowing it, as after the registrars' disks were lost.
+//! Finds the nodes that have a last copy without the log's knowing it: a job, as after the registrars' disks were lost,
+//! or temporary files that could not go back to their first node.
 //!
 //! Not everything on a shelf counts: a node also shelves the images of a job that has given it up.
 
@@ -10,6 +11,7 @@ use causeway_membership_driver::{Client, NoLeader, ask_agent};
 use causeway_wire::NodeId;
 use causeway_wire::inquiry::{NodeQuestion, Shelved};
 use futures::future::join_all;
+use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use crate::NodeList;
@@ -17,19 +19,19 @@ use crate::NodeList;
 /// A node that gives no answer in this time may be stopped, like one that is not live.
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
 
-/// Those of `nodes` that must not be switched off for that cause. It tells the user of them.
+/// Those of `nodes` that must not be switched off for such a cause. It tells the user of them.
 pub async fn unlogged_keepers(
     client: &Client,
     domains: &[DomainView],
     nodes: &NodeList,
 ) -> anyhow::Result<NodeList> {
-    let ask = async |node| {
-        let answer = ask_agent::<Vec<Shelved>>(client.mesh(), node, NodeQuestion::Shelf);
-        Some((node, timeout(ANSWER_WAIT, answer).await.ok()?.ok()?))
-    };
     let live = NodeList::live(domains).only(|node| nodes.contains(node));
+    let (shelves, undelivered) = tokio::join!(
+        ask_all::<Vec<Shelved>>(client, &live, NodeQuestion::Shelf),
+        ask_all::<Vec<String>>(client, &live, NodeQuestion::Undelivered)
+    );
     let mut holders = BTreeMap::<Shelved, BTreeSet<NodeId>>::new();
-    for (node, shelf) in join_all(live.ids().map(ask)).await.into_iter().flatten() {
+    for (node, shelf) in shelves {
         shelf.into_iter().for_each(|shelved| _ = holders.entry(shelved).or_default().insert(node));
     }
     let mut keepers = NodeList::default();
@@ -47,7 +49,28 @@ pub async fn unlogged_keepers(
             keepers.append(holders);
         }
     }
+    for (node, places) in undelivered.into_iter().filter(|(_, places)| !places.is_empty()) {
+        let holder = live.only(|it| it == node);
+        eprintln!(
+            "causeway: {} has the only copy of temporary files that could not go back to their first \
+             node; copy what you need from {places:?} there, and then delete that",
+            holder.describe()
+        );
+        keepers.append(holder);
+    }
     Ok(keepers)
+}
+
+async fn ask_all<T: DeserializeOwned>(
+    client: &Client,
+    nodes: &NodeList,
+    question: NodeQuestion,
+) -> Vec<(NodeId, T)> {
+    let ask = async |node| {
+        let answer = ask_agent(client.mesh(), node, question);
+        Some((node, timeout(ANSWER_WAIT, answer).await.ok()?.ok()?))
+    };
+    join_all(nodes.ids().map(ask)).await.into_iter().flatten().collect()
 }
 
 async fn is_unlogged(client: &Client, shelved: Shelved) -> anyhow::Result<bool> {

@@ -30,6 +30,8 @@ pub enum NodeQuestion {
     Condition(JobId),
     /// The jobs whose images are on its shelf, as a `Vec<Shelved>`.
     Shelf,
+    /// The directories with temporary files that could not go back to their first node, as a `Vec<String>`.
+    Undelivered,
 }
 
 /// What a node has on its shelf of one job.

@@ -40,6 +40,10 @@ pub async fn serve_node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> 
             ensure!(peer.commands_all_jobs(), "{peer:?} may not list a node's shelf");
             codec::encode(&node.list_shelf().await)
         }
+        NodeQuestion::Undelivered => {
+            ensure!(peer.commands_all_jobs(), "{peer:?} may not list a node's kept files");
+            codec::encode(&node.undelivered.list().await?)
+        }
         NodeQuestion::Undrain => {
             ensure!(peer.commands_all_jobs(), "{peer:?} may not undrain a node");
             codec::encode(&node.follower.set_drained(false).map_err(|error| format!("{error:#}")))

@@ -4,6 +4,7 @@ pub mod images;
 mod memory;
 pub mod pids;
 pub mod shelf;
+mod undelivered;
 
 use std::cell::Cell;
 use std::path::PathBuf;
@@ -24,6 +25,7 @@ use tokio::time::Instant;
 use self::images::Images;
 use self::memory::Memory;
 use self::shelf::Shelf;
+use self::undelivered::Undelivered;
 use crate::starts::Starts;
 use crate::state::{self, State};
 use crate::switch::Switch;
@@ -63,6 +65,7 @@ pub struct Node {
     pub images: Images,
     pub pids: pids::Pids,
     pub shelf: Shelf,
+    pub undelivered: Undelivered,
     pub warehouse: Warehouse,
     pub fetcher: Fetcher,
     /// A rank has asked for cores, or has ended.
@@ -118,6 +121,7 @@ impl Node {
             images: Images::default(),
             pids: Default::default(),
             shelf: Shelf::open(state.directory())?,
+            undelivered: Undelivered::open(state.directory()),
             demand_changed: Notify::new(),
             keeper_signalled: Cell::default(),
             topology: causeway_cores::Topology::detect(cores),

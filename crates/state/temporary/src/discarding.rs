@@ -78,6 +78,15 @@ impl Journal {
     }
 }
 
+/// Whether an instance has a file that is neither empty nor one of the job's records. In doubt it has.
+pub fn holds_data(instance: &Path) -> bool {
+    let counts = |path: &Path| {
+        !store::is_hidden(path.strip_prefix(instance).unwrap_or(path))
+            && !path.symlink_metadata().is_ok_and(|it| !it.is_dir() && it.len() == 0)
+    };
+    instance.try_exists().unwrap_or(true) && holds_files(instance, &counts)
+}
+
 /// In doubt it does.
 fn holds_files(directory: &Path, counts: &dyn Fn(&Path) -> bool) -> bool {
     let is_bare = |entry: fs::DirEntry| {

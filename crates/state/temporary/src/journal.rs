@@ -83,6 +83,12 @@ impl Journal {
         place
     }
 
+    /// Where the host's instances lie on this node.
+    pub fn instance_places(&self) -> Vec<PathBuf> {
+        let place = |root| self.instances.place((root, self.own_place(root)), self.store_name());
+        self.directories.roots().filter_map(place).collect()
+    }
+
     pub fn sites(&self) -> Vec<(OsString, Site)> {
         let roots = self.directories.checked_roots();
         roots.filter_map(|root| Some((root.into(), site_of(&self.reach(root))?))).collect()

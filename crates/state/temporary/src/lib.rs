@@ -37,7 +37,7 @@ pub use census::{Census, Ledger};
 pub use claim_log::ClaimLog;
 pub use delivery::{Leftovers, Piece, Receipts, Refusal, Sender};
 pub use directories::Directories;
-pub use discarding::Closing;
+pub use discarding::{Closing, holds_data};
 pub use footprint::Footprint;
 pub use guard::{Guard, Objection, Plan};
 pub use instance::{Covered, Instances};

@@ -149,6 +149,13 @@ impl Temporary {
                 refusal,
             ),
         };
+        // What is no loss for a rank that began in a cloud would have been switched off with its first node.
+        if (host.node.domain() == DomainId::HOME || is_loss(&refusal))
+            && let Some(setting) = self.setup.known_setting()
+        {
+            let places = self.journal(setting, instances).instance_places();
+            places.into_iter().for_each(|place| self.scope.node.undelivered.add(place));
+        }
         let is_loss = is_loss(&refusal) && !self.scope.replica().await.is_doomed();
         self.say_kept(format!("{text}: {refusal}"), is_loss).await;
         false
