@@ -1,12 +1,12 @@
 //! Gathers a job whose images are on its nodes' shelves into a directory, which is then like any kept job's.
 
 use std::collections::BTreeSet;
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use causeway_membership::messages::ProtectionRequest;
 use causeway_membership::{Job, Keeping, Snapshot};
 use causeway_membership_driver::{Client, NoLeader};
@@ -24,6 +24,9 @@ use crate::input::SavedInput;
 use crate::waiting::Waiting;
 
 const PLACE_PREFIX: &str = "kept-";
+
+/// For another command that is gathering the job, and may have been stopped.
+const TURN_WAIT: Duration = Duration::from_secs(3600);
 
 /// A job whose console has gone, and left no directory.
 pub struct ShelvedJob {
@@ -113,8 +116,9 @@ impl ShelvedJob {
     async fn try_to_gather(&self, client: &Client) -> anyhow::Result<()> {
         const CAUSE: &str = "its console or its nodes were lost";
         let Self { journal, place, chosen } = self;
-        let _locked = Handover::lock(journal)?;
         // The job's `supply` tries too.
+        let _turn = await_turn(journal).await?;
+        let _locked = Handover::lock(journal)?;
         if is_gathered(place, journal) {
             return Ok(());
         }
@@ -145,6 +149,16 @@ impl ShelvedJob {
         }
         Ok(())
     }
+}
+
+/// Gives the journal, locked. Where a directory's lock does not reach, the handover's refuses the second command.
+async fn await_turn(journal: &Path) -> anyhow::Result<File> {
+    let directory = File::open(journal)?;
+    let attempt = async || match directory.try_lock() {
+        Err(TryLockError::WouldBlock) => Ok(Err(anyhow!("another command is gathering the job"))),
+        _ => Ok(Ok(())),
+    };
+    Waiting::begin(Some(TURN_WAIT)).retry(attempt).await.map(|()| directory)
 }
 
 /// The log may know of a step or a signal that the console did not live to see.
