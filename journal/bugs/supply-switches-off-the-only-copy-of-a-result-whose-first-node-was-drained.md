@@ -12,3 +12,4 @@
 - Fix: Before the job can end, the agent notes each kept instance, in memory and as a link under `undelivered` in its state directory. Every stop, and `drain`, already asked the agents for shelves that the log does not know. They now ask for these instances too, and leave a node alone while one holds a file that is not empty. The script also checks that `stop` works once the result has gone.
 - Options: A hold in the registrars' log needs a new record, and a command that ends it. Sending the files to the console needs a place for them there. Neither was built.
 - Left as it was: An agent that does not answer in 5 s protects nothing. If a host began in a cloud, and its first node has gone or its small host's name is taken, the machine is stopped: otherwise any scrap in `/tmp` after a spot notice would keep one running for good. The line still says "an unknown node".
+- Narrowed: The first fix also held machines [after a killed `run`](a-killed-run-leaves-a-rented-machine-on-for-a-scrap-in-tmp.md), and [for small hosts' scraps](small-hosts-scraps-of-one-name-leave-a-rented-machine-on.md). Those machines are stopped again, with whatever they keep.

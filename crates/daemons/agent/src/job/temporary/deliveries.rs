@@ -149,14 +149,17 @@ impl Temporary {
                 refusal,
             ),
         };
-        // What is no loss for a rank that began in a cloud would have been switched off with its first node.
-        if (host.node.domain() == DomainId::HOME || is_loss(&refusal))
+        // The files of a job that is cut short are no results. Those of a cloud's node would have been switched off with it.
+        let are_results = !self.scope.replica().await.is_doomed();
+        let is_loss = are_results && is_loss(&refusal);
+        let has_lost_home =
+            host.node.domain() == DomainId::HOME && matches!(refusal, Refusal::Homeless);
+        if (is_loss || are_results && has_lost_home)
             && let Some(setting) = self.setup.known_setting()
         {
             let places = self.journal(setting, instances).instance_places();
             places.into_iter().for_each(|place| self.scope.node.undelivered.add(place));
         }
-        let is_loss = is_loss(&refusal) && !self.scope.replica().await.is_doomed();
         self.say_kept(format!("{text}: {refusal}"), is_loss).await;
         false
     }
