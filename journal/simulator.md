@@ -63,3 +63,4 @@ Another 20,000 of each found [a job that failed after every `resume`](bugs/a-job
 
 One of 40,000 seeds of `--keeping`, 7016019, failed with a job that lost its console "without cause". A `resume` had reached a leader with no quorum, and gave up after 7 s. The registrars later committed it, and so made a job whose console had gone.
 The check already counted an unanswered `run` as a console's fault, and now counts an unanswered `resume` too. A refused one still excuses nothing. With that, the seed's job is kept again after 30 s, resumes and finishes.
+A second reader (a model) found the excuse sound. Like the others, it holds for all of a seed's jobs, and not only for the one concerned.

@@ -21,6 +21,7 @@ So the slow machine was a good tester: it found three bugs that the fast one hid
 
 - The demo runs after everything else. It had run beside the scripts, and had once missed a deadline there.
 - The scripts run in a fixed, mixed order. By name, the eleven that boot three machines each had all begun together, at a load of over 200.
+- `resume` [waits for a gathering `supply`](bugs/resume-is-refused-while-supply-gathers-the-job.md). That bug had failed another bug's script under load.
 - The release builds beside the scripts have the lowest priority.
 
 ## What failed: keeping the tests to the real cores
