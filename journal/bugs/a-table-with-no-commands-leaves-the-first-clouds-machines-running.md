@@ -1,6 +1,6 @@
 # A table with no commands leaves the first cloud's machines running
 
-- Status: fixed
+- Status: open
 - Test: `tests/bugs/fleet/a-table-with-no-commands-leaves-the-first-clouds-machines-running`
 - Rank: 3 (model-labelled)
 - Group: rentals
@@ -13,3 +13,8 @@
 ## The fix
 
 The tester's cause held. A supplier now takes over from one that runs only if it has a stop command and a name for each of the offer's machines.
+
+## Open again
+
+The script failed once in a full run at `14cfe2a7`, with the same message, having passed in earlier ones. That is not traced, and the script is unchanged.
+It may be a race between the two suppliers, or come from `1da43593`, after which a stop asks each agent one more question.
