@@ -16,5 +16,5 @@ The tester's cause held. A supplier now takes over from one that runs only if it
 
 ## Open again
 
-The script failed once in a full run at `14cfe2a7`, with the same message, having passed in earlier ones. That is not traced, and the script is unchanged.
-It may be a race between the two suppliers, or come from `1da43593`, after which a stop asks each agent one more question.
+The script failed in a full run at `14cfe2a7`, with the same message. It then failed five times of five: three with that code, and two with `ed0d58b5`, whose product had passed it in two full runs.
+So no later change caused it, and the fix above is incomplete or depends on timing. That is not traced, and the script is unchanged.
