@@ -107,7 +107,7 @@ class Scenarios:
 
     def join(self) -> None:
         each = self.ranks // 8
-        job = self.run_until_stopped(thirds(self.ranks - 2 * each), "--elastic", "./elastic")
+        job = self.run_until_stopped(thirds(self.ranks - 2 * each), "--elastic=1", "./elastic")
         job.first_step()
         print(f"{self.ranks - 2 * each} elastic ranks: {job.pace(3):.1f} steps a second")
         took: dict[str, float] = {}

@@ -1,4 +1,4 @@
-/* Plain MPI that asks for its size and rank at every step, so that `causeway run --elastic` can add and
+/* Plain MPI that asks for its size and rank at every step, so that `causeway run --elastic=1` can add and
  * remove ranks at its barrier. Each step exchanges messages with near and far ranks, and checks them all.
  *
  * Rank 0 prints a line each second and when the size changes. `longest-ms` is the longest step since the

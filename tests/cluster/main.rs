@@ -77,7 +77,7 @@ fn a_relay_killed_under_load_loses_and_repeats_nothing() {
 #[test]
 fn ranks_join_and_leave_under_traffic() {
     let lab = lab();
-    let witness = Witness::start(&lab, "job", "--elastic -n 2");
+    let witness = Witness::start(&lab, "job", "--elastic=1 -n 2");
     assert_eq!(lab.resize("join job east:2 west:2").done(), 1);
     witness.has_ranks(6);
     witness.progresses();
@@ -131,8 +131,9 @@ fn a_send_that_times_out_in_a_cut_is_unknown_and_leaves_no_gap() {
 fn a_message_that_a_leaver_never_received_comes_back_as_an_error() {
     let lab = lab();
     let program = compile("tests/cluster/programs/unread.c");
-    let job = lab
-        .run(&format!("--name job --history history --elastic --on home:1,east:2 -n 3 {program}"));
+    let job = lab.run(&format!(
+        "--name job --history history --elastic=1 --on home:1,east:2 -n 3 {program}"
+    ));
     job.wait_for("sent");
     lab.resize("leave job east").done();
     job.wait_for("error 2:");

@@ -64,7 +64,7 @@ fn a_collective_blocks_across_a_known_cut_even_where_its_messages_would_not_cros
 #[test]
 fn a_collective_that_loses_a_member_fails_on_every_survivor() {
     let lab = Lab::up(THREE_DOMAINS);
-    let job = lab.run(&format!("--elastic --on home:4,east:1 -n 5 {}", program("loss")));
+    let job = lab.run(&format!("--elastic=1 --on home:4,east:1 -n 5 {}", program("loss")));
     job.wait_for_lines("got its errors", 4);
     job.wait();
 }

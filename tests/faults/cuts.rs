@@ -9,7 +9,7 @@ use crate::cluster::{self, BRIEFLY, PAST_EVERY_TIME_OUT, SPREAD};
 
 fn a_cut_is_waited_for(cuts: &[&str], lab_options: &str, time: Duration) {
     let lab = cluster::lab_with(lab_options);
-    let witness = Witness::start(&lab, "job", &format!("--elastic {SPREAD}"));
+    let witness = Witness::start(&lab, "job", &format!("--elastic=1 {SPREAD}"));
     cuts.iter().for_each(|cut| drop(lab.control(cut)));
     // This involves no node of east, but east must vote all the same.
     lab.resize("join job home:1").refused().said("east");
@@ -78,7 +78,7 @@ fn a_forced_cancel_closes_a_job_during_a_cut_and_its_far_ranks_end_when_that_hea
 #[ignore = "long"]
 fn a_rank_that_dies_beyond_a_cut_is_mourned_when_that_heals() {
     let lab = cluster::lab();
-    let witness = Witness::start(&lab, "job", &format!("--elastic {SPREAD}"));
+    let witness = Witness::start(&lab, "job", &format!("--elastic=1 {SPREAD}"));
     // Only a rank that has recorded a step counts as having died.
     witness.progresses();
     lab.cut("east");
@@ -109,7 +109,7 @@ fn two_clouds_that_are_cut_from_each_other_talk_through_home() {
 #[test]
 fn resizes_tell_the_truth_while_a_link_flaps() {
     let lab = cluster::lab();
-    let witness = Witness::start(&lab, "job", &format!("--elastic {SPREAD}"));
+    let witness = Witness::start(&lab, "job", &format!("--elastic=1 {SPREAD}"));
     thread::scope(|scope| {
         let flapping = scope.spawn(|| {
             for milliseconds in [30, 1500, 100, 700, 10, 2500, 300, 50] {
@@ -130,7 +130,7 @@ fn resizes_tell_the_truth_while_a_link_flaps() {
 /// The cut lasts until the command gives up, so it must end as refused or pending.
 fn cut_during(line: &str, phase: &str, domain: &str) {
     let lab = cluster::lab();
-    let witness = Witness::start(&lab, "job", &format!("--elastic {SPREAD}"));
+    let witness = Witness::start(&lab, "job", &format!("--elastic=1 {SPREAD}"));
     cluster::slow_down(&lab);
     let command = cluster::resize_until(&lab, &format!("{line} --deadline 24"), phase);
     lab.cut(domain);
@@ -200,7 +200,7 @@ fn sends_that_time_out_in_a_cut_arrive_at_most_once_and_in_order() {
 #[ignore = "long"]
 fn buffered_sends_lose_nothing_in_a_cut_or_to_a_leaver() {
     let lab = cluster::lab();
-    let witness = Witness::start(&lab, "job", &format!("--elastic --sends buffered {SPREAD}"));
+    let witness = Witness::start(&lab, "job", &format!("--elastic=1 --sends buffered {SPREAD}"));
     lab.cut("east");
     thread::sleep(2 * BRIEFLY);
     lab.heal();

@@ -189,7 +189,7 @@ fn a_job_whose_run_command_is_killed_leaves_no_process() {
 #[test]
 fn an_elastic_job_fences_a_node_that_went_silent_and_comes_back() {
     let lab = cluster::lab();
-    let witness = Witness::start(&lab, "job", &format!("--elastic {SPREAD}"));
+    let witness = Witness::start(&lab, "job", &format!("--elastic=1 {SPREAD}"));
     lab.pause("east-1");
     witness.has_ranks(4);
     lab.resume("east-1");
@@ -228,7 +228,7 @@ fn a_fixed_size_job_under_traffic_outlives_a_dead_node() {
 
 fn survivors_go_on_within(limit: Duration, kill: fn(&Lab)) {
     let lab = cluster::lab();
-    let witness = Witness::start(&lab, "job", &format!("--elastic {SPREAD}"));
+    let witness = Witness::start(&lab, "job", &format!("--elastic=1 {SPREAD}"));
     // Only a rank that has recorded a step counts as having died.
     witness.progresses();
     kill(&lab);
@@ -258,7 +258,7 @@ fn every_survivor_knows_of_a_dead_rank_within_the_stated_time() {
 #[ignore = "long"]
 fn a_node_that_was_unplugged_for_too_long_is_fenced_while_its_rank_still_runs() {
     let lab = cluster::lab();
-    let witness = Witness::start(&lab, "job", &format!("--elastic {SPREAD}"));
+    let witness = Witness::start(&lab, "job", &format!("--elastic=1 {SPREAD}"));
     cluster::filter_for(&lab, "east-1", "drop", DEATH_NOTICED_WITHIN);
     witness.has_ranks(4);
     eventually("the fenced rank is gone", || lab.processes("east-1") == 0);

@@ -52,7 +52,7 @@ impl Kind {
 fn case(kind: Kind, phase: &str, victim: Victim, blow: Blow) {
     let lab = cluster::lab();
     let options = match kind {
-        Kind::Join | Kind::Leave => "--elastic",
+        Kind::Join | Kind::Leave => "--elastic=1",
         Kind::Move => "--snapshots off",
         Kind::ProtectedMove => "",
     };
@@ -102,7 +102,7 @@ fn case(kind: Kind, phase: &str, victim: Victim, blow: Blow) {
 /// The command is killed and typed again, while its first request may still be on its way to an epoch.
 fn repeat_the_command(kind: Kind, phase: &str) {
     let lab = cluster::lab();
-    let witness = Witness::start(&lab, "job", &format!("--elastic {SPREAD}"));
+    let witness = Witness::start(&lab, "job", &format!("--elastic=1 {SPREAD}"));
     cluster::slow_down(&lab);
     cluster::resize_until(&lab, kind.line(), phase).signal(Signal::KILL);
     let second = lab.resize(kind.line()).0;

@@ -116,7 +116,7 @@ fn a_send_that_waits_for_its_receive_is_not_timed_out_by_a_later_one() {
 #[test]
 fn what_a_killed_rank_may_not_have_received_comes_back_and_what_it_sent_has_its_rank() {
     let lab = cluster::lab();
-    let job = start(&lab, "--elastic --on home:2 -n 2", "bereaved", "");
+    let job = start(&lab, "--elastic=1 --on home:2 -n 2", "bereaved", "");
     job.wait_for_lines("ready", 2);
     assert!(lab.signal_named(&lab.seats("job")[1].node, "bereaved", "KILL"));
     job.wait().succeeded().said("all are accounted for");
@@ -126,7 +126,7 @@ fn what_a_killed_rank_may_not_have_received_comes_back_and_what_it_sent_has_its_
 fn kills_a_leaver_before_its_ledger_is_out(rtt_ms: u32) -> bool {
     let lab = cluster::lab();
     lab.control("set --rtt-ms 2");
-    let job = start(&lab, "--elastic --on home:1,east:1 -n 2", "bereaved", "leave");
+    let job = start(&lab, "--elastic=1 --on home:1,east:1 -n 2", "bereaved", "leave");
     job.wait_for_lines("ready", 2);
     let node = &lab.seats("job")[1].node;
     lab.control(&format!("set --rtt-ms {rtt_ms}"));

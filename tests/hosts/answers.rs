@@ -82,7 +82,7 @@ fn a_spawned_rank_shares_a_whole_node_and_no_small_host() {
 #[test]
 fn a_joiner_shares_the_host_that_began_on_its_node() {
     let lab = lab();
-    let mut job = start(&lab, "j", "--elastic --genv GROWS=1 --hosts home-0 -n 2 PROGRAM");
+    let mut job = start(&lab, "j", "--elastic=1 --genv GROWS=1 --hosts home-0 -n 2 PROGRAM");
     lab.resize("move j 1:east-0").done();
     let joining = lab.spawn_causeway("join j home-0:1 east-0:1");
     while joining.is_running() {

@@ -24,7 +24,7 @@ fn rewind(lab: &Lab, pids: &BTreeSet<u32>) {
 fn a_joiner_or_another_jobs_rank_gets_no_pid_of_a_moved_rank() {
     let lab = Lab::up("--domain home:1 --domain east:1 --rtt-ms 10");
     let program = compile_with("tests/moves/programs/pids.c", &["-g"]);
-    let job = lab.run(&format!("--name j --elastic -n {RANKS} {program}"));
+    let job = lab.run(&format!("--name j --elastic=1 -n {RANKS} {program}"));
     let moved = pids(&job, RANKS);
     lab.resize(&format!("move j 0-{}:east-0", RANKS - 1)).done();
 

@@ -191,7 +191,7 @@ fn a_new_console_knows_the_claims_of_movers_and_leavers() {
     for (job, scratch, next_use) in [("mover", "/tmp", "append-0"), ("leaver", "/var/tmp", "left")]
     {
         let line = format!(
-            "--detach --elastic --name {job} --genv TMPDIR={scratch} --hosts home-0:2,home-1,home-2,home-3"
+            "--detach --elastic=1 --name {job} --genv TMPDIR={scratch} --hosts home-0:2,home-1,home-2,home-3"
         );
         lab.run(&format!("{line} -n 2 /usr/bin/python3 appends.py a")).wait().succeeded();
         let attached = lab.spawn_causeway(&format!("attach {job}"));

@@ -5,7 +5,7 @@ use causeway_harness::{Finished, Lab, Process, eventually, example};
 use crate::{program, three_domains};
 
 pub fn start(lab: &Lab, command: impl std::fmt::Display) -> Process {
-    lab.run(&format!("--name j --elastic --history h --on home:2,east:1,west:1 -n 4 {command}"))
+    lab.run(&format!("--name j --elastic=1 --history h --on home:2,east:1,west:1 -n 4 {command}"))
 }
 
 pub fn stop(lab: &Lab, job: Process) -> Finished {
@@ -57,7 +57,7 @@ fn a_message_between_two_leavers_is_in_the_jobs_report() {
 #[test]
 fn a_leavers_open_send_that_timed_out_is_in_the_jobs_report() {
     let lab = three_domains();
-    let options = "--name j --elastic --history h --send-timeout 0.5 --on home:2,east:1 -n 3";
+    let options = "--name j --elastic=1 --history h --send-timeout 0.5 --on home:2,east:1 -n 3";
     let job = lab.run(&format!("{options} {}", program("timed_out.c")));
     job.wait_for("ready");
     lab.cut("east");
@@ -122,7 +122,7 @@ fn each_kind_of_wait_fails_for_survivors_that_have_given_their_step_up() {
 #[test]
 fn a_leavers_sends_are_named_once_though_all_who_saw_it_leave_die_before_their_receiver() {
     let lab = Lab::up("--domain home:3");
-    let job = lab.run(&format!("--name j --elastic -n 5 {}", program("unreceived.c")));
+    let job = lab.run(&format!("--name j --elastic=1 -n 5 {}", program("unreceived.c")));
     job.wait_for("ranks 5");
     lab.resize("leave j 1").done();
     lab.resize("join j home:7").done();
@@ -142,7 +142,7 @@ fn a_leavers_sends_are_named_once_if_their_receiver_dies_before_it_has_gone() {
     let lab = Lab::up("--domain home:2 --domain east:1 --rtt-ms 300");
     let hosts = "--hosts home-0:1,east-0:1,home-1:3";
     let job = lab.run(&format!(
-        "--name j --elastic --sends buffered {hosts} -n 5 {}",
+        "--name j --elastic=1 --sends buffered {hosts} -n 5 {}",
         program("unreceived.c")
     ));
     job.wait_for("ranks 5");
@@ -158,7 +158,7 @@ fn a_leavers_sends_are_named_once_if_their_receiver_dies_before_it_has_gone() {
 #[test]
 fn partitioned_messages_keep_their_order_through_a_join_and_a_leave() {
     let lab = Lab::up("--domain home:2");
-    let job = lab.run(&format!("--name j --elastic -n 2 {}", program("pipeline.c")));
+    let job = lab.run(&format!("--name j --elastic=1 -n 2 {}", program("pipeline.c")));
     job.wait_for("ranks 2");
     lab.resize("join j home:2").done();
     job.wait_for("ranks 4");
@@ -175,7 +175,7 @@ fn a_job_that_spawns_twice_a_step_is_joined_and_left_from_afar() {
     let lab = three_domains();
     for (name, arguments) in [("plain", ""), ("header", "hand-over")] {
         let spawner = program("spawner.c");
-        let job = lab.run(&format!("--name {name} --elastic -n 2 {spawner} {arguments}"));
+        let job = lab.run(&format!("--name {name} --elastic=1 -n 2 {spawner} {arguments}"));
         job.wait_for("ranks 2");
         lab.resize(&format!("join {name} east:2")).done();
         job.wait_for("ranks 4");
@@ -206,7 +206,7 @@ fn a_spawned_world_ends_while_a_join_waits_for_its_parent() {
 fn survivors_stay_in_step_wherever_in_a_barrier_a_death_falls() {
     let lab = three_domains();
     let line = format!(
-        "--name j --elastic --history h --on home:6,east:6,west:6 -n 18 {}",
+        "--name j --elastic=1 --history h --on home:6,east:6,west:6 -n 18 {}",
         program("deaths.c")
     );
     lab.run(&line).wait().said("deaths: ok with 4 ranks");

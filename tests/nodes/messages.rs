@@ -32,7 +32,7 @@ fn a_host_file_for_another_launcher_is_understood() {
 fn too_many_ranks_for_a_node_are_refused_before_any_starts() {
     let lab = Lab::up("--domain home:1");
     lab.run("--name big -n 2048 touch started").wait().exited(1).said("at most 2047");
-    let job = ensemble(&lab, "--name j --elastic", 1);
+    let job = ensemble(&lab, "--name j --elastic=1", 1);
     lab.resize("join j home:2047").refused().said("home-0 would have 2048");
     assert!(!lab.path("started").exists());
     finish(&lab, &job);

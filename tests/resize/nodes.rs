@@ -25,7 +25,7 @@ fn a_job_that_was_started_on_named_nodes_keeps_to_them_at_home() {
     let lab = Lab::up("--domain home:4 --domain east:1 --rtt-ms 10");
     let other = lab.run("--name other --hosts home-2,home-3 -n 1 sh -c 'echo up; exec sleep 600'");
     let ring = format!("{} --stop-file stop", example("elastic"));
-    let job = lab.run(&format!("--name j --elastic --hosts home-0:3,home-1 -n 3 {ring}"));
+    let job = lab.run(&format!("--name j --elastic=1 --hosts home-0:3,home-1 -n 3 {ring}"));
     other.wait_for("up");
     job.wait_for("ranks 3");
 

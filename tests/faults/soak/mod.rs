@@ -106,7 +106,7 @@ impl<'a> Soak<'a> {
             .choose(&mut self.random)
             .unwrap();
         let kind = if elastic {
-            "--elastic"
+            "--elastic=1"
         } else if deadly {
             "--snapshots off"
         } else {
@@ -155,7 +155,7 @@ impl<'a> Soak<'a> {
     /// Says whether it took one.
     fn short_job(&mut self) -> bool {
         let name = self.next_job("short");
-        let witness = Witness::launch(self.lab, &name, &format!("--elastic {SPREAD}"), 1);
+        let witness = Witness::launch(self.lab, &name, &format!("--elastic=1 {SPREAD}"), 1);
         let (lab, time) = (self.lab, Duration::from_millis(self.random.random_range(0..5000)));
         thread::scope(|scope| {
             scope.spawn(|| {
@@ -200,7 +200,7 @@ impl<'a> Soak<'a> {
     /// This program hands its state over at each join and leave.
     fn grid(&mut self) {
         let (program, name) = (example("grid"), self.next_job("the grid"));
-        let line = format!("--elastic {SPREAD} {program} --stop-file {name}.stop");
+        let line = format!("--elastic=1 {SPREAD} {program} --stop-file {name}.stop");
         self.outlast(&name, &line, Some(5)).said("grid: ok");
     }
 
