@@ -1,6 +1,6 @@
 # A replay silently reads a changed table among its node's libraries
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/a-replay-reads-a-changed-table-among-its-nodes-libraries`
 - Rank: 2 (model-labelled)
 - Group: nodes-own-files
@@ -20,3 +20,11 @@ Then a rank ran `id` and `ls -l` after a snapshot, and its node was lost. Each c
 | Another `libselinux.so.1` | Status 0 | Status 1 |
 
 Nodes often differ so, and a job must outlive a node there. The change was undone. Leaving out code and a list of the machine's own files would narrow it, but each file that the list missed would end an ordinary job. That was not built.
+
+## The fix
+
+The narrower change was built after all (`crates/state/access/src/system.rs`). Code is known by its name (`*.so`, `*.so.*`) or its directory (`bin`, `sbin`, `libexec`, `__pycache__`), and no longer by lying below a `lib`.
+Reading a file's first bytes would be more exact, but the loader also opens names that are absent, and a console that judges another host's answers has no file to read.
+What describes a machine comes from the list that a cloud's view already had, so there is one list. It got a second part for what updates rewrite, such as `ld.so.cache`.
+
+The price stands: a file in `/etc` that is a machine's own, is missing from the list, and differs on the next node stops the job. That is now loud, keeps the job, and names `--feed`.

@@ -16,3 +16,5 @@ at a load of about 110. All ranks that write there at once would each make that 
 
 It would not have mended the other two cases. Linux lets only a directory's owner set its time to a given value. And after another process's change, the old time would hide the new names from caches.
 Making the time an input would refuse the rollback of any job that calls `mkdir -p` on a directory that an archiver works in.
+
+To list without a limit only after the job has asked for the directory's status would not help either. `mkdir -p` [asks that](a-replay-sees-a-directorys-new-time-too-soon.md), and so does every use of the name from a cloud.

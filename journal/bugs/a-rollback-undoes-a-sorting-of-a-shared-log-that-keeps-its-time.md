@@ -16,3 +16,9 @@ For a file with several writers, a time of change after the job's last write was
 ended the job with status 75, where it now runs on (one run each). A link or a `chmod` moves that time in the same way. The change was undone.
 
 The writers could note that time after each of their own renames and links. An archiver's `ln` or `mv` would still look like an edit, so that would stop ordinary jobs to catch an edit that hides its time on purpose.
+
+## Why no refusal is left
+
+After the edit, the file's bytes, size and time of modification are those of a run in which the two appends landed in the other order. Linux does not tell an appending writer where its bytes went, once another has
+written too. Only the time of change differs, and `ln` or `mv` moves that alike. A hash that is taken once the writers have rested would read every shared log again in each interval, and still miss an edit before the rest.
+No bytes are lost: both lines are the job's own, and the replay writes them again.

@@ -1,6 +1,6 @@
 # A second hard-linked backup stops a rollback, and then `resume`
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/undo/a-second-hard-linked-backup-stops-a-rollback-and-resume`
 - Rank: 2 (model-labelled)
 - Group: linked-backups
@@ -15,3 +15,9 @@
 The console now foresees this refusal, so a warning and a new snapshot follow the second backup within seconds. Only a loss before that is safe stops the job, and the refusal names the remedy: copies in place of the new links.
 
 To give the copy only the name that is known was rejected. Nothing tells the first backup's link from one by which the user publishes the log, and that one would silently get no more lines.
+
+## The fix
+
+`--feed FILE` is now the user's word that the file's other names are backups. The copy then gets only the known name, and the refusal says so. Without it the job is still kept.
+
+The script demanded that a plain `resume` succeed, which needs the guess that was rejected. It now demands a stop that names the file and `--feed`, a whole log after `resume --feed`, and an unharmed backup.

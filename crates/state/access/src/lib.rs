@@ -7,6 +7,7 @@ mod listing;
 mod progress;
 mod read_set;
 mod stand_ins;
+pub mod system;
 
 pub use answer::{Answer, FileId, Question, Version};
 pub use claims::{

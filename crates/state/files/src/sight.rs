@@ -9,9 +9,9 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+pub use causeway_undo::system::describes_machine;
 pub use places::{
-    KERNEL, RUN, TEMPORARY, daemon_directories, describes_machine, is_fixed, is_system, is_under,
-    temporary_folder,
+    KERNEL, RUN, TEMPORARY, daemon_directories, is_fixed, is_system, is_under, temporary_folder,
 };
 use serde::{Deserialize, Serialize};
 

@@ -15,6 +15,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use causeway_access::system::is_software;
 use causeway_watch::{Disk, Found, is_local};
 use rustix::fs::FileType;
 
@@ -24,7 +25,7 @@ pub use self::own_names::ModeChange;
 pub use self::relay::{Relay, RelayedNote};
 use self::restored::Restored;
 pub use self::walk::walk;
-use crate::places::{Places, is_software};
+use crate::places::Places;
 use crate::retrieval::Pins;
 use crate::rollback::Rollback;
 

@@ -357,9 +357,8 @@ impl Journal {
                 found.extend(
                     certain.map(|it| Obstacle { state: it.state, ..lasting(it.to_string()) }),
                 );
-                found.extend(
-                    rollback.foresee(&self.places.stores()).err().map(|it| lasting(it.to_string())),
-                );
+                let foreseen = rollback.foresee(&self.places.stores(), &|name| self.is_fed(name));
+                found.extend(foreseen.err().map(|it| lasting(it.to_string())));
                 for name in rollback.mapped()?.iter().filter(|name| !self.is_fed(name)) {
                     found.insert(lasting(clash::explain_unproved(name)));
                 }

@@ -57,7 +57,7 @@ mod unpacking;
 mod writer;
 
 pub use caches::forget_undone;
-pub use causeway_access::{Question, may_vary};
+pub use causeway_access::{Question, may_vary, system};
 pub use causeway_watch::{STORE_PREFIX, is_local};
 pub use inputs::{RelayedNote, Seen};
 pub use journal::{ChangedInput, Journal, Obstacle, Replaced, Undone};

@@ -3,7 +3,7 @@
 use std::ffi::OsString;
 use std::path::Path;
 
-use causeway_access::Question;
+use causeway_access::system::is_hosts_own;
 use causeway_watch::{Found, Stores, is_unwritable};
 use rustix::fs::StatxAttributes;
 use serde::{Deserialize, Serialize};
@@ -13,28 +13,8 @@ use crate::store::is_store;
 const KERNELS: [&str; 2] = ["/proc", "/sys"];
 
 /// What lies there tells of one machine, and differs on the next.
-const MACHINES: [&str; 8] =
-    ["/dev", "/etc", "/run", "/tmp", "/var/cache", "/var/db", "/var/lib/sss", "/var/tmp"];
-
-/// No distribution puts anything there.
-const SITES_DATA: &str = "/usr/local/share";
-
-/// A system's directories of code, and of the tables that the C library reads for every command.
-const RUNTIME: [&str; 8] =
-    ["bin", "sbin", "lib", "lib32", "lib64", "libexec", "locale", "zoneinfo"];
-
-/// Whether a name is part of a machine's system.
-pub(crate) fn is_software(name: &Path) -> bool {
-    ["/usr", "/bin", "/sbin", "/lib", "/lib64"].iter().any(|top| name.starts_with(top))
-        && !name.starts_with(SITES_DATA)
-}
-
-/// Whether nodes with disks of their own may give other answers to this, or to a listing. Of their systems, only the
-/// bytes of data count as inputs.
-pub(crate) fn may_differ_between_nodes(name: &Path, question: Option<Question>) -> bool {
-    let is_runtime = name.iter().any(|part| RUNTIME.iter().any(|it| part == *it));
-    is_software(name) && (is_runtime || question != Some(Question::Contents))
-}
+const MACHINES: [&str; 7] =
+    ["/dev", "/run", "/tmp", "/var/cache", "/var/db", "/var/lib/sss", "/var/tmp"];
 
 /// All paths are canonical.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -179,7 +159,8 @@ impl Places {
     pub(crate) fn may_be_input(&self, name: &Path) -> bool {
         let is_in_any = |tops: &[&str]| tops.iter().any(|top| name.starts_with(top));
         // A job's directory may be the root.
-        let is_apart = is_in_any(&KERNELS) || is_in_any(&MACHINES) && !self.is_in_root(name);
+        let is_machines = is_in_any(&MACHINES) || is_hosts_own(name);
+        let is_apart = is_in_any(&KERNELS) || is_machines && !self.is_in_root(name);
         !(is_apart || self.exempts(name) || self.is_private(name) || name.iter().any(is_store))
     }
 

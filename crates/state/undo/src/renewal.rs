@@ -45,14 +45,17 @@ struct Candidate<'a> {
     has_new_bytes: bool,
     /// It has got a name that the job did not give it.
     is_archived: bool,
-    /// How many of its older names the job has not changed.
+    /// How many of its older names the job has not changed, and a copy must therefore get.
     untouched: usize,
+    /// The user's word that its other names are backups, which need none of the replay's bytes.
+    is_fed: bool,
 }
 
 fn candidates<'a>(
     past: &'a Past,
     present: &Present,
     stores: &Stores,
+    is_fed: &(impl Fn(&Path) -> bool + Sync),
 ) -> io::Result<Vec<Candidate<'a>>> {
     let (recorded, mut lost) = (present.names(), HashMap::<_, Vec<_>>::new());
     for (name, was) in &past.names {
@@ -83,9 +86,14 @@ fn candidates<'a>(
         });
         let bounds = counts.map(|links| links.saturating_sub(1)).chain(by_all).chain(by_shape);
         let untouched = bounds.fold(unrecorded, usize::min);
-        Ok(found.kind().is_file().then(|| Candidate {
+        if !found.kind().is_file() {
+            return Ok(None);
+        }
+        let name = old.map_or_else(|| lost[0].0, |old| &old.name);
+        Ok(Some(Candidate {
             id,
-            name: old.map_or_else(|| lost[0].0, |old| &old.name),
+            name,
+            is_fed: is_fed(name),
             has_new_bytes: old.is_some_and(|old| old.differs_from(&found)),
             found,
             is_archived: unrecorded > untouched,
@@ -120,7 +128,7 @@ impl Candidate<'_> {
             };
             names.retain(|name| is_beside(name) && !past.names.contains_key(name));
         }
-        Ok((names.len() >= self.untouched).then_some(names))
+        Ok((names.len() >= self.untouched || self.is_archived && self.is_fed).then_some(names))
     }
 
     /// A process that has it open for writing would lose all its later writes to a copy, and one that has locked it
@@ -150,14 +158,16 @@ pub fn foresee(
     past: &Past,
     present: &Present,
     (store, stores): (&Store, &Stores),
+    is_fed: &(impl Fn(&Path) -> bool + Sync),
 ) -> io::Result<()> {
     let maker = maker(store)?;
     let needs_copy = |it: &&Candidate| it.is_archived && it.has_new_bytes;
-    for file in candidates(past, present, stores)?.iter().filter(needs_copy) {
+    for file in candidates(past, present, stores, is_fed)?.iter().filter(needs_copy) {
         if !file.can_be_owned(maker) {
             return Err(refusal(file.name, OTHER_OWNER));
         } else if file.find_names(past, &[])?.is_none() {
-            let remedy = "replace the links that it has got since the snapshot by copies";
+            let remedy =
+                "if those are backups, which need none of its later bytes, give it to --feed";
             return Err(refusal(file.name, &format!("{OTHER_NAMES}; {remedy}")));
         }
     }
@@ -171,6 +181,7 @@ pub fn choose(
     (store, stores): (&Store, &Stores),
     roots: &[PathBuf],
     retrievals: &Retrievals,
+    is_fed: &(impl Fn(&Path) -> bool + Sync),
 ) -> io::Result<Vec<Renewal>> {
     let (mapped, maker) = (past.account.still_mapped(), maker(store)?);
     let here = OpenHere::default();
@@ -200,7 +211,7 @@ pub fn choose(
         names: Vec::new(),
         is_required: true,
     });
-    Ok(in_parallel(&candidates(past, present, stores)?, choose)?
+    Ok(in_parallel(&candidates(past, present, stores, is_fed)?, choose)?
         .into_iter()
         .flatten()
         .chain(retrieved)

@@ -160,7 +160,11 @@ impl<'a> Rollback<'a> {
     }
 
     /// Fails if the user could not finish it, as far as that shows while the job runs.
-    pub fn foresee(&self, stores: &Stores) -> io::Result<()> {
+    pub fn foresee(
+        &self,
+        stores: &Stores,
+        is_fed: &(impl Fn(&Path) -> bool + Sync),
+    ) -> io::Result<()> {
         let past = &self.past;
         Layout::of(self.store, past, &self.present)?;
         in_parallel(&Vec::from_iter(&past.files), |&(&id, old)| {
@@ -172,7 +176,7 @@ impl<'a> Rollback<'a> {
                 .filter(is_barred)
                 .map_or(Ok(()), |_| Err(layout::denial(&old.name)))
         })?;
-        renewal::foresee(past, &self.present, (self.store, stores))
+        renewal::foresee(past, &self.present, (self.store, stores), is_fed)
     }
 
     /// Changes nothing. Returns the files that may have held another writer's bytes too.
@@ -210,14 +214,15 @@ impl<'a> Rollback<'a> {
         if let Some(name) = unproved.iter().find(|name| !is_fed(name)) {
             return Err(io::Error::other(clash::explain_unproved(name)));
         }
-        self.foresee(&stores)?;
-        other_writers::check(self.store, &self.past, &self.present, is_fed)?;
+        self.foresee(&stores, &is_fed)?;
+        other_writers::check(self.store, &self.past, &self.present, &is_fed)?;
         self.renewals = renewal::choose(
             &self.past,
             &self.present,
             (self.store, &stores),
             &roots,
             &self.retrievals,
+            &is_fed,
         )?;
         Ok(BTreeSet::from_iter(clashes.into_iter().map(|clash| clash.name)).into_iter().collect())
     }

@@ -21,11 +21,12 @@ use crate::inputs::{self, Noter, Seen};
 use crate::ledger::WriterId;
 use crate::page::{Page, Source};
 use crate::parking::Parking;
-use crate::places::{Places, may_differ_between_nodes};
+use crate::places::Places;
 use crate::record::NameId;
 use crate::recorder::{Caller, Refusal};
 use crate::room::{self, Gauge, Need};
 use crate::store::is_store;
+use crate::system::may_differ_between_nodes;
 
 pub struct Writer {
     id: WriterId,

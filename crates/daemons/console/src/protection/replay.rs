@@ -20,9 +20,17 @@ const PERIOD_PER_LOOK: u32 = 4;
 /// The job's own calls can upset one look at the journal.
 const FAILED_LOOKS_MAX: u32 = 15;
 
+/// An archiver cannot tell a file that the replay has half written from the finished one that it saw before.
+const REWRITING: &str =
+    "the job is writing its undone output again; copy or pack that only once it has caught up";
+
 pub(super) enum Replay {
-    Behind,
+    Behind {
+        writes_files: bool,
+    },
     CaughtUp,
+    /// The job has ended.
+    Closed,
     /// It may have seen a change too soon, as these words say.
     Departed(String),
     Unreadable(io::Error),
@@ -34,7 +42,7 @@ impl Protector {
         client: Client,
         mut versions: watch::Receiver<Arc<Job>>,
     ) {
-        let mut watched = Timeline::default();
+        let (mut watched, mut is_announced) = (Timeline::default(), false);
         loop {
             let is_replay = |job: &Arc<Job>| job.rollback().is_none() && job.timeline() > watched;
             let Ok(timeline) = versions.wait_for(is_replay).await.map(|job| job.timeline()) else {
@@ -58,12 +66,23 @@ impl Protector {
                 failures =
                     if matches!(replay, Ok(Replay::Unreadable(_))) { failures + 1 } else { 0 };
                 let cause = match replay {
-                    Ok(Replay::Behind) => None,
+                    Ok(Replay::Behind { writes_files }) => {
+                        if writes_files && !std::mem::replace(&mut is_announced, true) {
+                            self.book.say(REWRITING.into());
+                        }
+                        None
+                    }
                     Ok(Replay::Departed(cause)) => Some(cause),
                     Ok(Replay::Unreadable(error)) => {
                         (failures > FAILED_LOOKS_MAX).then(|| describe_failure(&error))
                     }
-                    Ok(Replay::CaughtUp) | Err(_) => break,
+                    Ok(Replay::CaughtUp) => {
+                        if std::mem::take(&mut is_announced) {
+                            self.book.say("the job has caught up".into());
+                        }
+                        break;
+                    }
+                    Ok(Replay::Closed) | Err(_) => break,
                 };
                 if let Some(cause) = cause {
                     // The journal will refuse that rollback, and so the job is kept.
@@ -79,17 +98,18 @@ impl Protector {
         let is_closed = self.is_closed.lock().unwrap();
         let journal = self.journal_of(job);
         if *is_closed || !journal.is_replaying() {
-            return Replay::CaughtUp;
+            return if *is_closed { Replay::Closed } else { Replay::CaughtUp };
         }
         // This is asked first, so that no answer from before it came true is missed.
         let has_reprinted = self.book.open().printer.has_caught_up(newest);
-        let has_caught_up = has_reprinted && journal.has_caught_up().unwrap_or(false);
+        let writes_files = !journal.has_caught_up().unwrap_or(false);
+        let has_caught_up = has_reprinted && !writes_files;
         match journal.departure() {
             Ok(Some(name)) => Replay::Departed(describe(&name)),
             Ok(None) if has_caught_up && journal.end_replay(job.timeline()).is_ok() => {
                 Replay::CaughtUp
             }
-            Ok(None) => Replay::Behind,
+            Ok(None) => Replay::Behind { writes_files },
             Err(error) => Replay::Unreadable(error),
         }
     }

@@ -7,6 +7,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use causeway_access::Question;
+use causeway_access::system::is_software;
 use causeway_watch::Call;
 use causeway_wire::codec;
 use rustix::fs::XattrFlags;
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::notes::{Glance, REMEMBERED_MAX, glance, glance_at_name};
 use super::{Seen, walk};
-use crate::places::{Places, is_software};
+use crate::places::Places;
 use crate::record::NameId;
 
 #[derive(Serialize, Deserialize)]

@@ -6,6 +6,7 @@ use std::ffi::OsString;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use causeway_access::system::may_differ_between_nodes;
 use causeway_access::{Answer, Progress, Question, ReadSet, Records, Version};
 use causeway_watch::Found;
 use causeway_wire::codec;
@@ -20,7 +21,6 @@ use crate::interval::Interval;
 use crate::link_record;
 use crate::open_files;
 use crate::past::Past;
-use crate::places::may_differ_between_nodes;
 use crate::record::{Key, NameId, Was};
 use crate::rollback::Rollback;
 use crate::store::Store;

@@ -185,7 +185,7 @@ impl Replay for Restored<'_> {
     fn follow(&self, name: &Path, question: Question) -> Option<Answer> {
         // Each host has its own system files, so a console on another can judge them only by name.
         let strayed =
-            self.strayed.get(&(name, question)).filter(|_| !crate::places::is_software(name));
+            self.strayed.get(&(name, question)).filter(|_| !crate::system::is_software(name));
         strayed.copied().unwrap_or(Some(self.answer(name, question)))
     }
 

@@ -7,6 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
+use causeway_undo::system::is_system_data;
 use causeway_undo::{Question, Seen};
 use causeway_watch::mounted::{GROUP, LOCK_DIRECTORY};
 use fuser::{
@@ -175,6 +176,11 @@ impl fuser::Filesystem for ViewFilesystem {
         let Some((path, node)) = self.node(ino) else {
             return self.targets.open(caller, ino, flags, kills, reply);
         };
+        // The lookup has told of its status, in which a console on another host may differ.
+        if is_system_data(&path) {
+            let (asked, version) = ((&*path, Question::Contents), stat_of(&path, &node).version());
+            self.view.session.tell_seen(caller.pid(), asked, Seen::Unknown, version);
+        }
         self.spawn(async move |this| {
             if flags.0 & libc::O_ACCMODE != libc::O_RDONLY
                 && let Err(number) = this.view.ask(Query::MayWrite(path.clone().into())).await
