@@ -1,0 +1,89 @@
+"""Tests the runner on shell commands."""
+
+import os
+import tempfile
+import unittest
+from dataclasses import replace
+from pathlib import Path
+
+from costs import Costs
+from schedule import Scheduler
+from selection import Selection
+from tasks import Cost, Kind, Outcome, Result, Task, rows
+
+
+class Runner(unittest.TestCase):
+    def setUp(self) -> None:
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+
+    def shell(self, name: str, line: str = "true") -> Task:
+        return Task(name, Kind.PLAIN, ["sh", "-c", line], 120, self.folder)
+
+    def passed(self, name: str, seconds: float) -> Result:
+        return Result(self.shell(name), 0, Cost(seconds, 1), self.folder)
+
+    def results(self, tasks: list[Task], costs: dict[str, Cost], jobs: int | None = None) -> dict[str, Result]:
+        scheduler = Scheduler(self.folder, Costs(costs), 30, jobs)
+        scheduler.add(tasks)
+        with scheduler.results() as results:
+            return {result.task.name: result for result in results}
+
+    def test_the_longest_starts_first_but_never_before_what_it_needs(self) -> None:
+        tasks = [self.shell("short"), self.shell("long"), replace(self.shell("longest"), needs=["short"])]
+        costs = {"long": Cost(5, 1), "longest": Cost(9, 1)}
+        self.assertEqual(list(self.results(tasks, costs, jobs=1)), ["long", "short", "longest"])
+
+    def test_tasks_that_wait_run_together(self) -> None:
+        meeting = "touch {}; until [ -e a -a -e b ]; do sleep 0.01; done"
+        results = self.results([self.shell(name, meeting.format(name)) for name in "ab"], {})
+        self.assertEqual([result.status for result in results.values()], [0, 0])
+
+    def test_busy_tasks_and_one_that_runs_alone_take_turns(self) -> None:
+        a, b, c = (self.shell(name, "mkdir turn && sleep 0.3 && rmdir turn") for name in "abc")
+        results = self.results([a, b, replace(c, runs_alone=True)], {"a": Cost(1, 20), "b": Cost(1, 20)})
+        self.assertEqual([result.status for result in results.values()], [0, 0, 0])
+
+    def test_a_failure_keeps_its_output_and_fails_what_needs_it(self) -> None:
+        tasks = [self.shell("a", "echo why >&2; exit 3"), replace(self.shell("b", "touch ran"), needs=["a"])]
+        results = self.results(tasks, {})
+        self.assertEqual([result.outcome for result in results.values()], [Outcome.FAILED] * 2)
+        self.assertEqual(results["a"].output.read_text(), "why\n")
+        self.assertFalse((self.folder / "ran").exists())
+
+    def test_a_hang_fails_at_its_limit(self) -> None:
+        results = self.results([replace(self.shell("a", "sleep 600"), limit_seconds=1)], {})
+        self.assertEqual(results["a"].outcome, Outcome.FAILED)
+
+    def test_a_run_that_is_left_early_ends_its_tasks(self) -> None:
+        scheduler = Scheduler(self.folder, Costs({}), 30)
+        scheduler.add([self.shell("a", "echo $$ >pid; exec sleep 600"), self.shell("b", "until [ -s pid ]; do :; done")])
+        with scheduler.results() as results:
+            next(results)
+        self.assertRaises(ProcessLookupError, os.kill, int((self.folder / "pid").read_text()), 0)
+
+    def test_an_orphans_processor_time_counts(self) -> None:
+        # The orphan spins for a second of its own time, and stays until it has been sampled.
+        orphan = "import time\nwhile time.process_time() < 1: pass\ntime.sleep(5)"
+        results = self.results([self.shell("a", f"(python3 -c '{orphan}' &) | cat")], {})
+        self.assertGreater(results["a"].cost.processor_seconds, 0.5)
+
+    def test_a_selection_takes_what_is_needed_and_knows_what_matched_nothing(self) -> None:
+        tasks = [self.shell("build"), replace(self.shell("a/1"), needs=["build"]), self.shell("b")]
+        tasks += [replace(self.shell(name), is_ignored=True) for name in ("a/2", "a/3")]
+        selection = Selection(["a/*", "a/3", "a", "c*"])
+        self.assertEqual([task.name for task in selection.take(tasks)], ["build", "a/1", "a/3"])
+        self.assertEqual(selection.unmatched, {"a", "c*"})
+
+    def test_only_a_test_that_slows_down_more_than_most_is_named(self) -> None:
+        costs = Costs({str(number): Cost(20, 1) for number in range(12)})
+        results = [self.passed(str(number), 200 if number == 7 else 80) for number in range(12)]
+        self.assertEqual(costs.slower(results), ["slower: 7 took 200 s of wall time, and has 20 on record"])
+
+    def test_a_renewed_table_has_no_failures_time_and_no_test_that_has_gone(self) -> None:
+        costs = Costs({name: Cost(20, 1) for name in ("failed", "gone", "ran")})
+        results = [replace(self.passed("failed", 3), status=1), self.passed("ran", 30)]
+        costs.write_renewed(self.folder / "table", results, ["failed", "ran"])
+        self.assertEqual(list(rows(self.folder / "table")), [["failed", "20.0", "1.0"], ["ran", "30.0", "1.0"]])
+
+
+unittest.main()
