@@ -7,6 +7,10 @@
 # --hostfile. CAUSEWAY_CLUSTER must be set, and home's relays and registrars must be running. While
 # the job runs, `causeway grow model east` works from anywhere.
 #
+# Write :: between programs, since sbatch removes a single colon:
+#
+#     sbatch --nodes 512 packaging/slurm.sbatch -n 1500 ./atmosphere :: -n 500 ./ocean
+#
 # A job that is longer than an allocation may be is suspended, here 600 s before each time limit, and queued again:
 #
 #     sbatch --signal B:ALRM@600 --requeue --open-mode append packaging/slurm.sbatch --name model ...

@@ -52,5 +52,5 @@ pub use kept::{
 };
 pub use options::{Options, Sends, snapshot_policy};
 pub use output::OutputMode;
-pub use programs::loaded_files;
+pub use programs::{loaded_files, locate_program};
 pub use start::Launch;

@@ -45,17 +45,21 @@ pub fn directory(path: &Path) -> anyhow::Result<PathBuf> {
     found.with_context(|| format!("cannot use the directory {}", path.display()))
 }
 
-pub fn find(part: &Part, number: u32) -> anyhow::Result<Program> {
-    let directory = directory(part.wdir.as_deref().unwrap_or(Path::new(".")))?;
-    let name = Path::new(&part.command[0]);
+/// The file that a rank in this directory would run.
+pub fn locate_program(name: &Path, directory: &Path) -> Option<PathBuf> {
     let search = std::env::var_os("PATH")
         .filter(|_| !name.as_os_str().as_bytes().contains(&b'/'))
         .unwrap_or_default();
     let places = std::env::split_paths(&search).chain([PathBuf::new()]);
     let is_program =
         |path: &PathBuf| path.is_file() && rustix::fs::access(path, Access::EXEC_OK).is_ok();
-    let found = places.map(|place| directory.join(place).join(name)).find(is_program);
-    let found = found.with_context(|| {
+    places.map(|place| directory.join(place).join(name)).find(is_program)
+}
+
+pub fn find(part: &Part, number: u32) -> anyhow::Result<Program> {
+    let directory = directory(part.wdir.as_deref().unwrap_or(Path::new(".")))?;
+    let name = Path::new(&part.command[0]);
+    let found = locate_program(name, &directory).with_context(|| {
         format!("cannot run {}: no executable file has that name", name.display())
     })?;
     let checked = real_path(&found).and_then(|_| causeway_process::check_line_ends(&found));

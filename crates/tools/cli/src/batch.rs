@@ -5,6 +5,7 @@
 
 mod attend;
 mod node;
+mod programs;
 mod record;
 mod results;
 mod seen;
@@ -18,7 +19,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 pub use attend::announce_console;
-use causeway_console::ShelvedJob;
+use causeway_console::{Options, ShelvedJob};
 use causeway_membership::{Batch, Job};
 use causeway_membership_driver::{Client, NoLeader};
 use causeway_mesh::Cluster;
@@ -71,6 +72,10 @@ pub fn execute(command: Command, globals: &Globals) -> anyhow::Result<ExitCode> 
 struct Request {
     /// `run` or `resume`.
     verb: OsString,
+    /// What follows the verb and the placement.
+    arguments: Vec<OsString>,
+    /// Those of a `run` that may have lost a colon.
+    doubtful: Option<Box<Options>>,
     ranks_per_node: Option<String>,
     identity: Identity,
     /// The nodes that have the images of the job that it resumes.
@@ -78,13 +83,17 @@ struct Request {
 }
 
 impl Request {
-    fn parse(mut arguments: Vec<OsString>, allocation: &Allocation) -> anyhow::Result<Self> {
-        let is_resume = arguments.first().is_some_and(|word| word == "resume");
-        let verb = if is_resume { arguments.remove(0) } else { "run".into() };
+    fn parse(mut given: Vec<OsString>, allocation: &Allocation) -> anyhow::Result<Self> {
+        let is_resume = given.first().is_some_and(|word| word == "resume");
+        let verb = if is_resume { given.remove(0) } else { "run".into() };
+        let (arguments, has_all_colons) = programs::for_run(&given);
+        let mut doubtful = None;
         let line = [&["causeway".into(), verb.clone()], &placement(allocation, "")[..], &arguments];
         let (name, ppn, detach, shelved) = match Arguments::parse_from(line.concat()).command {
             crate::Command::Run(run::Command::Run(options)) => {
-                (options.name, options.placement.ppn, options.detach, None)
+                let found = (options.name.clone(), options.placement.ppn, options.detach, None);
+                doubtful = (!has_all_colons).then_some(options);
+                found
             }
             crate::Command::Run(run::Command::Resume { mut options, .. }) => {
                 // The console reports a failure.
@@ -96,10 +105,13 @@ impl Request {
             !detach,
             "`slurm.sbatch` takes no --detach, since Slurm would end the job as soon as it had returned"
         );
-        let identity = Identity { directory: std::env::current_dir()?.into(), name, arguments };
+        let identity =
+            Identity { directory: std::env::current_dir()?.into(), name, arguments: given };
         let holders = shelved.and_then(|it| it.holders().ok()).unwrap_or_default();
         Ok(Self {
             verb,
+            arguments,
+            doubtful,
             ranks_per_node: ppn.map(|ranks| format!("--ppn={ranks}")),
             identity,
             holders,
@@ -136,6 +148,10 @@ async fn batch(arguments: Vec<OsString>, globals: &Globals) -> anyhow::Result<u8
             "causeway: this call has succeeded in an earlier allocation, and does not run again"
         );
         return Ok(0);
+    }
+    // A job that has begun goes on with the programs that it has.
+    if let Some(options) = request.doubtful.as_ref().filter(|_| turn == Turn::New) {
+        programs::check(options, || allocation.script())?;
     }
     let suffix = record.choose_suffix(|| allocation.suffix_for(&request.holders))?;
     let agents = Agents::start(&allocation, &suffix)?;
@@ -180,7 +196,8 @@ fn obstacle(turn: Turn, record: &mut Record, allocation: &Allocation) -> Option<
     }
     let kept = record::kept_by_former_script(allocation)?;
     Some(format!(
-        "an earlier release has suspended this job, so the Slurm job is cancelled. Go on with `slurm.sbatch resume {}`",
+        "an earlier release has suspended this job, so the Slurm job is cancelled. Resume {0} on a cluster of that \
+         release, which is {0}/causeway",
         kept.display()
     ))
 }
@@ -190,10 +207,10 @@ async fn prepare(
     client: &Client,
     record: &mut Record,
     turn: Turn,
-    Request { verb, ranks_per_node, identity, .. }: Request,
+    Request { verb, arguments, ranks_per_node, .. }: Request,
     mut placement: Vec<OsString>,
 ) -> anyhow::Result<Vec<OsString>> {
-    let line = [&[verb], &placement[..], &identity.arguments].concat();
+    let line = [&[verb], &placement[..], &arguments].concat();
     placement.extend(ranks_per_node.map(Into::into));
     sleep(OLD_AGENTS_TIME).await;
     if turn == Turn::New {

@@ -111,6 +111,11 @@ impl Allocation {
         Vec::from_iter(hosts).join(",")
     }
 
+    /// The text that was submitted. An allocation of `salloc` has none.
+    pub fn script(&self) -> Option<String> {
+        scontrol(&["write", "batch_script", &self.job, "-"]).ok()
+    }
+
     pub fn cancel(&self) -> anyhow::Result<()> {
         ask("scancel", &[&self.job]).map(drop)
     }
