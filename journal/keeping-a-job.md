@@ -59,8 +59,18 @@ The log keeps a shelved job's snapshots, since one may become safe after the con
 | `input` | Standard input, from where a rank may ask for it again |
 | `images/`, `causeway-shipped/` | Each rank's image and label, and the files that they map |
 
-An image holds the library that its rank ran with, which speaks one protocol for life. So later daemons run it only while what they say to ranks is unchanged, as from protocol 6 to 7. A later release reads the heading, and either runs the job or points
+An image holds the library that its rank ran with, which speaks one protocol for life. So later daemons run it only while what they say to ranks is unchanged, as from protocol 7 to 8. A later release reads the heading, and either runs the job or points
 at the program in the directory. `crates/daemons/console/src/kept/samples/job-1.json` pins the manifest, the samples beside it the other files, and `tests/site/upgrade-kept` resumes the last release's real jobs.
+
+That protocol 6's ranks could still talk to later daemons was not enough. Every fix in the library misses them: one that ended in its handler for a stray `SIGTERM` counted as a success, and a reduction with
+newly spawned children hung. A warning at `resume` would leave both, and an image's library cannot be replaced. So such a job is refused, and nothing of it is changed.
+
+The first plan was only to take 6 out of the list. But `resume NAME` finds a job through its handover, so it would have said that there is no such job. The handover of protocol 6 is therefore still read,
+to name the directory or to refuse. A shelved job has no directory, and so no binary. Gathering one for it would label the old images with the new protocol, so it stays on its nodes.
+`a-job-of-protocol-6-runs-on-with-its-old-library` goes back to the named binary, with a job that was exported, one suspended, one shelved and one still running.
+The manual's way back, with the copied log, lost the last: that log has it running, and the new agents had moved its images to their shelves. With an empty log all four finish, so the refusal says that.
+
+One case is left: a job that 953f10fe began, and that 6ecf0dcb resumed and kept again, says protocol 7 and has the older library. Its directory no longer has that release.
 
 ## The sweeps
 

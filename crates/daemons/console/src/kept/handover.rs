@@ -10,20 +10,16 @@ use causeway_membership::Job;
 use causeway_process::own::{OwnDirectory, backdate};
 use causeway_undo::STORE_PREFIX;
 use causeway_wire::{PROTOCOL_VERSION, SnapshotId, codec};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Invocation;
-use super::encoding::{self, PROTOCOLS};
+use super::encoding::{self, READABLE_PROTOCOLS};
 use crate::desk::Desk;
 use crate::input::InputSummary;
 use crate::record::{self, Record};
 use crate::transcript::Transcript;
 
 const HANDOVER: &str = "handover";
-
-/// What a console of protocol 6 left in place of a [`Record`].
-const EFFECTS: &str = "effects";
 
 /// It is written anew at each step of a snapshot, and its console holds a lock on it.
 #[derive(Serialize, Deserialize)]
@@ -39,27 +35,11 @@ fn seal(protocol: u32, bytes: &[u8]) -> blake3::Hash {
     blake3::Hasher::new().update(&protocol.to_le_bytes()).update(bytes).finalize()
 }
 
-pub(super) fn unseal<T: Serialize + DeserializeOwned>(all: &[u8]) -> anyhow::Result<T> {
-    const DAMAGED: &str = "it is damaged, or another release wrote it";
-    let (hash, bytes) = all.split_first_chunk().context(DAMAGED)?;
-    let protocol = PROTOCOLS.into_iter().find(|&it| seal(it, bytes) == *hash).context(DAMAGED)?;
-    Ok(encoding::decode(protocol, bytes)?)
-}
-
-fn load<T: Serialize + DeserializeOwned>(journal: &Path, name: &str) -> anyhow::Result<T> {
-    let read = || unseal(&OwnDirectory::open(journal)?.read_trusted(name)?);
-    read().with_context(|| format!("cannot read {}", journal.join(name).display()))
-}
-
 /// The transcript that the job's last console left, rolled back to this snapshot.
 pub fn load_transcript(journal: &Path, snapshot: SnapshotId) -> anyhow::Result<Transcript> {
     let unreadable = || format!("cannot read {}", journal.join(record::NAME).display());
-    let Some(mut transcript) = Record::load(journal).with_context(unreadable)? else {
-        anyhow::ensure!(journal.join(EFFECTS).exists(), "{}: it has gone", unreadable());
-        let mut transcript = Transcript::unprinted();
-        transcript.effects = load(journal, EFFECTS)?;
-        return Ok(transcript);
-    };
+    let transcript = Record::load(journal).with_context(unreadable)?;
+    let mut transcript = transcript.context("it has gone").with_context(unreadable)?;
     anyhow::ensure!(
         transcript.printer.has_mark(snapshot),
         "its console left no record of snapshot {}",
@@ -81,8 +61,22 @@ impl Handover {
         desk.sync().map(|()| file)
     }
 
+    /// Gives the protocol of the console that saved it, too.
+    pub(super) fn unseal(all: &[u8]) -> anyhow::Result<(u32, Self)> {
+        const DAMAGED: &str = "it is damaged, or another release wrote it";
+        let (hash, bytes) = all.split_first_chunk().context(DAMAGED)?;
+        let protocol = READABLE_PROTOCOLS.into_iter().find(|&it| seal(it, bytes) == *hash);
+        let protocol = protocol.context(DAMAGED)?;
+        Ok((protocol, encoding::decode(protocol, bytes)?))
+    }
+
+    pub(super) fn load_with_protocol(journal: &Path) -> anyhow::Result<(u32, Self)> {
+        let read = || Self::unseal(&OwnDirectory::open(journal)?.read_trusted(HANDOVER)?);
+        read().with_context(|| format!("cannot read {}", journal.join(HANDOVER).display()))
+    }
+
     pub fn load(journal: &Path) -> anyhow::Result<Self> {
-        load(journal, HANDOVER)
+        Ok(Self::load_with_protocol(journal)?.1)
     }
 
     /// The user's journal at this path, or their latest of a job with this name that ran in the working directory.
@@ -121,6 +115,6 @@ impl Handover {
 
     /// For a job that nobody can resume.
     pub fn remove(desk: &Desk) -> io::Result<()> {
-        [HANDOVER, EFFECTS, record::NAME].into_iter().try_for_each(|name| desk.discard(name))
+        [HANDOVER, record::NAME].into_iter().try_for_each(|name| desk.discard(name))
     }
 }

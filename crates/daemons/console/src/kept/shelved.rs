@@ -17,6 +17,7 @@ use tokio::task::block_in_place;
 
 use super::claim::Claim;
 use super::directory::{Directory, Draft, State};
+use super::encoding::PROTOCOLS;
 use super::handover::{Handover, load_transcript};
 use super::images::{self, Source};
 use crate::desk::Desk;
@@ -69,13 +70,23 @@ impl ShelvedJob {
             return Ok(None);
         };
         let journal = std::path::absolute(journal)?;
-        let handover = Handover::load(&journal)?;
+        let (protocol, handover) = Handover::load_with_protocol(&journal)?;
         handover.invocation.check_original(&journal)?;
         *name = default_place(&journal, &handover.job);
         if let Some(snapshot) = chosen.filter(|_| !is_gathered(name, &journal)) {
             name.as_mut_os_string().push(format!("-{}", snapshot.0));
         }
-        Ok((!is_gathered(name, &journal)).then(|| Self { journal, place: name.clone(), chosen }))
+        if is_gathered(name, &journal) {
+            return Ok(None);
+        }
+        // A directory that this release gathered would claim this release's protocol for the images.
+        ensure!(
+            PROTOCOLS.contains(&protocol),
+            "a release of protocol {protocol} ran it, and its ranks run only with that release's daemons. If it was \
+             suspended to a directory, name that. Otherwise its nodes keep it: go back to that release, with \
+             empty logs for its registrars, and resume it there"
+        );
+        Ok(Some(Self { journal, place: name.clone(), chosen }))
     }
 
     /// Frees the nodes' disks of a job that has been cancelled since this version. A silent node keeps its images.
