@@ -21,6 +21,11 @@ impl Clock {
         self.start.elapsed()
     }
 
+    /// Brings the next tick forward to now.
+    pub fn hasten(&mut self) {
+        self.ticks.reset_immediately();
+    }
+
     /// Waits for the next tick, and gives its time. Safe to cancel.
     pub async fn tick(&mut self) -> Duration {
         self.ticks.tick().await;

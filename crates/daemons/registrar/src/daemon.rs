@@ -107,7 +107,12 @@ pub async fn serve(
                 }
             }
         }
+        let was_recovering = registrar.registry().is_none();
         let output = registrar.poll(clock.now());
+        if was_recovering && registrar.registry().is_some() {
+            // The first registrar campaigns at its first tick.
+            clock.hasten();
+        }
         for job in output.changed.iter().filter(|_| registrar.leads()) {
             let attempt = job.attempt().map(|attempt| (attempt.kind(), attempt.phase));
             let (id, epoch, life) = (job.id(), job.epoch(), job.life());
@@ -116,6 +121,8 @@ pub async fn serve(
             let rollback = job.rollback().map(|rollback| rollback.step);
             tracing::info!(%id, name = ?job.spec().name, %epoch, ?life, ?attempt, ?snapshots, ?rollback, "logged");
         }
+        // A link whose opening has not been taken drops what is posted to it.
+        while outbound.try_next().is_some() {}
         outbound.post(output.to_peers.into_iter().map(|(peer, message)| Post::Send(peer, message)));
         aggregators.post(output.to_aggregators);
         commands.post(output.to_commands);

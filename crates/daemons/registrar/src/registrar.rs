@@ -185,7 +185,11 @@ impl<D: Disk> Registrar<D> {
                 }
             }
             (PeerMessage::Raft(bytes), State::Member(member)) => {
-                self.heard.insert(from, now);
+                if let (None, Some(coordinator)) =
+                    (self.heard.insert(from, now), &mut self.coordinator)
+                {
+                    coordinator.set_registrars(self.config.roll_call(&self.heard, now));
+                }
                 if let Err(error) = member.step(from, &bytes) {
                     self.withdraw(&error, now);
                 }
