@@ -33,7 +33,7 @@ impl Lab {
 
     /// Starts every daemon, those that others call first.
     pub fn start_daemons(&self) -> anyhow::Result<()> {
-        for kind in [HostKind::Registrar, HostKind::Relay, HostKind::Node] {
+        for kind in [HostKind::Relay, HostKind::Registrar, HostKind::Node] {
             for host in self.plan().hosts.iter().filter(|host| host.kind == kind) {
                 self.start(&host.name, false)?;
             }

@@ -100,7 +100,7 @@ pub fn make_own(directory: &Directory, plan: &Plan, host: &Host) -> anyhow::Resu
     let points = mount_points()?;
     let layers = directory.system_files(&host.name);
     if !is_login {
-        write_system_files(&layers, &host.name).context("cannot write its system files")?;
+        write_system_files(&layers, host).context("cannot write its system files")?;
     }
     // An overlay would hide what is mounted below, and without root it is refused there.
     let is_whole = |top: &&&Path| !points.iter().any(|it| it.starts_with(top) && it != **top);
@@ -146,14 +146,15 @@ pub fn mount_temporary(place: &Path) -> anyhow::Result<()> {
 }
 
 /// An overlay keeps the inode numbers of the files below it. So the libraries that every program loads, which
-/// are this process's too, are copied.
-fn write_system_files(layers: &Path, host: &str) -> io::Result<()> {
+/// are this process's too, are copied. They have 3 MB, so a host that runs no ranks gets only the loader.
+fn write_system_files(layers: &Path, host: &Host) -> io::Result<()> {
     fs::create_dir_all(layers.join("etc"))?;
-    fs::write(layers.join("etc/hostname"), format!("{host}\n"))?;
+    fs::write(layers.join("etc/hostname"), format!("{}\n", host.name))?;
     fs::write(layers.join("etc/machine-id"), format!("{:032x}\n", rand::random::<u128>()))?;
     let maps = fs::read_to_string("/proc/self/maps")?;
     let mapped = maps.lines().filter_map(|line| line.split_once(" /")).map(|(_, path)| path);
-    for library in BTreeSet::from_iter(mapped.filter(|path| path.contains(".so"))) {
+    let mark = if host.kind == HostKind::Node { ".so" } else { "/ld-linux" };
+    for library in BTreeSet::from_iter(mapped.filter(|path| path.contains(mark))) {
         let (original, copy) = (Path::new("/").join(library), layers.join(library));
         fs::create_dir_all(copy.parent().unwrap_or(layers))?;
         fs::copy(&original, &copy)?;

@@ -8,7 +8,10 @@ use causeway_membership_driver::Client;
 use causeway_mesh::Cluster;
 
 const TIME_MAX: Duration = Duration::from_secs(100);
-const POLL_PERIOD: Duration = Duration::from_millis(50);
+/// A small lab is ready by then. After it, polls are rarer, and each looks for a daemon that has ended.
+const TIME_USUAL: Duration = Duration::from_secs(1);
+const POLL_PERIOD_FIRST: Duration = Duration::from_millis(15);
+const POLL_PERIOD: Duration = Duration::from_millis(100);
 
 /// The cluster can be asked only from one of its hosts, so this runs [`wait_inside`] there.
 pub fn wait(lab: &Lab) -> anyhow::Result<()> {
@@ -26,6 +29,10 @@ pub fn wait_inside(lab: &Lab) -> anyhow::Result<()> {
         let mut client = None;
         loop {
             let Err(missing) = ask(lab, &cluster, &mut client).await else { return Ok(()) };
+            if start.elapsed() < TIME_USUAL {
+                tokio::time::sleep(POLL_PERIOD_FIRST).await;
+                continue;
+            }
             lab.check_daemons()?;
             if start.elapsed() > TIME_MAX {
                 bail!("after {} s, {missing:#}", TIME_MAX.as_secs());
