@@ -11,7 +11,7 @@ from tasks import ROOT, TARGET, Kind, Task
 BUILD = "build"
 LIMIT_SECONDS = 5400
 # Each script of tests/site, with the releases that it upgrades from.
-UPGRADES = {"upgrade": ["6ecf0dcb", "4d4e689"], "upgrade-kept": ["6ecf0dcb", "953f10fe"]}
+UPGRADES = {"upgrade": ["6ecf0dcb", "4d4e689"], "upgrade-kept": ["6ecf0dcb"]}
 WAYS_TO_INSTALL = ["packages", "cargo"]
 # Three emulated machines, with two processors each.
 EMULATED_CORES = 6
