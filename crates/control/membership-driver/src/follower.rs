@@ -22,6 +22,9 @@ const BOOKMARK_FILE: &str = "bookmark";
 /// A relay that is there answers sooner, and knows better than the agent's last life.
 const RELAY_WAIT: Duration = Duration::from_secs(1);
 
+/// The most by which a life's number, in microseconds, passes the last one's when the clock has gone back.
+const LIFE_STEP_MAX: u64 = 1 << 24;
+
 /// What a node has to offer.
 #[derive(Clone, Debug)]
 pub struct Capacity {
@@ -84,7 +87,9 @@ impl Follower {
         let has_processes = !recalled.is_empty();
         let bookmark = recalled.into_iter().fold(bookmark, Bookmark::or_later);
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        let incarnation = Incarnation(wall.max(former.0.saturating_add(1)));
+        // With a clock that is behind, two lives that begin from the same old disk must still differ.
+        let step = if wall > former.0 { 1 } else { rand::random_range(1..LIFE_STEP_MAX) };
+        let incarnation = Incarnation(wall.max(former.0.saturating_add(step)));
         store(&file, incarnation, &bookmark)
             .with_context(|| format!("cannot write {}", path.display()))?;
         let Capacity { cores, memory_bytes, cpu_features } = capacity;

@@ -259,16 +259,6 @@ impl Job {
         &self.hosts
     }
 
-    /// The life of a node's agent that was to start the job's first ranks there, until all have started.
-    pub fn founding_agent(&self, node: NodeId) -> Option<Incarnation> {
-        self.founders.get(&node).copied()
-    }
-
-    /// The life of a node's agent that was to start, send or receive the undecided attempt's processes there.
-    pub fn attempt_agent(&self, node: NodeId) -> Option<Incarnation> {
-        self.undecided()?.agents.get(&node).copied()
-    }
-
     /// The nodes that a resize has offered and none has released. An unused offer ends with its resize.
     pub fn offered(&self) -> &BTreeSet<NodeId> {
         &self.offered

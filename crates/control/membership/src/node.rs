@@ -8,8 +8,8 @@ const FEATURE_BYTES_MAX: usize = 4096;
 
 /// One life of an agent process. A later life has a larger number.
 ///
-/// The log names the life that is to start each process. An agent that restarts therefore starts
-/// nothing that its former self may have started, and no member ever runs twice.
+/// The log names the life that is to start each process. A later one starts only what
+/// [`Starts`](crate::Starts) shows to be unstarted, so no member ever runs twice.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize,
 )]

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use self::images::is_settled;
 pub use self::images::{Blame, CaptureStep, ImageAction, ImageFacts, Progress, Setback};
 use crate::planted::{Bug, planted};
-use crate::{Attempt, Cause, Exit, Finding, Incarnation, Job, Life, Phase, Report};
+use crate::{Attempt, Cause, Exit, Finding, Incarnation, Job, Life, Phase, Report, Starts};
 
 /// The exit status of a new copy that could not be finished.
 const ABANDONED_STATUS: i32 = 125;
@@ -62,10 +62,7 @@ pub enum MoveStep {
 pub struct Facts<'a> {
     pub node: NodeId,
     pub incarnation: Incarnation,
-    /// Whether an earlier life of the agent was to start the job's founders, and is known not to have.
-    pub inherits_founders: bool,
-    /// Whether `processes` is known to have each of the attempt's joiners that an earlier life has started.
-    pub inherits_joiners: bool,
+    pub starts: &'a Starts,
     pub processes: &'a [Process],
     /// The move that this life of the agent works on.
     pub moving: Option<(AttemptId, &'a MoveStep)>,
@@ -176,6 +173,11 @@ impl Reviewer<'_> {
         CopyId { member, made_by: self.job.maker(member) }
     }
 
+    /// Whether the earlier life of the agent that was `named` to start this copy is known to have left it unstarted.
+    fn inherits(&self, copy: CopyId, named: Option<&Incarnation>) -> bool {
+        named.is_some_and(|&life| self.facts.starts.is_unstarted(self.job.id(), copy, life))
+    }
+
     fn seats_here<'s>(&self, seats: &'s [Seat]) -> impl Iterator<Item = &'s Seat> + use<'s> {
         let node = self.facts.node;
         seats.iter().filter(move |seat| seat.node == node)
@@ -194,7 +196,8 @@ impl Reviewer<'_> {
             };
         }
         for seat in self.seats_here(job.joiners()) {
-            self.review_joiner(attempt, seat, restarted && !self.facts.inherits_joiners);
+            let copy = CopyId { member: seat.member, made_by: attempt.id };
+            self.review_joiner(attempt, copy, seat, restarted && !self.inherits(copy, agent));
         }
         if attempt.needs_barrier() {
             for seat in self.seats_here(job.map().seats()).filter(|seat| seat.world == WorldId(0)) {
@@ -235,8 +238,7 @@ impl Reviewer<'_> {
         self.find(Finding::Unready, any && attempt.phase != Phase::Staging);
     }
 
-    fn review_joiner(&mut self, attempt: &Attempt, seat: &Seat, restarted: bool) {
-        let copy = CopyId { member: seat.member, made_by: attempt.id };
+    fn review_joiner(&mut self, attempt: &Attempt, copy: CopyId, seat: &Seat, restarted: bool) {
         let process = self.unclaimed.remove(&copy);
         let has_vanished = process.map_or(restarted, |it| it.exit == Some(Exit::Vanished));
         if has_vanished && self.job.safe_snapshot().is_some() {
@@ -328,7 +330,7 @@ impl Reviewer<'_> {
             let copy = self.living_copy(seat.member);
             let is_founder = copy.made_by == AttemptId(0)
                 && (job.founders.get(&node) == Some(&self.facts.incarnation)
-                    || self.facts.inherits_founders
+                    || self.inherits(copy, job.founders.get(&node))
                     || planted(Bug::StartAgain));
             match self.unclaimed.remove(&copy) {
                 Some(process) => self.review_member(

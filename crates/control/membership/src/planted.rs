@@ -16,6 +16,8 @@ pub enum Bug {
     ReleaseUndecided,
     /// A restarted agent starts a founder that it does not find.
     StartAgain,
+    /// A restarted agent believes a record of starts that is as old as its disk.
+    StartsOnDisk,
     /// A move is done while the old copies still exist.
     DoneWithResidue,
     /// Leavers may exit before they have accounted for their messages.

@@ -23,11 +23,6 @@ pub fn title(socket: &Path) -> OsString {
     [OsStr::new(TITLE_START), socket.as_os_str()].into_iter().collect()
 }
 
-/// An empty file that is there from before the socket is bound until just before the keeper starts its process.
-pub fn unlaunched_mark(socket: &Path) -> PathBuf {
-    socket.with_added_extension("unlaunched")
-}
-
 /// The keeper's side.
 pub struct Address {
     pub listener: UnixListener,
@@ -71,14 +66,6 @@ impl Address {
         self.listener = UnixListener::bind(directory_path.join(name))?;
         self.file = Some(self.open(&self.path)?);
         Ok(())
-    }
-
-    /// Removes the [`unlaunched_mark`].
-    pub fn note_launch(&self) -> io::Result<()> {
-        match rustix::fs::unlinkat(&self.root, unlaunched_mark(&self.path), AtFlags::empty()) {
-            Err(rustix::io::Errno::NOENT) => Ok(()),
-            removed => Ok(removed?),
-        }
     }
 
     pub fn accept(&self) -> io::Result<UnixStream> {

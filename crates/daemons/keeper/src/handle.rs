@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use tokio::sync::mpsc;
 
-use crate::address::{running_keepers, title, unlaunched_mark};
+use crate::address::{running_keepers, title};
 use crate::protocol::{FromKeeper, Launch, ToKeeper};
 
 /// A keeper without an agent renews its socket four times a second.
@@ -39,10 +39,6 @@ impl Keeper {
     ) -> io::Result<Self> {
         let mut command = tokio::process::Command::new("/proc/self/exe");
         command.arg0(title(socket)).arg("keeper").current_dir("/");
-        if !socket.exists() {
-            // Without it, the agent's next life only takes the process for lost.
-            let _ = std::fs::File::create(unlaunched_mark(socket));
-        }
         command.stdin(OwnedFd::from(UnixListener::bind(socket)?));
         // If the agent dies from here on, the keeper finds this connection closed, and does not wait for a launch.
         let connection = std::os::unix::net::UnixStream::connect(socket)?;
@@ -55,18 +51,12 @@ impl Keeper {
         let mut process = command.spawn()?;
         tokio::spawn(async move { process.wait().await });
         let keeper = Self::over(async { connection }, report);
-        keeper.send(ToKeeper::Launch(launch));
+        keeper.send(ToKeeper::Launch(launch.into()));
         Ok(keeper)
-    }
-
-    /// Whether a keeper that is gone is known never to have started its process.
-    pub fn never_launched(socket: &Path) -> bool {
-        unlaunched_mark(socket).exists()
     }
 
     pub fn remove_socket(socket: &Path) {
         let _ = std::fs::remove_file(socket);
-        let _ = std::fs::remove_file(unlaunched_mark(socket));
     }
 
     /// Connects to a keeper that runs already. The first report is its hello, or that it is gone.

@@ -36,6 +36,8 @@ pub struct Launch {
     pub pids: Option<Box<crate::PidRule>>,
     pub watch: Option<Box<WatchPlan>>,
     pub tag: Vec<u8>,
+    /// A file that the keeper removes before it starts the process. If the file is gone, it starts none.
+    pub permit: Option<std::path::PathBuf>,
 }
 
 /// The resource limits and file mode mask that a rank takes over from the `run` command.
@@ -128,7 +130,7 @@ pub enum Ending {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToKeeper {
     /// The first message to a new keeper.
-    Launch(Launch),
+    Launch(Box<Launch>),
     Tag(Vec<u8>),
     /// Signals the process that was launched, and its whole process group if `to_group`, as a terminal would.
     Signal {

@@ -37,7 +37,9 @@ fn damage<T: Serialize + DeserializeOwned + PartialEq + Debug>(message: T) {
 #[test]
 fn a_damaged_message_is_refused_or_is_another_message() {
     let environment = vec![("NAME".into(), "value".into())];
-    damage(ToKeeper::Launch(Launch { program: "model".into(), environment, ..Launch::default() }));
+    damage(ToKeeper::Launch(
+        Launch { program: "model".into(), environment, ..Launch::default() }.into(),
+    ));
     damage(FromKeeper::Output(Chunk { number: 300, channel: Channel::Error, bytes: vec![1; 40] }));
     let ticket = Ticket::from_text("1:2:345678:home-0:/state/ranks").unwrap();
     damage(ToAgent::Hello { ticket, state: RankState::default() });

@@ -56,6 +56,7 @@ impl World {
             8 => registrars.into_iter().map(Fault::Crash).collect(),
             9..=10 => return self.give_amnesia(registrar, span),
             11 => vec![Fault::FailingDisk(registrar)],
+            14 | 47 if random.random() => return self.give_old_disk(node, span),
             12..=14 | 40..=47 => vec![mishap(node.0)],
             15 | 25..=39 => return self.cut_power(node, span),
             16 => return self.kill_process(node),
@@ -192,6 +193,21 @@ impl World {
         {
             self.context.trace(|| format!("{id:?} loses power"));
             node.lose_power(&mut self.context);
+        }
+    }
+
+    /// Restarts an agent on a disk from before its jobs, with no reboot. Its processes may go with it.
+    fn give_old_disk(&mut self, id: NodeId, span: Duration) {
+        if self.begin(Fault::Crash(id.0), span)
+            && let Some(node) = self.nodes.get_mut(&id)
+        {
+            let loses_processes = self.context.agenda.chance(0.5);
+            self.context
+                .trace(|| format!("{id:?} gets an old disk; processes lost: {loses_processes}"));
+            if loses_processes {
+                node.lose_processes(&mut self.context);
+            }
+            node.set_disk_back();
         }
     }
 

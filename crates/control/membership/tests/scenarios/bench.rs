@@ -231,8 +231,7 @@ impl Bench {
         let review = review(
             job,
             Facts {
-                inherits_founders: false,
-                inherits_joiners: false,
+                starts: &Default::default(),
                 node,
                 incarnation,
                 processes: &[process],

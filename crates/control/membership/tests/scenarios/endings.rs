@@ -100,8 +100,7 @@ fn an_agent_that_a_rollback_does_not_name_restores_nothing() {
         let job = after(protected_job(stored::FORMAT), steps.map(Event::Protect));
         let images = [(ImageId { snapshot, member: MemberId(1) }, Progress::Done)].into();
         let facts = Facts {
-            inherits_founders: false,
-            inherits_joiners: false,
+            starts: &Default::default(),
             node: node(1).id,
             incarnation,
             processes: &[],

@@ -7,7 +7,7 @@ use crate::job::scope::{RECONNECT_DELAY, Scope};
 use crate::job::terminal::Terminal;
 use crate::state::{Kept, State};
 use causeway_keeper::{FromKeeper, Keeper, Launch, Report, ToKeeper};
-use causeway_membership::{Bookmark, CopyId, Exit, Job};
+use causeway_membership::{Bookmark, CopyId, Exit};
 use causeway_wire::codec;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
@@ -62,16 +62,10 @@ impl Keepers {
         self.scope.node.state.keeper_socket(self.scope.id, Kept::Rank(copy))
     }
 
-    /// Whether each process that was ever started here for the job's attempt has a keeper's socket to show for it.
-    pub fn knows_all_joiners(&self, job: &Job) -> bool {
-        let node = &self.scope.node;
-        job.attempt_agent(node.follower.node()).is_some_and(|life| node.starts.recalls(life))
-    }
-
     /// Whether an earlier life of the agent died as it started this copy's keeper, which is gone.
     fn is_unstarted(&self, copy: CopyId) -> bool {
         self.processes.table().get(&copy).is_some_and(|process| process.unknown)
-            && Keeper::never_launched(&self.socket(copy))
+            && self.scope.node.starts.is_unlaunched(self.scope.id, copy)
     }
 
     /// Starts a listed process under a keeper, unless it was killed meanwhile.
@@ -103,7 +97,11 @@ impl Keepers {
                 launch.ipc_namespace = Some(format!("causeway-ipc-{}", String::from_iter(digits)));
             }
             (launch.tag, launch.needs_agent) = (codec::encode(process.tag()), true);
-            match Keeper::start(&socket, launch, extra, self.listener(copy)) {
+            let keeper = self.scope.node.starts.note(self.scope.id, copy).and_then(|permit| {
+                launch.permit = permit;
+                Keeper::start(&socket, launch, extra, self.listener(copy))
+            });
+            match keeper {
                 Ok(keeper) => {
                     process.set_keeper(keeper);
                     input_offset.inspect(|&offset| process.send(ToKeeper::InputFrom(offset)));

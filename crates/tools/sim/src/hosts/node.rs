@@ -11,7 +11,7 @@ use causeway_membership::messages::{BetweenAgents, Link};
 use causeway_membership::timing::{self, BEAT};
 use causeway_membership::{
     Action, Bookmark, CopyId, Exit, Facts, Follower, Incarnation, Job, MoveStep, NodeInfo, Process,
-    Progress, Transfer, review,
+    Progress, Starts, Transfer, review,
 };
 use causeway_wire::local::ToRank;
 use causeway_wire::{AttemptId, HostId, JobId, MemberId, NodeId, Timeline};
@@ -95,6 +95,7 @@ pub struct Node {
     incarnation: Incarnation,
     follower: Option<Follower>,
     bookmark: Bookmark,
+    starts: Starts,
     moves: BTreeMap<JobId, (Transfer, MoveStep)>,
     recoveries: BTreeMap<JobId, Recovery>,
     processes: BTreeMap<Key, Local>,
@@ -109,6 +110,7 @@ impl Node {
             incarnation: Incarnation(0),
             follower: None,
             bookmark: Bookmark::default(),
+            starts: Starts::default(),
             moves: BTreeMap::new(),
             recoveries: BTreeMap::new(),
             processes: BTreeMap::new(),
@@ -127,11 +129,24 @@ impl Node {
 
     /// Ends every process and loses every unsynced file.
     pub fn lose_power(&mut self, context: &mut Context) {
-        self.bookmark = Bookmark::default();
+        self.starts = Starts::default();
         // An image that was not synced is torn, unless the kernel happened to write it out.
         if context.scenario.is_protected() && context.agenda.chance(0.7) {
             context.archives.damage(self.id);
         }
+        self.lose_processes(context);
+        self.set_disk_back();
+    }
+
+    /// Only a living process's keeper then has the agent's bookmark.
+    pub fn set_disk_back(&mut self) {
+        if self.processes.values().all(|local| local.facts.exit.is_some()) {
+            self.bookmark = Bookmark::default();
+        }
+    }
+
+    /// Ends every process, and its keeper.
+    pub fn lose_processes(&mut self, context: &mut Context) {
         for ((job, copy), local) in std::mem::take(&mut self.processes) {
             context.checks.see_killed(job, copy, local.facts.exit.is_none());
             context.checks.see_exit(job, copy);
@@ -319,8 +334,7 @@ impl Node {
         let review = review(
             job,
             Facts {
-                inherits_founders: false,
-                inherits_joiners: false,
+                starts: &self.starts,
                 node,
                 incarnation,
                 processes: &processes,
@@ -344,6 +358,7 @@ impl Node {
             Action::Start(copy, _) => {
                 let origin = job.origin(copy.member).expect("a process to start has an origin");
                 let rank = Rank::new(id, copy.member, origin, &job.spec().settings, context);
+                self.starts.note(id, copy);
                 context.checks.see_start(job, copy, self.id);
                 context.ranks.insert((id, job.timeline(), copy.member), rank);
                 self.processes.insert((id, copy), Local::new(copy, job.timeline(), None));
@@ -447,6 +462,7 @@ impl Host for Node {
 
     fn start(&mut self, context: &mut Context, _: Duration) -> Vec<HostId> {
         self.incarnation.0 += 1;
+        self.starts.begin_life(self.incarnation);
         let info = NodeInfo {
             id: self.id,
             name: format!("{:?}", self.id.0),

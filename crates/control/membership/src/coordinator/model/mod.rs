@@ -77,6 +77,8 @@ enum Step {
     Kill(usize, usize),
     RestartAgent(usize),
     LosePower(usize),
+    LoseProcesses(usize),
+    LoseDisk(usize),
     GiveUpCapture(usize),
 }
 
@@ -248,6 +250,7 @@ impl Model for Protocol {
                 steps.extend((0..node.processes.len()).map(|process| Step::Kill(at, process)));
                 steps.extend(job.stands_still().then_some(Step::GiveUpCapture(at)));
                 steps.extend([Step::RestartAgent(at), Step::LosePower(at), Step::Lose(at)]);
+                steps.extend([Step::LoseProcesses(at), Step::LoseDisk(at)]);
             }
         }
         steps.extend(may_fail.then(|| Step::Misjudge(Event::Abort("a cut or a deadline".into()))));
@@ -267,11 +270,14 @@ impl Model for Protocol {
                 | Step::Kill(..)
                 | Step::RestartAgent(_)
                 | Step::LosePower(_)
+                | Step::LoseProcesses(_)
+                | Step::LoseDisk(_)
                 | Step::GiveUpCapture(_)
         );
         let is_protected = before.faults == 0 && before.job().safe_snapshot().is_some();
         state.ghost.is_excused |= is_fault && (!is_protected || matches!(step, Step::Kill(..)));
-        if let Step::Lose(at) | Step::LosePower(at) = step
+        if let Step::Lose(at) | Step::LosePower(at) | Step::LoseProcesses(at) | Step::LoseDisk(at) =
+            step
             && is_protected
         {
             state.ghost.wiped.insert(before.nodes[at].id);
@@ -310,6 +316,8 @@ impl Model for Protocol {
             Step::Kill(at, process) => state.nodes[at].kill(process),
             Step::RestartAgent(at) => state.nodes[at].restart(),
             Step::LosePower(at) => state.nodes[at].lose_power(),
+            Step::LoseProcesses(at) => state.nodes[at].lose_processes(),
+            Step::LoseDisk(at) => state.nodes[at].lose_disk(),
         }
         let has_changed =
             state.log != before.log || state.nodes != before.nodes || state.asked != before.asked;
@@ -422,7 +430,8 @@ fn the_model_finds_planted_bugs() {
         [Bug::FoldOneShort, Bug::ReleaseUndecided, Bug::StartAgain, Bug::DoneWithResidue];
     let of_snapshots = [Bug::ReleaseUndecided, Bug::SavedTooSoon, Bug::UndoBesideOldRanks];
     let of_spawns = [Bug::KeepSpawnAnswers, Bug::AdoptAbandonedEpochs];
-    let cases: [(&[Bug], &'static [Ask]); 4] = [
+    let cases: [(&[Bug], &'static [Ask]); 5] = [
+        (&[Bug::StartsOnDisk], &[Ask::Spawn(1)]),
         (&[Bug::RunInTransit], &[Ask::MoveBySnapshot(&[(0, 1)])]),
         (&of_moves, &[Ask::Move(&[(0, 2)])]),
         (&of_snapshots, &[Ask::Snapshot]),

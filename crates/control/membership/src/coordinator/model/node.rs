@@ -8,7 +8,7 @@ use causeway_wire::{AttemptId, Change, MemberId, NodeId, SnapshotId, Timeline};
 use super::recovery::Images;
 use crate::{
     Action, CopyId, Exit, Facts, Finding, ImageFacts, Incarnation, Job, MoveStep, Process,
-    Progress, Transfer, review,
+    Progress, Starts, Transfer, review,
 };
 
 /// Marks a process that has been killed, and exits at its next step.
@@ -21,6 +21,7 @@ pub struct Node {
     /// Its place in the log.
     pub cursor: usize,
     pub processes: Vec<Process>,
+    starts: Starts,
     moving: Option<(Transfer, MoveStep)>,
     pub images: ImageFacts,
     pub staged: Vec<CopyId>,
@@ -90,8 +91,11 @@ impl Ghost {
 
 impl Node {
     pub fn new(id: NodeId) -> Self {
+        let mut starts = Starts::default();
+        starts.begin_life(Incarnation(0));
         Self {
             id,
+            starts,
             incarnation: Incarnation(0),
             cursor: 0,
             processes: vec![],
@@ -115,6 +119,7 @@ impl Node {
 
     pub fn restart(&mut self) {
         self.incarnation.0 += 1;
+        self.starts.begin_life(self.incarnation);
         self.forget_work();
         self.images.images.retain(|_, progress| *progress == Progress::Done);
     }
@@ -124,12 +129,24 @@ impl Node {
         self.images.restores.clear();
     }
 
-    /// Its bookmark goes too, so any relay's old copy of the log will do for it.
     pub fn lose_power(&mut self) {
-        self.restart();
+        self.starts = Starts::default();
+        self.lose_processes();
+    }
+
+    /// The machine stays up, and its disk shows no trace of them.
+    pub fn lose_processes(&mut self) {
         self.processes.clear();
+        self.lose_disk();
+    }
+
+    /// The agent restarts on an old or empty disk, so only a living process's keeper has its bookmark.
+    pub fn lose_disk(&mut self) {
+        self.restart();
         self.images.images.clear();
-        self.cursor = 0;
+        if self.processes.iter().all(|process| process.exit.is_some()) {
+            self.cursor = 0;
+        }
     }
 
     pub fn add(&mut self, copy: CopyId, stopped_for: Option<AttemptId>) {
@@ -167,8 +184,7 @@ impl Node {
                 processes,
                 moving,
                 unwritten: false,
-                inherits_founders: false,
-                inherits_joiners: false,
+                starts: &self.starts,
                 images: &self.images,
             },
         );
@@ -179,6 +195,7 @@ impl Node {
                 Action::Start(copy, _) => {
                     let is_first = ghost.started.insert(copy.member);
                     ghost.require(is_first, "a member starts once");
+                    self.starts.note(job.id(), copy);
                     self.add(copy, None);
                 }
                 // A survey changes nothing, so it takes no step of its own.

@@ -49,7 +49,7 @@ pub struct Tag {
     pub finalized_in: Option<Epoch>,
     /// The rank has ended inside its wrapper before `MPI_Finalize` could return.
     pub has_ended_early: bool,
-    /// How much of the log the agent had seen when it started the process.
+    /// How much of the log the agent has seen.
     pub bookmark: Bookmark,
     /// The node from which it has moved here, until that has handed on the old copy's late signals.
     pub source: Option<NodeId>,
