@@ -132,11 +132,12 @@ fn print_again(
     Ok(true)
 }
 
-/// For a call that is resumed. Fails if its output was emptied and cannot be given back.
+/// For a call that is resumed. Fails if its output was emptied and cannot be given back. A copy that the script
+/// has made does not count, since its next allocation may overwrite that.
 pub fn continue_output(record: &mut Record) -> anyhow::Result<()> {
     for (stream, before, now) in streams(record) {
         let is_emptied = now.path == before.file.path && !now.continues(&before.file);
-        if is_emptied && !before.file.is_rotated() && !print_again(record, stream, &before, &now)? {
+        if is_emptied && !print_again(record, stream, &before, &now)? {
             let loss = format!(
                 "{} was emptied, and has lost what the job printed in earlier allocations",
                 now.path.display()
