@@ -269,7 +269,7 @@ async fn run(
     tokio::spawn(advice::watch(client.mesh().clone(), client.watch(job.clone()), files));
     tokio::spawn(custodian.clone().serve(calls, client.watch(job.clone())));
     console.follow(&job);
-    protector.inherit(client, &job).await;
+    let job = protector.inherit(client, &console, job).await;
     tenure.take_office(client, &job).await?;
     let interrupted = async {
         match signals {
