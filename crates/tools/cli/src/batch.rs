@@ -10,6 +10,7 @@ mod record;
 mod results;
 mod seen;
 mod slurm;
+mod steps;
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -28,7 +29,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::attend::{Attendant, Ended};
 use self::record::{Begun, Identity, Record, Turn};
-use self::slurm::{Agents, Allocation};
+use self::slurm::Allocation;
+use self::steps::Agents;
 use crate::signals::Caught;
 use crate::{Arguments, Globals, run};
 
@@ -154,12 +156,13 @@ async fn batch(arguments: Vec<OsString>, globals: &Globals) -> anyhow::Result<u8
         programs::check(options, || allocation.script())?;
     }
     let suffix = record.choose_suffix(|| allocation.suffix_for(&request.holders))?;
-    let agents = Agents::start(&allocation, &suffix)?;
+    let mut agents = Agents::start(&allocation, &suffix)?;
+    let first_limit = agents.first_limit;
     let is_all_of_script = allocation.step == Some(std::os::unix::process::parent_id());
     let may_prepare = turn == Turn::New && !is_all_of_script;
     let work = async {
         let client = Client::connect(&cluster).await?;
-        let mut attendant = Attendant::new(&client, signals, agents.first_limit);
+        let mut attendant = Attendant::new(&client, signals, first_limit);
         let line = prepare(&client, &mut record, turn, request, placement(&allocation, &suffix));
         let ended = match attendant.unless_ended(line).await {
             Ok(line) => attendant.attend(&line?, &mut record, may_prepare).await?,
@@ -168,7 +171,10 @@ async fn batch(arguments: Vec<OsString>, globals: &Globals) -> anyhow::Result<u8
         client.mesh().close().await;
         anyhow::Ok((ended, attendant))
     };
-    let outcome = work.await;
+    let outcome = tokio::select! {
+        outcome = work => outcome,
+        never = agents.outlast_crashes() => match never {},
+    };
     agents.end(record.may_be_on_nodes()).await;
     let (Ended { status, is_kept }, mut attendant) = outcome?;
     if (is_kept || !is_all_of_script)

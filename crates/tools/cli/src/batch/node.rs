@@ -23,21 +23,26 @@ const PATH_BYTES_MAX: usize = 80;
 #[derive(clap::Args)]
 pub struct Options {
     domain: String,
-    name: String,
+    /// What the agent's name adds to its node's
+    suffix: String,
     /// Goes into the name of a new state directory
     label: String,
-    /// The process of `batch`, if it is on this node
+    /// The node that `batch` is on, and its process there
+    first_node: Option<String>,
     batch: Option<u32>,
+    #[arg(long, env = "SLURMD_NODENAME")]
+    node: String,
 }
 
 pub async fn keep_agent(options: Options) -> anyhow::Result<()> {
     let mut caught = Caught::new(&[])?;
     let state = options.find_state()?;
     // Slurm may signal only this step, and ranks outside the allocation must hear of it through `run`.
+    let batch = options.batch.filter(|_| options.first_node.as_ref() == Some(&options.node));
     let forward = async {
         loop {
             let number = caught.next().await;
-            options.batch.into_iter().for_each(|pid| signals::send(pid, number));
+            batch.into_iter().for_each(|pid| signals::send(pid, number));
         }
     };
     let (mut lines, mut agent) =
@@ -73,10 +78,16 @@ fn has_shelved_images(state: &Path) -> bool {
 }
 
 impl Options {
+    fn name(&self) -> String {
+        format!("{}{}", self.node, self.suffix)
+    }
+
     /// The agent outlasts Slurm's SIGTERM, since the job's images are fetched from it after that.
     fn start(&self, state: &Path) -> std::io::Result<tokio::process::Child> {
         let mut agent = crate::run::own_program();
-        agent.args(["agent", "--domain", &self.domain, "--name", &self.name, "--state"]).arg(state);
+        agent
+            .args(["agent", "--domain", &self.domain, "--name", &self.name(), "--state"])
+            .arg(state);
         signals::ignore_requests_to_end(agent.stdin(std::process::Stdio::null()));
         tokio::process::Command::from(agent).spawn()
     }
@@ -85,7 +96,7 @@ impl Options {
     fn find_state(&self) -> anyhow::Result<PathBuf> {
         let cluster =
             std::env::var_os("CAUSEWAY_CLUSTER").context("CAUSEWAY_CLUSTER is not set")?;
-        let node = format!("{}/{} of ", self.domain, self.name);
+        let node = format!("{}/{} of ", self.domain, self.name());
         let owner = [node.as_bytes(), fs::canonicalize(cluster)?.as_os_str().as_bytes()].concat();
         let parents = [std::env::temp_dir(), "/tmp".into()].into_iter();
         let parents =
@@ -104,7 +115,7 @@ impl Options {
         let mut made = parents.iter().flat_map(|it| super::record::private_directory(it, &prefix));
         let state = made.find(|it| it.path().as_os_str().len() <= PATH_BYTES_MAX);
         let state =
-            state.with_context(|| format!("{} cannot write in $TMPDIR or /tmp", self.name))?;
+            state.with_context(|| format!("{} cannot write in $TMPDIR or /tmp", self.name()))?;
         super::record::publish(state.path(), OWNER, &owner[..])?;
         Ok(state.keep())
     }

@@ -1,22 +1,12 @@
 //! What Slurm says of an allocation, and what it is asked to do.
 
 use std::collections::BTreeSet;
-use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
-use std::time::Duration;
+use std::process::{Command, Stdio};
 
 use anyhow::{Context, ensure};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::time::{sleep, timeout};
-
-use super::node::{CLEAR, KEEP};
-use crate::signals;
-
-/// A node that is lost would keep its `srun` for long.
-const STEP_END_TIME_MAX: Duration = Duration::from_secs(5);
-const LOOK_PERIOD: Duration = Duration::from_millis(50);
+use rustix::process::{Resource, Rlimit, setrlimit};
 
 pub struct Allocation {
     /// The Slurm job. A member of an array is named as one, since the last's own number names the whole array.
@@ -27,11 +17,12 @@ pub struct Allocation {
     /// The process that runs the job's script. It tells the job from an earlier one with its number.
     pub step: Option<u32>,
     pub submit_directory: Option<PathBuf>,
-    domain: String,
-    nodes: Vec<String>,
+    pub domain: String,
+    /// The nodes of each component of a heterogeneous job. Any other job has one.
+    pub components: Vec<Vec<String>>,
 }
 
-fn variable(name: &str) -> Option<String> {
+pub fn variable(name: &str) -> Option<String> {
     std::env::var(name).ok().filter(|value| !value.is_empty())
 }
 
@@ -46,6 +37,29 @@ fn ask(program: &str, arguments: &[&str]) -> anyhow::Result<String> {
     let has_failed = output.status.code().is_some_and(|code| code != 0);
     ensure!(!has_failed, "`{program} {}` has failed", arguments.join(" "));
     Ok(String::from_utf8(output.stdout)?)
+}
+
+fn expand(list: &str) -> anyhow::Result<Vec<String>> {
+    Ok(scontrol(&["show", "hostnames", list])?.lines().map(Into::into).collect())
+}
+
+/// One for each component of this job.
+fn node_lists(job: &str) -> Option<Vec<String>> {
+    // A job that a heterogeneous one has submitted inherits these variables.
+    if variable("SLURM_JOB_ID_HET_GROUP_0").is_none_or(|leader| leader != job) {
+        return Some(vec![variable("SLURM_JOB_NODELIST")?]);
+    }
+    let count: u32 = variable("SLURM_HET_SIZE")?.parse().ok()?;
+    (0..count).map(|at| variable(&format!("SLURM_JOB_NODELIST_HET_GROUP_{at}"))).collect()
+}
+
+/// How many ports the site lets `srun` listen on. Nothing, if it sets no range.
+pub fn srun_ports() -> Option<usize> {
+    let settings = scontrol(&["show", "config"]).ok()?;
+    let range = settings.lines().find_map(|line| line.strip_prefix("SrunPortRange"))?;
+    let (first, last) = range.trim_start_matches([' ', '=']).trim_end().split_once('-')?;
+    let (first, last): (usize, usize) = (first.parse().ok()?, last.parse().ok()?);
+    (first > 0).then(|| (first..=last).count())
 }
 
 /// The nearest ancestor that is `slurmstepd`, or is hidden as another user's.
@@ -70,6 +84,8 @@ impl Allocation {
             let words = format!("JobId={number} ArrayJobId={array} ArrayTaskId={task} ");
             scontrol(&["show", "job", &number]).map(|shown| shown.contains(&words))
         };
+        let lists = node_lists(&number).context("Slurm has not named the allocation's nodes")?;
+        let components = lists.iter().map(|list| expand(list)).collect::<anyhow::Result<_>>()?;
         let job = match member {
             Some(member) if is_own(&member)? => format!("{}_{}", member.0, member.1),
             _ => number,
@@ -81,8 +97,19 @@ impl Allocation {
             step: find_step(std::os::unix::process::parent_id()),
             submit_directory: std::env::var_os("SLURM_SUBMIT_DIR").map(Into::into),
             domain: variable("CAUSEWAY_DOMAIN").unwrap_or_else(|| "home".into()),
-            nodes: scontrol(&["show", "hostnames"])?.lines().map(Into::into).collect(),
+            components,
         })
+    }
+
+    fn nodes(&self) -> impl Iterator<Item = &str> {
+        self.components.iter().flatten().map(String::as_str)
+    }
+
+    /// Slurm takes a node that has failed out of the allocation.
+    pub fn remaining_nodes(&self) -> anyhow::Result<Vec<String>> {
+        let job = format!("--jobs={}", self.job);
+        let lists = ask("squeue", &["--noheader", "--states=RUNNING", "--format=%N", &job])?;
+        lists.lines().try_fold(Vec::new(), |nodes, list| Ok([nodes, expand(list)?].concat()))
     }
 
     /// What sets its agents' names apart from those of a job that Slurm has paused on its nodes. Under the same
@@ -90,13 +117,12 @@ impl Allocation {
     /// names, by `holders`, are found only under them.
     pub fn suffix_for(&self, holders: &BTreeSet<String>) -> String {
         let mut rests = self
-            .nodes
-            .iter()
+            .nodes()
             .flat_map(|node| holders.iter().filter_map(move |it| it.strip_prefix(node)));
         if let Some(suffix) = rests.find(|it| it.starts_with('_')) {
             return suffix.into();
         }
-        let nodes = format!("--nodelist={}", self.nodes.join(","));
+        let nodes = format!("--nodelist={}", Vec::from_iter(self.nodes()).join(","));
         let paused = ask("squeue", &["--noheader", "--me", "--states=SUSPENDED", &nodes]);
         if paused.is_ok_and(|jobs| jobs.is_empty()) {
             String::new()
@@ -107,7 +133,7 @@ impl Allocation {
 
     /// The value of `--hosts`.
     pub fn hosts(&self, suffix: &str) -> String {
-        let hosts = self.nodes.iter().map(|node| format!("{}/{node}{suffix}", self.domain));
+        let hosts = self.nodes().map(|node| format!("{}/{node}{suffix}", self.domain));
         Vec::from_iter(hosts).join(",")
     }
 
@@ -132,62 +158,4 @@ impl Allocation {
 pub fn limit_descriptors(command: &mut Command, limit: Rlimit) {
     // SAFETY: it makes one system call, and allocates nothing.
     unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Nofile, limit)?)) };
-}
-
-/// Each has a step of its own, since `srun` ends all of a step when one of its nodes comes back from a crash.
-pub struct Agents {
-    steps: Vec<Child>,
-    /// The limit on descriptors, before it was raised for the steps.
-    pub first_limit: Rlimit,
-}
-
-impl Agents {
-    pub fn start(
-        Allocation { job, domain, nodes, .. }: &Allocation,
-        suffix: &str,
-    ) -> anyhow::Result<Self> {
-        let first_limit = getrlimit(Resource::Nofile);
-        crate::raise_descriptor_limit()?;
-        let start = |(number, node): (usize, &String)| {
-            // srun answers SIGTERM by killing its step, so it stays out of the script's process group.
-            let mut step = Command::new("setsid");
-            step.args(["srun", "--export=ALL", "--nodelist", node, "--nodes=1", "--ntasks=1"]);
-            step.args([
-                "--ntasks-per-node=1",
-                "--cpu-bind=none",
-                "--kill-on-bad-exit=0",
-                "--wait=0",
-            ]);
-            step.args([
-                "causeway",
-                "batch-node",
-                domain,
-                &format!("{node}{suffix}"),
-                &format!("{job}-{number}"),
-            ]);
-            let is_here = variable("SLURMD_NODENAME").as_ref() == Some(node);
-            step.args(is_here.then(|| std::process::id().to_string()));
-            for name in ["SLURM_CPUS_PER_TASK", "SRUN_CPUS_PER_TASK", "SLURM_TRES_PER_TASK"] {
-                step.env_remove(name);
-            }
-            step.stdin(Stdio::piped()).spawn().context("cannot run `setsid srun`")
-        };
-        let steps = nodes.iter().enumerate().map(start).collect::<anyhow::Result<_>>()?;
-        Ok(Self { steps, first_limit })
-    }
-
-    pub async fn end(mut self, keeps_state: bool) {
-        for mut input in self.steps.iter().flat_map(|step| &step.stdin) {
-            // The step may have ended with its node.
-            let _ = writeln!(input, "{}", if keeps_state { KEEP } else { CLEAR });
-        }
-        let ended = async {
-            while !self.steps.is_empty() {
-                sleep(LOOK_PERIOD).await;
-                self.steps.retain_mut(|step| matches!(step.try_wait(), Ok(None)));
-            }
-        };
-        timeout(STEP_END_TIME_MAX, ended).await.ok();
-        self.steps.iter().for_each(|step| signals::send(step.id(), libc::SIGTERM));
-    }
 }
