@@ -70,3 +70,24 @@ Slurm signals every process of a step, and `run` passes its own signal on for th
 | Drop the second in the rank | The library would have to own the program's handlers, and could not tell a repeat from a second signal |
 
 So the contract is at least once. The keeper still drops the echo when Slurm's signal comes first, which is the usual case.
+
+### Why no rule is exact
+
+This was reasoned, and nothing was built. Take two histories, for a rank on any node but the first.
+
+| | At 0 s | At 3 s | The rank is owed |
+|---|---|---|---|
+| A | One `scancel --signal` reaches `run` | It reaches the slow node's rank and keeper | One signal |
+| B | One signal is sent to `run` alone | Another is sent to that node's step alone | Two |
+
+Slurm's signals are plain `kill`s, with no number or time, so `run`, the keeper and the rank see the same in both. The strict script is that very sequence. Whatever gives one signal in A loses one in B, and a lost warning costs a checkpoint.
+Nor can the first delivery wait for the second: a signal to `run` alone has none, and no wait tells that from a slow node.
+
+Even at that price, the second can be dropped only inside the rank, since the kernel has delivered it before any of our processes knows. A program that reads a `signalfd`, and a static wrapper, run none of our code for it.
+
+Two changes would make it rarer, and neither ends it.
+
+| Change | Gains | Costs |
+|---|---|---|
+| The library's wrapper of a handler drops an outsider's signal for 10 s after the keeper's | The strict script would pass, for programs with handlers | B loses its second signal. The keeper must also learn of each drop, or it takes `run`'s copy of a true second signal for an echo, and loses that too |
+| `batch` says when a signal came through the first node's step, and keepers then wait 10 s for their own | Twice only if a node is over 10 s late, under `slurm.sbatch` | A rank that has just moved home gets its warning 10 s late, of a default `KillWait` of 30 s. The log's event needs another field |

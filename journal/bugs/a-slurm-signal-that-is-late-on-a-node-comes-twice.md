@@ -1,6 +1,6 @@
 # Under Slurm a rank gets a signal twice if its node is reached over a second after `run`
 
-- Status: fixed
+- Status: open
 - Test: `tests/bugs/operations/a-slurm-signal-that-is-late-on-a-node-comes-twice`
 - Rank: 3 (model-labelled)
 - Kind: wrong answer
@@ -14,6 +14,7 @@
 
 Nothing can hold back a signal that Slurm sends to the rank itself, and `run` cannot tell whether one will come. A longer wait makes it rarer, and takes that time from the last checkpoint before `KillWait` ends. Ranks would have to run outside the step's control group.
 
-## How it ended
+## Closed, and opened again
 
-By contract: the promise is now at least once. [No single path was found](../effects-outside-the-job.md#slurms-signals). The script checks that a late signal is not lost, and that a timely one comes once.
+It was once called fixed by contract, and its script took "1 or 2 times". That passed with the bug still there, so the script is strict again.
+[No rule gives each signal exactly once](../effects-outside-the-job.md#slurms-signals). What does hold has [a script of its own](a-timely-slurm-signal-is-lost-or-comes-twice.md).
