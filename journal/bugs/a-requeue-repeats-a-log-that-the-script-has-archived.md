@@ -1,7 +1,7 @@
 # A requeue repeats a log that the script has archived
 
-- Status: open
-- Test: `tests/bugs/accounts/a-requeue-repeats-a-log-that-the-script-has-archived`
+- Status: closed, and the repeat is now meant
+- Test: replaced by `tests/bugs/accounts/a-requeue-loses-a-log-that-the-script-has-copied-to-a-backup`
 - Rank: 2 (model-labelled)
 - Group: slurm
 - Found by: a tester (a model)
@@ -13,3 +13,7 @@
 ## A fix that was undone
 
 `5b9366d1` sought the log inside any file whose name begins with the log's, compressed or not. A backup that the script overwrites each time then passed for an archive, and [the first allocation's lines were lost](a-requeue-loses-a-log-that-an-overwritten-backup-holds.md). Lines that come twice are the lesser harm.
+
+## How it ended
+
+[The search for copies is deleted](a-requeue-loses-a-log-that-the-script-has-copied-to-a-backup.md). The log itself is always whole, and an archive of it has lines twice.

@@ -12,3 +12,4 @@
 - Fix: the job goes on if the old log is found below its own directory or the current one: the same file, or a whole or compressed copy whose name begins with the log's.
 - Not chosen: accepting any new inode. `rm log` would then lose lines with no word.
 - What is left: a log that was moved elsewhere is taken for lost, and the job is refused and kept.
+- Later: [that search was deleted](a-requeue-loses-a-log-that-the-script-has-copied-to-a-backup.md). The job goes on, and the new log gets the earlier lines again.

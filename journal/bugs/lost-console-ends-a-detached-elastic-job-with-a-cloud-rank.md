@@ -1,6 +1,6 @@
 # Losing a detached job's console ends the job if it has a cloud rank and no snapshot
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/rollback/lost-console-ends-a-detached-elastic-job-with-a-cloud-rank`
 - Rank: 2 (model-labelled)
 - Kind: broken promise
@@ -12,7 +12,7 @@
 - The tester's idea for a fix: let mounts reopen their files at the new console, and end the job only if a lock or an unconfirmed change was in fact lost.
 - Found by: the known tester (a model)
 
-## Still open
+## Keeping the cloud ranks
 
 A mount's session, inode numbers, locks and unconfirmed writes go with the console, so the mount itself must say whether it can begin afresh.
 Refusing `--detach` for such jobs would take away more than the fault does.
@@ -29,3 +29,13 @@ Adoption was tried in two steps, each run once, and taken out again.
 
 So the script passes on a job that would hang, and a fix needs the other two columns as tests. A rank with an open log needs its handles, locks and leases rebuilt at the new console, and
 the old console's replies stored, since an unanswered append or rename may or may not have run. The watch on the system's files and the offers of code go with the console too (read).
+
+## The fix
+
+The new console gives up the clouds that had mounted its files, by the request of `shrink --abandon`. So the log and the protocol's models are as they were. Its files stay fenced until the log has dropped those nodes,
+and only the job's hosts are served, so no call of an old mount runs. A request that named single nodes would spare only those of a cloud that share home's disk, and was not worth a new message.
+
+The console's node now costs an elastic job what its cloud nodes would. The first script's program had the default error handler, and cannot outlive any lost rank, so it still fails. The script now has one that goes on.
+It also holds the two other columns above: the cloud rank has a log open, which must end without a gap, and a new rank on the same node must write its own.
+
+A fixed-size job with no snapshot still ends with its console if a node mounts its files, as it does with any of its nodes.
