@@ -3,6 +3,7 @@
 mod answers;
 mod numbers;
 mod outlook;
+mod process;
 mod races;
 mod ties;
 

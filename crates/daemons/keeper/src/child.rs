@@ -110,6 +110,7 @@ impl Child {
         command.envs([causeway_checkpoint::streams_variable(
             [&input, &output, &error].map(AsFd::as_fd),
         )]);
+        command.envs([causeway_checkpoint::filters_variable(watcher.is_some())]);
         command.stdin(input).stdout(output).stderr(error).process_group(0);
         let taken = launch.pids.as_ref().map(|rule| rule.taken.clone()).unwrap_or_default();
         let share = Arc::new(Mutex::new(share));

@@ -347,7 +347,10 @@ impl causeway_watch::Observer for Observer {
     }
 
     fn forward(&mut self, call: SignalCall) -> io::Result<()> {
-        self.temporary.forward(call)
+        self.temporary.forward(call).unwrap_or_else(|objection| {
+            self.heed(Err(objection));
+            Err(io::ErrorKind::AlreadyExists.into())
+        })
     }
 
     fn return_directory(&mut self, name: &Path, make: &dyn Fn(&Path) -> io::Result<()>) -> bool {

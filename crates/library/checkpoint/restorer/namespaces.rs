@@ -79,7 +79,7 @@ pub fn enter(header: &Header, leads: Clocks) -> Result<bool, Failure> {
             .or_cannot("make mounts private")?;
     }
     mount_proc()?;
-    scatter_pids();
+    scatter_pids(first.into());
     Ok(borrowed_capabilities)
 }
 
@@ -137,7 +137,9 @@ fn name_host(padded: &[u8]) -> Result<(), Failure> {
 
 /// Each namespace would count from 2, and the commands that two ranks start would get the same pids,
 /// and so the same temporary names. Where the kernel does not allow this, they do.
-fn scatter_pids() {
+///
+/// The count starts far from the process's `own` pid. Its neighbours' are near that, and their signals need them free.
+fn scatter_pids(own: u64) {
     let (mut pid_max, mut random) = (0, 0u64);
     let _ = sys::each_line(format_args!("/proc/sys/kernel/pid_max"), |line| {
         pid_max = number(line, 10).unwrap_or(0);
@@ -145,7 +147,7 @@ fn scatter_pids() {
     });
     // SAFETY: the kernel writes eight bytes.
     let _ = unsafe { syscall!(linux::GETRANDOM, &raw mut random, 8) };
-    let last = random.checked_rem(pid_max).unwrap_or(0);
+    let last = (own + pid_max / 4 + random % (pid_max / 2).max(1)) % pid_max.max(1);
     let _ = write(c"/proc/sys/kernel/ns_last_pid", format_args!("{last}"));
 }
 

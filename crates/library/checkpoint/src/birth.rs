@@ -1,6 +1,8 @@
 //! Facts about the process from when the library was loaded.
 
+pub(crate) mod filters;
 pub(crate) mod loader;
+pub(crate) mod loader_locks;
 
 use std::collections::BTreeMap;
 use std::os::fd::BorrowedFd;
@@ -62,6 +64,7 @@ static AT_LOAD: extern "C" fn() = at_load;
 
 extern "C" fn at_load() {
     note_launcher();
+    filters::at_load();
     if let Ok(text) = std::env::var(STREAMS_VARIABLE) {
         HAS_LAUNCHER.store(true, Ordering::Relaxed);
         let mut numbers = text.split(' ').map(|number| number.parse().ok());
@@ -74,6 +77,7 @@ extern "C" fn at_load() {
         std::env::var(BASELINE_VARIABLE).ok().and_then(|text| text.parse().ok());
     let allows = std::env::var_os(NEW_IDS_VARIABLE).is_some_and(|value| value == "allow");
     ALLOWS_NEW_IDS.store(allows, Ordering::Relaxed);
+    allows.then(loader_locks::watch);
 }
 
 /// What a launcher that gives a process these streams must put in its environment.
@@ -110,7 +114,7 @@ pub fn host_name() -> [u8; HOST_NAME_BYTES] {
     padded
 }
 
-fn seccomp_filters() -> u64 {
+pub fn seccomp_filters() -> u64 {
     procfs::status("Seccomp_filters:", 10).unwrap_or(0)
 }
 

@@ -19,6 +19,7 @@ use crate::segments::Segments;
 use crate::shared::image::{self, Handoff, STREAM_DESCRIPTOR, Span};
 use crate::shared::sys::{self, Attempt};
 use crate::shared::text::{Failure, PathText, Text};
+use crate::system_v::stamps::Shown;
 use crate::temporary::TemporaryFiles;
 use crate::tree::Tree;
 use crate::views::Views;
@@ -76,6 +77,7 @@ struct Carried {
     descriptors: Descriptors,
     views: Views,
     segments: Segments,
+    stamps: Shown,
     identities: Identities,
     temporary: TemporaryFiles,
 }
@@ -97,6 +99,7 @@ impl Carried {
         let segments = self.segments.restore(stream, &self.views, &self.descriptors)?;
         self.descriptors.restore(handoff, &segments, is_rollback)?;
         self.segments.finish(segments)?;
+        self.stamps.restore();
         self.views.restore()?;
         self.identities.restore(&self.temporary)
     }
@@ -130,6 +133,7 @@ fn stop_and_copy(token: u32, stream: &OwnedFd) -> Result<Option<Handoff>, Failur
         directory,
         views,
         segments,
+        stamps: Shown::save()?,
         descriptors,
         identities: Identities::save(stream.as_raw_fd(), &temporary)?,
         temporary,
@@ -189,6 +193,7 @@ fn stop_at_a_good_moment(vdso: Span, stream: RawFd) -> Result<(Parking, Tree, bo
         let is_busy = in_handler
             || new_file.is_some()
             || crate::temporary::is_locating()
+            || birth::loader_locks::any_is_held()
             || commands.is_due();
         let is_last = tries == STOPS_MAX;
         match (is_last || !is_busy).then(Tree::stop) {
@@ -208,7 +213,7 @@ fn stop_at_a_good_moment(vdso: Span, stream: RawFd) -> Result<(Parking, Tree, bo
 }
 
 /// Ends a copy that has been chosen, and finds that it cannot go on rightly.
-fn end(failure: &Failure) -> ! {
+pub(crate) fn end(failure: &Failure) -> ! {
     let line = Text::<400>::format(format_args!("causeway: a moved rank stops: {failure}\n"));
     let _ = rustix::io::write(rustix::stdio::stderr(), line.bytes());
     sys::exit(125)

@@ -57,6 +57,7 @@ mod verdict;
 mod views;
 mod waiters;
 
+pub use birth::filters::filters_variable;
 pub use birth::{NEW_IDS_VARIABLE, Needs, note_own_filter, streams_variable};
 pub use clock::{now, process_time, program_time, with_raw_offset};
 pub use commands::{Fork, before_command, without_forks};

@@ -40,6 +40,15 @@ impl ProcessState {
     /// Looks for the obstacles that are not descriptors.
     pub fn check(parking: &Parking) -> Result<(), Failure> {
         survey::check_process()?;
+        if parking.threads().any(|thread| thread.settings.has_death_signal()) {
+            crate::tree::check_parent_thread()?;
+        }
+        if parking.threads().any(|thread| thread.has_own_sequences(birth::rseq())) {
+            return Err(failure!("a thread has registered restartable sequences by itself"));
+        }
+        if birth::loader_locks::any_is_held() {
+            return Err(failure!("a thread stays in the dynamic loader, and may get a new id"));
+        }
         mappings::each(|region| region.classify().map(drop))?;
         match vectors::can_move(vector_state(parking)) {
             true => Ok(()),

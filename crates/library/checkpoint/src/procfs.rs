@@ -38,17 +38,21 @@ pub fn descriptors_of(pid: u32) -> Result<List<i32>, Failure> {
 /// Those of all its threads. A process that has gone has none.
 pub fn children(pid: u32) -> Result<List<u32>, Failure> {
     let (tasks, mut found) = (Text::<32>::format(format_args!("/proc/{pid}/task")), List::new());
-    for thread in numbered_entries(tasks.as_c_str(), false).unwrap_or(List::new()).iter() {
-        let mut listed = Ok(());
-        let _ = each_line(format_args!("{tasks}/{thread}/children"), |line| {
-            listed = words(line)
-                .filter_map(|it| number(it, 10))
-                .try_for_each(|it| found.push(it as u32));
-            listed
-        });
-        listed?;
+    for &thread in numbered_entries(tasks.as_c_str(), false).unwrap_or(List::new()).iter() {
+        add_children(pid, thread as u32, &mut found)?;
     }
     Ok(found)
+}
+
+/// Those of one of its threads.
+pub fn add_children(pid: u32, thread: u32, found: &mut List<u32>) -> Result<(), Failure> {
+    let mut listed = Ok(());
+    let _ = each_line(format_args!("/proc/{pid}/task/{thread}/children"), |line| {
+        listed =
+            words(line).filter_map(|it| number(it, 10)).try_for_each(|it| found.push(it as u32));
+        listed
+    });
+    listed
 }
 
 /// Fields of a process's `stat` file, by their numbers in proc(5). Any that is no number gives zero.

@@ -64,6 +64,10 @@ impl ThreadSettings {
         }
     }
 
+    pub fn has_death_signal(&self) -> bool {
+        self.death_signal != 0
+    }
+
     /// The thread itself calls this.
     pub fn restore(&self) {
         // SAFETY: only `sched_setscheduler` takes a pointer, to one integer.

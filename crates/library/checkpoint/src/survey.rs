@@ -89,6 +89,7 @@ pub fn survey(review: Review, our_descriptors: &[RawFd], our_ranges: &[Range<usi
         check_process(),
         tracer::check(),
         stacks::check(),
+        birth::filters::check(),
         birth::loader::check(),
         crate::identity::check_loader(),
         Timers::save().map(drop),

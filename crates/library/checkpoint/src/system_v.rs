@@ -2,12 +2,13 @@
 
 mod queues;
 pub mod saved;
+pub mod stamps;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use serde::{Deserialize, Serialize};
 
-use crate::birth::Inode;
+use crate::birth::{self, Inode, NEW_IDS_VARIABLE};
 use crate::shared::sys::{self, syscall};
 use crate::shared::text::{Failure, failure, number};
 
@@ -32,35 +33,52 @@ pub enum SystemVUse {
 const MADE: u64 = 1 << 63;
 /// It has used `SEM_UNDO` on it. No call tells what the kernel would undo.
 const UNDOES: u64 = 1 << 62;
-const MARKS: u64 = MADE | UNDOES;
+/// It has asked which process used it last. No call sets that, and a moved rank sees 0 for a neighbour.
+const ASKS_PID: u64 = 1 << 61;
+const MARKS: u64 = MADE | UNDOES | ASKS_PID;
 
 /// A program that has had an object will again, perhaps between a survey and the stop.
 static HAS_USED: AtomicBool = AtomicBool::new(false);
 static HAS_DECLARED_USE: AtomicBool = AtomicBool::new(false);
+/// It has asked for the status of another process's segment, and may do so for a new one in each step. Asking after
+/// its own holds it only while that lasts: UCX does so whenever it is loaded.
+static ASKS_AFTER_NEIGHBOURS: AtomicBool = AtomicBool::new(false);
 static IS_WITH_HOST: AtomicBool = AtomicBool::new(false);
 
+const OBJECTS_MAX: usize = 1024;
+
 /// Each is zero, or marks above a kind above an id.
-static OBJECTS: [AtomicU64; 1024] = [const { AtomicU64::new(0) }; 1024];
+static OBJECTS: [AtomicU64; OBJECTS_MAX] = [const { AtomicU64::new(0) }; _];
 /// One did not fit, and may still exist.
 static HAS_OVERFLOWED: AtomicBool = AtomicBool::new(false);
 
 /// The kind's name, if the object in a slot still exists.
 fn living(object: u64) -> Option<&'static str> {
-    let (id, mut status) = (object as u32, [0u64; 16]);
-    let status = status.as_mut_ptr();
-    // SAFETY: each kind's status fits.
-    let (name, found) = unsafe {
-        match (object & !MARKS) >> u32::BITS {
-            0 => return None,
-            1 => ("semaphore set", syscall!(libc::SYS_semctl, id, 0, libc::IPC_STAT, status)),
-            2 => ("message queue", syscall!(libc::SYS_msgctl, id, libc::IPC_STAT, status)),
-            _ => ("memory segment", syscall!(libc::SYS_shmctl, id, libc::IPC_STAT, status)),
-        }
-    };
-    found.ok().map(|_| name)
+    let (kind, id) = split(object);
+    kind?.status(id)?;
+    kind.map(|kind| match kind {
+        SystemV::Semaphores => "semaphore set",
+        SystemV::Queue => "message queue",
+        SystemV::Segment => "memory segment",
+    })
 }
 
 impl SystemV {
+    /// What `IPC_STAT` gives.
+    fn status(self, id: i32) -> Option<[u64; 16]> {
+        let mut status = [0; 16];
+        let room = status.as_mut_ptr();
+        // SAFETY: each kind's status fits.
+        let found = unsafe {
+            match self {
+                Self::Semaphores => syscall!(libc::SYS_semctl, id, 0, libc::IPC_STAT, room),
+                Self::Queue => syscall!(libc::SYS_msgctl, id, libc::IPC_STAT, room),
+                Self::Segment => syscall!(libc::SYS_shmctl, id, libc::IPC_STAT, room),
+            }
+        };
+        found.ok().map(|_| status)
+    }
+
     pub fn from_number(number: u8) -> Option<Self> {
         [Self::Semaphores, Self::Queue, Self::Segment]
             .into_iter()
@@ -140,6 +158,34 @@ impl SystemV {
         Self::Semaphores.note_marked(id, UNDOES);
     }
 
+    /// For a process that is about to ask for a semaphore's last user. Fails if a move may have changed the answer.
+    pub fn note_asking_pid(id: i32) -> Result<(), String> {
+        if birth::allows_new_ids() {
+            return Ok(());
+        }
+        Self::Semaphores.note_marked(id, ASKS_PID);
+        if Self::is_away() { Err(refuse_asking(Self::Semaphores).to_string()) } else { Ok(()) }
+    }
+
+    /// The same for a segment's status. Copying a segment attaches it, so its last user and the times of that change.
+    pub fn note_asking_status(id: i32) -> Result<(), String> {
+        let status = saved::segment_status(id).ok().filter(|_| !birth::allows_new_ids());
+        let Some(status) = status else { return Ok(()) };
+        Self::Segment.note_marked(id, ASKS_PID);
+        let is_own = objects().any(|it| it == (Self::Segment, id, true));
+        ASKS_AFTER_NEIGHBOURS.fetch_or(!is_own, Ordering::Relaxed);
+        let hides_user = status.shm_atime != 0 && status.shm_lpid == 0;
+        match is_own && !hides_user && !Self::Segment.has_moved(id) || !Self::is_away() {
+            true => Ok(()),
+            false => Err(refuse_asking(Self::Segment).to_string()),
+        }
+    }
+
+    /// Whether this process, or the rank whose command it is, has been moved or rolled back.
+    pub fn is_away() -> bool {
+        crate::has_moved() || crate::is_among_moved()
+    }
+
     fn note_marked(self, id: i32, marks: u64) {
         HAS_USED.store(true, Ordering::Relaxed);
         let is_it = |slot: &&AtomicU64| slot.load(Ordering::Relaxed) & !MARKS == self.object(id);
@@ -210,7 +256,23 @@ pub fn identity(pid: u32, kind: SystemV, id: u64) -> Inode {
     (1 << 63 | space.unwrap_or(0) << u8::BITS | kind as u64, id)
 }
 
+fn refuse_asking(kind: SystemV) -> Failure {
+    let what = match kind {
+        SystemV::Segment => {
+            "IPC_STAT on a System V segment, whose last user and times of attachment"
+        }
+        _ => "GETPID on a System V semaphore, whose last user",
+    };
+    failure!(
+        "it uses {what} a move or rollback changes; if it ignores that, start the job with \
+         {NEW_IDS_VARIABLE}=allow"
+    )
+}
+
 pub fn check() -> Result<(), Failure> {
+    if ASKS_AFTER_NEIGHBOURS.load(Ordering::Relaxed) {
+        return Err(refuse_asking(SystemV::Segment));
+    }
     for slot in &OBJECTS {
         let object = slot.load(Ordering::Relaxed);
         let (kind, id) = split(object);
@@ -222,6 +284,9 @@ pub fn check() -> Result<(), Failure> {
             }
             Some(name) if object & UNDOES != 0 => {
                 return Err(failure!("it uses SEM_UNDO on a System V {name} ({id})"));
+            }
+            Some(_) if let Some(kind) = kind.filter(|_| object & ASKS_PID != 0) => {
+                return Err(refuse_asking(kind));
             }
             Some(_) => {}
         }

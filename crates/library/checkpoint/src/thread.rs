@@ -58,7 +58,8 @@ pub struct Thread {
     robust_list: [usize; 2],
     name: [c_char; 16],
     signal_stack: libc::stack_t,
-    settings: ThreadSettings,
+    pub settings: ThreadSettings,
+    has_sequence_area: bool,
 }
 
 impl Thread {
@@ -76,6 +77,7 @@ impl Thread {
             name: [0; 16],
             signal_stack: libc::stack_t { ss_sp: std::ptr::null_mut(), ss_flags: 0, ss_size: 0 },
             settings: ThreadSettings::current(),
+            has_sequence_area: has_sequence_area(),
         };
         let [head, length] = &mut thread.robust_list;
         // SAFETY: each call writes to a field of the type that it expects.
@@ -88,6 +90,19 @@ impl Thread {
             let _ = syscall!(libc::SYS_sigaltstack, 0, &raw mut thread.signal_stack);
         }
         thread
+    }
+
+    /// Whether the kernel has an area for it other than the C library's, which is all that a new copy registers.
+    pub fn has_own_sequences(&self, rseq: Option<Rseq>) -> bool {
+        /// The kernel keeps this field at a processor's number. It is negative in an area that is not registered.
+        const CPU_ID: isize = 4;
+        let is_registered = |Rseq { offset, .. }| {
+            // SAFETY: the C library has this area in the TLS of each thread, and this one is parked.
+            unsafe {
+                (self.tls.wrapping_add_signed(offset + CPU_ID) as *const i32).read_volatile() >= 0
+            }
+        };
+        self.has_sequence_area && !rseq.is_some_and(is_registered)
     }
 
     /// Turns the restorer's only thread into this one, which was the leader.
@@ -159,6 +174,14 @@ impl Thread {
         }
         Ok(())
     }
+}
+
+/// The kernel finds that the calling thread has an area before it finds that this address is none of the process's.
+fn has_sequence_area() -> bool {
+    const BYTES: usize = 32;
+    // SAFETY: the call fails either way.
+    let outcome = unsafe { syscall!(libc::SYS_rseq, 1usize << 63, BYTES, 0, RSEQ_SIGNATURE) };
+    outcome == Err(Errno(libc::EINVAL))
 }
 
 /// Gives up the calling thread's capabilities, if they were only borrowed to rebuild the process.

@@ -17,7 +17,7 @@ use self::channel::{Channel, Order};
 pub(crate) use self::injection::admit_tracers;
 pub use self::injection::note_loaded;
 pub use self::listing::PMI_DESCRIPTOR;
-pub(crate) use self::listing::{Relative, relatives, root};
+pub(crate) use self::listing::{Relative, check_parent_thread, relatives, root};
 use self::listing::{State, walk};
 use crate::descriptors::{Descriptor, are_duplicates};
 use crate::list::List;
@@ -25,7 +25,7 @@ use crate::shared::image::{self, Handoff, Header, PROCESSES_MAX};
 use crate::shared::sys;
 use crate::shared::text::{Failure, failure};
 use crate::usage::Spent;
-use crate::{clock, descriptors};
+use crate::{birth, clock, descriptors};
 
 /// A relative may be in the middle of an `exec`, whose files come over the wide area.
 const START_PATIENCE: Duration = Duration::from_secs(2);
@@ -89,24 +89,25 @@ impl Tree {
         self.relatives().map(|(process, _)| process.relative())
     }
 
-    /// Has each relative note its pending signals and timers, and every process what its children have spent so far.
+    /// Has each relative note its pending signals and timers, and every process what the others have spent so far.
     pub fn seal(&self) -> Result<(), Failure> {
-        crate::usage::note_children(self.spent_by_children(std::process::id()));
+        crate::usage::note_tree(self.due_to(std::process::id()));
         self.relatives().try_for_each(|(process, channel)| {
-            let children = || self.spent_by_children(process.record.pid);
             channel.order(Order::Seal)?;
-            channel.send(&(children().count() as u64))?;
-            for (pid, spent) in children() {
+            channel.send(&(self.0.len() as u64))?;
+            for (pid, spent) in self.due_to(process.record.pid) {
                 channel.send(&u64::from(pid)).and(channel.send(&spent))?;
             }
             channel.outcome().map_err(|cause| process.relative().blame(cause))
         })
     }
 
-    /// Each child, with all that is below it.
-    fn spent_by_children(&self, parent: u32) -> impl Iterator<Item = (u32, Spent)> {
-        let children = self.0.iter().filter(move |it| it.record.parent == parent);
-        children.map(|child| (child.record.pid, self.spent_below(child)))
+    /// Each process, with what `parent` will count once it has waited for that one.
+    fn due_to(&self, parent: u32) -> impl Iterator<Item = (u32, Spent)> {
+        self.0.iter().map(move |it| match it.record.parent == parent {
+            true => (it.record.pid, self.spent_below(it)),
+            false => (it.record.pid, Spent::default()),
+        })
     }
 
     fn spent_below(&self, top: &Process) -> Spent {
@@ -173,6 +174,7 @@ impl Process {
         let own = descriptors::list(&[])?;
         channel.order(Order::Lend)?;
         channel.outcome().map_err(|cause| self.relative().blame(cause))?;
+        let filters: u64 = channel.receive()?;
         self.spent = channel.receive()?;
         for _ in 0..channel.receive::<u64>()? {
             let [device, inode] = channel.receive()?;
@@ -183,6 +185,9 @@ impl Process {
             let file = channel.receive_descriptor()?;
             self.borrowed.push(file.as_raw_fd())?;
             std::mem::forget(file);
+        }
+        if filters > birth::filters::count_others() {
+            return Err(self.relative().blame(birth::filters::refuse_relative()));
         }
         // An epoll knows its descriptors by their numbers, which only the rank's own keep.
         for it in descriptors::list(&[])?.iter().filter(|it| self.borrowed.contains(&it.number)) {

@@ -21,6 +21,9 @@ const MICROSECONDS: i64 = 1_000_000;
 const CLOCK: usize = 2;
 const PEAK_MEMORY: usize = 4;
 
+/// The kernel names another's clock by the complement of its id, above three bits for the kind. This is a process's.
+const PROCESS_CLOCK: i32 = 2;
+
 /// Goes up in each new copy.
 static GENERATION: AtomicU32 = AtomicU32::new(0);
 static COUNT: AtomicUsize = AtomicUsize::new(0);
@@ -28,10 +31,10 @@ static COUNT: AtomicUsize = AtomicUsize::new(0);
 /// of them may be parked in the middle of reading it.
 static ENTRIES: [Entry; THREADS_MAX + 2] = [const { Entry::empty() }; THREADS_MAX + 2];
 
-/// What each child had spent at the last stop, with all that was below it.
-static STOPPED_CHILDREN: [Entry; PROCESSES_MAX] = [const { Entry::empty() }; _];
+/// The clock of each process of the tree at the last stop, and what a child had spent, with all that was below it.
+static STOPPED_TREE: [Entry; PROCESSES_MAX] = [const { Entry::empty() }; _];
 /// The same at the stop that this copy comes from, so this kernel has not seen it.
-static MOVED_CHILDREN: [Entry; PROCESSES_MAX] = [const { Entry::empty() }; _];
+static MOVED_TREE: [Entry; PROCESSES_MAX] = [const { Entry::empty() }; _];
 
 struct Entry {
     who: AtomicI32,
@@ -56,19 +59,20 @@ impl Entry {
     }
 }
 
-pub(crate) fn note_children(children: impl Iterator<Item = (u32, Spent)>) {
-    let all = children.chain(std::iter::repeat(Default::default()));
-    STOPPED_CHILDREN
-        .iter()
-        .zip(all)
-        .for_each(|(entry, (pid, spent))| entry.store(pid as i32, spent));
+pub(crate) fn note_tree(processes: impl Iterator<Item = (u32, Spent)>) {
+    let timed = processes.map(|(pid, mut spent)| {
+        spent.0[CLOCK] = Account::Relative(pid as i32).total().0[CLOCK];
+        (pid as i32, spent)
+    });
+    let all = timed.chain(std::iter::repeat(Default::default()));
+    STOPPED_TREE.iter().zip(all).for_each(|(entry, (pid, spent))| entry.store(pid, spent));
 }
 
 /// The process has waited for the end of this child. Gives what the kernel has not counted of it.
 pub fn note_collected(child: i32) -> Spent {
     let is_taken = |entry: &&Entry| entry.id.compare_exchange(child, 0, SeqCst, SeqCst).is_ok();
     let Some(sum) = Account::Children.entry() else { return Spent::default() };
-    let missing = MOVED_CHILDREN.iter().find(is_taken).map(Entry::load).unwrap_or_default();
+    let missing = MOVED_TREE.iter().find(is_taken).map(Entry::load).unwrap_or_default();
     for (at, (place, value)) in sum.missing.iter().zip(missing.0).enumerate() {
         match at {
             PEAK_MEMORY => place.fetch_max(value, SeqCst),
@@ -89,7 +93,7 @@ fn collected_unseen() -> Spent {
             // The kernel does not count a child that nobody has waited for.
             && Action::get(libc::SIGCHLD).handler != libc::SIG_IGN
     };
-    let collected = MOVED_CHILDREN.iter().filter(|entry| is_collected(entry.id.load(SeqCst)));
+    let collected = MOVED_TREE.iter().filter(|entry| is_collected(entry.id.load(SeqCst)));
     collected.map(Entry::load).fold(Spent::default(), Spent::plus)
 }
 
@@ -101,13 +105,15 @@ pub enum Account {
     Children,
     /// Zero stands for the calling thread.
     Thread(i32),
+    /// A process of the tree, of which only the clock can be read.
+    Relative(i32),
 }
 
 impl Account {
     /// The argument of `getrusage`.
     fn who(self) -> i32 {
         match self {
-            Account::Process => libc::RUSAGE_SELF,
+            Account::Process | Account::Relative(_) => libc::RUSAGE_SELF,
             Account::Children => libc::RUSAGE_CHILDREN,
             Account::Thread(_) => libc::RUSAGE_THREAD,
         }
@@ -117,11 +123,14 @@ impl Account {
         match self {
             Account::Process | Account::Children => std::process::id() as i32,
             Account::Thread(0) => rustix::thread::gettid().as_raw_nonzero().get(),
-            Account::Thread(id) => id,
+            Account::Thread(id) | Account::Relative(id) => id,
         }
     }
 
     fn entry(self) -> Option<&'static Entry> {
+        if let Account::Relative(pid) = self {
+            return MOVED_TREE.iter().find(|entry| entry.id.load(SeqCst) == pid);
+        }
         let entries = Some(&ENTRIES[..COUNT.load(SeqCst)]).filter(|all| !all.is_empty())?;
         let key = (self.who(), self.id());
         entries.iter().find(|entry| (entry.who.load(SeqCst), entry.id.load(SeqCst)) == key)
@@ -155,6 +164,7 @@ impl Account {
             Account::Process => sys::clock_nanoseconds(libc::CLOCK_PROCESS_CPUTIME_ID as usize),
             Account::Thread(_) => sys::clock_nanoseconds(libc::CLOCK_THREAD_CPUTIME_ID as usize),
             Account::Children => 0,
+            Account::Relative(pid) => sys::clock_nanoseconds((!pid << 3 | PROCESS_CLOCK) as usize),
         };
         usage
     }
@@ -185,7 +195,7 @@ pub fn start_thread_at_zero() {
 pub(crate) fn clear() {
     GENERATION.fetch_add(1, SeqCst);
     COUNT.store(0, SeqCst);
-    for (moved, stopped) in MOVED_CHILDREN.iter().zip(&STOPPED_CHILDREN) {
+    for (moved, stopped) in MOVED_TREE.iter().zip(&STOPPED_TREE) {
         moved.store(stopped.id.load(SeqCst), stopped.load());
     }
 }

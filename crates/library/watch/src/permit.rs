@@ -4,6 +4,7 @@
 //! second from the answer. For the first it asks for a permit, which lists the leased files and lasts a moment.
 //! A watcher that notes the job's inputs must also have seen each answer once since the last snapshot.
 
+use std::ffi::CStr;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
@@ -76,6 +77,12 @@ pub fn now() -> u64 {
 pub struct Permit(u64);
 
 impl Permit {
+    /// Whether a watcher sees this thread's calls. `stat` must make `newfstatat` with these arguments, past the C
+    /// library, and say whether that has succeeded.
+    pub fn has_watcher(stat: impl FnOnce(i32, &CStr, &mut [u64; WORDS]) -> bool) -> bool {
+        stat(QUESTION, c"?", &mut [0; WORDS])
+    }
+
     /// Nothing, if the watcher gives none or another thread is asking.
     #[allow(unsafe_code)]
     pub fn current() -> Option<Self> {

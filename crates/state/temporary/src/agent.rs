@@ -31,6 +31,13 @@ pub struct AgentPlan {
     pub origin: PathBuf,
 }
 
+/// How a program names a System V object.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum ObjectName {
+    Key(i32),
+    Id(i32),
+}
+
 /// It follows the job's number.
 #[derive(Serialize, Deserialize)]
 pub enum Request {
@@ -51,8 +58,8 @@ pub enum Request {
     HasProcess(Box<Origin>, u32),
     /// The answer is that of [`Journal::find_changed`], or nothing if the first node is switched off.
     Originals(Box<Origin>, Vec<Original>),
-    /// The answer says whether a rank's first node has a System V object of this kind and key, which no rank has made.
-    HasKey(Box<Origin>, u8, i32),
+    /// The answer says whether a rank's first node has a System V object of this kind, which no rank has made.
+    HasObject(Box<Origin>, u8, ObjectName),
     /// The answer says whether this member's host has other ranks.
     HasNeighbours(u32),
     /// The answer says whether one of those is on this node, and sees a thread with this id.

@@ -30,7 +30,7 @@ mod scratch;
 mod store;
 mod suspension;
 
-pub use agent::{AgentPlan, Answer, Application, Request, Ruling, serve_owner};
+pub use agent::{AgentPlan, Answer, Application, ObjectName, Request, Ruling, serve_owner};
 pub use aside::SetAside;
 pub use causeway_checkpoint::temporary::{Gate, Site};
 pub use census::{Census, Ledger};

@@ -8,7 +8,8 @@ use causeway_membership::CopyId;
 use causeway_mesh::{MessageReader, Stream};
 use causeway_mover::SystemV;
 use causeway_temporary::{
-    Answer, Journal, Original, Piece, Refusal, Request, Sender, Ticket, Topic, serve_owner,
+    Answer, Journal, ObjectName, Original, Piece, Refusal, Request, Sender, Ticket, Topic,
+    serve_owner,
 };
 use causeway_watch::ProcessStatus;
 use causeway_wire::{AttemptId, DomainId, HostId, JobId, MemberId, NodeId, Role, codec};
@@ -34,8 +35,8 @@ pub enum Question {
     Deliver(Ticket, Sender, Vec<Piece>),
     /// The answer says whether this member has a process with this pid on the node.
     Lives(MemberId, u32),
-    /// The answer is that of [`has_key`].
-    HasKey(Ticket, u8, i32),
+    /// The answer is that of [`has_object`].
+    HasObject(Ticket, u8, ObjectName),
     /// They have reached the member's old copy during its move. The answer is empty.
     LateSignals(MemberId, Vec<LateSignal>),
     /// The answer says whether the node has a process with this pid.
@@ -50,9 +51,13 @@ pub fn has_process(pid: u32) -> bool {
         .is_ok_and(|status| status.number("Tgid") == Some(pid) && status.field("VmSize").is_some())
 }
 
-/// Whether the node has a System V object of this kind and key. One that goes with a rank's old copy does not count.
-pub fn has_key(kind: u8, key: i32, is_a_ranks: impl FnOnce(i32) -> bool) -> bool {
-    SystemV::from_number(kind).and_then(|kind| kind.find(key)).is_some_and(|id| !is_a_ranks(id))
+/// Whether the node has this System V object. One that goes with a rank's old copy does not count.
+pub fn has_object(kind: u8, name: ObjectName, is_a_ranks: impl FnOnce(i32) -> bool) -> bool {
+    let find = |kind: SystemV| match name {
+        ObjectName::Key(key) => kind.find(key),
+        ObjectName::Id(id) => kind.exists(id).then_some(id),
+    };
+    SystemV::from_number(kind).and_then(find).is_some_and(|id| !is_a_ranks(id))
 }
 
 /// A keeper asks again if it gets no answer.
@@ -69,8 +74,8 @@ pub async fn keeper(agent: Rc<Agent>, stream: UnixStream) -> anyhow::Result<()> 
         Request::Lives { member, pid } => {
             codec::frame(&job.temporary.lives_anywhere(MemberId(member), pid).await)
         }
-        Request::HasKey(origin, kind, key) => {
-            codec::frame(&job.temporary.origin_has_key(*origin, kind, key).await)
+        Request::HasObject(origin, kind, name) => {
+            codec::frame(&job.temporary.origin_has_object(*origin, kind, name).await)
         }
         Request::HasNeighbours(member) => {
             codec::frame(&!job.processes.neighbours(MemberId(member)).await.is_empty())
@@ -158,10 +163,10 @@ pub async fn node(agent: Rc<Agent>, stream: Stream) -> anyhow::Result<()> {
         Question::Lives(member, pid) => {
             codec::encode(&job.is_some_and(|job| job.processes.lives(member, pid)))
         }
-        Question::HasKey(ticket, kind, key) => {
+        Question::HasObject(ticket, kind, name) => {
             let may_ask = ticket.redeem(&agent.node.ticket_key).is_some();
             let is_a_ranks = |id| job.is_some_and(|job| job.processes.have_made(kind, id));
-            codec::encode(&(may_ask && has_key(kind, key, is_a_ranks)))
+            codec::encode(&(may_ask && has_object(kind, name, is_a_ranks)))
         }
         Question::LateSignals(member, signals) => {
             let job = job.context("signals have come for a job that is not here")?;

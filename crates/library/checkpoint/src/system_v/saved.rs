@@ -24,7 +24,7 @@ pub enum Saved {
     Semaphores { id: i32, status: libc::semid_ds, values: List<u8> },
 }
 
-fn segment_status(id: i32) -> Result<libc::shmid_ds, Errno> {
+pub fn segment_status(id: i32) -> Result<libc::shmid_ds, Errno> {
     // SAFETY: the status is plain data, which the kernel fills.
     unsafe {
         let mut status = std::mem::zeroed::<libc::shmid_ds>();

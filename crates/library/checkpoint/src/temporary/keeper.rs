@@ -37,14 +37,33 @@ pub fn lives_elsewhere(pid: u32, signal: i32) -> bool {
     super::roots::are_known() && tell(UNSEEN_PID, pid, &[&[signal as u8]]).is_ok_and(is_answered)
 }
 
-/// A System V call has found no object with the token for its key. The message is a byte for its kind, and one that
-/// says whether the rank counts on having no neighbours.
+/// A System V call needs what a move may have changed. The message is a byte for its kind, and one for the question:
+///
+/// | | |
+/// |---|---|
+/// | 0 | No object has the token for its key |
+/// | 1 | The same, and the rank counts on having no neighbours |
+/// | 2 | No object has the token for its id |
+/// | 3 | The call has no right answer, for the cause that follows |
 pub const UNSEEN_KEY: &str = "causeway-unseen-key";
 
 /// Returns only if the key would be unused too, had no rank moved.
 pub fn require_unused_key(kind: crate::SystemV, key: i32, must_be_alone: bool) -> Result<(), i32> {
     let told = tell(UNSEEN_KEY, key as u32, &[&[kind as u8, must_be_alone.into()]]);
     told.map(drop).map_err(|error| error.0)
+}
+
+impl crate::SystemV {
+    /// Returns only if the id would be unused too, had no rank moved.
+    pub fn require_unused_id(self, id: i32) -> Result<(), i32> {
+        tell(UNSEEN_KEY, id as u32, &[&[self as u8, 2]]).map(drop).map_err(|error| error.0)
+    }
+
+    /// The keeper holds the caller for good. A process that cannot reach it ends.
+    pub fn stop_job(self, cause: &str) -> ! {
+        let _ = tell(UNSEEN_KEY, 0, &[&[self as u8, 3], cause.as_bytes()]);
+        crate::freeze::end(&failure!("{cause}"))
+    }
 }
 
 /// A new thread has the token for its id. The keeper answers with any text if one of a neighbour's has that too.

@@ -33,12 +33,27 @@ pub fn root() -> u32 {
     let own = std::process::id();
     if !crate::has_moved() {
         let parent = |&pid: &u32| procfs::stat(pid, [PARENT]).map(|[parent]| parent as u32);
-        let is_keeper = |pid| Relative(pid).name().bytes() == KEEPER_NAME.to_bytes();
+        let is_keeper = |pid| Relative(pid).is_keeper();
         let found =
             std::iter::successors(Some(own), parent).find(|it| parent(it).is_some_and(is_keeper));
         WRAPPER.store(found.filter(|&pid| pid != own).unwrap_or(0), Relaxed);
     }
     Some(WRAPPER.load(Relaxed)).filter(|&pid| pid != 0).unwrap_or(own)
+}
+
+/// For a process with a parent-death signal. The kernel sends that as the *thread* that forked ends, and in a new copy
+/// every child is the main thread's.
+pub fn check_parent_thread() -> Result<(), Failure> {
+    let (own, mut mains) = (std::process::id(), List::new());
+    let [parent] = procfs::stat(own, [PARENT]).unwrap_or_default().map(|pid| pid as u32);
+    if parent == 0 || Relative(parent).is_keeper() || !birth::has_launcher() {
+        return Ok(());
+    }
+    procfs::add_children(parent, parent, &mut mains)?;
+    match mains.contains(&own) {
+        true => Ok(()),
+        false => Err(failure!("it has a parent-death signal, and no main thread started it")),
+    }
 }
 
 /// Visits the rank and each relative. A process's children are listed after its visit.
@@ -134,6 +149,10 @@ impl Relative {
         procfs::word(format_args!("/proc/{}/comm", self.0), "").unwrap_or(Text::EMPTY)
     }
 
+    fn is_keeper(self) -> bool {
+        self.name().bytes() == KEEPER_NAME.to_bytes()
+    }
+
     pub fn blame(self, cause: Failure) -> Failure {
         failure!("its wrapper or child process ({}) cannot be copied: {cause}", self.name())
     }
@@ -144,6 +163,13 @@ impl Relative {
             return Err(failure!("a signal has stopped it"));
         }
         self.check_namespaces()?;
+        // A watch reaches the rank first, so the keeper's filter never gives a relative more. One that has its own
+        // in the place of that is found once it has stopped.
+        let filters =
+            procfs::field(format_args!("/proc/{}/status", self.0), "Seccomp_filters:", 10);
+        if filters > Some(birth::seccomp_filters()) {
+            return Err(birth::filters::refuse_relative());
+        }
         super::injection::library_shift(self)?;
         mappings::each_of(self.0, |region| match region.classify()? {
             Kind::Segment => Err(failure!("it has shared memory, as after a `fork` of the rank")),

@@ -89,6 +89,7 @@ fn lend(channel: &Channel, parking: &Parking) -> Result<Option<Numbers>, Failure
     let lent = || all.iter().filter(|descriptor| !is_launchers(descriptor));
     lent().try_for_each(descriptors::Descriptor::check_locks)?;
     channel.report_success()?;
+    channel.send(&birth::filters::count_others())?;
     channel.send(&Spent::of_self_or_zombie(std::process::id()))?;
     channel.send(&(lent().count() as u64))?;
     let mut numbers = List::new();
@@ -112,11 +113,11 @@ fn copy(
     vdso: Vdso,
     numbers: &Numbers,
 ) -> Result<(), Failure> {
-    let mut children = List::new();
+    let mut tree = List::new();
     for _ in 0..channel.receive::<u64>()? {
-        children.push((channel.receive::<u64>()? as u32, channel.receive()?))?;
+        tree.push((channel.receive::<u64>()? as u32, channel.receive()?))?;
     }
-    usage::note_children(children.iter().copied());
+    usage::note_tree(tree.iter().copied());
     let (directory, no_files) = (Directory::save()?, TemporaryFiles::none());
     let identities = Identities::save(channel.number(), &no_files)?;
     let state = ProcessState::save(parking)?;

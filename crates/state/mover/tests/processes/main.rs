@@ -73,6 +73,11 @@ async fn threads_that_start_others_move() {
 }
 
 #[tokio::test]
+async fn a_thread_that_gets_a_new_id_is_not_stopped_in_the_loader() {
+    survives_moves("loading.c").await;
+}
+
+#[tokio::test]
 async fn a_node_without_namespaces_takes_no_rank_and_lets_none_leave_home() {
     let mut subject = Subject::running("threads.c", &[]);
     subject.forbid_namespaces();

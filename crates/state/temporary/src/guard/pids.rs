@@ -65,11 +65,16 @@ impl Guard {
         }
     }
 
-    pub fn forward(&self, call: SignalCall) -> io::Result<()> {
-        let (member, made_by) = (self.plan.member, self.plan.made_by);
-        match self.plan.agent.ask::<u8>(&Request::Forward { member, made_by, call }) {
-            0 => Ok(()),
-            error => Err(io::Error::from_raw_os_error(error.into())),
+    pub fn forward(&self, call: SignalCall) -> Result<io::Result<()>, Objection> {
+        let (member, made_by, sender) = (self.plan.member, self.plan.made_by, call.sender);
+        let error = self.plan.agent.ask::<u8>(&Request::Forward { member, made_by, call });
+        match io::Error::from_raw_os_error(error.into()) {
+            _ if error == 0 => Ok(Ok(())),
+            error if error.kind() == io::ErrorKind::AlreadyExists => Err(Objection::Stop(format!(
+                "it sent a signal to a rank whose thread or command has got the sender's pid, {sender}, \
+                 since a move; raise kernel.pid_max, or start the job with --ranks-per-host 1"
+            ))),
+            error => Ok(Err(error)),
         }
     }
 

@@ -9,6 +9,7 @@ use std::ffi::{c_int, c_void};
 use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::time::{Duration, Instant};
 
 use causeway_watch::SignalCall;
 use causeway_wire::codec;
@@ -17,6 +18,8 @@ use rustix::net::SendFlags;
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 const STACK_BYTES: usize = 64 << 10;
+const PID_PATIENCE: Duration = Duration::from_secs(5);
+const PID_POLL: Duration = Duration::from_millis(5);
 
 /// Makes `call` in the namespace of the process `inside`, and gives the `keeper` its error number, or zero. After an
 /// error nothing has been sent, and the keeper asks again.
@@ -35,7 +38,7 @@ pub fn send(call: &SignalCall, inside: u32, keeper: BorrowedFd) -> io::Result<()
     })
 }
 
-/// Gives the call's error number, or zero.
+/// Gives the call's error number, or zero. `EEXIST` says that the sender's pid stays in use.
 fn repeat(call: &SignalCall) -> Result<u8, Errno> {
     let ([first, second, third], details) = (call.arguments, call.details.as_ptr() as u64);
     let arguments = match call.number {
@@ -45,33 +48,22 @@ fn repeat(call: &SignalCall) -> Result<u8, Errno> {
         libc::SYS_rt_tgsigqueueinfo => [first, second, third, details],
         _ => return Err(Errno::INVAL),
     };
-    match make_as(Some(call.sender), call.number, arguments) {
-        Err(Errno::EXIST) => {}
-        outcome => return outcome,
-    }
-    // A thread or command of the receiver's has got the sender's pid since the move. A queued signal can name any sender.
-    let signal = if call.number == libc::SYS_tgkill { third } else { second };
-    let (mut queued, user) = ([0u32; 32], rustix::process::getuid().as_raw());
-    queued[..6].copy_from_slice(&[signal as u32, 0, libc::SI_QUEUE as u32, 0, call.sender, user]);
-    let queued = queued.as_ptr() as u64;
-    match call.number {
-        libc::SYS_kill if first as i32 > 0 => {
-            make_as(None, libc::SYS_rt_sigqueueinfo, [first, signal, queued, 0])
+    // A command of the receiver's may have got the sender's pid since the move.
+    let deadline = Instant::now() + PID_PATIENCE;
+    loop {
+        match make_as(call.sender, call.number, arguments) {
+            Err(Errno::EXIST) if Instant::now() < deadline => std::thread::sleep(PID_POLL),
+            Err(Errno::EXIST) => return Ok(libc::EEXIST as u8),
+            outcome => return outcome,
         }
-        libc::SYS_tgkill => {
-            make_as(None, libc::SYS_rt_tgsigqueueinfo, [first, second, signal, queued])
-        }
-        number => make_as(None, number, arguments),
     }
 }
 
 /// Starts a process with this pid, which makes one call and ends with its error number.
-fn make_as(pid: Option<u32>, number: i64, arguments: [u64; 4]) -> Result<u8, Errno> {
+fn make_as(pid: u32, number: i64, arguments: [u64; 4]) -> Result<u8, Errno> {
     let mut how = [0usize; 10];
     how[0] = (libc::CLONE_VM | libc::CLONE_VFORK | libc::CLONE_FILES) as usize;
-    if let Some(pid) = &pid {
-        (how[8], how[9]) = (&raw const *pid as usize, 1);
-    }
+    (how[8], how[9]) = (&raw const pid as usize, 1);
     let (child, mut status): (i64, c_int);
     // SAFETY: the child touches no stack, and this thread waits until it has ended. Its call only reads memory.
     unsafe {

@@ -8,14 +8,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use causeway_membership::{Job, Phase};
-use causeway_temporary::{Origin, Original, Report, Topic};
+use causeway_temporary::{ObjectName, Origin, Original, Report, Topic};
 use causeway_wire::{Change, DomainId, Lane, MemberId, NodeId, codec};
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Temporary;
-use crate::services::temporary::{Question, SERVICE, has_key, has_process};
+use crate::services::temporary::{Question, SERVICE, has_object, has_process};
 
 /// A node that the job has left may have been switched off. It is taken to be after this silence, which is longer
 /// than a cut takes to show.
@@ -63,11 +63,16 @@ impl Temporary {
         self.affirms(origin.node, Question::HasProcess(origin.ticket, pid)).await
     }
 
-    pub async fn origin_has_key(self: &Rc<Self>, origin: Origin, kind: u8, key: i32) -> bool {
+    pub async fn origin_has_object(
+        self: &Rc<Self>,
+        origin: Origin,
+        kind: u8,
+        name: ObjectName,
+    ) -> bool {
         if origin.node == self.scope.node.follower.node() {
-            return has_key(kind, key, |id| self.processes.have_made(kind, id));
+            return has_object(kind, name, |id| self.processes.have_made(kind, id));
         }
-        self.affirms(origin.node, Question::HasKey(origin.ticket, kind, key)).await
+        self.affirms(origin.node, Question::HasObject(origin.ticket, kind, name)).await
     }
 
     /// A node that is switched off has nothing.

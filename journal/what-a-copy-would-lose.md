@@ -1,0 +1,68 @@
+# State that a copy lost without a word
+
+## The problem
+
+The manual named several things that a move changed silently, and a branch that was set aside had mended them on an older tree. Each was tried again on the released build, by a small program that sets
+the state up and checks it after each move (`tests/hosts/programs/process.c`). A documented difference is still a wrong answer, so each had to become right, a refusal or a stop.
+
+| State | The release | Now |
+|---|---|---|
+| A wrapper's seccomp filter, also through `env -i` | Moved, and lost it | Refused |
+| A helper that began under a filter | The same | Refused |
+| A thread's own `rseq` area | The same | Refused |
+| A parent-death signal in a child of a second thread | Moved, and the child then outlived that thread | Refused while it lasts |
+| A relative's CPU clock | Went back | Goes on |
+| Ten `prctl` settings, in a rank, its child and its grandchild | Kept | Kept |
+| The loader's lock, with `CAUSEWAY_NEW_IDS=allow` | Never released | The stop waits for a better moment |
+| A System V object's maker, and its times of change and operation | Those of the move | Kept |
+| Its last user, and a segment's times of attachment | Those of the move | Asking refuses the move, or stops the job |
+| The id of a script's object | `EINVAL` | Stops the job |
+| A keyed object that a moved rank's command makes | Gone after the next move, by the code | Stops the job |
+| A signal whose sender's pid a command of the receiver has | Came as `SI_QUEUE` | Waits up to 5 s, and then stops the job |
+
+## Whose filter it is
+
+No call reads a filter without `CAP_SYS_ADMIN`, so none can be carried. The library counted those that it found at its loading as the launcher's. But an agent in a container or under a site's policy has filters too.
+Those are the node's, the target has its own, and they must hold no rank.
+
+| Way | Verdict |
+|---|---|
+| The agent compares `Seccomp_filters` with the keeper's, as it does capabilities | It would have to know whether the keeper's own filter is in yet, for each process |
+| **The keeper puts the count that it hands on into the environment** (built) | `env -i` dropped it, as it did all of the library's settings but three. So a wrapper's `exec` now passes them all on |
+
+Only the rank compares itself with that count, since a later command inherits a keeper's filter that came after it. A relative is compared with the rank.
+
+**A wrong guess** was that the counts alone would tell. A helper's move was refused, and its snapshot was not: the keeper takes any process with one filter more than its own for watched, so that helper
+had as many as the rank, and its writes would not have been undone. Each process of a stopped tree now asks whether a keeper hears it, and its count leaves that filter out.
+
+## Restartable sequences
+
+Registering an impossible address tells whether a thread has an area: `EINVAL` with one, and `EFAULT` without. The old branch asked only where glibc had registered none, and so missed a program that
+puts its own in the place of glibc's. The kernel marks an area that it has given up, so the library now reads that mark. Carrying the area was not tried: only a tracer can ask for its address and signature.
+
+## The loader's locks
+
+They are recursive, so they hold a thread's id. `pthread_create` was already kept out of a stop, but `dlopen`, `dl_iterate_phdr` and exceptions take them too. Their places differ between versions of glibc, so the library
+searches `_rtld_global` for the shape of a held recursive mutex. The stop is tried up to 20 times, and then the move is refused.
+
+## System V
+
+No call sets an object's maker or times. A new copy notes what the move has left, and `IPC_STAT` shows the old value for as long as the kernel has that one. Times count in seconds, so the copy waits for the next second,
+or an operation of the program's could hide behind the move's. That costs up to a second, and only for a rank that has an object.
+
+That cannot work for the last user and the times of attachment. Moved neighbours are in separate pid namespaces, so the kernel shows 0 for them, and their copies attach and detach until after the verdict.
+Nor can the library tell which fields a program reads. So `GETPID`, and `IPC_STAT` on a segment, hold a rank unless `CAUSEWAY_NEW_IDS=allow` says that it ignores them. The first such call after a move stops the job.
+**The price** is that a program which wants only a segment's size or its count of attachments needs that option too, and learns so late if it first asks at its end. Two tests of random groups are such programs, and now have it.
+
+The old branch first held a rank for life, and conda-forge's ESMF could no longer burst: UCX asks for the size of a trial segment as it loads. So a rank's own segment holds it only while it lasts, and one that it has made since its move is exact.
+
+## Signals
+
+A neighbour's signal is sent by a stand-in with the sender's pid. A new copy's pids began at a random place, and now begin at least a quarter of the range from the rank's own, near which its neighbours' lie.
+
+## Left as they are
+
+- The times of a set of semaphores that a rank first uses after a move, and those that its commands see. Only a process that has brought an object along knows what it showed. A rule by the clock would also stop ranks for sets that a neighbour made just after the move.
+- After a snapshot at home, a segment's last attachment is truly the snapshot's.
+- System V calls by `syscall` or from static programs.
+- From the old branch, a `write` from a driver's memory to a served file, which fails with `EFAULT`, and a race between two stops of a relative, which refuses the second. Both are loud.
