@@ -23,9 +23,9 @@ def release_path(commit: str) -> str:
 
 def all_tasks(causeway: Path, scratch: Path, cores: int) -> list[Task]:
     """`causeway` is where the binary will be after the build, and `scratch` a folder outside the checkout."""
-    share = max(1, cores // 4)
+    half, quarter = max(1, cores // 2), max(1, cores // 4)
 
-    def beside(name: str, *command: str | Path, needs: tuple[str, ...] = ()) -> Task:
+    def beside(name: str, *command: str | Path, needs: tuple[str, ...] = (), share: int = quarter) -> Task:
         """A build that tests may run beside. Priorities do not count under a quota, so its cores are limited too."""
         limits = {"CARGO_BUILD_JOBS": str(share), "TEST_CORES": str(share)}
         niced = ["nice", "-n", "19", *command]
@@ -33,7 +33,9 @@ def all_tasks(causeway: Path, scratch: Path, cores: int) -> list[Task]:
 
     tasks = [Task(BUILD, Kind.BUILD, rust.BUILD, LIMIT_SECONDS, environment={"CARGO_BUILD_JOBS": str(cores)})]
     for way in WAYS_TO_INSTALL:
-        tasks.append(beside(f"install/{way}", "tests/site/install", way, scratch / way))
+        # The gate's longest chain is the packages' build and their demo.
+        share = half if way == "packages" else quarter
+        tasks.append(beside(f"install/{way}", "tests/site/install", way, scratch / way, share=share))
         # The demo binds its nodes to cores and compares their speeds.
         demo = Task(f"demo/{way}", Kind.LAB, [scratch / way / "source/scripts/demo"], rust.LIMIT_SECONDS, scratch)
         installed = {"CAUSEWAY": str(scratch / way / "causeway")}
@@ -43,7 +45,7 @@ def all_tasks(causeway: Path, scratch: Path, cores: int) -> list[Task]:
     releases = sorted({need for test in tests for need in test.needs} - {BUILD})
     tasks += [beside(name, "scripts/build-release", name.removeprefix("release/")) for name in releases]
 
-    outside = ["tests/outside/run", "--quick", "--causeway", str(causeway), "--jobs", str(share)]
+    outside = ["tests/outside/run", "--quick", "--causeway", str(causeway), "--jobs", str(quarter)]
     return [
         *tasks,
         beside("lint/shell", "scripts/lint", "shell"),
