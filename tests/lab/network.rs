@@ -1,4 +1,4 @@
-//! Firewalls, delay, loss, rates and cuts, as a plain socket program sees them.
+//! Firewalls, delay, loss, order, rates and cuts, as a plain socket program sees them.
 
 use causeway_harness::{Finished, Lab, Process, Program, compile};
 
@@ -9,6 +9,16 @@ const ANSWER_MS: u32 = 60_000;
 struct Network {
     lab: Lab,
     probe: Program,
+}
+
+#[derive(Debug, PartialEq)]
+struct Train {
+    received: u64,
+    /// Those that came after a later one.
+    passed: u64,
+    /// The most in a row that were missing when the next came.
+    gap: u64,
+    slowest_ms: u64,
 }
 
 impl Network {
@@ -40,6 +50,14 @@ impl Network {
     #[track_caller]
     fn cannot_reach(&self, from: &str, mode: &str, to: &str, port: u16) {
         self.call(from, mode, to, port, SILENCE_MS).failed();
+    }
+
+    /// Sends 200 packets from home to a server on `east-relay-0`, which sends them back.
+    fn train(&self) -> Train {
+        let report = self.call("home-relay-0", "train", "east-relay-0", 7400, 200).succeeded();
+        let mut numbers = report.stdout.split_whitespace().filter_map(|word| word.parse().ok());
+        let [received, passed, gap, slowest_ms] = [(); 4].map(|()| numbers.next().unwrap());
+        Train { received, passed, gap, slowest_ms }
     }
 
     fn counter(&self, from: &str, to: &str, name: &str) -> u64 {
@@ -106,6 +124,100 @@ fn batches_that_lose_segments_still_carry_the_right_bytes() {
         ["sent_packets", "lost_packets"].map(|name| network.counter("home", "east", name));
     assert!(sent > 20_000_000 / 1500 && (sent / 70..sent / 35).contains(&lost), "{lost} of {sent}");
     assert_eq!(network.counter("east", "home", "lost_packets"), 0);
+}
+
+#[test]
+fn a_link_reorders_until_it_is_told_to_stop() {
+    let network = Network::up("--rtt-ms 2 --reorder-percent 20 --reorder-ms 30");
+    let _server = network.serve("east-relay-0", 7400);
+    assert!(network.train().passed > 0);
+    assert!(network.counter("home", "east", "reordered_packets") >= 20);
+    network.call("home-relay-0", "stream", "east-relay-0", 7400, 1).said("received 1000000");
+    network.lab.control("set --reorder-percent 0");
+    let train = network.train();
+    assert_eq!((train.received, train.passed), (200, 0));
+}
+
+#[test]
+fn jitter_delays_packets_and_keeps_their_order() {
+    let network = Network::up("--rtt-ms 0 --jitter-ms 200");
+    let _server = network.serve("east-relay-0", 7400);
+    let train = network.train();
+    assert!((train.received, train.passed) == (200, 0) && train.slowest_ms >= 200, "{train:?}");
+}
+
+#[test]
+fn a_burst_takes_packets_in_a_row() {
+    let network = Network::up("--rtt-ms 2");
+    let _server = network.serve("east-relay-0", 7400);
+    network.lab.control("set --from home --bursts-per-s 70 --burst-ms 10");
+    let (train, lost) = (network.train(), network.counter("home", "east", "lost_packets"));
+    assert!(train.gap >= 4 && train.received > 0 && train.received + lost >= 200, "{train:?}");
+    assert_eq!(network.counter("east", "home", "lost_packets"), 0);
+}
+
+#[test]
+fn a_link_drops_large_packets_and_what_a_host_or_a_flow_sends_too_fast() {
+    let network = Network::up("--rtt-ms 2 --drop-above-bytes 127");
+    let _server = network.serve("east-relay-0", 7400);
+    assert_eq!(network.train().received, 0);
+    network.lab.control("set --drop-above-bytes 128");
+    assert_eq!(network.train().received, 200);
+    network.lab.control("set --from home --police-per-s 2 --police-packets 20");
+    assert!((20..150).contains(&network.train().received));
+    network.lab.control("set --police-per-s 0");
+    network.lab.control("set --from home --flow-mbit 0.01");
+    assert!((1..150).contains(&network.train().received));
+}
+
+#[test]
+fn the_seed_picks_the_packets_that_are_lost() {
+    let received = [7, 7, 8].map(|seed| {
+        let network = Network::up(&format!("--rtt-ms 2 --seed {seed}"));
+        let _server = network.serve("east-relay-0", 7400);
+        network.lab.control("set --from home --loss-percent 50");
+        let train = network.train();
+        (train.received, train.gap)
+    });
+    assert!(received[0] == received[1] && received[0] != received[2], "{received:?}");
+}
+
+#[test]
+fn a_hosts_port_has_its_rate_in_each_direction() {
+    let network = Network::up("--port-mbit 80");
+    let _servers = ["home-0", "home-1"].map(|host| network.serve(host, 7400));
+    let time_ms = |from, to, mb| {
+        let sent = network.call(from, "stream", to, 7400, mb);
+        milliseconds(&sent.said(&format!("received {mb}000000")))
+    };
+    assert!(time_ms("home-0", "home-1", 3) >= 300.0);
+    network.lab.control("set --port-mbit 0");
+    network.lab.control("set --host home-1 --port-mbit 16");
+    assert!(time_ms("home-0", "home-1", 1) >= 500.0);
+    assert!(time_ms("home-1", "home-0", 1) >= 500.0);
+    // At a rate that stayed in force, this would take hours.
+    network.lab.control("set --port-mbit 0.1");
+    network.lab.control("set --host home-0 --host home-login --port-mbit 0");
+    time_ms("home-login", "home-0", 100);
+}
+
+#[test]
+fn a_change_that_cannot_be_made_is_refused_with_the_cause() {
+    let network = Network::up("");
+    for (line, cause) in [
+        ("--from home", "required"),
+        ("--reorder-percent 101", "--reorder-percent must be from 0 to 100"),
+        ("--port-mbit nan", "--port-mbit must be"),
+        ("--host home-9 --port-mbit 10", "no host"),
+        ("--host home-0 --rtt-ms 10", "cannot be used with"),
+        ("--from home --port-mbit 10", "cannot be used with"),
+        ("--rtt-ms 10 --port-mbit 10", "cannot be used with"),
+        ("--disk-mb-per-s 10", "give --disk-mb-per-s to `lab up`"),
+    ] {
+        let mut command = network.lab.lab_command("set");
+        command.args(line.split(' '));
+        Process::start(command).wait().failed().said(cause);
+    }
 }
 
 #[test]

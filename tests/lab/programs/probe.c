@@ -3,6 +3,7 @@
  *   probe serve PORT                 answer on TCP and UDP
  *   probe tcp|udp ADDRESS PORT MS    print the server's host name and the round trip, or fail after MS
  *   probe stream ADDRESS PORT MB     send a pattern over TCP, which the server checks
+ *   probe train ADDRESS PORT COUNT   send numbered IP packets of 128 bytes over UDP, and say how they came back
  */
 #define _GNU_SOURCE
 #include <arpa/inet.h>
@@ -16,7 +17,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { PERIOD = 65521, BLOCK = 1 << 18 };
+enum { PERIOD = 65521, BLOCK = 1 << 18, WAGON = 100 };
 static unsigned char pattern[PERIOD + BLOCK], block[BLOCK];
 
 static double now_ms(void) {
@@ -50,8 +51,33 @@ static void serve(struct sockaddr_in address) {
         if (sockets[0].revents) serve_stream(accept(sockets[0].fd, NULL, NULL), name);
         if (!sockets[1].revents) continue;
         socklen_t size = sizeof address;
-        recvfrom(sockets[1].fd, block, BLOCK, 0, (struct sockaddr *)&address, &size);
-        sendto(sockets[1].fd, name, strlen(name), 0, (struct sockaddr *)&address, size);
+        int echoes = recvfrom(sockets[1].fd, block, BLOCK, 0, (struct sockaddr *)&address, &size) == WAGON;
+        sendto(sockets[1].fd, echoes ? (char *)block : name, echoes ? WAGON : strlen(name), 0, (struct sockaddr *)&address, size);
+    }
+}
+
+/* Packets leave in fours. A byte follows until it is answered, and so ends the train. */
+static void train(int peer, long count) {
+    struct { long number; double sent_ms; char rest[WAGON - 16]; } wagon = {0};
+    long sent = 0, received = 0, passed = 0, highest = -1, gap = 0;
+    double slowest_ms = 0;
+    for (;;) {
+        if (sent == count) send(peer, "", 1, 0);
+        for (int at = 0; at < 4 && sent < count; at++) {
+            wagon.number = sent++, wagon.sent_ms = now_ms();
+            if (send(peer, &wagon, WAGON, 0) < 0) err(1, "send");
+        }
+        usleep(8000);
+        for (ssize_t length; (length = recv(peer, &wagon, WAGON, MSG_DONTWAIT)) > 0; received++) {
+            if (length != WAGON) {
+                printf("received %ld passed %ld gap %ld slowest_ms %.0f\n", received, passed, gap, slowest_ms);
+                exit(0);
+            }
+            if (now_ms() - wagon.sent_ms > slowest_ms) slowest_ms = now_ms() - wagon.sent_ms;
+            if (wagon.number - highest - 1 > gap) gap = wagon.number - highest - 1;
+            if (wagon.number > highest) highest = wagon.number;
+            else passed++;
+        }
     }
 }
 
@@ -65,7 +91,8 @@ int main(int count, char **words) {
     if (count != 5) errx(2, "see the top of probe.c");
     address.sin_addr.s_addr = inet_addr(words[2]);
     address.sin_port = htons(atoi(words[3]));
-    int datagram = !strcmp(words[1], "udp"), stream = !strcmp(words[1], "stream");
+    int is_train = !strcmp(words[1], "train");
+    int datagram = is_train || !strcmp(words[1], "udp"), stream = !strcmp(words[1], "stream");
     long amount = atol(words[4]);
     int peer = socket(AF_INET, datagram ? SOCK_DGRAM : SOCK_STREAM, 0);
     if (!stream) {
@@ -74,6 +101,7 @@ int main(int count, char **words) {
         setsockopt(peer, SOL_SOCKET, SO_RCVTIMEO, &limit, sizeof limit);
     }
     if (connect(peer, (struct sockaddr *)&address, sizeof address)) err(1, "connect");
+    if (is_train) train(peer, amount);
     double start = now_ms();
     for (uint64_t sent = 0, total = stream ? amount * 1000000 : datagram; sent < total;) {
         ssize_t length = write(peer, pattern + sent % PERIOD, total - sent < BLOCK ? total - sent : BLOCK);

@@ -69,6 +69,11 @@ impl Directory {
         self.host(host).join("state")
     }
 
+    /// The file that holds that disk, if it has a rate.
+    pub(crate) fn disk_image(&self, host: &str) -> PathBuf {
+        self.host(host).join("disk")
+    }
+
     /// What a host outside home has in place of the first, second, ... `--private-files` path.
     pub fn private_files(&self, host: &str, number: usize) -> PathBuf {
         self.host(host).join(format!("private-{number}"))

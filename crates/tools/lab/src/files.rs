@@ -105,6 +105,7 @@ pub fn make_own(directory: &Directory, plan: &Plan, host: &Host) -> anyhow::Resu
     // An overlay would hide what is mounted below, and without root it is refused there.
     let is_whole = |top: &&&Path| !points.iter().any(|it| it.starts_with(top) && it != **top);
     let local = points.iter().filter(|point| causeway_watch::is_local(*point));
+    let local = local.filter(|point| **point != directory.state(&host.name));
     let disks = local.filter_map(|point| Some(point.metadata().ok()?.dev()));
     let disks = BTreeSet::from_iter(disks);
     for top in system.iter().filter(is_whole) {

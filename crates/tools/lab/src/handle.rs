@@ -18,7 +18,8 @@ use serde::de::DeserializeOwned;
 use crate::line::tunnel;
 use crate::protocol::{self, ToHost, ToSupervisor};
 use crate::{
-    Adjustment, Directory, HostReport, LinkReport, Plan, Target, exec, files, namespace, network,
+    Adjustment, Directory, HostReport, LinkReport, Plan, Rates, Target, disk, exec, files,
+    namespace, network,
 };
 
 /// Where the `mpiexec` of MPICH, Open MPI 4 and Open MPI 5 look for a remote shell.
@@ -52,6 +53,9 @@ impl Lab {
         network::find_tools()?;
         if plan.options.domains.len() > 1 {
             tunnel::open_clone_device()?;
+        }
+        if plan.options.rates.disk_mb_per_s.is_some() {
+            disk::check_needs()?;
         }
         let owner = owner.map(|owner| pidfd_open(owner, PidfdFlags::empty())).transpose();
         let owner = owner.context("cannot watch the process that is to own the lab")?;
@@ -187,6 +191,26 @@ impl Lab {
         change: Adjustment,
     ) -> anyhow::Result<()> {
         self.ask(&ToSupervisor::Adjust(self.select(from, to)?, change))
+    }
+
+    /// Changes the ports and disks of the named hosts, or of all if none is named.
+    pub fn limit(&self, names: &[String], rates: Rates) -> anyhow::Result<()> {
+        rates.check()?;
+        let has_disks = self.plan.options.rates.disk_mb_per_s.is_some();
+        ensure!(
+            has_disks || rates.disk_mb_per_s.is_none(),
+            "these hosts share the machine's disk; give --disk-mb-per-s to `lab up`"
+        );
+        for name in names {
+            let has_disk = self.plan.disk_mb_per_s(self.plan.host(name)?).is_some();
+            ensure!(has_disk || rates.disk_mb_per_s.is_none(), "{name} has no disk of its own");
+        }
+        let all = self.plan.hosts.iter().map(|host| host.name.clone());
+        let names = if names.is_empty() { all.collect() } else { names.to_vec() };
+        if let Some(mbit) = rates.port_mbit {
+            names.iter().try_for_each(|name| self.ask_host(name, &ToHost::LimitSending(mbit)))?;
+        }
+        self.ask(&ToSupervisor::Limit(names, rates))
     }
 
     pub fn links(&self) -> anyhow::Result<Vec<LinkReport>> {

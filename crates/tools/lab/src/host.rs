@@ -21,7 +21,7 @@ use rustix::mount::{MountFlags, mount};
 use rustix::process::{WaitOptions, wait};
 
 use crate::protocol::{self, HostReport, Invocation, Target, ToHost};
-use crate::{Directory, HostKind, exec, files, namespace};
+use crate::{Directory, HostKind, disk, exec, files, namespace, network};
 
 /// To `kill`, every process in this namespace but the caller.
 const EVERYTHING: Pid = Pid::from_raw(-1);
@@ -86,6 +86,9 @@ impl Init {
         rustix::system::sethostname(name.as_bytes())?;
         // MPI libraries find their devices here. Where this is forbidden, only they will miss it.
         let _ = mount("sysfs", "/sys", "sysfs", MountFlags::NOSUID | MountFlags::NODEV, None);
+        if plan.disk_mb_per_s(host).is_some() {
+            disk::mount(&directory.disk_image(name), &directory.state(name))?;
+        }
         files::make_own(directory, &plan, host)?;
         let init = Self {
             directory: directory.clone(),
@@ -112,6 +115,7 @@ impl Init {
             ToHost::Pause(target) => self.pause(target),
             ToHost::Resume => self.resume(),
             ToHost::Start { wipe, environment } => self.start(wipe, environment),
+            ToHost::LimitSending(mbit) => network::limit_sending(mbit),
             ToHost::Report => return protocol::answer(&mut stream, self.report()),
         };
         protocol::answer(&mut stream, result);

@@ -96,6 +96,12 @@ pub fn in_new_network<T: Send>(
     thread::scope(|scope| scope.spawn(enter).join().unwrap_or_else(|why| panic::resume_unwind(why)))
 }
 
+/// Gives the calling thread, and what it starts, a copy of this process's mounts.
+pub fn take_own_mounts() -> anyhow::Result<()> {
+    // SAFETY: the flags do not include the descriptor table.
+    unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.context("cannot make a mount namespace")
+}
+
 /// Keeps this process's mounts to its own namespace, and makes `/proc` show its own processes.
 pub fn mount_own_proc() -> anyhow::Result<()> {
     // Anywhere else, the mounts and signals that follow would strike the whole machine.

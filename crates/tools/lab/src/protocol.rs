@@ -20,7 +20,7 @@ use rustix::process::{Pid, geteuid};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::Adjustment;
+use crate::{Adjustment, Rates};
 
 /// A server answers one request at a time, so it gives a silent caller only this long.
 const REQUEST_TIME_MAX: Duration = Duration::from_secs(20);
@@ -32,6 +32,8 @@ pub enum ToSupervisor {
     Cut(Vec<(usize, usize)>),
     Heal,
     Links,
+    /// Sets the named hosts' disks, and the receiving side of their ports.
+    Limit(Vec<String>, Rates),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,6 +49,8 @@ pub enum ToHost {
         environment: Vec<(OsString, OsString)>,
     },
     Report,
+    /// Sets the sending side of its port, in Mbit/s.
+    LimitSending(f64),
 }
 
 /// What a fault strikes on a host.
