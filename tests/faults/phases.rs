@@ -181,11 +181,12 @@ fn goes_on_without_the_dead(lab: &Lab, witness: Witness) -> usize {
     let has_failure_epoch =
         lab.causeway("--json epochs job").succeeded().stdout.contains("\"failure\"");
     let (ending, testimony) = witness.end();
-    // A leaver that has been dismissed may have died with its files unwritten, and no survivor can know.
+    // A leaver may have died with its files unwritten, and no survivor makes up for that.
+    assert!(!ending.stderr.contains("causeway: departing member"), "it is forgiven: {ending}");
     if ending.stderr.contains("failed: departing member")
         || testimony.died > 0 && !has_failure_epoch
     {
-        assert!([1, 137].contains(&ending.code) && !has_failure_epoch, "{ending}");
+        assert!([1, 137].contains(&ending.code), "{ending}");
         ending.said("failed: departing member");
     } else {
         ending.succeeded();

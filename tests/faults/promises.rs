@@ -126,7 +126,8 @@ fn what_a_killed_rank_may_not_have_received_comes_back_and_what_it_sent_has_its_
 fn kills_a_leaver_before_its_ledger_is_out(rtt_ms: u32) -> bool {
     let lab = cluster::lab();
     lab.control("set --rtt-ms 2");
-    let job = start(&lab, "--elastic=1 --on home:1,east:1 -n 2", "bereaved", "leave");
+    let options = "--elastic --genv CAUSEWAY_ONE_BARRIER=1 --on home:1,east:1 -n 2";
+    let job = start(&lab, options, "bereaved", "leave");
     job.wait_for_lines("ready", 2);
     let node = &lab.seats("job")[1].node;
     lab.control(&format!("set --rtt-ms {rtt_ms}"));
@@ -135,8 +136,14 @@ fn kills_a_leaver_before_its_ledger_is_out(rtt_ms: u32) -> bool {
     let was_killed = lab.signal_named(node, "bereaved", "KILL");
     cluster::speed_up(&lab);
     lab.heal();
-    job.wait().succeeded().said("all are accounted for");
+    let ended = job.wait().said("all are accounted for");
     let is_lost = job.lines_with("the ledger came").is_empty();
+    // A leaver that was killed may not have written its files out. A kill that came after its exit hit nothing.
+    if is_lost || was_killed && ended.code != 0 {
+        ended.exited(137).said("failed: departing member");
+    } else {
+        ended.succeeded();
+    }
     assert!(was_killed || !is_lost, "the leaver died by itself");
     is_lost
 }

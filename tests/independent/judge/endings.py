@@ -65,7 +65,7 @@ def the_exit_status_is_true(facts: Facts) -> Iterator[str]:
     last_nodes = {seat["node"] for seats in facts.seats[-1:] for seat in seats}
     if is_named and (not is_elastic or last_nodes <= struck):
         allowed |= {1, 137}
-    # No survivor learns of the death of a leaver or child that had been dismissed, so that fails the job.
+    # No survivor makes up for a leaver, or for a child that had been dismissed, so its death fails the job.
     named = {word.strip("()") for line in facts.record.stderr if " failed: " in line for word in line.split()}
     has_lost_dismissed = is_named and any(facts.departure(it) != "failure" for it in named & set(facts.departures))
     if has_lost_dismissed:
@@ -86,18 +86,16 @@ def the_exit_status_is_true(facts: Facts) -> Iterator[str]:
 
 
 def a_killed_leaver_is_no_success(facts: Facts) -> Iterator[str]:
-    """Its leave is not done. Its job succeeds only if an epoch has told the survivors, and `run` the user."""
+    """Its leave is not done, and its job does not succeed."""
     done = {
         resize["answer"]["epoch"] for resize in facts.resizes if resize["status"] == DONE and "leave" in resize["words"]
     }
-    forgiven = {word for line in facts.record.stderr if "goes on without" in line for word in line.split()}
     for client in facts.leavers - {entry.client for entry in facts.of["exit"]}:
         member = facts.members[client]
         number = facts.departures[member]
         if number in done:
             yield f"the leave of {member} was called done, but {facts.logs[client][-1]}"
-        is_told = member in forgiven and any(epoch["change"] == "failure" for epoch in facts.epochs[number:])
-        if facts.account["status"] == 0 and not is_told:
+        if facts.account["status"] == 0:
             yield f"run exited with 0, but the leaver {member} was killed: {facts.logs[client][-1]}"
 
 
