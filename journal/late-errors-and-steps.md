@@ -13,9 +13,23 @@ Any call that communicated used to. mpi4py raises after `MPI_Mprobe` and drops t
 | **Blocking sends and barriers, on the message's communicator or the world** | Chosen. They have no results. The world counts because a barrier fails on any other communicator that held the leaver |
 
 mpi4py's `pkl5` sends one object in several calls, so a call from mpi4py's own Python modules returns none.
-The cost: a program that makes no blocking send hears of a return at its next barrier, and of class 113 only at `MPI_Finalize`.
 
-That wait lost the error if its rank died meanwhile. Handing it to witnesses would need messages to add and to withdraw each one, so an error that no handler takes is printed as it arrives.
+That left a program with no blocking send to hear of class 113 only at `MPI_Finalize`. A tester lost 20 of 20 tasks so, with status 0.
+
+| More bearers | Verdict |
+|---|---|
+| Any call that completes a send, with `MPI_ERR_IN_STATUS` for lists | mpi4py drops the objects that a mixed `waitall` received, and Fortran an index or a flag. With `MPI_STATUSES_IGNORE` the class is lost |
+| **`MPI_Wait` and `MPI_Waitall` whose active requests are all sends** | Chosen. They have no result. The class itself is their code. That was wrong for mpi4py, whose `sendrecv` ends with such a wait and lost its object in a test, so its waits bear none |
+| Only those | A ring of `MPI_Sendrecv`, a mixed `MPI_Waitall` and a master that has dealt its last task are still never told |
+| Every barrier | Survivors rely on the one that recovers to succeed |
+| **A barrier, if the error waited at the one before and no send has taken any since** | Chosen. A program that sends in each step never sees one there |
+
+A rank that ends with such errors unclaimed exits with 1. An abort was rejected, since it would cost the others what they write after `MPI_Finalize`. So a wrapper that drops its program's status, or `_exit`, hides this failure as it does any other after that call.
+The cost showed in the tests: up to 63 of these errors are for messages that did arrive, so a survivor that ends soon after a death must claim them. mpi4py's `allreduce` of objects sends messages of its own, whose errors now reach the program's `Barrier`.
+
+A leaver that was killed between the commit and its dismissal was forgiven, since a failure epoch followed. But it is in no world by then, and its buffers are gone, so now it fails the job as a dismissed one does.
+
+The wait for a bearer lost the error if its rank died meanwhile. Handing it to witnesses would need messages to add and to withdraw each one, so an error that no handler takes is printed as it arrives.
 The cost: a line on standard error even for a program that then reads the code. A rank that has a handler, or collects its messages, prints [one line for each leaver](bugs/a-returned-message-vanishes-when-its-sender-dies-before-its-handler-runs.md).
 
 ## Which barrier drops the dead
@@ -41,10 +55,42 @@ Three guesses in the first version were wrong: that a program which never asks t
 | Count no barrier's error | A loop with no messages would never get its new world |
 | **Fail the barrier, drop them at the next, and fail the next collective call too** | Chosen. The last is left out if each survivor has had another error |
 
-One case is left, by reading. A first step that asks for its size *before* any barrier, and then runs an inner loop of them, has the very trace of a main loop. A death or leave there changes the world in mid-step.
-Only the manual's rule that a step begins with its barrier excludes it.
+## No guess at where a step begins
 
-Counting a duplicate's size as the world's was rejected: a library's set-up after a set-up barrier would then refuse every leave.
+The rules above, and four refusals of sites that looked doubtful, still left two wrong sums with status 0: [a joiner in mid-step](bugs/joiner-of-a-table-driven-program-is-admitted-in-mid-step.md) and [a leave in a first inner loop](bugs/a-leave-cuts-short-the-first-step-of-a-loop-that-ends-with-its-barrier.md).
+Each program has the very trace of a right one. So the user now says where a step begins, and the guesses are deleted: the stacks of `MPI_Comm_size` and `MPI_Bcast`, the list of interpreters, and the reading of call instructions.
+
+| With no word from the user | Verdict |
+|---|---|
+| Refuse the job | A program that calls `causeway_pending`, or only outlives deaths, needs no count |
+| Refuse joins and leaves, and go on guessing for the dead | The same guess, and the same short sum |
+| **Refuse joins and leaves, and treat each barrier as one that may lie inside a step** | Chosen. `run` says so as it starts, since a first barrier may be hours away |
+
+Making `--elastic=1` count showed a hole in all counts. If the count never ended at the first barrier's call, as after a set-up barrier, the dead were kept for good, and a loop with no messages got no error. Such a barrier is now one in doubt.
+
+## A death that nobody hears of
+
+A loop with no messages wrote 118 of 120 files and gave 0: the barrier dropped a killed rank, and no call failed.
+
+| The barrier fails | Verdict |
+|---|---|
+| On each survivor with the fatal handler | Ends a job whose master has handled the death, and whose workers have set no handler |
+| Under any handler, if no survivor has had an error | The safest. But programs with a handler were promised a barrier that succeeds. So one that sets a handler only to print and abort can still miss a share |
+| **If no survivor has had an error, and one has the fatal handler or is in Python** | Chosen. It takes a fifth word in the ballot. mpi4py sets `MPI_ERRORS_RETURN` unasked |
+
+No barrier follows a death in the last step. A vote in `MPI_Finalize` would wait for ranks that have given up, so there the first survivor judges alone.
+
+## A leaver's open files
+
+A C leaver's netCDF file had 0 of its 10 records, after three such losses in Python. Each library that the clean-up learnt had brought a new bug.
+
+| Refuse the leave | Verdict |
+|---|---|
+| If an open file has been written | Buffered bytes leave no trace in the file's size, offset or time |
+| **If a named regular file is open for writing, or a pool has tasks** | Chosen. It also catches an input that Fortran has opened with no `action='read'` |
+| At once | The file may be closed in the next step. So the leaver only withholds its vote, until the deadline |
+
+To name the option early, the last rank looks at its files at the heads of steps 1, 2, 4 and so on. If all did, 2,000 would print the line.
 
 ## Waiting for a survivor that has given up
 

@@ -180,3 +180,17 @@ A tester (a model) that wrote none of these read each against its commit. It bui
 
 Neither time was a promise, so both old tests could fail a correct system. But a replacement must be as strict, and the last test had caught a real slowness. So both limits are back:
 `holds_through_moves` is as it was, and the relays' test keeps its new check of the forecast and again passes `--deadline 15`. Both can still fail on a starved machine.
+
+## Elastic jobs that no longer succeed
+
+These contradicted [changes of behaviour](late-errors-and-steps.md). Their author (a model) replaced them.
+
+| Test | Old claim | New claim |
+|---|---|---|
+| `a-late-error-costs-a-call-its-result` | A wait for a send returns no late error, and the job gives 0 with some unclaimed | In C and Fortran it may, and the job gives 1. Results and counts are checked as before |
+| `survivors.c`, `deaths.c`, `stranded.c`, `a-death-hangs-a-long-send-to-a-survivor` | A barrier returns success | Or class 113 |
+| That script, `a-death-hangs-waitany-for-a-survivors-halo`, `sendrecv-with-a-leaver-hides-that-its-message-was-returned` | The job gives 0 with errors unclaimed | The program claims them, and gives 0 |
+| `a-rebooted-cloud-node-refuses-the-jobs-next-ranks`, `node-shutdown-ends-a-job-whose-handler-aborts-or-sets-a-flag` | A program with the default handler outlives a rank | It sets `MPI_ERRORS_RETURN`, and does |
+| `what_a_leaver_that_is_killed_after_the_commit_never_received_comes_back`, `phases::leave::`, `a_killed_leaver_is_no_success` | A leaver's death is forgiven if an epoch tells of it | It never is |
+| Five refusals in `sites::`, and that module's unit tests | Plain `--elastic` refuses a site that looks doubtful | It refuses all. A count refuses a set-up barrier and an unproven copy |
+| The scripts of a leaver's clean-up and shared files, the witness, the independent check | A rank leaves with files open | It does with `--leave-unclosed` |

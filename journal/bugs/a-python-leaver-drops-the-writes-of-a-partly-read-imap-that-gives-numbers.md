@@ -1,6 +1,6 @@
 # A Python leaver drops the writes of a partly read `imap` that gives numbers
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/clients/a-python-leaver-drops-the-writes-of-a-partly-read-imap-that-gives-numbers`
 - Rank: 2 (model-labelled)
 - Group: leavers
@@ -8,8 +8,9 @@
 - Promise: A leave that is done has left no unwritten file, and a leaver that gives tasks up exits with 1.
 - Shows: Each task writes a file and gives its number, and the program has read the first. The leaver writes 5 or 6 of 20 files. It says that it has dropped the rest, but the job gives 0.
 - Cause: By its results, this `imap` looks like [one that reads ahead](a-python-leaver-that-reads-ahead-with-imap-fails-the-job.md).
+- Fix: A leave is [refused while a pool has tasks](../late-errors-and-steps.md#a-leavers-open-files), unless the job has `--leave-unclosed`.
 
-## Why it is open
+## Why it stayed open
 
 These ways were weighed, and none was built.
 

@@ -1,6 +1,6 @@
 # A Python leaver silently drops the writes of a partly read `imap`
 
-- Status: open
+- Status: fixed
 - Test: `tests/bugs/clients/a-python-leaver-silently-drops-the-writes-of-a-partly-read-imap`
 - Rank: 2 (model-labelled)
 - Group: leavers
@@ -9,6 +9,7 @@
 - Shows: The tasks of an `imap` write 20 files, and the program has read the first result. The leaver writes 1 file and says nothing, and the job gives 0. docs/elastic.md does say that the rest is dropped.
 - Cause: `is_read_ahead` in crates/library/mpi-abi/src/leaving/clean_up.py takes each `imap` that has been read from for one that loads inputs (read).
 - Repeats: 2 of 2 at f3a74ff7; the control is right.
+- Fix: A leave is [refused while a pool has tasks](../late-errors-and-steps.md#a-leavers-open-files), unless the job has `--leave-unclosed`.
 
 ## A fix that was undone
 

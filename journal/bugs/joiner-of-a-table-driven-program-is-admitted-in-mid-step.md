@@ -1,6 +1,6 @@
 # A joiner is admitted in mid-step if one call stands for both of a step's barriers, and stays out of step for good
 
-- Status: fixed, by contract
+- Status: fixed
 - Test: `tests/bugs/messages/joiner-of-a-table-driven-program-is-admitted-in-mid-step`
 - Rank: 2 (model-labelled)
 - Kind: wrong answer
@@ -8,6 +8,7 @@
 - Promise: E8 (docs/elastic.md excuses it)
 - Shows: expected 600 cells in each step, or the join refused. Got "summed 400 of 600" in every later step, and status 0. The same steps with two calls written out are right.
 - Repeats: 4 of 4 runs; the control is right in 3 of 3.
+- Fix: Joins and leaves are refused until the user has [said where a step begins](../late-errors-and-steps.md#no-guess-at-where-a-step-begins).
 - The tester's cause: crates/library/mpi/src/elastic/sites.rs, `admits`, sees one site that is always heeded (read).
 - The tester's idea for a fix: also compare the sites of the MPI calls that follow each visit, and refuse a site whose visits differ; or admit only programs that say where their step begins.
 - Found by: the known tester (a model)
@@ -53,7 +54,7 @@ A reviewer (a model) who had not written the code agrees. MPI has no notion of a
 
 ## How it ended
 
-The user gives the missing number: with `--elastic=N` a step begins at the first world barrier and at every Nth after it. Plain `--elastic` says that N is 1, so this program with plain `--elastic` still goes wrong.
+The user gives the missing number: with `--elastic=N` a step begins at the first world barrier and at every Nth after it. Plain `--elastic` at first said that N is 1, so this program still went wrong with it.
 Only a mandatory N would do more, and that breaks every released command line.
 
 | Counting | Verdict |
@@ -62,4 +63,4 @@ Only a mandatory N would do more, and that breaks every released command line.
 | All world barriers, alone | A set-up barrier shifts the count, and ranks would leave in mid-step |
 | All world barriers, and the one that the count picks must be the first one's call or its peeled copy | Chosen. A set-up barrier or a wrong N is mostly refused, with the reason |
 
-The script now passes `--elastic=2`, and demands that three joins and two leaves are done, where it had let joins be refused.
+The script was then given `--elastic=2`, and so passed with the bug still there. N has since become mandatory. The script runs both ways: with no count each resize must be refused, and with it each must be done.

@@ -192,7 +192,8 @@ class Job:
         self.follower = Follower(self.logs, folder / "abandoned")
 
         line = ["run", "--name", self.name, "--label", "--files", str(self.logs), "--sends", plan.sends]
-        line += ["--elastic=1"] * plan.is_elastic + ["--send-timeout", str(SEND_TIMEOUT_SECONDS)] * plan.has_send_timeout
+        line += ["--elastic=1", "--leave-unclosed"] * plan.is_elastic
+        line += ["--send-timeout", str(SEND_TIMEOUT_SECONDS)] * plan.has_send_timeout
         line += ["--snapshots", plan.snapshots] * lab.has_snapshots
         line += ["--feed", str(self.logs)] if self.lab.has_feeds else []  # Files there begin the scenes.
         line += ["--scratch", str(scratch), "--genv", f"SCRATCH={scratch}"]

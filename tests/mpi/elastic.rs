@@ -5,7 +5,11 @@ use causeway_harness::{Finished, Lab, Process, eventually, example};
 use crate::{program, three_domains};
 
 pub fn start(lab: &Lab, command: impl std::fmt::Display) -> Process {
-    lab.run(&format!("--name j --elastic=1 --history h --on home:2,east:1,west:1 -n 4 {command}"))
+    start_with(lab, "--elastic=1", command)
+}
+
+pub fn start_with(lab: &Lab, options: &str, command: impl std::fmt::Display) -> Process {
+    lab.run(&format!("--name j {options} --history h --on home:2,east:1,west:1 -n 4 {command}"))
 }
 
 pub fn stop(lab: &Lab, job: Process) -> Finished {

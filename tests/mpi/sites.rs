@@ -2,11 +2,13 @@
 
 use causeway_harness::{Lab, Program, compile_with, repository};
 
-use crate::elastic::{start, stop};
+use crate::elastic::{start, start_with, stop};
 use crate::{program, three_domains};
 
-fn grows_and_shrinks(lab: &Lab, command: impl std::fmt::Display) {
-    let job = start(lab, command);
+const UNSAID: &str = "with plain --elastic, ranks join and leave only";
+
+fn grows_and_shrinks(lab: &Lab, barriers: u32, command: impl std::fmt::Display) {
+    let job = start_with(lab, &format!("--elastic={barriers}"), command);
     job.wait_for("ranks 4");
     for ranks in 5..9 {
         lab.resize("join j east:1").done();
@@ -19,9 +21,9 @@ fn grows_and_shrinks(lab: &Lab, command: impl std::fmt::Display) {
     stop(lab, job);
 }
 
-fn cannot_grow(command: impl std::fmt::Display, explanation: &str) {
+fn cannot_grow(options: &str, command: impl std::fmt::Display, explanation: &str) {
     let lab = three_domains();
-    let job = start(&lab, command);
+    let job = start_with(&lab, options, command);
     job.wait_for("ranks 4");
     lab.resize("join j east:1 --deadline 5").refused();
     assert!(!stop(&lab, job).said(explanation).stdout.contains("ranks 5"));
@@ -33,7 +35,7 @@ fn profiler() -> Program {
 
 #[test]
 fn the_world_changes_only_at_the_joiners_call_site_in_fortran() {
-    grows_and_shrinks(&three_domains(), program("sites.f90"));
+    grows_and_shrinks(&three_domains(), 9, program("sites.f90"));
 }
 
 #[test]
@@ -52,14 +54,14 @@ fn the_world_changes_only_at_the_joiners_call_site_in_python() {
         let (prefix, interpreter) = (ask("prefix"), ask("executable"));
         let files =
             if prefix.starts_with("/usr") { String::new() } else { format!("--files {prefix}") };
-        grows_and_shrinks(&lab, format!("{files} {interpreter} sites.py"));
+        grows_and_shrinks(&lab, 9, format!("{files} {interpreter} sites.py"));
     }
 }
 
 #[test]
 fn a_wrapper_in_another_file_does_not_make_all_barriers_one_site() {
     let wrapped = compile_with("tests/mpi/programs/sites.f90", &[profiler().to_str().unwrap()]);
-    grows_and_shrinks(&three_domains(), wrapped);
+    grows_and_shrinks(&three_domains(), 9, wrapped);
 }
 
 #[test]
@@ -70,8 +72,8 @@ fn an_interpreter_that_hides_its_barriers_takes_joiners_only_on_the_users_word()
     std::fs::copy(&library.0, folder.join("libR.so")).unwrap();
     let flags = [library.to_str().unwrap(), &format!("-Wl,-rpath,{}", folder.display())];
     let hidden = compile_with("tests/mpi/programs/sites.f90", &flags);
-    cannot_grow(&hidden, "an interpreter hides which");
-    grows_and_shrinks(&three_domains(), format!("env CAUSEWAY_ONE_BARRIER=1 {hidden}"));
+    cannot_grow("--elastic", &hidden, UNSAID);
+    grows_and_shrinks(&three_domains(), 1, format!("env CAUSEWAY_ONE_BARRIER=1 {hidden}"));
 }
 
 #[test]
@@ -89,41 +91,49 @@ fn a_peeled_copy_of_the_loops_barrier_admits_joiners_even_after_a_move() {
 
 #[test]
 fn a_set_up_barrier_admits_nobody_however_like_the_loops_it_is() {
-    cannot_grow(format!("{} set-up", program("first_barrier.c")), "has not come round again");
+    let command = format!("{} set-up", program("first_barrier.c"));
+    cannot_grow("--elastic=1", &command, "none may come before the loop");
+    cannot_grow("--elastic --genv CAUSEWAY_ONE_BARRIER=1", &command, "has not come round again");
 }
 
 #[test]
 fn a_copy_that_no_debugging_information_vouches_for_admits_nobody() {
     let bare = compile_with("tests/mpi/programs/first_barrier.c", &["-g0"]);
-    cannot_grow(format!("{bare} peeled"), "-g lets Causeway see that");
+    cannot_grow("--elastic=1", format!("{bare} peeled"), "an optimised program needs -g");
 }
 
 #[test]
 fn a_set_up_barrier_in_the_same_macro_as_the_loop_admits_nobody() {
-    cannot_grow(format!("{} macro", program("macros.c")), "another one in the same macro");
+    cannot_grow("--elastic", format!("{} macro", program("macros.c")), UNSAID);
 }
 
 #[test]
 fn a_peeled_barrier_admits_joiners_from_inside_a_macro_or_an_inlined_step() {
     for manner in ["checked", "inlined"] {
-        grows_and_shrinks(&three_domains(), format!("{} {manner}", program("macros.c")));
+        grows_and_shrinks(&three_domains(), 1, format!("{} {manner}", program("macros.c")));
     }
 }
 
 #[test]
 fn an_interpreter_of_no_known_name_takes_joiners_only_on_the_users_word() {
     let interpreter = program("interpreter.c");
-    cannot_grow(format!("{interpreter} table bawbaw"), "an interpreter hides which");
+    cannot_grow("--elastic", format!("{interpreter} table bawbaw"), UNSAID);
     let vouched = format!("env CAUSEWAY_ONE_BARRIER=1 {interpreter} table baw");
-    grows_and_shrinks(&three_domains(), vouched);
+    grows_and_shrinks(&three_domains(), 1, vouched);
 }
 
 #[test]
-fn a_barrier_that_is_not_always_followed_by_the_size_changes_nothing() {
+fn plain_elastic_says_at_once_that_it_needs_a_count_and_changes_nothing() {
     let lab = three_domains();
-    let job = start(&lab, format!("{} switch bawbw", program("interpreter.c")));
-    job.wait_for("ranks 4");
-    lab.resize("join j east:1 --deadline 3").refused();
-    lab.resize("leave j 3 --deadline 3").refused();
-    stop(&lab, job).said("after only some of its passes");
+    let interpreter = program("interpreter.c");
+    for script in ["baw", "bawbw"] {
+        let job = lab.run(&format!("--name {script} --elastic -n 4 {interpreter} switch {script}"));
+        job.wait_for("ranks 4");
+        job.wait_for(UNSAID);
+        lab.resize(&format!("join {script} east:1 --deadline 3")).refused();
+        lab.resize(&format!("leave {script} 3 --deadline 3")).refused();
+        lab.write("stop", "");
+        job.wait().succeeded();
+        std::fs::remove_file(lab.path("stop")).unwrap();
+    }
 }

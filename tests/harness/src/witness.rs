@@ -68,8 +68,10 @@ impl<'a> Witness<'a> {
     pub fn launch(lab: &'a Lab, name: &str, options: &str, megabytes: u32) -> Self {
         let program = compile("tests/harness/programs/witness.c");
         fs::create_dir(lab.path(name)).unwrap();
+        // Its exit handler completes its record.
+        let unclosed = if options.contains("--elastic") { "--leave-unclosed" } else { "" };
         let job = lab.run(&format!(
-            "--name {name} --history {name}-history --feed {name}/stop {options} {program} {name} {RATE} {megabytes}"
+            "--name {name} --history {name}-history --feed {name}/stop {unclosed} {options} {program} {name} {RATE} {megabytes}"
         ));
         Self { lab, name: name.to_owned(), job }
     }

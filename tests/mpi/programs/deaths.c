@@ -13,7 +13,7 @@ int main(int count, char **words) {
         /* The alarm's default action ends the process. */
         if (doomed && step == 10 + 12 * (first * 2 / 3))
             setitimer(ITIMER_REAL, &(struct itimerval){.it_value.tv_usec = 1 + rand() % 8000}, NULL);
-        CHECK(MPI_Barrier(WORLD) == MPI_SUCCESS);
+        CHECK(own_code(MPI_Barrier(WORLD)) == MPI_SUCCESS);
         size = size_of(WORLD);
         int rank = rank_in(WORLD), mine[2] = {step, size}, theirs[2];
         int code = MPI_Sendrecv(mine, 2, MPI_INT, (rank + 1) % size, step, theirs, 2, MPI_INT, (rank + size - 1) % size, step,

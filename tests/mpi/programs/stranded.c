@@ -48,7 +48,7 @@ int main(int count, char **words) {
             if (rank == 0) CHECK(own_code(MPI_Ssend(out, BYTES, MPI_BYTE, 2, way, old)) == MPI_SUCCESS);
             if (rank == 2) MPI_Irecv(in[at], BYTES, MPI_BYTE, 0, way, old, &expected[at]);
         }
-        CHECK(MPI_Barrier(WORLD) == MPI_SUCCESS && MPI_Waitall(2, expected, statuses) == MPI_SUCCESS);
+        CHECK(own_code(MPI_Barrier(WORLD)) == MPI_SUCCESS && MPI_Waitall(2, expected, statuses) == MPI_SUCCESS);
         if (way <= EXCHANGE) CHECK(MPI_Iprobe(0, way, old, &found, statuses) == MPI_SUCCESS && !found);
     }
     if (rank == 0) puts("stranded: ok");

@@ -23,7 +23,7 @@ int main(int count, char **words) {
     if (exists("eager")) sum_over(WORLD, 1);
     MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
     while (!done) {
-        CHECK(MPI_Barrier(WORLD) == MPI_SUCCESS);
+        CHECK(own_code(MPI_Barrier(WORLD)) == MPI_SUCCESS);
         int rank = rank_in(WORLD), size = size_of(WORLD), totals[2] = {1, exists("stop")};
         int ring = MPI_Sendrecv(&rank, 1, MPI_INT, (rank + 1) % size, 0, &got, 1, MPI_INT, (rank + size - 1) % size, 0, WORLD,
                                 MPI_STATUS_IGNORE);

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::io::Write;
+use std::os::fd::RawFd;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, PoisonError};
@@ -32,6 +33,12 @@ pub fn start(directory: &Path, member: MemberId, sends: SendMode) -> io::Result<
         Some(Writer { member, recorder, groups: FxHashSet::default() });
     RECORDING.store(true, Ordering::Relaxed);
     Ok(())
+}
+
+/// The history's file, which is open and is not the program's.
+pub fn descriptor() -> Option<RawFd> {
+    let writer = WRITER.lock().unwrap_or_else(PoisonError::into_inner);
+    writer.as_ref().map(|writer| writer.recorder.descriptor())
 }
 
 #[inline]

@@ -2,6 +2,7 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Write};
+use std::os::fd::{AsRawFd, RawFd};
 use std::path::{Path, PathBuf};
 
 use crate::record::{EXTENSION, HEADER, unix_ns};
@@ -47,6 +48,10 @@ impl Recorder {
     pub fn record_now(&mut self, event: Event) -> io::Result<()> {
         self.record(event)?;
         self.flush()
+    }
+
+    pub(crate) fn descriptor(&self) -> RawFd {
+        self.file.as_raw_fd()
     }
 
     pub fn flush(&mut self) -> io::Result<()> {

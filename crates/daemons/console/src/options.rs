@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use causeway_mover::Cpu;
 use causeway_placement::{RANKS_MAX, Share};
-use causeway_wire::environment::STEP_BARRIERS_VARIABLE;
+use causeway_wire::environment::{
+    LEAVE_UNCLOSED_VARIABLE, ONE_BARRIER_VARIABLE, STEP_BARRIERS_VARIABLE,
+};
 use causeway_wire::interface::INTERFACE_VARIABLE;
 use causeway_wire::{Allowances, SendMode, SnapshotPolicy};
 use clap::Parser;
@@ -28,9 +30,12 @@ pub struct Options {
     /// Cut each node's ranks into hosts of K, which behave as separate machines [default: a host is a node]
     #[arg(long, value_name = "K")]
     pub ranks_per_host: Option<NonZeroU32>,
-    /// Let ranks join and leave where a step begins: at every Nth barrier on MPI_COMM_WORLD [default N: 1]
-    #[arg(long, value_name = "N", num_args = 0..=1, require_equals = true, default_missing_value = "1", value_parser = clap::value_parser!(u32).range(1..))]
-    pub elastic: Option<u32>,
+    /// Let ranks join and leave where a step begins: at every Nth barrier on MPI_COMM_WORLD, or with no N at causeway_pending
+    #[arg(long, value_name = "N", num_args = 0..=1, require_equals = true, value_parser = clap::value_parser!(u32).range(1..))]
+    pub elastic: Option<Option<u32>>,
+    /// Let a rank leave at a barrier while it has a file open for writing, or tasks in a Python pool
+    #[arg(long, requires = "elastic")]
+    pub leave_unclosed: bool,
     /// Record what every rank sends and receives, for `causeway check`
     #[arg(long, value_name = "DIR")]
     pub history: Option<PathBuf>,
@@ -160,13 +165,22 @@ impl Options {
             self.cores_per_rank.map(|cores| (causeway_cores::CORES_VARIABLE, cores.to_string()));
         let binding =
             self.bind_to.map(|level| (causeway_cores::BINDING_VARIABLE, level.to_string()));
-        let barriers = self.elastic.map(|barriers| (STEP_BARRIERS_VARIABLE, barriers.to_string()));
+        let barriers =
+            self.elastic.flatten().map(|barriers| (STEP_BARRIERS_VARIABLE, barriers.to_string()));
         cores
             .into_iter()
             .chain(binding)
             .chain(barriers)
+            .chain(self.leave_unclosed.then(|| (LEAVE_UNCLOSED_VARIABLE, "1".into())))
             .chain(self.interface.clone().map(|name| (INTERFACE_VARIABLE, name)))
             .map(|(name, value)| (name.into(), value.into()))
+    }
+
+    /// Whether the job is elastic, and the user has not said where its steps begin.
+    pub fn has_unsaid_steps(&self) -> bool {
+        let mut variables = std::env::vars_os().chain(self.genv.iter().cloned());
+        self.elastic == Some(None)
+            && !variables.any(|it| it.0 == ONE_BARRIER_VARIABLE && it.1 == "1")
     }
 
     /// The programs, split at each colon.

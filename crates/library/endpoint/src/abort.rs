@@ -123,10 +123,12 @@ unsafe extern "C" {
     fn on_exit(handler: extern "C" fn(i32, usize), argument: usize) -> i32;
 }
 
-/// For a destructor. Gives the exit in progress the status 1, once the other libraries' destructors have run.
+/// For a destructor. Gives the exit in progress the status 1 in place of 0, once the other libraries' destructors have run.
 pub fn fail_this_exit() {
-    extern "C" fn fail(_: i32, _: usize) {
-        exit(1);
+    extern "C" fn fail(status: i32, _: usize) {
+        if status as u8 == 0 {
+            exit(1);
+        }
     }
     // SAFETY: the library is never unloaded.
     unsafe { on_exit(fail, 0) };

@@ -7,10 +7,9 @@ use std::sync::Arc;
 use causeway_mpi::collective::{self, Call, Reach, Root};
 use causeway_mpi::op::Reducer;
 use causeway_mpi::topology::Topology;
-use causeway_mpi::{Buffer, Communicator, Datatype, Result, elastic, info, request};
+use causeway_mpi::{Buffer, Communicator, Datatype, Result, info, request};
 
 use crate::argument::{Address, Comm, In, Out, Type, length};
-use crate::call_site;
 use crate::datatype::wide;
 
 macro_rules! collectives {
@@ -326,7 +325,6 @@ calls! {
 
 collectives! {
     MPI_Bcast MPI_Ibcast MPI_Bcast_init(data: Address, count: Count, datatype: Type, root: Rank) |communicator| {
-        elastic::note_call(call_site::current);
         let root = Root::new(communicator, root)?;
         let data = if root == Root::Beside { Buffer::default() } else { data.buffer(count, datatype)? };
         Call::Broadcast { root, data }

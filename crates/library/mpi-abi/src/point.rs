@@ -14,7 +14,7 @@ macro_rules! sends {
         fn $blocking[c](buffer: Address, count: Count, datatype: Type, rank: Rank, tag: Tag, comm: Comm) on comm {
             let (to, buffer) = (Peer::destination(comm.get()?, rank, tag)?, buffer.buffer(count, datatype)?);
             point::send(to, buffer, $mode)?;
-            carry_late_error(Bearer::BlockingSend, comm.0)
+            carry_late_error(Bearer::Send, comm.0)
         }
 
         fn $immediate[c](

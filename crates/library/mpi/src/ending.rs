@@ -6,7 +6,7 @@
 
 use std::cell::Cell;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::time::Duration;
 
 use causeway_endpoint::abort;
@@ -19,6 +19,8 @@ static IS_LEAVER: AtomicBool = AtomicBool::new(false);
 /// The program's exit handlers have all run.
 static IS_EXITING: AtomicBool = AtomicBool::new(false);
 static IS_ABORTING: AtomicBool = AtomicBool::new(false);
+/// The process that must not exit with 0. Its children may.
+static FAILING: AtomicU32 = AtomicU32::new(0);
 /// Runs what is left of a leaver's exit.
 static GO_ON_EXITING: OnceLock<fn() -> !> = OnceLock::new();
 
@@ -33,6 +35,7 @@ thread_local! {
 /// The world has gone on without this rank. It hands back what its program never received, and its call
 /// must not return to the program.
 pub(crate) fn leave(library: &mut Library) {
+    returned::fail_if_unclaimed();
     IS_LEAVER.store(true, SeqCst);
     LEAVES.set(true);
     MUST_EXIT.set(true);
@@ -73,6 +76,18 @@ pub(crate) fn begin_exiting() {
     IS_EXITING.store(true, SeqCst);
 }
 
+/// Keeps the job from succeeding. An abort would cost the other ranks what they write after `MPI_Finalize`.
+pub(crate) fn fail_at_exit(cause: &str) {
+    if FAILING.swap(std::process::id(), SeqCst) == 0 {
+        let member = runtime::member().unwrap_or_default();
+        report(&format!("member {member} fails the job, because {cause}"));
+    }
+}
+
+pub fn must_fail() -> bool {
+    FAILING.load(SeqCst) == std::process::id()
+}
+
 /// Returns once all that this process sent is confirmed or returned, and nobody needs it.
 pub(crate) fn finish() -> Result<()> {
     let mut library = runtime::lock()?;
@@ -82,6 +97,11 @@ pub(crate) fn finish() -> Result<()> {
         engine.requests.table.iter_mut().for_each(|(_, request)| request.note_seen());
         engine.endpoint.finalize();
         await_dismissal(&mut library);
+        if let Some(dead) = library.parts().0.unnoticed_death() {
+            fail_at_exit(&format!(
+                "no call has reported the death of {dead}, whose work may be missing"
+            ));
+        }
     }
     let mut engine = library.engine();
     if engine.endpoint.settings().elastic {
@@ -89,6 +109,9 @@ pub(crate) fn finish() -> Result<()> {
     }
     for error in engine.requests.uncollected_failures() {
         returned::report_unheard(engine.endpoint.member(), error);
+        if !is_leaver() {
+            fail_at_exit("its program never completed a send that had failed");
+        }
     }
     runtime::disown();
     history::finished();

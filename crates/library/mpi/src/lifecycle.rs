@@ -120,6 +120,7 @@ pub fn at_exit() {
 }
 
 /// `exec` runs no exit handler. A process that has used only sessions, and has closed them, rests first.
+/// One that must fail cannot leave its status to another program.
 pub fn before_exec() {
     let has_only_sessions = USED_SESSIONS.load(SeqCst) && !is_initialised();
     if has_only_sessions
@@ -128,6 +129,9 @@ pub fn before_exec() {
         && rest().is_ok()
     {
         returned::report_unclaimed();
+    }
+    if ending::must_fail() {
+        causeway_endpoint::abort::exit(1);
     }
 }
 

@@ -3,7 +3,7 @@
 //!
 //! Such an error never costs another call its result, and is never left unsaid. A handler gets it at the end
 //! of the next call. Under `MPI_ERRORS_RETURN` it waits for a call that can [`carry`] it. That may never come,
-//! and the rank may die meanwhile, so it is printed at once too.
+//! and the rank may die meanwhile, so it is printed at once too. A rank that ends with one unclaimed fails the job.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -50,6 +50,14 @@ struct Late {
     /// Present once the program has asked to collect messages.
     messages: Option<VecDeque<Message>>,
     named_leavers: BTreeSet<MemberId>,
+    /// A barrier has left errors waiting, and no send has taken one since.
+    is_overdue: bool,
+}
+
+impl Late {
+    fn first_unclaimed(&self) -> Option<&Error> {
+        self.errors.iter().map(|held| &held.error).find(|error| is_of_a_message(error))
+    }
 }
 
 static LATE: Mutex<Late> = Mutex::new(Late {
@@ -57,6 +65,7 @@ static LATE: Mutex<Late> = Mutex::new(Late {
     finalised: None,
     messages: None,
     named_leavers: BTreeSet::new(),
+    is_overdue: false,
 });
 
 /// How often a leaver's witnesses will print each line if its receiver dies.
@@ -255,21 +264,14 @@ fn late_code(error: &Error, call: &str) -> i32 {
 /// The calls whose code may be an earlier message's. They have no results, which bindings would drop.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Bearer {
-    BlockingSend,
+    /// A blocking send, or a wait for sends alone.
+    Send,
     Barrier,
-    Finalize,
 }
 
-impl Bearer {
-    /// Any other class would blame the call itself.
-    fn bears(self, error: &Error) -> bool {
-        match error.class() {
-            Class::ReturnedEarlier => true,
-            // Survivors of a death rely on the barrier to succeed.
-            Class::UnknownEarlier => self != Self::Barrier,
-            _ => false,
-        }
-    }
+/// Whether its class says that it is an earlier message's. Any other would blame the call that returned it.
+fn is_of_a_message(error: &Error) -> bool {
+    matches!(error.class(), Class::ReturnedEarlier | Class::UnknownEarlier)
 }
 
 #[inline]
@@ -286,27 +288,42 @@ pub fn carry(bearer: Bearer, handle: i32) -> Result<()> {
         return Ok(());
     }
     let is_own = |error: &Error| matches!(error.scope(), Some(Scope::Of(it)) if Arc::ptr_eq(it, &communicator.properties));
+    let late = &mut *locked(&LATE);
+    // Survivors of a death rely on their next barrier to succeed, so barriers report it only to a program that no send does.
+    let bears_unknown = bearer == Bearer::Send || late.is_overdue;
     let is_due = |Held { error, .. }: &Held| {
-        bearer.bears(error)
+        is_of_a_message(error)
+            && (bears_unknown || error.class() != Class::UnknownEarlier)
             && (handle == communicator::WORLD || is_own(error))
             && matches!(handler_of(error), Scope::Return)
     };
-    let errors = &mut locked(&LATE).errors;
-    let due = errors.iter().position(is_due).and_then(|at| errors.remove(at));
-    HELD.store(!errors.is_empty(), Ordering::Relaxed);
+    let due = late.errors.iter().position(is_due).and_then(|at| late.errors.remove(at));
+    if bearer == Bearer::Barrier || due.is_some() {
+        late.is_overdue = bearer == Bearer::Barrier && late.first_unclaimed().is_some();
+    }
+    HELD.store(!late.errors.is_empty(), Ordering::Relaxed);
     due.map_or(Ok(()), |held| Err(held.error))
 }
 
-/// The code of an `MPI_Finalize` that has succeeded. Its error is still printed, since few read this code.
+/// The code of an `MPI_Finalize` that has succeeded. Its error stays unclaimed, since the program can no longer act on it.
 pub fn last_code() -> i32 {
     let late = locked(&LATE);
-    let first =
-        late.errors.iter().map(|held| &held.error).find(|error| Bearer::Finalize.bears(error));
-    first.filter(|_| can_be_heard()).map_or(0, |error| late_code(error, "MPI_Finalize"))
+    let first = late.first_unclaimed().filter(|_| can_be_heard());
+    first.map_or(0, |error| late_code(error, "MPI_Finalize"))
+}
+
+/// For a rank that is about to finish or leave. What comes back to one that has left is only printed.
+pub(crate) fn fail_if_unclaimed() {
+    let late = locked(&LATE);
+    let has_messages = late.messages.as_ref().is_some_and(|messages| !messages.is_empty());
+    if !ending::is_leaver() && (has_messages || late.first_unclaimed().is_some()) {
+        ending::fail_at_exit("its program has not learnt of all its undelivered messages");
+    }
 }
 
 /// Puts what the program can no longer learn in the job's report.
 pub fn report_unclaimed() {
+    fail_if_unclaimed();
     let mut late = locked(&LATE);
     let member = runtime::member().unwrap_or_default();
     let (printed, unsaid): (Vec<_>, _) = late.errors.drain(..).partition(|held| held.is_printed);

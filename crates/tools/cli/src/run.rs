@@ -12,7 +12,7 @@ use causeway_console::{
 };
 use causeway_membership_driver::Client;
 use causeway_mesh::{Cluster, Delegated, Mesh};
-use causeway_wire::environment::SLURM_VARIABLE;
+use causeway_wire::environment::{SLURM_VARIABLE, UNSAID_STEPS};
 use clap::Parser;
 pub use hydra::as_mpiexec;
 
@@ -72,6 +72,9 @@ fn perform(
             options.placement.read_host_file()?;
             // Nodes pass over an interface that they lack, so a misspelt one must be caught here.
             options.interface.as_deref().map(causeway_wire::interface::address_of).transpose()?;
+            if options.has_unsaid_steps() {
+                eprintln!("causeway: {UNSAID_STEPS}");
+            }
             start(&options, globals, None, variables)
         }
         Command::Resume { options: mut resuming, same_input } => {

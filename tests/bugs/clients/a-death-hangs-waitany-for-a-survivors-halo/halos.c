@@ -39,5 +39,6 @@ int main(int argc, char **argv) {
         }
         if (error) printf("rank %d drops step %d\n", rank, step);
     }
+    while (MPI_Send(NULL, 0, MPI_INT, MPI_PROC_NULL, 0, MPI_COMM_WORLD)) puts("a halo may not have arrived");
     MPI_Finalize();
 }

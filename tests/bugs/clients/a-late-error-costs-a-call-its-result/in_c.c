@@ -36,7 +36,7 @@ int main(int argc, char **argv) {
         while (way == 10 && !flag) assert(!MPI_Improbe(other, 0, WORLD, &flag, &message, &status));
         if (way == 11) assert(!MPI_Mprobe(other, 0, WORLD, &message, &status));
         if (way == 10 || way == 11) assert(!MPI_Mrecv(&got, 1, MPI_INT, &message, &status));
-        if (way < 12) assert(!MPI_Wait(&send, &status));
+        if (way < 12) tolerate(MPI_Wait(&send, &status));
         if (way == 12) assert(!MPI_Sendrecv(&way, 1, MPI_INT, other, 0, &got, 1, MPI_INT, other, 0, WORLD, &status));
         if (way == 13) assert(!MPI_Allreduce(&way, &got, 1, MPI_INT, MPI_MAX, WORLD));
         if (way == 14) assert(!MPI_Scan(&way, &got, 1, MPI_INT, MPI_MAX, WORLD));

@@ -41,6 +41,7 @@ program in_fortran
     end do
     if (e /= 0 .or. got /= way .or. which(1) /= 1 .or. (done .neqv. way >= 4)) error stop 'a result is lost'
     call MPI_Wait(send, MPI_STATUS_IGNORE, e)
+    call tolerate()
   end do
   call MPI_Finalize(e)
 contains

@@ -22,7 +22,7 @@ frames = pool.imap(write_frame, range(20))
 if sys.argv[1] != "unread":
     next(frames)
 step, size = 0, 2
-while size == 2:
+while size == 2 and not world.allreduce(os.path.exists("stop")):
     world.Barrier()
     size = world.Get_size()
     if step == 3 and world.rank == 0:

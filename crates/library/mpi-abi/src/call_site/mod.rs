@@ -13,24 +13,6 @@ use causeway_mpi::handle::locked;
 const SYSTEM_FILES: [&str; 6] =
     ["libc.so", "libgomp.so", "libmpichfort.so", "libmpifort.so", "libmpichcxx.so", "libmpicxx.so"];
 
-/// Their own frames are alike at every barrier of the program that they run. A joiner knows these at
-/// once, and running ranks find others by how they call.
-const INTERPRETERS: [&str; 13] = [
-    "libR.so",
-    "libjulia",
-    "libjvm",
-    "liblua",
-    "liboctinterp",
-    "libperl",
-    "libpypy",
-    "libpython",
-    "libruby",
-    "libtcl",
-    "lua",
-    "perl",
-    "python",
-];
-
 const KNOWN_MAX: usize = 4096;
 
 /// The return addresses seen before, because `dladdr` searches a whole symbol table.
@@ -42,9 +24,8 @@ struct Place {
     /// What the loader added to the file's addresses, which tells files apart.
     bias: usize,
     function: usize,
-    is_indirect: bool,
     is_system: bool,
-    interpreter: Option<&'static str>,
+    is_python: bool,
 }
 
 /// `None` for code that was generated at run time.
@@ -80,30 +61,15 @@ fn ask_the_loader(address: usize) -> Option<Place> {
         let rest = file.strip_prefix(name.as_bytes());
         rest.is_some_and(|rest| !rest.first().is_some_and(u8::is_ascii_alphabetic))
     };
-    let interpreter = INTERPRETERS.into_iter().find(is_named);
+    let is_python = is_named(&"python");
     let is_system = SYSTEM_FILES.iter().any(is_named);
     // SAFETY: the unwinder only looks the address up.
     let function = unsafe { _Unwind_FindEnclosingFunction(address as *const c_void) } as usize;
-    let is_indirect = function != 0 && follows_indirect_call(function, address);
-    Some(Place { bias, function, is_indirect, is_system, interpreter })
+    Some(Place { bias, function, is_system, is_python })
 }
 
 unsafe extern "C" {
     fn _Unwind_FindEnclosingFunction(return_address: *const c_void) -> *const c_void;
-}
-
-/// Whether the call before `address` names no fixed function, whether itself or by a slot of the loader's.
-fn follows_indirect_call(function: usize, address: usize) -> bool {
-    /// An indirect call may follow a byte that looks like a direct one's. Its own bytes then make a
-    /// distance that no program has.
-    const DISTANCE_MAX: u32 = 1 << 28;
-    let start = function.max(address.saturating_sub(6)).min(address);
-    // SAFETY: these bytes are code of a loaded function.
-    match unsafe { std::slice::from_raw_parts(start as *const u8, address - start) } {
-        [0xff, 0x15, _, _, _, _] => false,
-        &[.., 0xe8, a, b, c, d] => i32::from_le_bytes([a, b, c, d]).unsigned_abs() > DISTANCE_MAX,
-        _ => true,
-    }
 }
 
 fn return_addresses() -> Vec<usize> {
@@ -141,16 +107,16 @@ pub fn current() -> Stack {
     let interpreter = script.and_then(|_| python::code_address());
     let left_out = [Some(current as *const () as usize), interpreter]
         .map(|address| Some(locate(address?)?.bias));
-    let mut stack = Stack { frames: Vec::new(), script, is_opaque: false };
+    let mut stack = Stack { frames: Vec::new(), script };
     for address in return_addresses() {
         match locate(address) {
             Some(place) if place.is_system || left_out.contains(&Some(place.bias)) => {}
             // The program that starts a shared `libpython`.
-            Some(Place { interpreter: Some("python"), .. }) if script.is_some() => {}
-            Some(Place { bias, function, is_indirect, interpreter: None, .. }) => {
-                stack.frames.push(Frame { address, offset: address - bias, function, is_indirect });
+            Some(Place { is_python: true, .. }) if script.is_some() => {}
+            Some(Place { bias, function, .. }) => {
+                stack.frames.push(Frame { address, offset: address - bias, function });
             }
-            _ => stack.is_opaque = true,
+            None => {}
         }
     }
     stack

@@ -8,6 +8,8 @@ use std::sync::LazyLock;
 
 type Pointer = *mut c_void;
 
+const OWN_MODULE: &CStr = c"_causeway_leaving";
+
 /// Finds a function by name.
 ///
 /// # Safety
@@ -36,6 +38,8 @@ struct Interpreter {
     clear_error: unsafe extern "C" fn(),
     print_error: unsafe extern "C" fn(),
     module: unsafe extern "C" fn(*const c_char) -> Pointer,
+    modules: unsafe extern "C" fn() -> Pointer,
+    item: unsafe extern "C" fn(Pointer, *const c_char) -> Pointer,
     globals: unsafe extern "C" fn(Pointer) -> Pointer,
     run: unsafe extern "C" fn(*const c_char, i32, Pointer, Pointer, Pointer) -> Pointer,
     none: usize,
@@ -59,6 +63,8 @@ static INTERPRETER: LazyLock<Option<Interpreter>> = LazyLock::new(|| {
             clear_error: find(c"PyErr_Clear")?,
             print_error: find(c"PyErr_Print")?,
             module: find(c"PyImport_AddModule")?,
+            modules: find(c"PyImport_GetModuleDict")?,
+            item: find(c"PyDict_GetItemString")?,
             globals: find(c"PyModule_GetDict")?,
             run: find(c"PyRun_StringFlags")?,
             none: find(c"_Py_NoneStruct")?,
@@ -150,7 +156,7 @@ pub fn run_last(script: &CStr) -> bool {
     unsafe {
         (python.is_initialised)() == 0 || {
             (python.lock)();
-            let module = (python.module)(c"_causeway_leaving".as_ptr());
+            let module = (python.module)(OWN_MODULE.as_ptr());
             let has_run = !module.is_null() && {
                 let (globals, flags) = ((python.globals)(module), std::ptr::null_mut());
                 !(python.run)(script.as_ptr(), FILE_INPUT, globals, globals, flags).is_null()
@@ -161,6 +167,28 @@ pub fn run_last(script: &CStr) -> bool {
             has_run
         }
     }
+}
+
+/// Whether the program has imported this module.
+pub fn has_imported(name: &CStr) -> bool {
+    // SAFETY: the lock is held, and both calls give borrowed references.
+    inspect(|python| unsafe { (python.item)((python.modules)(), name.as_ptr()) }, |_| Some(()))
+        .is_some()
+}
+
+/// The value of an `expression` that gives a number. Nothing, if it raises or this is no thread of Python's.
+pub fn evaluate(expression: &CStr) -> Option<c_long> {
+    const EVAL_INPUT: i32 = 258;
+    // SAFETY: the lock is held, and the result is a new reference.
+    let ask = |module: Object| unsafe {
+        let (python, flags) = (module.python, std::ptr::null_mut());
+        let globals = (python.globals)(module.pointer);
+        let pointer = (python.run)(expression.as_ptr(), EVAL_INPUT, globals, globals, flags);
+        let value = (!pointer.is_null()).then(|| Object { python, pointer, is_owned: true })?;
+        Some((python.integer)(value.pointer))
+    };
+    // SAFETY: the lock is held.
+    inspect(|python| unsafe { (python.module)(OWN_MODULE.as_ptr()) }, ask)
 }
 
 /// Asks about the borrowed object that `find` gives, if this is a thread of Python's.

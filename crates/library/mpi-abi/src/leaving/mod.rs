@@ -40,6 +40,9 @@ extern "C" fn at_exit() {
         abort::fail_this_exit();
     }
     let _ = std::panic::catch_unwind(lifecycle::at_exit);
+    if ending::must_fail() {
+        abort::fail_this_exit();
+    }
     if has_left {
         streams::check_fortran_at_close();
     }
@@ -58,6 +61,14 @@ const STAGES: [fn() -> bool; 5] = [
 
 static STAGES_DONE: AtomicUsize = AtomicUsize::new(0);
 static HAS_LOST_DATA: AtomicBool = AtomicBool::new(false);
+
+/// Whether a pool of `multiprocessing` has tasks that have not ended, or may have. Each pool lists them in a cache, and
+/// runs a thread that holds it. Unlike the collector's list, the threads include those of frozen objects.
+pub fn has_pool_tasks() -> bool {
+    const CACHES_IN_USE: &CStr = c"sum(bool(it._args[-1]) for it in __import__('threading').enumerate() \
+        if getattr(it, '_target', None) is __import__('multiprocessing.pool').pool.Pool._handle_results)";
+    python::has_imported(c"multiprocessing.pool") && python::evaluate(CACHES_IN_USE) != Some(0)
+}
 
 /// Goes after each call that may have made this rank a leaver.
 pub fn exit_if_left() {

@@ -9,9 +9,10 @@ use causeway_wire::local::{CallSite, Offer, Stage};
 use causeway_wire::{AttemptId, Change};
 
 use super::sites::Dead;
+use super::watch::Awareness;
 use super::{
     DROPPED_IN_DOUBT, FIRST_WORLD, Membership, Stack, TELL_OF_DEATH, VOTE_AGAIN, make_world,
-    members_of, watch,
+    members_of, unfinished, watch,
 };
 use crate::runtime::{self, Library};
 use crate::{Communicator, Result, collective, communicator, ending, file};
@@ -29,12 +30,17 @@ enum Wish {
     GoOn,
 }
 
-/// `MPI_Barrier`, after which a [leaver](ending::exit_if_left) must exit. Only an elastic world asks for the `stack`.
-pub fn barrier(communicator: &Arc<Communicator>, stack: impl FnOnce() -> Stack) -> Result<()> {
+/// `MPI_Barrier`, after which a [leaver](ending::exit_if_left) must exit. Only an elastic world asks for the `stack`,
+/// and only a leaver whether a Python pool `has_tasks`.
+pub fn barrier(
+    communicator: &Arc<Communicator>,
+    stack: impl FnOnce() -> Stack,
+    has_tasks: fn() -> bool,
+) -> Result<()> {
     if communicator.handle() != communicator::WORLD || !runtime::lock()?.parts().0.elastic {
         return collective::barrier(communicator);
     }
-    following_changes(|| world_barrier(communicator, stack))
+    following_changes(|| world_barrier(communicator, stack, has_tasks))
 }
 
 /// Runs a call that may change the world. If it does, what the program has cached on it goes.
@@ -52,7 +58,11 @@ pub(super) fn following_changes<T>(call: impl FnOnce() -> Result<T>) -> Result<T
     Ok(result)
 }
 
-fn world_barrier(world: &Arc<Communicator>, stack: impl FnOnce() -> Stack) -> Result<()> {
+fn world_barrier(
+    world: &Arc<Communicator>,
+    stack: impl FnOnce() -> Stack,
+    has_tasks: fn() -> bool,
+) -> Result<()> {
     let mut library = runtime::lock()?;
     if library.parts().0.hands_over {
         world.check_admitted()?;
@@ -63,9 +73,10 @@ fn world_barrier(world: &Arc<Communicator>, stack: impl FnOnce() -> Stack) -> Re
         let here = library.unlocked(|| watch::site_of_joiner(stack()))?;
         return await_admission(library, here);
     }
-    library.unlocked(|| watch::note_barrier(stack()));
-    match poll(&mut library, watch::is_at_head, watch::judge_dead, |site| {
-        watch::suits(site, world)
+    library
+        .unlocked(|| unfinished::forewarn(world, watch::note_barrier(stack()), watch::is_at_head));
+    match poll(&mut library, watch::is_at_head, watch::judge_dead, |offer| {
+        watch::suits(offer.site, world) && unfinished::allows(offer, world, has_tasks)
     })? {
         Some(offer) => gather(library, &offer).map(drop),
         // A loop with no other call would leave the dead rank's share out for good.
@@ -76,12 +87,12 @@ fn world_barrier(world: &Arc<Communicator>, stack: impl FnOnce() -> Stack) -> Re
     }
 }
 
-/// A barrier on the world, which gives the offer that every rank sees, if its site `suits` them all.
+/// A barrier on the world, which gives the offer that every rank sees, if it `suits` them all.
 pub(super) fn poll(
     library: &mut Library,
     is_at_head: impl FnOnce() -> bool,
     judge_dead: impl FnOnce() -> Dead,
-    suits: impl Fn(Option<CallSite>) -> bool,
+    suits: impl Fn(&Offer) -> bool,
 ) -> Result<Option<Offer>> {
     let dead = LazyCell::new(judge_dead);
     let pushed_aside = library.endpoint().notice().pushed_aside;
@@ -97,7 +108,7 @@ pub(super) fn poll(
         until.take_if(|_| is_held && is_resizing);
         let is_coming = is_resizing || until.is_some_and(|until| now() < until);
         let (offer, wish) = match offer {
-            Some(offer) if !library.unlocked(|| suits(offer.site)) => (None, Wish::GoOn),
+            Some(offer) if !library.unlocked(|| suits(&offer)) => (None, Wish::GoOn),
             Some(offer) if library.parts().0.puts_off(&offer) => (None, Wish::GoOn),
             _ if stays && is_coming => (offer, Wish::Stay),
             _ => (offer, Wish::None),
@@ -131,7 +142,8 @@ fn vote(
     loop {
         let (furthest, agreed) = library.wait_on_membership(Membership::furthest);
         if dead.is_none() && library.parts().0.census.is_some() {
-            dead = Some(library.unlocked(&judge_dead));
+            let world = library.parts().0.world.clone();
+            dead = Some(library.unlocked(|| (judge_dead(), watch::awareness(&world))));
             continue;
         }
         let (membership, mut engine) = library.parts();
@@ -149,8 +161,9 @@ fn vote(
         membership.note_voting(&mut engine, true);
         // The greatest of the complements is the complement of the least.
         let named = u64::from(attempt.0);
-        let dead = dead.unwrap_or(Dead::Drop);
-        let ballot = collective::words(&[named, !named, wish as u64, dead as u64]);
+        let (dead, awareness) = dead.unwrap_or((Dead::Drop, Awareness::Prepared));
+        let ballot =
+            collective::words(&[named, !named, wish as u64, dead as u64, awareness as u64]);
         let result = collective::start_maximum(&mut engine, &voters, ballot.clone())
             .and_then(|request| library.wait(request).into_result());
 
@@ -162,14 +175,16 @@ fn vote(
         }
         result?;
         let word = |at: usize| collective::first_word(&ballot.slice(8 * at, 8));
-        let drops_dead = Dead::are_dropped_by(word(3));
+        // The work that the dead had not done would be missing, with no error on any rank.
+        let is_unnoticed = word(4) == Awareness::Unprepared as u64;
+        let drops_dead = Dead::are_dropped_by(word(3)) && !is_unnoticed;
         if let Some(census) = membership.census.take_if(|_| drops_dead) {
             engine.requests.abandon(census.request);
             membership.set_world(voters);
         }
         let outcome = match word(2) {
             _ if membership.hands_over && !drops_dead => TELL_OF_DEATH,
-            _ if word(3) == Dead::KeepInDoubt as u64 => TELL_OF_DEATH,
+            _ if is_unnoticed || word(3) == Dead::KeepInDoubt as u64 => TELL_OF_DEATH,
             _ if word(3) == Dead::DropInDoubt as u64 => DROPPED_IN_DOUBT,
             _ if named != 0 && word(0) == !word(1) => attempt,
             wish if wish == Wish::Stay as u64 => VOTE_AGAIN,

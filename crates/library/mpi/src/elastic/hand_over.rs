@@ -37,7 +37,7 @@ fn show_pending() -> Result<Option<Pending>> {
         &mut library,
         || true,
         watch::judge_dead_with_state,
-        |site| site.is_none_or(|site| site == HAND_OVER_SITE),
+        |offer| offer.site.is_none_or(|site| site == HAND_OVER_SITE),
     )?;
     let membership = library.parts().0;
     membership.shown = offer;

@@ -18,6 +18,7 @@ mod sites;
 mod source;
 mod stack;
 mod stranded;
+mod unfinished;
 mod watch;
 pub(crate) mod witness;
 
@@ -32,7 +33,7 @@ pub use self::hand_over::{Pending, adopt_pending, pending};
 pub use self::stack::{Frame, Stack};
 pub(crate) use self::stranded::Recall;
 pub(crate) use self::watch::note_error;
-pub use self::watch::{note_call, note_size};
+pub use self::watch::note_size;
 use crate::communicator::{self, Context, Fate, Properties};
 use crate::dynamic::names;
 use crate::engine::{Endpoint, Engine, RequestId};
@@ -294,6 +295,13 @@ impl Membership {
         matches!(offer.change, Change::Join(_))
             && self.world.owes_failure()
             && !std::mem::replace(&mut self.has_put_off_join, true)
+    }
+
+    /// A dead member of the world that its first survivor's program would never hear of, if it finished now.
+    pub fn unnoticed_death(&self) -> Option<MemberId> {
+        let dead = self.world.dead_member()?;
+        let is_first = self.survivors.last()?.rank == 0;
+        (is_first && watch::awareness(&self.world) == watch::Awareness::Unprepared).then_some(dead)
     }
 
     pub fn describe(&self) -> Option<String> {

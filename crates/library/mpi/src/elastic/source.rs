@@ -56,19 +56,6 @@ impl Source {
     pub fn is_twin_of(&self, other: &Self) -> bool {
         self.0.len() == other.0.len() && self.0.iter().zip(&other.0).all(|(a, b)| a.is_beside(b))
     }
-
-    /// How many calls the two certainly share, from the outermost on.
-    pub fn shared_depth(&self, other: &Self) -> usize {
-        self.0.iter().zip(&other.0).take_while(|(a, b)| a.identity == b.identity).count()
-    }
-
-    /// Whether `witness` lies outside the statement that holds the call after the first `shared`.
-    pub fn is_left_for(&self, witness: &Self, shared: usize) -> bool {
-        let mut pairs = self.0.iter().zip(&witness.0).enumerate().take(shared + 1);
-        pairs.any(|(depth, (own, theirs))| {
-            !own.is_beside(theirs) && (depth < shared || theirs.position.is_some())
-        })
-    }
 }
 
 fn hash(value: impl Hash) -> u64 {

@@ -13,8 +13,6 @@ pub struct Frame {
     pub offset: usize,
     /// The start of the function that makes it.
     pub function: usize,
-    /// It goes through a pointer that the program has computed.
-    pub is_indirect: bool,
 }
 
 pub struct Stack {
@@ -22,8 +20,6 @@ pub struct Stack {
     pub frames: Vec<Frame>,
     /// Where an interpreted program is.
     pub script: Option<u64>,
-    /// It passes through a known interpreter or generated code, which hide where the program is.
-    pub is_opaque: bool,
 }
 
 impl Stack {
@@ -32,19 +28,5 @@ impl Stack {
         self.script.hash(&mut hasher);
         self.frames.iter().for_each(|frame| frame.offset.hash(&mut hasher));
         CallSite(hasher.finish())
-    }
-
-    /// Whether one instruction that calls through a pointer leads both here and, by another function,
-    /// to one of the `others`. That is how an interpreter of any name calls its built-in functions.
-    pub(super) fn is_dispatched<'a>(&self, others: impl Iterator<Item = &'a Self> + Clone) -> bool {
-        let theirs = || others.clone().flat_map(|other| &other.frames);
-        let callees =
-            [None].into_iter().chain(self.frames.iter().map(|frame| Some(frame.function)));
-        self.script.is_none()
-            && self.frames.iter().zip(callees).any(|(frame, callee)| {
-                frame.is_indirect
-                    && theirs().any(|other| other.address == frame.address)
-                    && theirs().all(|other| Some(other.function) != callee)
-            })
     }
 }

@@ -76,6 +76,8 @@ pub(crate) struct Request {
     /// A buffered message and the program's request for it name each other. Either may end first.
     pub twin: Option<RequestId>,
     pub traffic: Option<Traffic>,
+    /// The handle of the communicator on which the program has posted this send.
+    pub sent_on: Option<i32>,
     /// The message of a send that was returned, in case the program frees the request and does not look.
     pub returned: Option<Box<Returned>>,
     /// In an elastic job, what a receive has taken, until the program sees it. A leaver gives it back.
@@ -157,6 +159,7 @@ impl Requests {
             buffered_bytes: 0,
             twin: None,
             traffic,
+            sent_on: None,
             returned: None,
             unseen: None,
             departed: None,
