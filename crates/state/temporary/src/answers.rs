@@ -16,10 +16,10 @@ use crate::journal::{identity, is_users, link_name};
 use crate::report::{Found, link_digest};
 
 /// In a store. Each is a link to its path, and is named by the timeline, the attempt, the answer and that path.
-const ANSWERS: &str = "answers";
+pub(crate) const ANSWERS: &str = "answers";
 
 /// In a store. Each is named in the same way, and holds a directory's path and its [`Listing`].
-const LISTINGS: &str = "listings";
+pub(crate) const LISTINGS: &str = "listings";
 
 const ABSENT: u64 = 0;
 

@@ -7,13 +7,14 @@ use std::time::SystemTime;
 
 use causeway_checkpoint::temporary::{RECORDS, Unsealed};
 
+use crate::answers::{ANSWERS, LISTINGS};
 use crate::aside::UNDONE;
 use crate::suspension::mark_kept;
 use crate::{Instances, Journal, scratch, store};
 
 /// How a job has ended on a node.
 pub struct Closing {
-    /// When it last did anything here, if it may resume. It then leaves the records by which it knows its own files.
+    /// When it last did anything here, if it may resume. It then leaves its records, and its notes of what it has found.
     pub kept_since: Option<SystemTime>,
     pub timeline: u32,
     /// The hosts whose first nodes have confirmed all that their instances hold.
@@ -35,8 +36,11 @@ impl Journal {
     }
 
     fn clear(&self, root: &Path, store: &Path, closing: &Closing) {
-        let has_records = store.join(RECORDS).read_dir().is_ok_and(|mut it| it.next().is_some());
-        let kept_since = closing.kept_since.filter(|_| has_records);
+        let is_filled =
+            |folder| store.join(folder).read_dir().is_ok_and(|mut it| it.next().is_some());
+        // A job that has only read here must still find the same when it resumes.
+        let is_needed = [RECORDS, ANSWERS, LISTINGS].into_iter().any(is_filled);
+        let kept_since = closing.kept_since.filter(|_| is_needed);
         for entry in Vec::from_iter(store.read_dir().into_iter().flatten().flatten()) {
             let (name, path) = (entry.file_name(), entry.path());
             let stays = match Instances::parse(&name) {
