@@ -34,6 +34,25 @@ They also showed that an image listed the old names below a directory that had b
 **The price:** a job ends only when its files are home, at 1 MiB a round trip, which is 17 MB/s for each host at 60 ms (computed, not measured). That includes spill, and `suspend` waits for it too.
 An unchanged file is read once on each side. A cut is waited for.
 
+## Removals
+
+Five scripts showed removals that were lost with status 0, and replacements that failed needlessly. A denied `Step::Remove` reported success, and it was denied wrongly in three ways.
+
+| Denied because | Now |
+|---|---|
+| The file was staged after the host began | The guard's question before a removal or rename carries a hash of the rank's version. If the first node has that, it marks its seal, as for an overwrite. This adds a round trip only for a link to a directory |
+| It was a link, and only regular files could count as untouched | Any kind of file does, which also covers links inside a renamed directory |
+| Taking one of its names had changed its time of change | The receiver notes the seal that its own call leaves, and a file with that seal stays replaceable |
+
+A removal that is still denied has the refusal `Unremoved`, and `run` exits 1. It keeps no instance and holds no machine, since there are no bytes to fetch. A small host's is ignored: it never had the node's file.
+
+| Option | Verdict |
+|---|---|
+| Mark whatever has the name, as for an overwrite | Not built. The claim comes before the guard's check. If that stops the job for a script's newer file, the mark would let the rank's older copy replace it |
+| Judge all names before touching any | Not built. Names come in batches, each of which may be repeated, and the first node keeps no state between them. A verdict that outlives a batch would also miss an edit in between |
+
+The price: if a moved rank makes and removes a name, and another process then makes it on the first node, the job exits 1 though nothing is wrong. The first node cannot tell that from a file which the rank has removed and a script has changed.
+
 ## A scratch directory has one name
 
 The console resolves each once. Ranks under a view follow home's links, so the node's directory is mounted where those lead. If the node lacks it, it is made inside another temporary directory that holds its path, or else in the job's store in `/var/tmp`.

@@ -105,6 +105,8 @@ pub enum Refusal {
     Taken,
     Homeless,
     Failed(String),
+    /// As `Taken`, for a name that the host's ranks have removed.
+    Unremoved,
 }
 
 impl From<std::io::Error> for Refusal {
@@ -116,7 +118,9 @@ impl From<std::io::Error> for Refusal {
 impl fmt::Display for Refusal {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str(match self {
-            Self::Taken => "another process has made or changed a file of that name there",
+            Self::Taken | Self::Unremoved => {
+                "another process has made or changed a file of that name there"
+            }
             Self::Homeless => "that node or its directory has gone",
             Self::Failed(cause) => cause,
         })

@@ -52,7 +52,7 @@ use crate::left_behind::Need;
 use crate::open_files::{open_files, path_of_descriptor};
 use crate::origin::site_of;
 use crate::originals::Provenance;
-use crate::report::digest;
+use crate::report::{digest, likeness};
 use crate::resolver::{Resolved, Resolver};
 use crate::{AgentPlan, Covered, Directories, Instances, OpenCopies, Origin, Topic};
 
@@ -387,9 +387,18 @@ impl Guard {
         let opens = call.kind.opens() && need == Need::Content;
         let moment = (need != Need::Way).then(|| self.writer.moment());
         let (lists, overwrites) = (need == Need::Listing, need == Need::Way);
-        let topic = Topic { path: name.into(), lists, digest: None, moment, overwrites };
+        let takes_name = matches!(
+            call.intent,
+            Intent::Remove
+                | Intent::RenameTo(_)
+                | Intent::RenameToFree(_)
+                | Intent::ExchangeWith(_)
+        );
+        let removes = (takes_name && one.access == Access::Write).then(|| likeness(name)).flatten();
+        let topic = Topic { path: name.into(), lists, digest: None, moment, overwrites, removes };
         // A job script does not take a directory away from under its job.
-        let is_asked = lists || !name.is_dir() || overwrites && name.is_symlink();
+        let is_asked =
+            lists || !name.is_dir() || (overwrites || removes.is_some()) && name.is_symlink();
         let question = Some(topic.clone()).filter(|_| has_left && is_asked);
         let (grant, report) = match wish.is_some() || question.is_some() {
             true => {

@@ -222,15 +222,20 @@ impl Journal {
         Ok(())
     }
 
-    /// Whether a file is as it was when the host [began](crate::Origin::began). Fortran opens its inputs for writing.
-    /// A file server's clock proves nothing.
+    /// Whether a regular file is as it was when the host began. Fortran opens its inputs for writing.
     pub(crate) fn is_untouched(&self, path: &Path, began: Option<SystemTime>) -> bool {
+        self.reach(path).symlink_metadata().is_ok_and(|it| it.is_file())
+            && self.predates(path, began)
+    }
+
+    /// Whether what has a name last changed before the host [began](crate::Origin::began). A file server's clock proves nothing.
+    pub(crate) fn predates(&self, path: &Path, began: Option<SystemTime>) -> bool {
         let path = self.reach(path);
         let changed =
             |it: Metadata| UNIX_EPOCH + Duration::new(it.ctime() as u64, it.ctime_nsec() as u32);
-        let changed = path.symlink_metadata().ok().filter(Metadata::is_file).map(changed);
+        let changed = path.symlink_metadata().ok().map(changed);
         changed.zip(began).is_some_and(|(changed, began)| changed < began)
-            && causeway_watch::is_local(&path)
+            && path.parent().is_some_and(causeway_watch::is_local)
     }
 
     /// Notes that the job changes or removes a file that an image may hold. Unlike a record, this lasts through rollbacks.

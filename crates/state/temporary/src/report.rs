@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::Journal;
 use crate::answers::Moment;
 use crate::census::list;
-use crate::counted::{PathHash, links, seal, version};
+use crate::counted::{PathHash, hash, links, seal, version};
 use crate::delivery::Description;
 use crate::journal::is_users;
 use crate::origin::site_of;
@@ -30,6 +30,14 @@ pub struct Topic {
     pub moment: Option<Moment>,
     /// Whether the rank is about to replace what has the name, unread.
     pub overwrites: bool,
+    /// The [`likeness`] of what the rank is about to take from the name, by removing or renaming it.
+    pub removes: Option<u64>,
+}
+
+/// A file or link has that of its copy on another node. A directory has none.
+pub(crate) fn likeness(path: &Path) -> Option<u64> {
+    let status = path.symlink_metadata().ok().filter(|it| !it.is_dir())?;
+    Some(link_digest(path).map_or_else(|| version(&status), |text| hash(&text)))
 }
 
 pub fn digest(path: &Path) -> std::io::Result<[u8; 32]> {
@@ -142,8 +150,11 @@ impl Journal {
             if step == path {
                 report.seal = self.reach(path).symlink_metadata().ok().as_ref().map(seal);
             }
+            // The guard stops the removal of any other version, which must not pass for the rank's afterwards.
+            let is_removed =
+                || topic.removes.is_some() && topic.removes == likeness(&self.reach(path));
             if step == path
-                && topic.overwrites
+                && (topic.overwrites || is_removed())
                 && let Ok(Some((description, status))) = Description::at(&self.reach(path))
                 && is_users(&status)
             {

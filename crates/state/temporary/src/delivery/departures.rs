@@ -19,8 +19,11 @@ use crate::journal::{identity, link_name};
 /// In a store, the member's number follows this in the name of a mover's departures.
 const PREFIX: &str = "left-";
 
-/// In a store. Each is named by a path, and holds the seal of the file that a moved rank has overwritten unread.
+/// In a store. Each is named by a path, and holds the seal of the file that a moved rank has overwritten unread, or removed.
 const OVERWRITTEN: &str = "overwritten";
+
+/// In a store. Each is named by the seal that a file had once a delivery had taken one of its several names.
+const UNLINKED: &str = "unlinked";
 
 /// A file that a mover has taken along as its own.
 #[derive(Serialize, Deserialize)]
@@ -120,6 +123,18 @@ impl Journal {
 
     pub(crate) fn note_overwritten(&self, path: &Path, status: &Metadata) -> io::Result<()> {
         fs::write(self.make_mark(OVERWRITTEN, path)?, seal(status).to_string())
+    }
+
+    pub(super) fn note_unlinked(&self, path: &Path, status: &Metadata) -> io::Result<()> {
+        let marks = self.make_store(path)?.join(UNLINKED);
+        fs::create_dir_all(&marks)?;
+        fs::write(marks.join(seal(status).to_string()), "")
+    }
+
+    /// Whether a file was found replaceable under another name, and only the loss of that has changed it since.
+    pub(super) fn is_only_unlinked(&self, path: &Path, status: &Metadata) -> bool {
+        self.store_of(path)
+            .is_some_and(|it| it.join(UNLINKED).join(seal(status).to_string()).exists())
     }
 
     pub(super) fn is_overwritten(&self, path: &Path, status: &Metadata) -> bool {

@@ -10,7 +10,7 @@ use std::path::{Component, Path, PathBuf};
 use std::sync::Mutex;
 
 use causeway_checkpoint::temporary::{Deed, JournalRecord, UNKNOWN, Unsealed};
-use rustix::fs::{CWD, FileType, Mode, RenameFlags, renameat_with};
+use rustix::fs::{CWD, FileType, Mode, OFlags, RenameFlags, renameat_with};
 
 use super::departures::{Departure, Departures};
 use super::description::{Kind, SET_GROUP};
@@ -121,7 +121,10 @@ impl Receiver<'_> {
     fn take(&self, name: &Name, step: &Step) -> Result<Receipt, Refusal> {
         match step {
             Step::Offer(description, digest) => return self.judge(name, description, *digest),
-            Step::Remove if name.found.is_none() || !self.may_replace(name)? => {}
+            Step::Remove if name.found.is_none() => {}
+            // A small host has never had the file that is there.
+            Step::Remove if !self.may_replace(name)? && self.sender.is_small => {}
+            Step::Remove if !self.may_replace(name)? => return Err(Refusal::Unremoved),
             // It stays if others have files in it.
             Step::Remove if name.is_directory() => drop(self.clear(name)),
             Step::Remove => self.clear(name)?,
@@ -199,10 +202,13 @@ impl Receiver<'_> {
     fn may_replace(&self, name: &Name) -> Result<bool, Refusal> {
         let (journal, path) = (self.journal, &name.path);
         let Some((description, status)) = &name.found else { return Ok(true) };
-        let author = journal.author(path, status);
+        let (author, is_cleared) =
+            (journal.author(path, status), journal.is_only_unlinked(path, status));
         Ok(if self.sender.is_small {
             author.is_some_and(|it| it.member == self.sender.host)
-                && !journal.was_changed_while_kept(path)
+                && (is_cleared || !journal.was_changed_while_kept(path))
+        } else if is_cleared {
+            author.is_some() || is_users(status)
         } else if status.is_dir() || journal.is_overwritten(path, status) {
             is_users(status)
         } else if let Some(left) = self.departure(name)? {
@@ -210,7 +216,7 @@ impl Receiver<'_> {
         } else if author.is_some() {
             !journal.was_changed_while_kept(path)
         } else {
-            is_users(status) && journal.is_untouched(path, self.sender.began)
+            is_users(status) && journal.predates(path, self.sender.began)
         })
     }
 
@@ -244,7 +250,20 @@ impl Receiver<'_> {
             return fs::remove_dir(&name.place).map_err(|_| Refusal::Taken);
         }
         self.give_up(name)?;
-        Ok(fs::remove_file(&name.place)?)
+        Ok(self.unlink(name, || fs::remove_file(&name.place))?)
+    }
+
+    /// Runs a call that takes the name from its file. That breaks the seal of the file's other names, which may come later.
+    fn unlink(&self, name: &Name, call: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let is_linked = name.status().is_some_and(|it| !it.is_dir() && it.nlink() > 1);
+        let how = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let file = is_linked.then(|| rustix::fs::open(&name.place, how, Mode::empty()).ok());
+        call()?;
+        if let Some(status) = file.flatten().and_then(|it| File::from(it).metadata().ok()) {
+            // Without the mark, the other names are refused.
+            let _ = self.journal.note_unlinked(&name.path, &status);
+        }
+        Ok(())
     }
 
     fn make_directory(&self, name: &Name) -> Result<(), Refusal> {
@@ -325,8 +344,10 @@ impl Receiver<'_> {
         // Another host may just have taken a free name.
         let how = if name.found.is_some() { RenameFlags::empty() } else { RenameFlags::NOREPLACE };
         // NFS lacks that flag, and a link does the same.
-        renameat_with(CWD, draft, CWD, &name.place, how)
-            .or_else(|_| fs::hard_link(draft, &name.place))?;
+        self.unlink(name, || {
+            renameat_with(CWD, draft, CWD, &name.place, how)
+                .or_else(|_| fs::hard_link(draft, &name.place))
+        })?;
         let _ = fs::remove_file(draft);
         Ok(())
     }
@@ -342,7 +363,7 @@ impl Receiver<'_> {
             }
             // The disk may be full, and a rename needs no room.
             let _ = self.journal.unseal(&name.path, AFTER_ALL);
-            fs::rename(&name.place, aside)?;
+            self.unlink(name, || fs::rename(&name.place, aside))?;
         }
         Ok(())
     }

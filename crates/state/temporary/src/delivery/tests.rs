@@ -4,7 +4,8 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::PathBuf;
 
 use super::*;
-use crate::{Closing, Directories, Instances, Journal};
+use crate::report::likeness;
+use crate::{Closing, Directories, Instances, Journal, Topic};
 
 /// One temporary directory, and a host's instance of it.
 struct Pair {
@@ -105,4 +106,26 @@ fn a_sender_passes_no_link_replaces_no_strangers_file_and_sets_no_user_id() {
     assert!(!pair.folder.path().join("planted").exists());
     assert_eq!(fs::read(pair.root.join("taken")).unwrap(), b"a script's");
     assert_eq!(pair.root.join("program").metadata().unwrap().mode() & 0o7777, 0o755);
+}
+
+#[test]
+fn a_removal_takes_only_the_version_that_the_rank_has_removed_and_says_so() {
+    let pair = Pair::new();
+    let names = ["same", "linked", "edited", "unlike"];
+    names.iter().for_each(|name| fs::write(pair.root.join(name), "staged").unwrap());
+    fs::hard_link(pair.root.join("linked"), pair.root.join("second")).unwrap();
+    let mut leftovers = Leftovers::new();
+    for path in names.into_iter().chain(["second"]).map(|name| pair.root.join(name)) {
+        let removes = likeness(&path).map(|it| it + u64::from(path.ends_with("unlike")));
+        pair.first.report(&Topic { path: path.clone().into(), removes, ..Topic::default() });
+        leftovers.insert(path, true);
+    }
+    fs::write(pair.root.join("new"), "a script's").unwrap();
+    fs::rename(pair.root.join("new"), pair.root.join("edited")).unwrap();
+
+    let (refused, _) = pair.visited.deliver(&leftovers, |pieces| pair.receive(pieces));
+
+    let stayers = ["edited", "unlike"].map(|it| (pair.root.join(it), Refusal::Unremoved));
+    assert_eq!(refused, BTreeMap::from(stayers));
+    assert!(leftovers.keys().all(|path| path.exists() == refused.contains_key(path)));
 }

@@ -124,7 +124,7 @@ impl Temporary {
         let is_loss = |refusal: &Refusal| match refusal {
             Refusal::Taken => !host.is_small,
             Refusal::Homeless => false,
-            Refusal::Failed(_) => true,
+            Refusal::Failed(_) | Refusal::Unremoved => true,
         };
         let whose = format!(
             "of member {}'s host could not be put on {first}, where it began,",
@@ -214,8 +214,10 @@ impl Temporary {
         };
         let send = blocking(move || {
             let (refused, set_aside) = journal.deliver(&leftovers, exchange);
-            let kept = refused.into_iter().map(|(path, refusal)| (journal.reach(&path), refusal));
-            (kept.collect(), set_aside)
+            let (unremoved, kept): (Vec<_>, Vec<_>) =
+                refused.into_iter().partition(|it| it.1 == Refusal::Unremoved);
+            let kept = kept.into_iter().map(|(path, refusal)| (journal.reach(&path), refusal));
+            (kept.collect(), unremoved, set_aside)
         });
         let carry = async {
             while let Some((pieces, answer)) = waiting.recv().await {
@@ -224,7 +226,17 @@ impl Temporary {
                 );
             }
         };
-        let (kept, set_aside) = tokio::join!(send, carry).0?;
+        let (kept, unremoved, set_aside) = tokio::join!(send, carry).0?;
+        // The instance has nothing of those that is worth keeping.
+        if let Some((example, refusal)) = unremoved.first() {
+            let text = format!(
+                "{} temporary file(s) that member {}'s host has removed are still on {}, where it began, such as {example:?}: {refusal}",
+                unremoved.len(),
+                host.first.0,
+                job.node_name(host.node)
+            );
+            self.say_kept(text, !self.scope.replica().await.is_doomed()).await;
+        }
         if let Some(text) = set_aside.notice(job.node_name(host.node)) {
             self.say_kept(text, false).await;
         }
