@@ -14,3 +14,4 @@
 
 When its 2 s are up, the search ends if home gives a name outside the job's directories, or if the old name leads to a new file. That gives up [a rarer case](a-shared-mapping-is-frozen-if-its-replaced-file-is-linked-behind-many-directories.md).
 A file that is linked outside and then removed, with no successor, still waits for the whole search.
+[Home has since taken the search over](../the-name-of-a-mapped-file.md), and none gives up.

@@ -87,7 +87,7 @@ fn join_mounts() -> Result<(), Failure> {
 }
 
 /// The devices of the mounts of home's files, which include the view.
-fn mounted_devices() -> Result<List<u64>, Failure> {
+pub(crate) fn mounted_devices() -> Result<List<u64>, Failure> {
     /// A line has a path, in which a byte may take four, and some short fields.
     const LINE_BYTES_MAX: usize = 5 * libc::PATH_MAX as usize;
     let (mut buffer, mut devices) = (List::new(), List::new());

@@ -65,8 +65,8 @@ pub const MAY_GIVE: &str = "system.causeway.may-give.";
 /// kernel cannot follow that.
 pub const PATH: &str = "system.causeway.path";
 
-/// With an open or mapped file's number after it, this gives the file's path at home. That is empty if home knows
-/// only that the file has a name.
+/// With an open or mapped file's number after it, this gives the file's path at home. That is empty while home is still
+/// looking for it, so the thread asks again. It does not exist if the file has no name that is served.
 pub const PATH_OF: &str = "system.causeway.path-of.";
 /// With an offset after it. Reading it says that a mapping of the file is about to reach that far. The
 /// error is `ENODEV` if the kernel shares no mapping of the mount's files.

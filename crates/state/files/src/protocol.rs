@@ -311,6 +311,12 @@ pub enum Request {
     Postponed,
     /// A rank waits for the other end of this named pipe. The job fails if a process at home has either end.
     AwaitsPipe(Target),
+    /// Any served path of this file, by a search of the job's directories. The answer is empty until that has ended, and
+    /// is given once, to the thread that has asked. It fails with `ENODATA` if there is none.
+    FindName {
+        file: Identity,
+        thread: u32,
+    },
 }
 
 impl Request {

@@ -5,9 +5,10 @@ mod dot_files;
 mod files;
 mod pipes;
 mod screen;
+mod searching;
 mod sighting;
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::io;
 
 use causeway_watch::mounted::link_text::unmarked;
@@ -19,6 +20,7 @@ use super::leases::SessionId;
 use super::locks::Locks;
 use super::open_file::{OpenFile, error_number};
 use super::outside::Refusal;
+use super::searches::Names;
 use super::tree::name_of;
 use super::undoing::Admission;
 use super::{Home, Trouble, budget, calls, links};
@@ -37,6 +39,8 @@ pub struct Session {
     /// The open files that lie behind links, outside the job's directories, or are dot files. They can only be read.
     link_targets: HashSet<Handle>,
     locks: Locks,
+    /// By the thread that asks, and the file's number.
+    searches: HashMap<(u32, u64), Names>,
     /// Changes that ran while a lease was still in their way.
     pub unsettled: Vec<Touch>,
 }
@@ -116,6 +120,7 @@ impl Session {
                 }
                 return Ok(Answer::Bytes(path.into_encoded_bytes().into()));
             }
+            Request::FindName { file, thread } => return self.find_name(home, thread, file),
             Request::List { target, position } => {
                 return calls::list(&*files.find(home, &target)?, position);
             }

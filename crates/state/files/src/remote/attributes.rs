@@ -117,7 +117,7 @@ impl Volume {
             };
         }
         if let Some(Ok(file)) = text.strip_prefix(PATH_OF).map(str::parse) {
-            return self.find_path(INodeNo(file), then);
+            return self.find_path(thread, INodeNo(file), then);
         }
         if text == TIMES {
             return self.describe_to(thread, number, |_| then(Err(libc::ENODATA)));

@@ -3,11 +3,14 @@
 //! A path is only a hint. Home follows a directory by its identity. It reaches a file by a handle, or else
 //! checks that the name is still that file's. If not, the kernel is told `ESTALE`, and walks the path once more.
 
-use std::path::PathBuf;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use causeway_undo::is_store;
+use causeway_watch::nfs::is_hidden_name;
 use fuser::INodeNo;
 
 use super::knowledge::Asked;
@@ -74,15 +77,32 @@ impl Volume {
     }
 
     /// Answers for [`PATH_OF`](causeway_watch::mounted::PATH_OF).
-    pub fn find_path(self: &Arc<Self>, file: INodeNo, then: impl FnOnce(Outcome) + Send + 'static) {
+    pub fn find_path(
+        self: &Arc<Self>,
+        thread: u32,
+        file: INodeNo,
+        then: impl FnOnce(Outcome) + Send + 'static,
+    ) {
         let volume = self.clone();
         self.call_about(file, Request::Stat, move |outcome| match outcome {
-            Ok(Answer::Stat(stat)) if stat.links > 0 => {
-                let then = |path: Outcome| then(path.or(Ok(Answer::Bytes(Bytes::new()))));
-                volume.call_about(file, Request::Locate, then)
-            }
-            _ => then(Err(libc::ENODATA)),
+            Ok(Answer::Stat(stat)) if stat.links == 0 => then(Err(libc::ENODATA)),
+            // Home's kernel follows a rename, which spares the search.
+            _ => volume.clone().call_about(file, Request::Locate, move |outcome| match outcome {
+                Ok(Answer::Bytes(path)) if is_plain(&path) => then(Ok(Answer::Bytes(path))),
+                _ => volume.search(thread, file, then),
+            }),
         });
+    }
+
+    fn search(&self, thread: u32, number: INodeNo, then: impl FnOnce(Outcome) + Send + 'static) {
+        let at_home = self.state().inodes.find(number).map(|inode| Identity {
+            number: inode.number_at_home.unwrap_or(inode.identity.number),
+            ..inode.identity
+        });
+        match at_home {
+            Some(file) => self.session.call(Request::FindName { file, thread }, then),
+            None => then(Err(libc::ESTALE)),
+        }
     }
 
     /// Makes a call about this very file or directory.
@@ -131,4 +151,9 @@ impl Volume {
             then();
         });
     }
+}
+
+/// The names that NFS and the undo journal give a file do not count.
+fn is_plain(path: &[u8]) -> bool {
+    !is_hidden_name(path) && !Path::new(OsStr::from_bytes(path)).iter().any(is_store)
 }

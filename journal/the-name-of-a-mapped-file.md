@@ -1,0 +1,22 @@
+# The other name of a mapped file
+
+A rank maps a file as shared and closes it, and the file loses its name. If it has another in the job's directories, the mapping must go on showing it after a move. Only a search finds that name.
+Each file had its own walk, by the rank, and in a cloud each directory cost round trips.
+
+| Option | Outcome |
+|---|---|
+| The rank walks to the end, 2 s at each try | Right, but with 400 directories at 60 ms [an everyday replacement kept a rank in its cloud](bugs/a-replaced-mapped-input-with-another-link-keeps-a-rank-in-its-cloud.md) |
+| It gives up after 2 s if the old name is taken again, or was temporary | Quick, but [silently froze a mapping](bugs/a-shared-mapping-is-frozen-if-its-replaced-file-is-linked-behind-many-directories.md) |
+| Home walks while the request waits | Not built. A mount's requests run in order, so a large tree would hold all of that node's file calls |
+| Home keeps each file's answer | Not built. A file may come back from an archive, and a kept "none" would then be wrong |
+| **Home walks in a thread, and the mount asks again** | Chosen |
+
+`Request::FindName` enters a question, and gives an empty answer until a walk that began after it has ended. One walk serves all questions that wait, of all ranks and nodes. Each answer is given once, to the thread that asked.
+A file with no link, or one that was only renamed, needs no walk.
+
+A rank that reaches the directory directly still walks itself, now once for all files of a disk. With a walk for each file, 200 removed inputs and 20,000 directories [refused three drains in a row](bugs/removed-mapped-inputs-keep-a-home-rank-from-being-drained.md).
+
+An error from the mount now refuses the copy, where it used to count as "no name". The answer's form is unchanged, so the library of a kept job understands it, though that still gives up as before.
+
+**The price:** a rank that walks itself cannot tell a replaced file from a linked one. In a tree that takes over 2 s, its moves and snapshots are refused until the walk has ended, and that goes on only during tries. Each rank has its own.
+A name that is moved, during a walk, into a directory that was already searched is still missed.
