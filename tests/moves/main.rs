@@ -3,6 +3,7 @@
 mod groups;
 mod late_signals;
 mod origins;
+mod own_disk;
 mod pids;
 mod refusals;
 mod sharing;

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use causeway_checkpoint::temporary::{
-    Deed, Entry, Gate, INPUT_BYTES_MAX, JournalRecord, LEDGER_NAME, Site,
+    Deed, Entry, Gate, INPUT_BYTES_MAX, JournalRecord, LEDGER_NAME, Site, check_own_disk,
 };
 
 use crate::counted::{Counted, Kind, PathHash, links, seal, version};
@@ -130,6 +130,8 @@ pub struct Census {
     withheld: HashSet<PathBuf>,
     /// Whether any rank has written here, also what has gone since.
     pub has_been_written: bool,
+    /// What one of the ranks has written on the node's own disk, which holds them all.
+    pub obstacle: Option<String>,
 }
 
 /// Who has written what, as far as ledgers and the journal tell.
@@ -139,6 +141,8 @@ struct Writers {
     of_trees: HashMap<PathBuf, Vec<u32>>,
     /// What the members here have read.
     inputs: HashSet<PathBuf>,
+    /// See [`Census::obstacle`].
+    obstacle: Option<String>,
 }
 
 impl Writers {
@@ -150,7 +154,11 @@ impl Writers {
         let mut this = Self::default();
         let mut texts = journal.kept_ledgers();
         for (member, mut ledger) in ledgers {
-            texts.push((member, ledger.lock_and_read()?));
+            let text = ledger.lock_and_read()?;
+            drop(ledger);
+            this.obstacle =
+                this.obstacle.or_else(|| Some(check_own_disk(records(&text)).err()?.to_string()));
+            texts.push((member, text));
         }
         for (member, text) in texts {
             for record in records(&text) {
@@ -216,6 +224,7 @@ impl Census {
         }
         // The ranks run on, and what they have made meanwhile must not pass for staged.
         let later = Writers::gather(journal, ledgers(), began)?;
+        this.obstacle = later.obstacle.clone();
         for name in this.names.iter_mut().filter(|name| name.writers.is_empty()) {
             name.writers = later.of(&name.path);
             name.counted.is_written = !name.writers.is_empty();

@@ -32,7 +32,7 @@ mod suspension;
 
 pub use agent::{AgentPlan, Answer, Application, ObjectName, Request, Ruling, serve_owner};
 pub use aside::SetAside;
-pub use causeway_checkpoint::temporary::{Gate, Site};
+pub use causeway_checkpoint::temporary::{Gate, OWN_DISK_OBSTACLE, Site};
 pub use census::{Census, Ledger};
 pub use claim_log::ClaimLog;
 pub use delivery::{Leftovers, Piece, Receipts, Refusal, Sender};

@@ -177,20 +177,21 @@ impl Temporary {
         })
     }
 
-    /// Tells a rank that is about to be copied what else its temporary directories hold.
+    /// Tells a rank that is about to be copied what else its temporary directories hold. Gives the census's obstacle.
     pub async fn count_files(
         &self,
         copy: CopyId,
         attempt: AttemptId,
         companions: Vec<MemberId>,
-    ) -> io::Result<()> {
+    ) -> io::Result<Option<String>> {
         let Some((setting, pid)) = self.setup.known_setting().zip(self.processes.rank_pid(copy))
         else {
-            return Ok(());
+            return Ok(None);
         };
         let instances = self.processes.instances(copy);
         let census = self.census(setting, attempt, instances.clone());
         let census = census.await.map_err(io::Error::other)?;
+        let obstacle = census.obstacle.clone();
         let is_native = self.processes.table().get(&copy).is_some_and(|it| !it.tag().restored);
         let origin = is_native.then(|| self.origin(setting, &instances)).transpose()?;
         let comes_along = move |member| companions.contains(&MemberId(member));
@@ -200,10 +201,10 @@ impl Temporary {
             None => Ok(()),
         };
         spawn_blocking(enter).await??;
-        match self.is_claiming(copy) {
-            true => self.withhold_outdated(setting, (copy, pid)).await,
-            false => Ok(()),
+        if self.is_claiming(copy) {
+            self.withhold_outdated(setting, (copy, pid)).await?;
         }
+        Ok(obstacle)
     }
 
     /// Whether the latest census has found that a rank writes temporary files here.

@@ -77,6 +77,9 @@ pub enum Entry {
     PipeWritten,
     /// A file that an image has taken from a site: that, its seal, the attempt, one word for how, and its path.
     Seal,
+    /// A name on the node's own disk that is not temporary, and that the rank may have written. The path comes after
+    /// the seal of the file that it found there, and the node's boot.
+    OwnDisk,
 }
 
 impl Entry {
@@ -154,11 +157,16 @@ pub fn open() -> Result<OwnedFd, Failure> {
 
 /// Adds a record, unless this process has lately done so.
 pub fn note(entry: Entry, path: &[u8]) {
+    note_parts(entry, &[path]);
+}
+
+/// The same for one that has more than a path.
+pub fn note_parts(entry: Entry, parts: &[&[u8]]) {
     let mut hasher = DefaultHasher::new();
-    (entry, path).hash(&mut hasher);
+    (entry, parts).hash(&mut hasher);
     let hash = hasher.finish();
     let slot = &RECENT[hash as usize % RECENT.len()];
-    if slot.load(Ordering::Relaxed) != hash && append(entry, &[path]).is_ok() {
+    if slot.load(Ordering::Relaxed) != hash && append(entry, parts).is_ok() {
         slot.store(hash, Ordering::Relaxed);
     }
 }
@@ -197,11 +205,17 @@ fn compact(file: &OwnedFd) -> Result<(), Failure> {
     let newest = old.0.as_ptr_range().end.wrapping_sub(NEWEST_BYTES);
     let mut kept = List::new();
     for record in old.distinct()?.iter() {
-        let is_needed = record[0] >= Entry::Version as u8 || record.as_ptr() >= newest;
         let path = CStr::from_bytes_until_nul(
             &old.0[record.as_ptr().addr() - old.0.as_ptr().addr() + 1..],
         );
-        if is_needed || path.is_ok_and(|path| causeway_watch::lstat_unwatched(path).is_ok()) {
+        let is_there = || match Entry::OwnDisk.of(record) {
+            Some(_) => super::own_disk::is_there(record),
+            None => {
+                record[0] >= Entry::Version as u8
+                    || path.is_ok_and(|path| causeway_watch::lstat_unwatched(path).is_ok())
+            }
+        };
+        if record.as_ptr() >= newest || is_there() {
             kept.extend(record)?;
             kept.push(0)?;
         }

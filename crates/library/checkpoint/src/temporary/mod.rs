@@ -12,6 +12,7 @@ mod journal;
 mod keeper;
 mod ledger;
 mod links;
+mod own_disk;
 mod placing;
 mod roots;
 mod saved;
@@ -37,6 +38,7 @@ pub use self::keeper::{
 };
 pub use self::ledger::{Entry, LEDGER_NAME};
 pub use self::links::note_links;
+pub use self::own_disk::{OWN_DISK_OBSTACLE, check_own_disk};
 pub use self::placing::Unsealed;
 pub use self::roots::{Site, environment};
 pub(crate) use self::roots::{all as temporary_directories, contain as is_temporary};
@@ -59,6 +61,7 @@ extern "C" fn at_load() {
     if roots::load() {
         ledger::find_or_make();
         journal::load();
+        own_disk::load();
         version::load();
     }
 }
@@ -79,18 +82,23 @@ pub fn note_opened(descriptor: RawFd) {
     }
 }
 
-fn note_opened_at(descriptor: RawFd, path: &PathText) {
+fn note_opened_at(descriptor: RawFd, path: &mut PathText) {
     // SAFETY: the caller has not handed it to the program yet.
     let file = unsafe { BorrowedFd::borrow_raw(descriptor) };
+    let writes = || {
+        rustix::fs::fcntl_getfl(file)
+            .is_ok_and(|flags| flags.intersects(OFlags::WRONLY | OFlags::RDWR))
+    };
     if roots::contain(path.bytes()) && !path.bytes().ends_with(DELETED) {
-        let flags = rustix::fs::fcntl_getfl(file);
-        let writes = flags.is_ok_and(|flags| flags.intersects(OFlags::WRONLY | OFlags::RDWR));
-        ledger::note(if writes { Entry::Written } else { Entry::Read }, path.bytes());
+        ledger::note(if writes() { Entry::Written } else { Entry::Read }, path.bytes());
         expect_closing(descriptor);
     } else if let Some(end) = pipe_end(file).filter(|_| path.bytes().starts_with(b"/")) {
         ledger::note(end, path.bytes());
     } else {
         crate::file_turns::note_path(path.bytes());
+        if own_disk::may_concern(path.bytes()) && writes() {
+            own_disk::note(path, false);
+        }
     }
 }
 
@@ -121,14 +129,23 @@ pub fn note_pipe_made(directory: RawFd, name: &CStr) {
 /// Reports a name that is about to be made or changed, relative to `directory` as for `openat`.
 pub fn note_named(directory: RawFd, name: &CStr) {
     with_path(|path| {
-        resolve(path, directory, name).map(|()| ledger::note(Entry::Written, path.bytes()))
+        locate(path, directory, name)?;
+        match roots::contain(path.bytes()) {
+            true => ledger::note(Entry::Written, path.bytes()),
+            false => own_disk::note(path, false),
+        }
+        Some(())
     });
 }
 
 /// The same for the new name of `old`, which may be a directory with files in it.
 pub fn note_renamed(old: (RawFd, &CStr), directory: RawFd, name: &CStr) {
     with_path(|path| {
-        resolve(path, directory, name)?;
+        locate(path, directory, name)?;
+        if !roots::contain(path.bytes()) {
+            own_disk::note(path, true);
+            return Some(());
+        }
         let status =
             rustix::fs::statat(borrow(old.0), old.1, rustix::fs::AtFlags::SYMLINK_NOFOLLOW);
         let is_tree = status.is_ok_and(|status| FileType::from_raw_mode(status.st_mode).is_dir());
@@ -158,11 +175,6 @@ fn is_lasting_root((base, directory): (RawFd, &CStr)) -> bool {
 /// Whether a descriptor may be open that is not the program's, and that will be closed in a moment.
 pub(crate) fn is_locating() -> bool {
     LOCATING.load(Ordering::SeqCst) > 0
-}
-
-/// Finds the whole path of a name, if it is in a temporary directory.
-fn resolve(path: &mut PathText, directory: RawFd, name: &CStr) -> Option<()> {
-    locate(path, directory, name).filter(|()| roots::contain(path.bytes()))
 }
 
 /// Finds the whole path of a name, with no link above its last part.

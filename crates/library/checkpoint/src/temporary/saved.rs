@@ -97,6 +97,7 @@ impl TemporaryFiles {
         if !roots::are_known() {
             return Ok(this);
         }
+        super::check_own_disk(this.records.distinct()?.iter().copied())?;
         // A thread may have been stopped between opening a file and reporting it.
         for descriptor in descriptors::list(&[])?.iter().filter(|each| each.writes()) {
             let path = Descriptor::path(descriptor).unwrap_or(PathText::EMPTY);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use causeway_membership::CopyId;
 use causeway_mover::{Company, Survey, Usage, children};
-use causeway_temporary::Instances;
+use causeway_temporary::{Instances, OWN_DISK_OBSTACLE};
 use causeway_wire::local::Question;
 use causeway_wire::{MemberId, codec};
 use futures::future::join_all;
@@ -164,6 +164,7 @@ impl Processes {
         while let Some(first) = untied.first().map(|(member, _)| instances(*member)) {
             let mut group: Vec<_> = untied.extract_if(.., |it| instances(it.0) == first).collect();
             tie(&mut group);
+            share_own_disk(&mut group);
             surveys.extend(group);
         }
         let pid_of = |member| self.table().get(&copy_of(member)?)?.pid;
@@ -181,6 +182,16 @@ impl Processes {
             copy_of(*member).inspect(|&copy| self.add_sharing(&job, copy, &mut survey));
             *answer = codec::encode(&survey);
         }
+    }
+}
+
+/// What one rank of a host has written on the node's own disk holds them all.
+fn share_own_disk(surveys: &mut [(MemberId, Survey)]) {
+    let find =
+        |it: &Survey| it.obstacles.iter().find(|it| it.starts_with(OWN_DISK_OBSTACLE)).cloned();
+    let obstacle = surveys.iter().find_map(|(_, survey)| find(survey));
+    for (_, survey) in surveys.iter_mut().filter(|(_, survey)| find(survey).is_none()) {
+        survey.obstacles.extend(obstacle.clone());
     }
 }
 

@@ -1,0 +1,46 @@
+# Writes to a node's own disk
+
+A tester (a model) had a rank write a restart file on a local disk that no option named. After a move the rank found none, began afresh, and the job gave 0, in 3 of 3 runs.
+No image carries such a file, and a cloud's view shows the console's disk, not the first node's.
+
+## The rule
+
+While a node's own disk has something that a host's ranks have written outside the job's and the temporary directories, that host has no move and no snapshot. Caches do not count.
+
+The library enters such a name in the rank's ledger. The rank checks its own at each survey and at each stop, and its agent checks the whole host's, since a neighbour may look for the file too.
+"Own" is `Disk::of`: a local type of file system that is not listed as shared. So a home directory on NFS or Lustre is not concerned.
+
+| Option | Verdict |
+|---|---|
+| Carry the file | That is `--scratch`. Doing it unasked would need the guard, the claims and the delivery for every path |
+| Hold the host for life, as a message queue does | Not built. Fortran opens its inputs for writing, and a spill file is removed. So the record has the seal of an untouched file, and only what still exists and has changed counts |
+| List the file as open for writing, for the target to check | Not built. A snapshot would be called safe though it needs that node, and neighbours would leave |
+| Ask which disk it is only at the survey | Not built. In a cloud that look would count as the program's. The record names the node's boot for the same reason |
+| Fail the agent's census | Built first. The refusal then read "it does not answer its agent". The census now hands an obstacle on |
+
+Exempt are `__pycache__`, `.cache`, `$XDG_CACHE_HOME` and `/var/cache`, whose loss is harmless by convention, and bare directories under `.config`.
+With `$HOME` on such a disk, a Python import that compiles a module there, numpy, an OpenMP team and the making of a netCDF-4 file each had a snapshot and a move with no option (one run).
+
+It does not see a statically linked command's write, a change of mode or times, or a removal. Nor does it see the files of a rank that has ended, or help a rank that has left before its neighbour writes.
+
+## What a script has staged
+
+A file that a script has put on such a disk [still looks absent after a move](bugs/a-moved-rank-misses-what-a-script-staged-on-its-nodes-own-disk.md). A refusal was built and run: a file of the user's there holds the host once a rank has *opened* it.
+
+| The rank, in one run each | Without it | With it |
+|---|---|---|
+| Reads the staged file, moves, and looks again | Wrong | Refused, rightly |
+| Moves, and then first looks for it | Wrong | Wrong |
+| Reads a staged input once, at its start | Moves | No move, no snapshot |
+| Imports a module from a local disk | Moves | No move, no snapshot |
+| Makes a netCDF file, with `~/.ncrc` on a local disk | Moves | No move, no snapshot |
+
+It ends half of the bug and catches three ordinary cases, so it was dropped. The other ways were reasoned about, and not built.
+
+| Option | Why not |
+|---|---|
+| Refuse while the node has any file of the user's on its own disks | A rank's later looks are unknown, so nothing narrower is sure. It needs a walk of `/`, and any earlier job's leftover or a local home directory would hold every job |
+| Stop at any name that is absent after a move | Each search along a path, as by the loader or Python, meets such names |
+| Ask the first node about each absent name | This is possible, and right while that node answers. It costs a round trip for each miss, makes a home rank wait for another node, and lets a cloud probe all of a node's disks, where a ticket now opens only temporary directories. After a drain or a loss nobody can answer, and the choice is again one of the two above |
+
+So no remedy is both complete and free of an option for ordinary jobs. `--scratch DIR` says which directory is meant, and is right.
