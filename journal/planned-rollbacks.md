@@ -44,8 +44,8 @@ A renamed directory goes back by one rename. A new one is parked, and the keeper
 Keys by handle fail between an NFS server and its clients, and linking every removed file keeps the room of all scratch files. So a new file gets no record at all, and an older one's record has its birth.
 A later interval's record replaces a dead file's. Within one interval the rare clash rules the rollback out until the next snapshot.
 
-The store lists the boots of the machine whose disk has it, since clones share machine ids. At `resume`, a file that is open at an offset is compared by size and its last 4 KiB: users `touch` files against purges.
-If the store itself has a new identity, the directory has come back from an archive, and equal copies are taken for the files.
+The store lists the boots of the machine whose disk has it, since clones share machine ids. At `resume`, a file that is open at an offset is compared by its time, size and last 4 KiB. The time was first left out, since users `touch` files against purges, but that [mixed two runs](bugs/resume-mixes-two-runs-in-an-output-file-of-fixed-size.md).
+If the store itself has a new identity, the directory has come back from an archive, and copies are taken for the files [under `--feed`](bugs/a-restored-job-reads-on-in-a-cut-or-different-input.md).
 
 Two rules rest on signs and not on proof. A replaced file that is open for reading and writing counts as a log if the old one still has a name or the new one is empty. And a lapsed lock file is taken to guard only its own
 directory's tree. Refusing every lapse would end each job that holds such a lock at its first loss at home.

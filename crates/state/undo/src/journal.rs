@@ -36,6 +36,10 @@ use crate::store::{Notice, Store};
 /// Of a large tree that has changed, this many names are enough to find one of them twice.
 const INPUTS_NAMED_MAX: usize = 16;
 
+/// The journal knows the files that the job has changed by their inodes, which no archive keeps.
+const CHANGES_FROM_ARCHIVE: &str = "the job's directory is a copy, in which its changes since the snapshot \
+    cannot be undone; put the original back, and resume and suspend the job before you archive it";
+
 /// All but its pins is in the stores, so another process can take its place.
 #[derive(Clone)]
 pub struct Journal {
@@ -386,6 +390,9 @@ impl Journal {
     pub fn obstacles_to_resuming(&self, snapshot: SnapshotId) -> io::Result<BTreeSet<String>> {
         let certain = self.obstacles(snapshot).into_iter().filter(|it| it.is_certain);
         let mut causes = BTreeSet::from_iter(certain.map(|it| it.cause));
+        if !causes.is_empty() && self.has_changes_from_archive(snapshot).unwrap_or(false) {
+            causes.insert(CHANGES_FROM_ARCHIVE.into());
+        }
         if !causes.is_empty() || self.unfinished()?.is_some() {
             return Ok(causes);
         }
@@ -395,13 +402,21 @@ impl Journal {
             let names = open_files::rewritten(rollback.first_interval(), &pasts)?;
             causes.extend(names.iter().filter(|name| !self.is_fed(name)).map(|name| {
                 format!(
-                    "another process has changed {}, in which a rank would write on at its old offset; \
+                    "another process has changed or touched {}, in which a rank would write on at its old offset; \
                      put it back as it was, or give it to --feed to let the rank write there",
                     name.display()
                 )
             }));
         }
         Ok(causes)
+    }
+
+    /// Whether the job has changed files since the snapshot, and its directory is a copy by now.
+    fn has_changes_from_archive(&self, snapshot: SnapshotId) -> io::Result<bool> {
+        let rollbacks = self.survey(snapshot)?;
+        let Some(first) = rollbacks.first() else { return Ok(false) };
+        Ok(rollbacks.iter().any(|it| !it.past.files.is_empty() || !it.past.names.is_empty())
+            && open_files::is_from_archive(first.first_interval())?)
     }
 
     /// Frees what rollbacks have set aside, as far as the job has written the same bytes again.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::{self, in_parallel};
 use crate::identity::{Birth, hash, own_kernel};
-use crate::inputs::is_on_a_hosts_disk;
+use crate::inputs::{is_on_a_hosts_disk, nanoseconds};
 use crate::interval::Interval;
 use crate::past::Past;
 use crate::places::Places;
@@ -24,17 +24,29 @@ use crate::renewal::names_of;
 /// In the snapshot's interval. It has a list from each node.
 const LISTS: &str = "open-files";
 
-/// A file's time says nothing of its bytes, since users touch files to keep them from a purge.
+/// An equal end does not prove a file equal, but another end shows a change whose time was set back.
 const TAIL_BYTES: u64 = 4096;
 
 /// A path, its inode's number unless any file there will do, and how it is open.
 pub type OpenFile = (OsString, Option<u64>, OpenFor);
+
+/// One node's open files, as they are stored.
+#[derive(Serialize, Deserialize)]
+struct List {
+    files: Vec<Noted>,
+    /// Each file's [`Noted::modified`]. Release 6ecf0dcb stored none.
+    #[serde(deserialize_with = "crate::record::or_unknown")]
+    times: Vec<Option<i128>>,
+}
 
 #[derive(Serialize, Deserialize)]
 struct Noted {
     file: OpenFile,
     /// Nothing, if the console did not find it.
     state: Option<State>,
+    /// The file's time of modification, in nanoseconds since 1970.
+    #[serde(skip)]
+    modified: Option<i128>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -79,7 +91,9 @@ impl Noted {
                 store,
             })
         };
-        Self { file: file.clone(), state: find(file).ok().flatten().and_then(state) }
+        let found = find(file).ok().flatten();
+        let modified = found.as_ref().map(|it| nanoseconds(it.stat.stx_mtime));
+        Self { file: file.clone(), state: found.and_then(state), modified }
     }
 
     fn name(&self) -> &Path {
@@ -98,16 +112,20 @@ impl Noted {
         Some(inode.is_some_and(|inode| self.file.1.is_none_or(|it| short(it) == short(inode))))
     }
 
-    /// Whether an equal copy has its name, and was made together with one of the `store`.
+    /// The file's state, if the `store` is a copy of the one in which that was noted.
+    fn state_before_archiving(&self, store: &Birth) -> Option<&State> {
+        self.state.as_ref().filter(|it| !it.store.may_be(store))
+    }
+
+    /// Whether the `store` is a copy, and the name has what may be this file's.
     fn is_restored(&self, store: &Birth) -> io::Result<bool> {
-        let Some(state) = self.state.as_ref().filter(|it| !it.store.may_be(store)) else {
-            return Ok(false);
-        };
-        let is_equal = |now: Found| {
-            now.kind().is_dir() == state.is_directory
+        let Some(state) = self.state_before_archiving(store) else { return Ok(false) };
+        let may_be_copy = |now: Found| {
+            !state.birth.is_of(&now)
+                && now.kind().is_dir() == state.is_directory
                 && state.end.is_none_or(|it| it == end_of(&now))
         };
-        Ok(disk::look(self.name())?.is_some_and(is_equal))
+        Ok(disk::look(self.name())?.is_some_and(may_be_copy))
     }
 }
 
@@ -123,7 +141,7 @@ pub fn note(interval: &Interval, places: &Places, named: BTreeSet<OpenFile>) -> 
         Some(state) => !state.is_directory || places.may_be_input(it.name()),
         None => places.is_in_root(it.name()),
     });
-    append(interval, &list)
+    append(interval, list)
 }
 
 /// Fails if a rank has renamed one of these files after its reader stopped, but before the snapshot's `intervals` began.
@@ -163,10 +181,11 @@ fn was_renamed_before(intervals: &[Interval], (name, inode, _): &OpenFile) -> io
     Ok(is_changed || beside.any(|entry| is_it(entry.ino())))
 }
 
-fn append(interval: &Interval, list: &[Noted]) -> io::Result<()> {
-    if list.is_empty() {
+fn append(interval: &Interval, files: Vec<Noted>) -> io::Result<()> {
+    if files.is_empty() {
         return Ok(());
     }
+    let list = List { times: files.iter().map(|it| it.modified).collect(), files };
     let mut lists =
         File::options().create(true).append(true).open(interval.directory.join(LISTS))?;
     lists.write_all(&codec::frame(&list))?;
@@ -179,7 +198,10 @@ fn read(interval: &Interval) -> io::Result<Vec<Noted>> {
         lists => BufReader::new(lists?),
     };
     // The last list may still be on its way.
-    let all = std::iter::from_fn(|| codec::read::<Vec<Noted>>(&mut lists).ok()).flatten();
+    let all = std::iter::from_fn(|| codec::read(&mut lists).ok()).flat_map(|list: List| {
+        let times = list.times.into_iter().chain(std::iter::repeat(None));
+        list.files.into_iter().zip(times).map(|(noted, modified)| Noted { modified, ..noted })
+    });
     let mut seen = BTreeSet::new();
     Ok(all.filter(|it| seen.insert(it.file.clone())).collect())
 }
@@ -200,7 +222,8 @@ fn divide(interval: &Interval, pasts: &[&Past]) -> io::Result<(Vec<Noted>, Vec<N
     Ok(read(interval)?.into_iter().partition(is_untouched))
 }
 
-/// For a rollback that has put the files back. The restored ranks have the same ones open, or copies of them.
+/// For a rollback that has put the files back. The restored ranks have the same ones open, or copies of them, which
+/// [`missing`] has let pass.
 pub fn hand_on(from: &Interval, pasts: &[&Past], places: &Places, to: &Interval) -> io::Result<()> {
     let ((untouched, mut restored), store) = (divide(from, pasts)?, birth_of_store(from)?);
     let mut list = Vec::new();
@@ -218,7 +241,13 @@ pub fn hand_on(from: &Interval, pasts: &[&Past], places: &Places, to: &Interval)
         let now = disk::look(path.as_ref())?.map(|found| found.stat.stx_ino);
         Ok(Noted::of(&(path.clone(), inode.and(now), *usage), places, store))
     })?);
-    append(to, &list)
+    append(to, list)
+}
+
+/// Whether the job's directory has come back from an archive since the snapshot.
+pub fn is_from_archive(interval: &Interval) -> io::Result<bool> {
+    let store = birth_of_store(interval)?;
+    Ok(read(interval)?.iter().any(|it| it.state_before_archiving(&store).is_some()))
 }
 
 pub fn births(interval: &Interval) -> io::Result<Vec<(PathBuf, Birth)>> {
@@ -239,18 +268,27 @@ pub struct Missing {
     name: PathBuf,
     /// False if an equal copy would do, and something has the name.
     pub is_certain: bool,
-    /// It is open for writing as Fortran's inputs are, so only the user knows whether it is a log.
-    may_be_input: bool,
+    /// What only the user knows, and can say by a feed.
+    doubt: Option<Doubt>,
+}
+
+enum Doubt {
+    /// It is open for writing as Fortran's inputs are, and may be a log.
+    MayBeInput,
+    /// What has its name has come back from an archive.
+    MayBeEqual,
 }
 
 impl fmt::Display for Missing {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let name = self.name.display();
         write!(f, "{name}, which a rank had open then, has been moved, removed or replaced")?;
-        f.write_str(if self.may_be_input {
-            "; if the job only reads it, give it to --feed"
-        } else {
-            ""
+        f.write_str(match self.doubt {
+            Some(Doubt::MayBeInput) => "; if the job only reads it, give it to --feed",
+            Some(Doubt::MayBeEqual) => {
+                "; if an archive has brought it back with the same bytes, give it or its directory to --feed"
+            }
+            None => "",
         })
     }
 }
@@ -264,14 +302,17 @@ pub fn missing(
     let (changed, store, here) = (changed_files(pasts), birth_of_store(interval)?, own_kernel());
     let look = |noted: &Noted| {
         let (name, (_, inode, usage), state) = (noted.name(), &noted.file, noted.state.as_ref());
-        let missing = |is_certain| Missing { name: name.into(), is_certain, may_be_input: false };
+        let missing = |is_certain| Missing { name: name.into(), is_certain, doubt: None };
         if let Some(comes_back) = noted.comes_back(pasts, &changed) {
             return Ok((!comes_back).then(|| missing(true)));
-        } else if state.is_some_and(|it| it.kernel.is_some_and(|it| it != here))
-            || noted.is_restored(&store)?
-        {
+        } else if state.is_some_and(|it| it.kernel.is_some_and(|it| it != here)) {
             // The rank's next node has to judge it.
             return Ok(None);
+        } else if noted.is_restored(&store)? {
+            // A directory has no bytes that could differ.
+            let will_do = state.is_some_and(|it| it.is_directory) || is_fed(name);
+            let copy = Missing { doubt: Some(Doubt::MayBeEqual), ..missing(true) };
+            return Ok((!will_do).then_some(copy));
         }
         let Some(found) = find(&noted.file)? else {
             return Ok(Some(missing(usage.writes() || !name.exists())));
@@ -282,7 +323,7 @@ pub fn missing(
             Some(missing(true))
         } else {
             let is_log = usage.writes() && !is_fed(name) && is_rotated(state.birth, &found, places);
-            is_log.then(|| Missing { may_be_input: true, ..missing(true) })
+            is_log.then(|| Missing { doubt: Some(Doubt::MayBeInput), ..missing(true) })
         })
     };
     let mut files = read(interval)?;
@@ -300,16 +341,19 @@ fn is_rotated(old: Birth, successor: &Found, places: &Places) -> bool {
             .any(|it| old.is_of(&it))
 }
 
-/// Those in which a restored rank would write over what another process has put there, or behind their end.
+/// Those in which a restored rank may write over or beside what another process has put there. A file that was sized
+/// ahead shows that only by its time.
 pub fn rewritten(interval: &Interval, pasts: &[&Past]) -> io::Result<Vec<PathBuf>> {
     let look = |noted: &Noted| {
         let (Some(state), OpenFor::WritingAtOffset) = (&noted.state, noted.file.2) else {
             return Ok(None);
         };
         let found = find(&noted.file)?.filter(|found| state.birth.is_of(found));
-        Ok(found
-            .filter(|found| state.end.is_some_and(|end| end != end_of(found)))
-            .map(|found| found.path))
+        let has_changed = |now: &Found| {
+            noted.modified.is_some_and(|then| then != nanoseconds(now.stat.stx_mtime))
+                || state.end.is_some_and(|then| then != end_of(now))
+        };
+        Ok(found.filter(has_changed).map(|found| found.path))
     };
     Ok(in_parallel(&divide(interval, pasts)?.0, look)?.into_iter().flatten().collect())
 }

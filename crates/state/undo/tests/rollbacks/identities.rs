@@ -37,7 +37,10 @@ fn files_with_the_numbers_of_removed_scratch_files_go_back() {
 #[test]
 fn a_kept_job_is_not_resumed_into_what_another_process_has_written() {
     let cases = [
-        (OpenFor::WritingAtOffset, "touch out", true),
+        (OpenFor::WritingAtOffset, "cat out; chmod g+w out", true),
+        (OpenFor::WritingAtOffset, "touch -d tomorrow out", false),
+        (OpenFor::WritingAtOffset, "cp -p out old; echo 2 > out; touch -r old out", false),
+        (OpenFor::Appending, "touch -d tomorrow out", true),
         (OpenFor::WritingAtOffset, "echo 2 >> out", false),
         (OpenFor::WritingAtOffset, "echo 2 > out", false),
         (OpenFor::Appending, "echo 2 >> out", true),
@@ -59,5 +62,9 @@ fn a_kept_job_is_not_resumed_into_what_another_process_has_written() {
             !resumes,
             "{usage:?} {change}: {causes:?}"
         );
+        if usage == OpenFor::WritingAtOffset {
+            let fed = job.journal.with_feeds([job.at("out")]);
+            assert_eq!(fed.obstacles_to_resuming(SnapshotId(1)).unwrap(), [].into(), "{change}");
+        }
     }
 }
