@@ -10,7 +10,8 @@ pub enum OpenFor {
     WritingAtOffset,
     /// It has a shared lock on a directory or an empty file, which must stand for other files.
     Guarding,
-    /// It only reads, and the snapshot holds the bytes. So the file needs its name only as the snapshot is taken.
+    /// It reads, as a mapping may too, and the snapshot holds the bytes. So the file needs its name only as the snapshot
+    /// is taken. One that writes as well is listed again for that.
     ReadingWithSpare,
 }
 

@@ -1,11 +1,12 @@
-//! The open files and directories of a snapshot's ranks that no image holds. A rollback needs them under their names.
+//! The open files and directories of a snapshot's ranks. A rollback needs them under their names, but for the small
+//! inputs, of which an image holds a *spare*.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ffi::OsString;
 use std::fmt;
 use std::fs::File;
 use std::io::{self, BufReader, Write};
-use std::os::unix::fs::{DirEntryExt, FileExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use causeway_watch::{Found, OpenFor, is_local};
@@ -144,41 +145,40 @@ pub fn note(interval: &Interval, places: &Places, named: BTreeSet<OpenFile>) -> 
     append(interval, list)
 }
 
-/// Fails if a rank has renamed one of these files after its reader stopped, but before the snapshot's `intervals` began.
-/// A rollback would take it for a removed input, and the reader would miss what is written later.
+fn has_spare(file: &OpenFile) -> bool {
+    file.2 == OpenFor::ReadingWithSpare
+}
+
+/// Fails if a file that has a spare has lost its name since its reader stopped, unless the snapshot's `intervals` have
+/// recorded that. Another rank may have renamed it. A rollback would take it for a removed input, and the reader would
+/// miss what is written later. The next snapshot has the new name. The files are then noted, for [`hand_on`].
 pub fn confirm_names(
     intervals: &[Interval],
     places: &Places,
-    spared: BTreeSet<OpenFile>,
+    mut spared: BTreeSet<OpenFile>,
 ) -> io::Result<()> {
-    let confirm = |file: &OpenFile| {
-        let name = Path::new(&file.0);
-        let is_misplaced = places.is_in_root(name)
-            && places.may_be_input(name)
-            && find(file).is_ok_and(|it| it.is_none());
-        if is_misplaced && was_renamed_before(intervals, file)? {
-            return Err(io::Error::other(format!("{} has just been renamed", name.display())));
+    // Elsewhere a rank may have another file under the name than this host has.
+    spared.retain(|it| places.is_in_root(it.0.as_ref()) && places.may_be_input(it.0.as_ref()));
+    let confirm = |&file: &&OpenFile| {
+        if find(file)?.is_some() || was_renamed_since(intervals, file)? {
+            return Ok(());
         }
-        Ok(())
+        let name = file.0.display();
+        Err(io::Error::other(format!("{name} has just been renamed, removed or replaced")))
     };
-    in_parallel(&Vec::from_iter(spared), confirm).map(drop)
+    in_parallel(&Vec::from_iter(&spared), confirm)?;
+    intervals.first().map_or(Ok(()), |first| note(first, places, spared))
 }
 
-/// The user may take an input away at any time. So the job must have changed the name, or the file must lie beside
-/// it, since nothing is recorded before the first snapshot.
-fn was_renamed_before(intervals: &[Interval], (name, inode, _): &OpenFile) -> io::Result<bool> {
-    let (name, mut is_changed) = (Path::new(name), false);
-    let key = Key::Name(NameId::of(name));
-    let is_it = |other: u64| inode.map(short) == Some(short(other));
+/// Whether the job has taken the name from this very file since the snapshot, so that a rollback gives it back.
+fn was_renamed_since(intervals: &[Interval], (name, inode, _): &OpenFile) -> io::Result<bool> {
+    let key = Key::Name(NameId::of(name.as_ref()));
     for interval in intervals {
         if interval.has_afresh(key, is_local(interval.store().directory))? {
-            return Ok(!interval.read::<Was>(key)?.0.inode().is_some_and(is_it));
+            return Ok(interval.read::<Was>(key)?.0.inode().map(short) == inode.map(short));
         }
-        let earlier = interval.store().intervals()?.0.into_iter().rfind(|it| it < interval);
-        is_changed |= earlier.is_some_and(|it| it.has(key).unwrap_or(false));
     }
-    let mut beside = disk::parent(name).read_dir().into_iter().flatten().flatten();
-    Ok(is_changed || beside.any(|entry| is_it(entry.ino())))
+    Ok(false)
 }
 
 fn append(interval: &Interval, files: Vec<Noted>) -> io::Result<()> {
@@ -304,7 +304,7 @@ pub fn missing(
         let (name, (_, inode, usage), state) = (noted.name(), &noted.file, noted.state.as_ref());
         let missing = |is_certain| Missing { name: name.into(), is_certain, doubt: None };
         if let Some(comes_back) = noted.comes_back(pasts, &changed) {
-            return Ok((!comes_back).then(|| missing(true)));
+            return Ok((!comes_back && !has_spare(&noted.file)).then(|| missing(true)));
         } else if state.is_some_and(|it| it.kernel.is_some_and(|it| it != here)) {
             // The rank's next node has to judge it.
             return Ok(None);
@@ -313,6 +313,8 @@ pub fn missing(
             let will_do = state.is_some_and(|it| it.is_directory) || is_fed(name);
             let copy = Missing { doubt: Some(Doubt::MayBeEqual), ..missing(true) };
             return Ok((!will_do).then_some(copy));
+        } else if has_spare(&noted.file) {
+            return Ok(None);
         }
         let Some(found) = find(&noted.file)? else {
             return Ok(Some(missing(usage.writes() || !name.exists())));

@@ -177,7 +177,8 @@ impl Descriptors {
                             && (spare.is_none() || descriptor.flags.contains(OFlags::APPEND));
                         let inode = needs_itself.then_some(lasting_inode);
                         inventory.add_named(path.bytes(), inode, descriptor.flags.into())?;
-                    } else if spare.is_some() {
+                    }
+                    if spare.is_some() {
                         let usage = causeway_watch::OpenFor::ReadingWithSpare;
                         inventory.add_named(path.bytes(), Some(lasting_inode), usage)?;
                     }
