@@ -4,7 +4,7 @@ use std::ffi::CStr;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
 
-use rustix::fs::{self, Access, FileType, OFlags, SeekFrom};
+use rustix::fs::{self, Access, FallocateFlags, FileType, OFlags, SeekFrom};
 use rustix::io;
 
 use super::locks::{Lock, Locks, is_served};
@@ -136,6 +136,9 @@ impl Descriptors {
             let kind = if segments.has_file(descriptor.inode) { Kind::Segment } else { kind };
             let lasting_inode = lasting_inode(number, descriptor.inode.1);
             let mut recipe = this.recipe(descriptor, kind, &path, &all)?;
+            if kind == Kind::Deleted && descriptor.writes() && !is_temporary(path.bytes()) {
+                announce_write(number, &path)?;
+            }
             // Each machine makes its own devices at boot, so there is nothing to compare.
             if let Recipe::Named { is_unique, opens_late, spare, .. } = &mut recipe
                 && kind != Kind::Device
@@ -575,6 +578,24 @@ impl Saved {
         }
         self.settings.apply(number)
     }
+}
+
+/// Shows the undo journal a write to a deleted file, and changes no byte. An archiver may have taken the file from a
+/// replay that has not finished it, and the writes to its copy would be to a file that has never had that name.
+fn announce_write(number: RawFd, path: &PathText) -> Result<(), Failure> {
+    let file = borrow(number);
+    if !is_served(number) {
+        return io::write(file, &[]).map(drop).or_cannot(format_args!("write {path}"));
+    }
+    // The kernel passes no empty write to a mount. Home notes this call before its disk can refuse it.
+    let metadata = Metadata::of(file, path.bytes()).or_cannot(format_args!("examine {path}"))?;
+    match fs::fallocate(file, FallocateFlags::KEEP_SIZE, 0, 1) {
+        Ok(()) | Err(io::Errno::OPNOTSUPP | io::Errno::NOSPC | io::Errno::DQUOT) => {}
+        failed => failed.or_cannot(format_args!("write {path}"))?,
+    }
+    // Only the owner can set the file's times back.
+    let _ = metadata.apply(file);
+    Ok(())
 }
 
 /// A new copy must be able to open the file for writing again. If it is the user's, it can allow itself.
