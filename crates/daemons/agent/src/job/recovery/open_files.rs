@@ -4,12 +4,12 @@ use std::io;
 use std::path::PathBuf;
 
 use causeway_keeper::note_open_on_own_disk;
-use causeway_membership::{CopyId, Snapshot};
+use causeway_membership::{CopyId, ImageId, Snapshot};
 use causeway_wire::{Lane, SnapshotId};
 use tokio::task::spawn_blocking;
 
 use super::Recovery;
-use crate::console::{InUse, OPEN_FILES_SERVICE, OpenFiles};
+use crate::console::{InUse, OPEN_FILES_SERVICE, OpenFiles, ToConsole};
 
 impl Recovery {
     /// It waits until the ranks run again, since the console keeps the list with the snapshot's mark.
@@ -32,6 +32,24 @@ impl Recovery {
         let noted =
             self.scope.with_console(tell).await.map_err(|error| error.to_string()).flatten();
         noted.map_err(|cause| format!("the console cannot note its open files: {cause}"))
+    }
+
+    /// Comes before the snapshot is safe. That is taken all the same, since it outlives the other nodes, and keeps the job
+    /// if this one is lost. A holder that does not answer is asked again at the next.
+    pub(super) async fn report_local_inputs(&self, image: ImageId) {
+        let (node, job) = (&self.scope.node, self.scope.replica().await);
+        let Some(setting) = self.setup.known_setting() else { return };
+        match node.input_that_holders_lack(&job, image, &setting.direct_places().roots).await {
+            Ok(None) => {}
+            Ok(Some(path)) => self.terminal.tell(ToConsole::Exposed(format!(
+                "the job would stop at the loss of {}, since rank {} has {} open there, and no other holder of \
+                 its snapshot has an equal file; stage that on every node, or put it in the job's directory",
+                node.mesh.name(),
+                job.map().rank(image.member).unwrap_or_default(),
+                path.display()
+            ))),
+            Err(error) => tracing::info!("cannot ask the holders for a rank's inputs: {error}"),
+        }
     }
 
     pub(super) async fn note_restored_inputs(&self, copy: CopyId) -> Result<(), String> {
