@@ -12,7 +12,7 @@ Those on host names, signals between ranks, temporary files and files' numbers h
 | Processor time by `syscall()` | Yes | **Fixed.** The library's `syscall` takes `clock_gettime`, `getrusage` and `times` too |
 | An absolute deadline on a CPU clock | Yes: late | **Fixed.** `clock_nanosleep` and `timer_settime` give the kernel the time that is left |
 | The hard `RLIMIT_CPU` | Yes: late | **Fixed**, by a timer, as the soft one was |
-| Processor time in `/proc`, or by a `syscall` instruction of the program's own | Yes | **Left.** See below |
+| Processor time in `/proc`, or by a `syscall` instruction of the program's own | Yes | **Left**, as below. [A process's own `stat` file was fixed later](bugs/processor-time-in-proc-goes-back-in-a-move.md) |
 | Another process may get a moved rank's pid on its old node | Yes, if both make a name from host and pid in one directory | **[Left](bugs/a-command-gets-the-pid-of-a-rank-that-has-left-its-node.md).** See below. A signal that is meant for the rank no longer reaches that process: it stops the job |
 | A moved rank's signal to another process on its first node gave `ESRCH`, and `kill(pid, 0)` took that process for dead | Yes | [Now a stop](effects-outside-the-job.md#signals) |
 | Jobs that start together in great numbers may have a pid in common | The same | **Left.** A move that would put the two on one node is refused |

@@ -79,5 +79,5 @@ pub use system_v::{SystemV, SystemVUse};
 pub use temporary::{note_named, note_opened, note_renamed};
 pub use time_limit::follow_time_limit;
 pub use tree::{PMI_DESCRIPTOR, note_loaded, watch_relatives};
-pub use usage::{Account, Spent, note_collected, start_thread_at_zero};
+pub use usage::{Account, Spent, first_start, note_collected, start_thread_at_zero};
 pub use waiters::lock_waiters;

@@ -57,6 +57,7 @@ impl ProcessState {
     }
 
     pub fn save(parking: &Parking) -> Result<Self, Failure> {
+        crate::usage::note_start();
         // Pending signals are noted after this, so a timer that fires in between is not lost.
         let mut timers = Timers::save()?;
         timers.note_pending(parking.seal()?)?;

@@ -36,6 +36,29 @@ static STOPPED_TREE: [Entry; PROCESSES_MAX] = [const { Entry::empty() }; _];
 /// The same at the stop that this copy comes from, so this kernel has not seen it.
 static MOVED_TREE: [Entry; PROCESSES_MAX] = [const { Entry::empty() }; _];
 
+/// The process's pid, which a forked child's is not, and the start time that `/proc` showed before its first copy.
+static START: [AtomicI64; 2] = [const { AtomicI64::new(0) }; _];
+
+/// In ticks since boot. Programs tell a process from a later one with its pid by this.
+pub fn first_start() -> Option<i64> {
+    let [pid, ticks] = START.each_ref().map(|it| it.load(SeqCst));
+    (pid == i64::from(std::process::id())).then_some(ticks)
+}
+
+/// For a process that is about to be copied.
+pub(crate) fn note_start() {
+    const START_TIME: usize = 22;
+    let pid = std::process::id();
+    if first_start().is_none()
+        && let Some([ticks]) = crate::procfs::stat(pid, [START_TIME])
+    {
+        START
+            .iter()
+            .zip([pid.into(), ticks as i64])
+            .for_each(|(it, value)| it.store(value, SeqCst));
+    }
+}
+
 struct Entry {
     who: AtomicI32,
     /// That of the process or the thread. A child of `fork` has others, and so starts at zero.

@@ -10,12 +10,13 @@ use causeway_checkpoint::{note_named, note_opened, note_renamed};
 use causeway_watch::Permit;
 use libc::{AT_FDCWD, FILE, mode_t, off_t};
 
+use crate::clocks::proc_stat::edited_stream;
 use crate::segments::before_opening;
 
 type Path = *const c_char;
 
-/// Defines functions that run `before`, call the C library's, and pass its result to `after`. A thread
-/// may be cancelled in these calls, which unwinds through them.
+/// Defines functions that run `before`, call the C library's, and pass its result to `after`, which may
+/// give another. A thread may be cancelled in these calls, which unwinds through them.
 macro_rules! wrap {
     ($([$($name:ident)+] $parameters:tt -> $result:ty { $before:expr; $after:expr })*) => {
         $($(wrap!(@one $name $parameters -> $result { $before; $after });)+)*
@@ -45,8 +46,7 @@ macro_rules! wrap {
                     $before;
                     let after = $after;
                     let result = std::mem::transmute::<*mut c_void, Function>(hidden())($($argument),*);
-                    after(result);
-                    result
+                    after(result).or(result)
                 }
             }
         }
@@ -62,7 +62,7 @@ wrap! {
     [mkstemp mkstemp64] (template: Path) -> c_int { {}; note_opened }
     [mkostemp mkostemp64 mkstemps mkstemps64] (template: Path, how: c_int) -> c_int { {}; note_opened }
     [mkostemps mkostemps64] (template: Path, suffix: c_int, flags: c_int) -> c_int { {}; note_opened }
-    [fopen fopen64] (path: Path, mode: Path) -> *mut FILE { filled(path); |stream| opened_stream(stream, path) }
+    [fopen fopen64] (path: Path, mode: Path) -> *mut FILE { filled(path); |stream| { opened_stream(stream, path); Instead(edited_stream(stream, path)) } }
     [freopen freopen64] (path: Path, mode: Path, old: *mut FILE) -> *mut FILE { filled(path); |stream| opened_stream(stream, path) }
     [posix_spawn_file_actions_addopen] (actions: *mut c_void, number: c_int, path: Path, flags: c_int, mode: mode_t) -> c_int { to_be_opened(path, flags); ignore }
     [close] (number: c_int) -> c_int { {}; closing(number) }
@@ -79,6 +79,25 @@ wrap! {
     [rename] (old: Path, new: Path) -> c_int { renamed(AT_FDCWD, old, AT_FDCWD, new); ignore }
     [renameat] (from: c_int, old: Path, at: c_int, new: Path) -> c_int { renamed(from, old, at, new); ignore }
     [renameat2] (from: c_int, old: Path, at: c_int, new: Path, flags: c_uint) -> c_int { renamed(from, old, at, new); ignore }
+}
+
+/// What an `after` gives: nothing, or a result [`Instead`] of the call's.
+trait Outcome<T> {
+    fn or(self, result: T) -> T;
+}
+
+struct Instead<T>(T);
+
+impl<T> Outcome<T> for () {
+    fn or(self, result: T) -> T {
+        result
+    }
+}
+
+impl<T> Outcome<T> for Instead<T> {
+    fn or(self, _: T) -> T {
+        self.0
+    }
 }
 
 fn ignore<T>(_: T) {}

@@ -25,6 +25,28 @@ static double read_usage(int who) {
     return (1000000 * (usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) + usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6;
 }
 
+/* The user and system time in a `stat` file, in ticks. A stream reads it twice, and must see no less the second time. */
+static long read_ticks(const char *path, int by_stream) {
+    char line[1024] = "";
+    long user, system, last = 0;
+    FILE *stream = fopen(path, "r");
+    for (int round = 0; round < 2; round++, rewind(stream), last = user + system) {
+        CHECK(by_stream ? !!fgets(line, sizeof line, stream) : pread(fileno(stream), line, sizeof line - 1, 0) > 0);
+        CHECK(sscanf(strrchr(line, ')'), ") %*c %*d %*d %*d %*d %*d %*u %*u %*u %*u %*u %ld %ld", &user, &system) == 2);
+        CHECK(user + system >= last);
+    }
+    CHECK(!fclose(stream));
+    return last;
+}
+
+static long read_start(void) {
+    long ticks;
+    FILE *stream = fopen("/proc/self/stat", "r");
+    for (int field = 1; field < 22; field++) CHECK(fscanf(stream, "%*s") == 0);
+    CHECK(fscanf(stream, "%ld", &ticks) == 1 && !fclose(stream));
+    return ticks;
+}
+
 static void spend(void) {
     while (read_clock(CLOCK_THREAD_CPUTIME_ID) < SPENT_FIRST) {}
 }
@@ -75,12 +97,20 @@ static void run_child(void) {
 
 int main(void) {
     start = seconds();
+    long first_start = read_start();
     run_child();
     pthread_barrier_init(&together, NULL, 2);
     threads[0] = pthread_self();
     CHECK(pthread_create(&threads[1], NULL, read_them_all, threads) == 0);
     read_them_all(NULL);
     CHECK(pthread_join(threads[1], NULL) == 0);
+    CHECK(!keeps_ids() || read_start() == first_start);
+    /* Each of the two times may be a tick off. */
+    for (int way = 0; way < 4; way++) {
+        int who = way & 2 ? RUSAGE_THREAD : RUSAGE_SELF;
+        double before = read_usage(who), shown = read_ticks(way & 2 ? "/proc/thread-self/stat" : "/proc/self/stat", way & 1) / 100.0;
+        CHECK(shown > before - 0.021 && shown < read_usage(who) + 0.021);
+    }
     CHECK(pthread_create(&threads[1], NULL, start_at_zero, NULL) == 0 && pthread_join(threads[1], NULL) == 0);
     run_child();
     CHECK(read_usage(RUSAGE_CHILDREN) > 1.9 * SPENT_FIRST);
