@@ -25,6 +25,7 @@ The 3 s did not repeat. They were probably the starved host's, which also counts
 | Only nodes get copies of the C library; other hosts copy the loader alone | Copying fell from 80 ms to 9 in a default lab, and from 40 MB to 14 for the disk |
 | The library's fingerprint is computed by the build | 9 ms for each `run`, and for each agent's first job |
 | An installed library is compared by pieces | About 4 ms for each job on each node |
+| To find a program's libraries, `run` writes only the headers of ours, and not 11 MB | 12 ms: `run`'s own processor time fell from 48 to 51 ms to 36 to 40, in three times ten runs. It had been 52 to 63 before all these |
 
 The first was a bug that real sites had too. A registrar dials its peers and asks each for its log. `Links` drops a message for a link whose opening the caller has not taken yet, and the registrar took one event a turn.
 So at least one question was lost at every start, and repeated after 500 ms.

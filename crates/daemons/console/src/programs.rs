@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use causeway_agent::console::ProgramContext;
+use causeway_embedded_library::{Installed, install_outline};
 use causeway_files::{Server, real_path};
 use causeway_wire::Program;
 use rustix::fs::Access;
@@ -121,21 +122,22 @@ fn libraries(
     program: &Program,
     variable: impl Fn(&OsStr) -> Option<OsString>,
 ) -> anyhow::Result<Vec<PathBuf>> {
-    let (scratch, mut paths) =
-        loaded_files(program.path.as_ref(), program.directory.as_ref(), variable)?;
+    let (path, directory) = (program.path.as_ref(), program.directory.as_ref());
+    let (scratch, mut paths) = loaded_files(path, directory, variable, install_outline)?;
     paths.retain(|path| !path.starts_with(scratch.path()));
     Ok(paths)
 }
 
-/// What the loader would load for a program, with our MPI library in place of MPICH's. Ours lies in
-/// the directory that is returned.
+/// What the loader would load for a program, with our MPI library in place of MPICH's. `install` puts ours
+/// in the directory that is returned.
 pub fn loaded_files(
     program: &Path,
     directory: &Path,
     variable: impl Fn(&OsStr) -> Option<OsString>,
+    install: fn(&Path) -> std::io::Result<Installed>,
 ) -> anyhow::Result<(tempfile::TempDir, Vec<PathBuf>)> {
     let scratch = tempfile::tempdir_in("/tmp").context("cannot make a directory in /tmp")?;
-    let substitution = causeway_embedded_library::install(scratch.path())?.environment(&variable);
+    let substitution = install(scratch.path())?.environment(&variable);
     let variable = |name: &str| {
         let substitute = substitution.iter().find(|(known, _)| known == name);
         substitute.map(|(_, value)| value.clone()).or_else(|| variable(name.as_ref()))
@@ -148,4 +150,29 @@ pub fn loaded_files(
 fn is_c_library(path: &Path) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     C_LIBRARY.iter().any(|part| name.starts_with(part))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_librarys_outline_leads_to_the_same_files_as_the_library() {
+        let preload = |name: &OsStr| {
+            (name == "LD_PRELOAD").then(|| "libmpifort_gnu.so.12 libmpifort_cray.so.12".into())
+        };
+        let [whole, outline] =
+            [causeway_embedded_library::install, install_outline].map(|install| {
+                let (scratch, paths) =
+                    loaded_files(libraries::SHELL.as_ref(), "/".as_ref(), preload, install)
+                        .unwrap();
+                let shorten =
+                    |path: PathBuf| path.strip_prefix(&scratch).unwrap_or(&path).to_owned();
+                Vec::from_iter(paths.into_iter().map(shorten))
+            });
+        assert_eq!(whole, outline);
+        for name in ["libmpi.so.12", "libmpifort_gnu.so.12", "libgcc_s.so.1"] {
+            assert!(outline.iter().any(|path| path.ends_with(name)), "{name}: {outline:?}");
+        }
+    }
 }

@@ -42,8 +42,12 @@ pub fn examine(name: &Path, findings: &mut Findings) {
 /// A line for each file that needs symbols of MPI which nothing would give it here.
 fn unresolved(program: &Path) -> anyhow::Result<Vec<String>> {
     const SHOWN_MAX: usize = 5;
-    let (_ours, mut files) =
-        causeway_console::loaded_files(program, Path::new("."), |name| std::env::var_os(name))?;
+    let (_ours, mut files) = causeway_console::loaded_files(
+        program,
+        Path::new("."),
+        |name| std::env::var_os(name),
+        causeway_embedded_library::install,
+    )?;
     files.push(program.into());
     let describe = |(file, symbols): (PathBuf, BTreeSet<String>)| {
         let shown = Vec::from_iter(symbols.iter().take(SHOWN_MAX).map(String::as_str)).join(", ");
