@@ -59,6 +59,27 @@ child that it has forked and reaped, and would then wait for good. To deliver th
 
 `process_vm_readv` has no free argument for a mark, and the library copies large messages with it, so only the C library's function ties.
 
+## Signals from outside
+
+A replay gets the job's signals again, from the log. [One that was sent to a rank's pid](bugs/a-rollback-drops-a-signal-that-was-sent-to-a-rank.md) was in no log, so the rollback undid what its handler had done.
+It now counts as an `accept` does, under the address `@signal-N`. Only the last of each pair of options below was built.
+
+| Question | Option | Verdict |
+|---|---|---|
+| What follows? | Log it, and repeat it to that rank | A new event and format, and a round trip to the registrars in each handler |
+| | An irreversible deed | No option could lift it, and the job would not even be kept |
+| | A contact | Chosen. A new snapshot follows, a loss before that keeps the job, and `--may-repeat` serves a signal that only asks for a progress line |
+| Who hears of it? | The agent, as for `SIGTERM` | The tester's remedy. It misses wrappers and commands, which have no ticket, and the agent does not know when the console has the note |
+| | The keeper | Chosen. Every handler of a watched process has the library's wrapper, which makes a `tkill` of thread zero. The filter shows that already, and the call waits for the console |
+
+A moved rank's pid namespace hides all senders outside it, its keeper too. So each signal that the keeper passes on accounts for one in each process, until the rank next stands still.
+One of the job's that stays blocked past that counts as an outsider's, and so does one from a neighbour's command that has already ended. Each costs a snapshot.
+
+Slurm signals every process, and `run` passes its own signal on a second later. To note that at once would refuse the requeue after each time limit's warning. So a signal that the keeper has had too, within a second,
+is noted only if the job has none within 10 s, or before the next stop. A shutdown's `SIGTERM` reaches the keeper as well, and is left to [its own rule](endings.md).
+
+**Left:** a loss within those 10 s still drops a signal that Slurm sent to the ranks and not to `run`. Not seen at all are a `signalfd`, a handler that was set by a raw system call, and a rank that 6ecf0dcb has kept.
+
 ## Slurm's signals
 
 Slurm signals every process of a step, and `run` passes its own signal on for the sake of ranks in clouds. So a rank in the allocation has two paths.

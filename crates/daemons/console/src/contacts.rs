@@ -6,6 +6,7 @@ use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::Path;
 
 use anyhow::Context;
+use causeway_keeper::SIGNAL_ADDRESS;
 use causeway_wire::{MemberId, SnapshotId};
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +48,12 @@ impl Contacts {
     ) -> impl Iterator<Item = String> {
         let since = self.0.iter().filter(move |(_, contact)| contact.after >= snapshot);
         since.filter(|(address, _)| !allowed.iter().any(|it| covers(it, address))).map(|(address, contact)| {
+            if let Some(number) = address.strip_prefix(SIGNAL_ADDRESS) {
+                return format!(
+                    "rank {} or its command had signal {number} from outside the job; send it to `run` instead, or if a replay may miss it, use --may-repeat {address}",
+                    contact.sender.0
+                );
+            }
             let (place, value) = match address.as_str() {
                 "" => ("more addresses than can be listed", ALL),
                 address => (address, address),

@@ -11,6 +11,7 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 
+use causeway_watch::ProcessStatus;
 use rustix::fs::{AtFlags, Mode, OFlags};
 
 /// A keeper's name in the process table.
@@ -75,14 +76,26 @@ impl Address {
 
 /// The sockets of this user's running keepers, whether or not their files exist.
 pub fn running_keepers() -> io::Result<Vec<PathBuf>> {
-    let socket = |entry: fs::DirEntry| {
-        // Reading another program's command line could wait for one of its page faults.
-        let name = fs::read(entry.path().join("comm")).ok()?;
-        let is_ours = entry.metadata().ok()?.uid() == rustix::process::getuid().as_raw();
-        (is_ours && name.trim_ascii_end() == PROCESS_NAME.to_bytes()).then_some(())?;
-        let line = fs::read(entry.path().join("cmdline")).ok()?;
-        let title = line.split(|&byte| byte == 0).next()?;
-        Some(OsStr::from_bytes(title.strip_prefix(TITLE_START.as_bytes())?).into())
+    Ok(fs::read_dir("/proc")?.flatten().filter_map(|entry| socket_of(&entry.path())).collect())
+}
+
+/// Nothing, unless the process with this directory in `/proc` is one of this user's keepers.
+fn socket_of(process: &Path) -> Option<PathBuf> {
+    // Reading another program's command line could wait for one of its page faults.
+    let name = fs::read(process.join("comm")).ok()?;
+    let is_ours = fs::symlink_metadata(process).ok()?.uid() == rustix::process::getuid().as_raw();
+    (is_ours && name.trim_ascii_end() == PROCESS_NAME.to_bytes()).then_some(())?;
+    let line = fs::read(process.join("cmdline")).ok()?;
+    let title = line.split(|&byte| byte == 0).next()?;
+    Some(OsStr::from_bytes(title.strip_prefix(TITLE_START.as_bytes())?).into())
+}
+
+/// Whether a process descends from a keeper of the caller's job. The names of a job's sockets agree up to a dash.
+pub fn is_in_own_job(pid: u32) -> bool {
+    let job_of = |pid: u32| {
+        let socket = socket_of(Path::new(&format!("/proc/{pid}")))?;
+        Some(socket.with_file_name(socket.file_name()?.to_str()?.split_once('-')?.0))
     };
-    Ok(fs::read_dir("/proc")?.flatten().filter_map(socket).collect())
+    let job = ProcessStatus::ancestors(pid).find_map(job_of);
+    job.is_some() && job == job_of(std::process::id())
 }

@@ -13,6 +13,7 @@ mod child;
 mod descendants;
 mod handle;
 mod late_signals;
+mod outsiders;
 mod own_queues;
 mod pids;
 mod pipes;
@@ -34,7 +35,7 @@ pub use pids::PidRule;
 pub use process::keep;
 pub use protocol::{
     Channel, Chunk, Ending, FromKeeper, Haste, INPUT_BYTES_IN_FLIGHT_MAX, Input, Launch, Limits,
-    ToKeeper,
+    SIGNAL_ADDRESS, ToKeeper,
 };
 pub use signals::{ECHO_DELAY_MAX, RANKS_SIGNALS, block_ranks_signals, is_ignored};
 pub use witness::WatchPlan;

@@ -85,6 +85,9 @@ impl Limits {
     }
 }
 
+/// See [`Channel::Contact`].
+pub const SIGNAL_ADDRESS: &str = "@signal-";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Channel {
     Output,
@@ -95,7 +98,8 @@ pub enum Channel {
     Irreversible,
     /// The process has begun to wait for standard input, at the offset in the chunk's 8 bytes. With none, it has ceased.
     InputAwaited,
-    /// Each chunk is an address outside the job that it has sent to. An empty one stands for any address.
+    /// Each chunk is an address outside the job that it has sent to. An empty one stands for any address,
+    /// and [`SIGNAL_ADDRESS`] with a number for an outsider's signal.
     Contact,
     /// Each chunk is a line of Causeway's own, which no rollback takes back.
     Notice,
@@ -139,6 +143,8 @@ pub enum ToKeeper {
         /// A descendant that gets it too.
         also: Option<u32>,
     },
+    /// Signals one descendant alone, with one of the job's signals that its wrapper has had.
+    SignalDescendant(u32, i32),
     /// Kills it and all its descendants. Their output is still delivered.
     Kill,
     /// The console has all output before this chunk.

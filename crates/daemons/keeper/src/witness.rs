@@ -5,7 +5,8 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-use std::sync::{Arc, Mutex, OnceLock, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
+use std::time::{Duration, Instant};
 
 use causeway_checkpoint::temporary::RELEASED;
 use causeway_files::{GuardPlan, LeaseGuard, TrustMark, UNCOVERED};
@@ -13,16 +14,20 @@ use causeway_temporary::{AgentPlan, Covered, Guard, Objection, OpenCopies};
 use causeway_undo::{Caller, Claims, Places, Recorder, Refusal, Snag};
 use causeway_watch::mounted::Mounts;
 use causeway_watch::nfs::Trust;
-use causeway_watch::{Call, Intent, Naming, Peer, Receiver, Signal, SignalCall, Watched, Watcher};
+use causeway_watch::{
+    Call, Intent, Naming, Peer, Receiver, Signal, SignalCall, Taken, Watched, Watcher,
+};
 use causeway_wire::{MemberId, Timeline};
 use rustix::event::EventfdFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::Ending;
+use crate::address::is_in_own_job;
 use crate::changes::Changes;
+use crate::outsiders::{Outsiders, SWEEP_TIME_MAX, Verdict};
 use crate::own_queues::OwnQueues;
 use crate::pipes::Outputs;
-use crate::protocol::Channel;
+use crate::protocol::{Channel, SIGNAL_ADDRESS};
 use crate::standing::Standing;
 
 /// Of each kind, the console hears of this many effects between two snapshots. They are for people to read.
@@ -30,6 +35,8 @@ const EFFECTS_TOLD_MAX: usize = 4;
 /// It hears of this many addresses, since each may be the one that the user has not allowed.
 const CONTACTS_TOLD_MAX: usize = 256;
 const EFFECT_CHARACTERS_MAX: usize = 400;
+
+const SWEEP_POLL: Duration = Duration::from_millis(5);
 
 /// How to watch a rank, once it submits to that.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -69,6 +76,7 @@ struct Shared {
     effects: Mutex<Effects>,
     changes: Changes,
     own_queues: Mutex<OwnQueues>,
+    outsiders: Mutex<Outsiders>,
     /// The process that was launched. While this is zero, the programs that are tried are the rank's own, and
     /// the main thread is busy.
     pid: AtomicU32,
@@ -102,6 +110,7 @@ impl Witness {
             effects,
             changes: Changes::default(),
             own_queues: Mutex::default(),
+            outsiders: Mutex::default(),
             pid: 0.into(),
             has_ended,
             has_stopped,
@@ -167,6 +176,10 @@ impl Witness {
         self.shared.standing.get()
     }
 
+    pub fn outsiders(&self) -> MutexGuard<'_, Outsiders> {
+        self.shared.outsiders.lock().unwrap()
+    }
+
     pub fn bell(&self) -> BorrowedFd<'_> {
         self.shared.bell.as_fd()
     }
@@ -174,6 +187,7 @@ impl Witness {
     /// For when the rank stands still.
     pub fn pause(&self) {
         self.shared.recorder.lock().unwrap().iter().for_each(Recorder::pause);
+        self.outsiders().pause().into_iter().for_each(|it| _ = self.shared.note_signal(it));
         self.shared.effects.lock().unwrap().since_pause.clear();
         *self.shared.own_queues.lock().unwrap() = OwnQueues::default();
         self.check_reads();
@@ -223,6 +237,8 @@ impl Witness {
         if outputs.is_confirmed() {
             self.waiting.clear();
         }
+        let overdue = self.outsiders().take_overdue(Instant::now());
+        overdue.into_iter().for_each(|it| _ = self.shared.note_signal(it));
         let _ = rustix::io::read(&self.shared.bell, &mut [0; 8]);
         for (channel, text, waiter) in self.shared.effects.lock().unwrap().untold.drain(..) {
             outputs.add(channel, text.into());
@@ -260,6 +276,11 @@ impl Shared {
 
     fn tell(&self, channel: Channel, text: &str) {
         self.note(channel, text).map(|confirmation| confirmation.recv());
+    }
+
+    /// For one from outside the job.
+    fn note_signal(&self, number: i32) -> Option<mpsc::Receiver<()>> {
+        self.note(Channel::Contact, &format!("{SIGNAL_ADDRESS}{number}"))
     }
 
     fn ring(&self) {
@@ -393,7 +414,8 @@ impl causeway_watch::Observer for Observer {
             }
             // The restorer only opens again what the rank had.
             Call::Contact(_) if self.temporary.is_arriving() => {}
-            Call::Contact(Peer::Process(signal)) => self.before_signal(*signal),
+            Call::Contact(Peer::Process(signal)) => self.before_signal(thread, *signal),
+            Call::Contact(Peer::Sender(taken)) => self.before_taking(*taken),
             Call::Contact(Peer::Queue(Some(it))) if self.shared.own_queues.lock().unwrap().contain(thread, *it) => {}
             Call::Contact(peer) if peer.is_below(&self.plan.state_directory) && !peer.is_below(&self.plan.state_directory.join(UNCOVERED)) => {}
             Call::Contact(peer) => self.tell(Channel::Contact, &peer.to_string()),
@@ -450,7 +472,23 @@ impl Observer {
         self.heed(verdict);
     }
 
-    fn before_signal(&mut self, signal: Signal) {
+    fn before_taking(&self, taken: Taken) {
+        let deadline = Instant::now() + SWEEP_TIME_MAX;
+        let judge =
+            || self.shared.outsiders.lock().unwrap().judge(taken, is_in_own_job, Instant::now());
+        loop {
+            match judge() {
+                // The main thread may have a doubt to time.
+                Verdict::Harmless => return self.shared.ring(),
+                Verdict::MayBeSweep if Instant::now() < deadline => std::thread::sleep(SWEEP_POLL),
+                Verdict::MayBeSweep | Verdict::Outsiders => break,
+            }
+        }
+        self.shared.note_signal(taken.number).map(|confirmation| confirmation.recv());
+    }
+
+    fn before_signal(&mut self, thread: u32, signal: Signal) {
+        self.shared.outsiders.lock().unwrap().note_own_sender(thread);
         if (signal.number, signal.receiver) == (libc::SIGTERM, Receiver::Sender) {
             self.shared.has_raised_sigterm.store(true, Ordering::Relaxed);
         }

@@ -10,7 +10,7 @@ use rustix::io::Errno;
 
 use crate::call::contact::{Connection, Peer, read_address, socket_path};
 use crate::call::payload::Payload;
-use crate::call::signalling::{Signal, sends_signal};
+use crate::call::signalling::{Signal, Taken, sends_signal};
 use crate::call::{Call, Edit, Found, is_unwritable, locking, sending};
 use crate::container;
 use crate::filter::{
@@ -48,7 +48,9 @@ impl Decoder {
             return vec![Call::Hidden("it ran a 32-bit program".into())];
         }
         let (thread, number) = (Thread(thread), data.nr.into());
-        if sends_signal(number) {
+        if let Some(taken) = Taken::of(thread, number, data.args) {
+            return vec![Call::Contact(Peer::Sender(taken))];
+        } else if sends_signal(number) {
             let signal = Signal::of(thread, number, data.args);
             return Vec::from_iter(signal.map(|it| Call::Contact(Peer::Process(it))));
         } else if QUEUES.contains(&number) {

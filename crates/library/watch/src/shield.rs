@@ -8,7 +8,7 @@ pub fn is_shielded() -> bool {
     IS_SHIELDED.load(Ordering::Relaxed)
 }
 
-/// Sets each handler again that lacks `SA_RESTART`, so that the library's `sigaction` can wrap it.
+/// Sets each handler again, so that the library's `sigaction` can wrap it.
 #[allow(unsafe_code)]
 pub fn shield_from_signals() {
     IS_SHIELDED.store(true, Ordering::Relaxed);
@@ -18,8 +18,7 @@ pub fn shield_from_signals() {
         unsafe {
             let mut action: libc::sigaction = std::mem::zeroed();
             libc::sigaction(signal, std::ptr::null(), &mut action);
-            let has_handler = ![libc::SIG_DFL, libc::SIG_IGN].contains(&action.sa_sigaction);
-            if has_handler && action.sa_flags & libc::SA_RESTART == 0 {
+            if ![libc::SIG_DFL, libc::SIG_IGN].contains(&action.sa_sigaction) {
                 libc::sigaction(signal, &action, std::ptr::null_mut());
             }
         }

@@ -13,7 +13,7 @@ use rustix::io::Errno;
 use rustix::net::{SocketType, getsockname, sockopt::socket_type};
 
 use crate::call::lookups::{is_lookup_connection, is_lookup_place};
-use crate::call::signalling::Signal;
+use crate::call::signalling::{Signal, Taken};
 use crate::call::{Found, name_of};
 use crate::thread::{HERE, Thread, Unread, name};
 
@@ -64,6 +64,8 @@ pub enum Peer {
     Queue(Option<u32>),
     /// The receiver of a signal.
     Process(Signal),
+    /// The sender of one.
+    Sender(Taken),
 }
 
 /// What comes of a call to `connect`.
@@ -205,6 +207,7 @@ impl std::fmt::Display for Peer {
             Self::Abstract(name) => name.fmt(f),
             Self::Queue(_) => f.write_str("@message-queues"),
             Self::Process(signal) => write!(f, "the receiver of signal {}", signal.number),
+            Self::Sender(taken) => write!(f, "the sender of signal {}", taken.number),
         }
     }
 }

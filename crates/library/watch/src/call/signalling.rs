@@ -1,4 +1,4 @@
-//! Whom a call sends a signal.
+//! Whom a call sends a signal, and who has sent one that a process takes.
 
 use std::ffi::c_long;
 
@@ -71,6 +71,66 @@ pub enum Receiver {
     Other(u32),
     /// The sender sees no process with this pid.
     Unseen(u32),
+}
+
+/// A signal that a process has had from another, and acts on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Taken {
+    pub number: i32,
+    pub taker: u32,
+    pub sender: Sender,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sender {
+    /// The watcher, a process that it has started, or any in a moved rank's pid namespace.
+    Own,
+    /// Any other process of the node. It may have ended.
+    Other(u32),
+    /// The kernel names none that is outside the taker's pid namespace.
+    Hidden,
+}
+
+/// The last argument of the `tkill` by which a process reports a signal. The kernel rejects its thread, which is zero.
+const REPORT: u64 = u64::from_be_bytes(*b"cw-taken");
+
+/// Tells this process's watcher of a signal that another process has sent it, and waits until the job knows.
+/// It may be called in a handler.
+#[allow(unsafe_code)]
+pub fn report_signal(info: &libc::siginfo_t) {
+    // Job control changes nothing that a replay could miss.
+    let is_control = [libc::SIGCONT, libc::SIGTSTP].contains(&info.si_signo);
+    if is_control || ![libc::SI_USER, libc::SI_QUEUE, libc::SI_TKILL].contains(&info.si_code) {
+        return;
+    }
+    // SAFETY: these kinds of signal name their sender, and the call takes no pointer.
+    unsafe {
+        let sender = info.si_pid() as usize;
+        if sender != std::process::id() as usize {
+            let arguments = [0, info.si_signo as usize, sender, 0, REPORT as usize];
+            // No filter lets a `tkill` pass for its mark.
+            let _ = crate::unwatched(libc::SYS_tkill, arguments);
+        }
+    }
+}
+
+impl Taken {
+    /// Nothing, unless the call is that of [`report_signal`].
+    pub(crate) fn of(thread: Thread, call: c_long, arguments: [u64; 6]) -> Option<Self> {
+        let (libc::SYS_tkill, [0, number, sender, _, REPORT, _]) = (call, arguments) else {
+            return None;
+        };
+        let [takers, watchers] = [thread.0, std::process::id()].map(pids_of);
+        let (takers, sender) = (takers?, sender as u32);
+        let sender = if sender == 0 {
+            Sender::Hidden
+        } else if takers.len() != watchers?.len() || Receiver::on_node(sender) == Receiver::Own {
+            Sender::Own
+        } else {
+            Sender::Other(sender)
+        };
+        Some(Self { number: number as i32, taker: *takers.first()?, sender })
+    }
 }
 
 pub fn sends_signal(call: c_long) -> bool {

@@ -12,7 +12,6 @@ use causeway_keeper::ToKeeper;
 use causeway_membership::{DueSignal, Job};
 use causeway_watch::ProcessStatus;
 use causeway_wire::MemberId;
-use rustix::process::{Pid, Signal, kill_process};
 
 use super::{Process, Processes};
 
@@ -41,15 +40,9 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    /// Sends the `rank` alone the first of the ignored repeats for which it has a handler by now.
-    fn pass_ignored(&mut self, rank: u32, status: &ProcessStatus) {
-        let caught = self.ignored.extract_if(.., |it| status.has_signal("SigCgt", *it)).next();
-        if let Some(signal) = caught.and_then(Signal::from_named_raw)
-            && let Some(rank) = Pid::from_raw(rank as i32)
-        {
-            // It may have just ended.
-            let _ = kill_process(rank, signal);
-        }
+    /// Takes the first of the ignored repeats for which the `rank` has a handler by now.
+    fn take_caught(&mut self, rank: &ProcessStatus) -> Option<i32> {
+        self.ignored.extract_if(.., |it| rank.has_signal("SigCgt", *it)).next()
     }
 }
 
@@ -82,7 +75,11 @@ impl Process {
         let wrappers = self.wrappers_of(rank, pid);
         let may_get_handler = !wrappers.is_empty() && since.elapsed() <= REPLAY_TIME_MAX;
         match status.as_ref().filter(|_| may_get_handler) {
-            Some(status) => self.backlog.pass_ignored(rank, status),
+            Some(status) => {
+                if let Some(number) = self.backlog.take_caught(status) {
+                    self.send(ToKeeper::SignalDescendant(rank, number));
+                }
+            }
             None => self.backlog.ignored.clear(),
         }
         if passed >= count {
