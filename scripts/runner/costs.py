@@ -9,7 +9,7 @@ from tasks import ROOT, Cost, Kind, Outcome, Result, Task, rows
 TABLE = ROOT / "tests/costs.tsv"
 HEADING = "# Each test's seconds of wall time and of processor time. tests/README.md says how to renew this.\n"
 # What a test with no row is taken to cost. A crate's test that is about as cheap gets none.
-GUESSES = {Kind.PLAIN: Cost(1, 1), Kind.LAB: Cost(20, 20)}
+GUESSES = {Kind.PLAIN: Cost(1, 1), Kind.LAB: Cost(15, 10)}
 # A test is much slower if it takes this many times as long, and these seconds more.
 SLOWER_FACTOR, SLOWER_SECONDS = 2, 10
 

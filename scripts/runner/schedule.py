@@ -14,10 +14,10 @@ from pool import Pool, Running, output_of
 from tasks import Cost, Kind, Outcome, Result, Task
 
 # Tests claim their mean use of cores, and their bursts must still meet real deadlines.
-SHARE_CLAIMED_MAX = 0.8
-SHARE_IDLE_MIN = 0.15
+SHARE_CLAIMED_MAX = 0.7
+SHARE_IDLE_MIN = 0.2
 SHARE_OF_PIDS_MAX = 0.5
-TASKS_PER_CORE_MAX = 2
+TASKS_PER_CORE_MAX = 1.25
 # However busy others keep the machine, one task runs for so many cores.
 CORES_PER_TASK_MAX = 3
 # A lab is busiest as it starts, before any measurement shows that.
