@@ -10,7 +10,7 @@ hands to `scandir`. A program that finds hard links or loops by comparing those 
 
 | Way | Verdict |
 |---|---|
-| The keeper translates in its answer to each call | It would cover static programs too, but costs a wake-up for each `fstat`. See [the open bug](bugs/a-static-command-sees-other-inode-numbers-after-a-move.md) |
+| The keeper translates in its answer to each call | It would cover static programs too, but every `stat` would then wait for the keeper. It does so [for static commands alone](bugs/a-static-command-sees-other-inode-numbers-after-a-move.md) |
 | Write the walks anew, on our `stat` and `readdir` | Exact, but a second copy of the C library's rules for loops, links and descriptors |
 | Translate the status that the C library hands out | Wrong if a move falls between its call and ours: `fts` describes a whole directory long before it returns the entries |
 | **Let the C library walk, and ask again for each entry that it hands out** (built) | One more `stat` an entry, and none in a process that has nothing to translate |
@@ -28,4 +28,4 @@ Only a disk with wide numbers can have such a one, so it now goes to that disk. 
 ## Not covered
 
 - The order function of `fts_open`, and the fields `fts_dev` and `fts_ino`, by which the C library checks its own way back. They have the node's numbers.
-- Static programs, and a `syscall` instruction in the program's own code.
+- A `syscall` instruction in the program's own code.

@@ -68,9 +68,10 @@ fn a_filter_that_the_agents_have_too_holds_no_rank() {
         )
     });
     // A cloud rank begins with its keeper's filter too. One at home gets that later, and so does its wrapper.
-    lab.write("wrapper", "\"$@\" | cat");
+    lab.write("wrapper", r#""$@" | { echo reading >&2; exec cat; }"#);
     let line = "--wait 60 --hosts home-0,east-0 -n 2 sh wrapper PROGRAM filtered";
     let mut job = Stepper::start(&lab, "process", &format!("--name k {line}"));
+    job.run.wait_for_lines("reading", 2);
     for moves in ["0:east-0 1:home-0", "0:home-0 1:east-0"] {
         lab.resize(&format!("move k {moves}")).done();
         job.step();

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
+use causeway_checkpoint::StaticCommands;
 use causeway_checkpoint::temporary::RELEASED;
 use causeway_files::{GuardPlan, LeaseGuard, TrustMark, UNCOVERED};
 use causeway_temporary::{AgentPlan, Covered, Guard, Objection, OpenCopies};
@@ -19,6 +20,7 @@ use causeway_watch::{
 };
 use causeway_wire::{MemberId, Timeline};
 use rustix::event::EventfdFlags;
+use rustix::fs::AtFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::Ending;
@@ -145,8 +147,16 @@ impl Witness {
             let (shared, agent) = (self.shared.clone(), plan.temporary.agent.clone());
             std::thread::Builder::new().spawn(move || shared.check_open_copies(&agent))?;
         }
-        let observer =
-            Observer { shared: self.shared.clone(), plan, guard, trust, temporary, mounts };
+        let statics = StaticCommands::default();
+        let observer = Observer {
+            shared: self.shared.clone(),
+            plan,
+            guard,
+            trust,
+            temporary,
+            mounts,
+            statics,
+        };
         let serve = move || watcher.serve(watched, observer);
         std::thread::Builder::new().spawn(serve).map(drop)
     }
@@ -321,6 +331,7 @@ struct Observer {
     trust: TrustMark,
     temporary: Guard,
     mounts: Mounts,
+    statics: StaticCommands,
 }
 
 impl causeway_watch::Observer for Observer {
@@ -361,6 +372,14 @@ impl causeway_watch::Observer for Observer {
                 "a rank is stopped: it could read stale bytes from NFS, since its keeper cannot ask the server: {cause}"
             ))
         }
+    }
+
+    fn renumbers(&mut self, thread: u32) -> bool {
+        self.plan.temporary.is_restored && self.statics.include(thread)
+    }
+
+    fn renumber(&self, real: (u64, u64), is_regular: bool, place: (&Path, AtFlags)) -> (u64, u64) {
+        self.statics.show(real, is_regular, place)
     }
 
     fn forwards_to(&mut self, pid: u32, receiver: Receiver) -> bool {

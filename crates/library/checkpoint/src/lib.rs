@@ -64,7 +64,9 @@ pub use commands::{Fork, before_command, without_forks};
 pub use cpu::{BASELINE_VARIABLE, Cpu, UnknownFeature};
 pub use descriptors::{WAITING, eviction_byte, note_ownerless_lock, note_told_place};
 pub use freeze::{Outcome, freeze};
-pub use identity::{DIRECTORIES_VARIABLE, DISKS_VARIABLE, Place, Translation, is_among_moved};
+pub use identity::{
+    DIRECTORIES_VARIABLE, DISKS_VARIABLE, Place, StaticCommands, Translation, is_among_moved,
+};
 pub use inventory::{Files, MappedFile, OpenFile, Usage};
 pub use landlock::note_landlock;
 pub use mappings::mappings_of_same_file;

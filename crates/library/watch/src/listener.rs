@@ -1,5 +1,7 @@
 //! The watcher's end of a filter.
 
+mod numbers;
+
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
@@ -7,6 +9,7 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::AtFlags;
 use rustix::io::Errno;
 
 use crate::call::Call;
@@ -69,6 +72,21 @@ pub trait Observer: Send + 'static {
     /// Comes before a `mkdir`, which `make` does at any path. Says whether it has put a directory there instead.
     fn return_directory(&mut self, _name: &Path, _make: &dyn Fn(&Path) -> io::Result<()>) -> bool {
         false
+    }
+
+    /// Whether the watcher is to translate the device and inode numbers that this thread is given.
+    fn renumbers(&mut self, _thread: u32) -> bool {
+        false
+    }
+
+    /// What to show such a thread for the file that a path and flags lead to.
+    fn renumber(
+        &self,
+        real: (u64, u64),
+        _is_regular: bool,
+        _place: (&Path, AtFlags),
+    ) -> (u64, u64) {
+        real
     }
 
     /// Whether the caller means a process outside its pid namespace by this pid, which the kernel takes for `receiver`.
@@ -182,9 +200,13 @@ pub fn listen(
             caller.release(Some(grant_permit(observer, watched, mounts, trust, address)));
             continue;
         }
+        // A filter that hides `fstat` would leave a file with two numbers.
+        let is_renumbered = (watched == Watched::Lookups || !mounts.is_empty())
+            && numbers::are_given_by(data)
+            && observer.renumbers(thread.0);
         let conceal = || {
             conceal::answer((stores, &groups), &caller, data)
-                .or_else(|| listings.answer(stores, &caller, data))
+                .or_else(|| listings.answer(stores, &caller, data, is_renumbered))
                 .or_else(|| groups.change_owner(&caller, data))
                 .or_else(|| link_texts.answer(mounts, &caller, data))
         };
@@ -198,6 +220,10 @@ pub fn listen(
             Ok(()) => (!mounts.is_empty()).then(|| mounts.perform(&caller, data))?,
             Err(error) => Some(Answer::of(Err(error))),
         });
+        let own = match is_renumbered {
+            true => numbers::translate(observer, &caller, data, own),
+            false => own,
+        };
         let mut own = own.and_then(|own| caller.hold_for(own));
         if let Some(cause) = caller.refusal() {
             observer.cannot_hold(thread.0, cause);

@@ -42,18 +42,19 @@ struct Batch {
 }
 
 impl Listings {
-    /// Nothing, if the kernel's own answer is right.
+    /// Nothing, if the kernel's own answer is right. It is not if it `is_to_be_renumbered`.
     pub fn answer(
         &mut self,
         stores: &Stores,
         caller: &Caller,
         data: &libc::seccomp_data,
+        is_to_be_renumbered: bool,
     ) -> Option<Answer> {
         (data.arch == ARCHITECTURE && i64::from(data.nr) == libc::SYS_getdents64).then_some(())?;
         let (thread, [descriptor, address, length, ..]) = (caller.thread, data.args);
         let path = thread.descriptor(descriptor);
         let (hides_stores, order) = (stores.are_in(&path), stores.find_order(&path));
-        (hides_stores || order.is_some()).then_some(())?;
+        (hides_stores || order.is_some() || is_to_be_renumbered).then_some(())?;
         let mut directory = File::from(thread.duplicate(descriptor).ok()?);
         caller.hold()?;
         let start = directory.stream_position().ok()?;

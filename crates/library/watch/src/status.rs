@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use rustix::fs::{AtFlags, CWD, Statx, StatxFlags};
+use rustix::fs::{AtFlags, CWD, FileType, Stat, Statx, StatxFlags, major, makedev, minor};
 
 use crate::conceal::Answer;
 use crate::thread::{HERE, Thread};
@@ -107,6 +107,32 @@ impl StatCall {
             bytes_of(&it)
         };
         Some(Answer { bytes, address: self.address, result: 0 })
+    }
+
+    /// Puts another device and inode into an answer to this call. `show` also learns whether the file is a regular one.
+    #[allow(unsafe_code)]
+    pub fn renumber(&self, answer: &mut Answer, show: impl FnOnce((u64, u64), bool) -> (u64, u64)) {
+        let is_regular = |mode| FileType::from_raw_mode(mode) == FileType::RegularFile;
+        let start = answer.bytes.as_ptr();
+        // SAFETY: the bytes are enough for the structure, which is plain numbers.
+        answer.bytes = unsafe {
+            match (self.wanted, answer.bytes.len()) {
+                (Some(_), length) if length == size_of::<Statx>() => {
+                    let mut it = start.cast::<Statx>().read_unaligned();
+                    let mut device = makedev(it.stx_dev_major, it.stx_dev_minor);
+                    (device, it.stx_ino) =
+                        show((device, it.stx_ino), is_regular(it.stx_mode.into()));
+                    (it.stx_dev_major, it.stx_dev_minor) = (major(device), minor(device));
+                    bytes_of(&it)
+                }
+                (None, length) if length == size_of::<Stat>() => {
+                    let mut it = start.cast::<Stat>().read_unaligned();
+                    (it.st_dev, it.st_ino) = show((it.st_dev, it.st_ino), is_regular(it.st_mode));
+                    bytes_of(&it)
+                }
+                _ => return,
+            }
+        };
     }
 }
 
