@@ -92,6 +92,21 @@ That loses no confirmed data and gives no wrong answer: `run` warns, `status` sa
 Refusing would keep a cloud from being released, or a drained node from being emptied, for as long as any rank holds a socket.
 See [the bug](bugs/a-move-is-done-with-no-snapshot-while-a-spawned-helper-lingers.md) that made it say so.
 
+## An HDF5 lock on other shared file systems
+
+An exclusive `flock` is free for an instant in a move, and no agent sees a waiter on a third machine. On NFS [one byte is held throughout](bugs/a-reader-on-a-third-machine-gets-a-locked-hdf5-file-in-a-move.md).
+
+**A refusal was built, and taken out.** It refused to move a rank with such a lock on any file system that is neither local nor NFS. On bindfs it stopped the move of a program that only had a netCDF-4 file open for output,
+with no reader anywhere. That moved without the refusal, and with `HDF5_USE_FILE_LOCKING=FALSE`; each ran once. Open output is a model's ordinary day, and the only way round the refusal is to have no lock at all, which lets in every reader.
+
+**Lustre probably needs nothing.** The byte is handed over on every file system. In Lustre's client, as it was in Linux's staging tree, `ll_file_flock` sends an `flock` to the server as a record lock on all bytes, whose owner is the open file,
+as an `F_OFD_SETLK`'s is. That is all that the fix for NFS rests on. It was read and not run, since no Lustre was at hand. Where the two kinds of lock are independent, the byte keeps nobody out,
+and Linux has no call that passes a lock to another machine. So it stays a known issue. A reader that changes the file still ends the rank with an error.
+
+## An outside writer on another client
+
+See [its page](bugs/an-outside-writer-on-another-client-loses-lines-in-a-rollback.md), which has two attempts.
+
 ## Wrong guesses
 
 - That a small alternate stack would be overrun, and that a move would part two ranks with a mapped counter. Both were guarded already.

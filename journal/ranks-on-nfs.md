@@ -58,4 +58,4 @@ Each rank's first read of an input drops it from the node's cache, so neighbours
 
 ## Left
 
-Two nodes that store to one page through mappings, with no message between, [can undo each other](bugs/a-home-ranks-mapped-page-undoes-a-parted-ranks-unordered-write.md): the client writes whole pages. What `splice` writes goes through the cache, and is sent at `close`: the keeper cannot wait on a pipe.
+The client writes whole pages, so a mapping for writing [ties its host](bugs/a-home-ranks-mapped-page-undoes-a-parted-ranks-unordered-write.md). Ranks of different hosts can still undo each other that way, as under any MPI. What `splice` writes goes through the cache, and is sent at `close`: the keeper cannot wait on a pipe.

@@ -19,7 +19,7 @@ A model read the manual of 953f10fe and found 18 exceptions that allow a wrong r
 | 12 | What a move changes | [The session id](bugs/a-moved-ranks-session-id-is-0.md) | [Times in `/proc`](bugs/processor-time-in-proc-goes-back-in-a-move.md) | The wall clock, `rdtsc`, addresses, the boot id, raw calls' clocks, and timers that fall due. By the manual |
 | 13 | A baseline of two makers, and `CAUSEWAY_NEW_IDS=allow` | | | Asked for by name. By the manual |
 | 14 | Raw System V calls and `process_vm_readv` tie nobody | | | The filter shows none of them to the keeper |
-| 15 | Unannounced changes may be a second stale, and home's file system decides among its nodes | [Parted ranks on NFS](ranks-on-nfs.md) | [A mapped page](bugs/a-home-ranks-mapped-page-undoes-a-parted-ranks-unordered-write.md) | The second, which is the promise |
+| 15 | Unannounced changes may be a second stale, and home's file system decides among its nodes | [Parted ranks on NFS](ranks-on-nfs.md), and [a mapped page](bugs/a-home-ranks-mapped-page-undoes-a-parted-ranks-unordered-write.md) | | The second, which is the promise |
 | 16 | Inode numbers, times, owners and groups differ in a cloud | | [Static commands](bugs/a-static-command-sees-other-inode-numbers-after-a-move.md) | Closed files on Btrfs subvolumes or other disks, the view's numbers and owners, and a temporary file's group. By the manual |
 | 17 | Nodes use their own files unchecked | | | `--scratch /` asks for it. Home's nodes and a machine's own files differ under any MPI. A write in `/run` gives `EROFS` and fails no job. By the manual |
 | 18 | Other keys are served; deleting a domain does not shut it out | [Base64](bugs/keys-in-base64-are-served.md) | | Keys that are not Ed25519 in PKCS #8, or are encoded otherwise (`KEY_START`). Only `revoke` shuts a domain out, by the manual |

@@ -97,6 +97,8 @@ pub enum Shared {
     Queues,
     /// With nobody yet: it has made a System V object of this kind and id, which would outlive its process.
     Made(u8, i32),
+    /// A mapping of a file on NFS that it may store to, with all of its host. A client sends such pages whole.
+    MappingOnNfs,
 }
 
 /// The answer to [`ToAgent::Tie`]. It takes one byte.

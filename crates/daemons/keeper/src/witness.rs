@@ -14,9 +14,9 @@ use causeway_files::{GuardPlan, LeaseGuard, TrustMark, UNCOVERED};
 use causeway_temporary::{AgentPlan, Covered, Guard, Objection, OpenCopies};
 use causeway_undo::{Caller, Claims, Places, Recorder, Refusal, Snag};
 use causeway_watch::mounted::Mounts;
-use causeway_watch::nfs::Trust;
+use causeway_watch::nfs::{self, Trust};
 use causeway_watch::{
-    Call, Intent, Naming, Peer, Receiver, Signal, SignalCall, Taken, Watched, Watcher,
+    Call, Edit, Intent, Naming, Peer, Receiver, Signal, SignalCall, Taken, Watched, Watcher,
 };
 use causeway_wire::{MemberId, Timeline};
 use rustix::event::EventfdFlags;
@@ -156,6 +156,7 @@ impl Witness {
             temporary,
             mounts,
             statics,
+            may_map_on_nfs: false,
         };
         let serve = move || watcher.serve(watched, observer);
         std::thread::Builder::new().spawn(serve).map(drop)
@@ -332,6 +333,8 @@ struct Observer {
     temporary: Guard,
     mounts: Mounts,
     statics: StaticCommands,
+    /// Its host is then tied for good, or has no other rank.
+    may_map_on_nfs: bool,
 }
 
 impl causeway_watch::Observer for Observer {
@@ -419,6 +422,9 @@ impl causeway_watch::Observer for Observer {
         if !matches!(call, Call::Look(_) | Call::List(_) | Call::Contact(_)) {
             self.shared.standing.get().into_iter().for_each(Standing::await_certainty);
         }
+        if let Call::Edit(file, Edit::Map { .. }) = call {
+            self.before_mapping(&file.path);
+        }
         self.guard.iter_mut().for_each(|guard| guard.before(call));
         self.shared.changes.note(call);
         match call {
@@ -457,6 +463,29 @@ impl Observer {
             Err(Refusal::Irreversible(cause)) => self.tell(Channel::Irreversible, &cause),
             // Its agent or the keeper's patience ends it.
             Err(Refusal::Fenced) => hold_caller(),
+        }
+    }
+
+    /// An NFS client sends a mapped page whole, over what a neighbour has written to it through another client.
+    fn before_mapping(&mut self, file: &Path) {
+        if self.may_map_on_nfs
+            || self.plan.nfs_roots.is_empty()
+            || !nfs::holds_path(file).unwrap_or(false)
+        {
+            return;
+        }
+        let plan = &self.plan.temporary;
+        self.may_map_on_nfs = plan.agent.tie_by_mapping(plan.member, plan.made_by);
+        if !self.may_map_on_nfs {
+            let cause = format!(
+                "it maps {} on NFS for writing, which could undo the writes of its host's ranks on other nodes; \
+                 keep a host's ranks together, or use --ranks-per-host 1",
+                file.read_link().as_deref().unwrap_or(file).display()
+            );
+            match self.temporary.is_arriving() {
+                true => self.heed(Err(Objection::Irreversible(cause))),
+                false => self.stop(&format!("a rank is stopped: {cause}")),
+            }
         }
     }
 

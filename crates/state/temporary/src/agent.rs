@@ -8,7 +8,7 @@ use std::time::Duration;
 use causeway_access::{Claimant, Claims, Clash, Grant, Table, TemporaryName};
 use causeway_checkpoint::temporary::ACCESS_LISTS;
 use causeway_watch::{NewOwner, SignalCall};
-use causeway_wire::local::Shared;
+use causeway_wire::local::{Shared, TieAnswer};
 use causeway_wire::{JobId, codec};
 use rustix::io::Errno;
 use serde::de::DeserializeOwned;
@@ -112,6 +112,16 @@ impl Application {
 }
 
 impl AgentPlan {
+    /// For a copy that is about to map a file on NFS. False if its host's ranks are on several nodes already.
+    pub fn tie_by_mapping(&self, member: u32, made_by: u32) -> bool {
+        loop {
+            match self.ask(&Request::Signal { member, made_by, shared: Shared::MappingOnNfs }) {
+                TieAnswer::Undecided => std::thread::sleep(RETRY_DELAY),
+                answer => return answer != TieAnswer::Parted,
+            }
+        }
+    }
+
     /// For a keeper that is about to make a user namespace, in which it cannot name its user's other groups.
     pub fn appoint_as_deputy(&self) {
         let agent = self.clone();

@@ -7,6 +7,7 @@ use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
@@ -105,17 +106,39 @@ impl Bypass {
     }
 }
 
+/// The access, inode number and path of each mapping of a file in a process's `maps`.
+fn file_mappings(maps: &[u8]) -> impl Iterator<Item = (&str, Option<u64>, &OsStr)> {
+    maps.split(|&byte| byte == b'\n').filter_map(|line| {
+        let (head, path) = line.split_at(line.iter().position(|&byte| byte == b'/')?);
+        let words = Vec::from_iter(str::from_utf8(head).ok()?.split_whitespace());
+        let [_, access, _, _, inode] = words[..] else { return None };
+        Some((access, inode.parse().ok(), OsStr::from_bytes(path)))
+    })
+}
+
+fn read_maps(process: u32) -> Vec<u8> {
+    std::fs::read(format!("/proc/{process}/maps")).unwrap_or_default()
+}
+
+/// Whether a process can store to a file on NFS. One that has lost its name counts by its directory.
+pub fn has_writable_mapping(process: u32) -> bool {
+    let is_on_nfs = |path| Path::new(path).ancestors().find_map(|it| super::holds_path(it).ok());
+    let maps = read_maps(process);
+    let stored_to =
+        file_mappings(&maps).filter(|(access, ..)| access.contains('w') && access.ends_with('s'));
+    // Memory with no file has a name in `/`, or in `/dev`.
+    let mut files = stored_to
+        .map(|(.., path)| path)
+        .filter(|it| Path::new(it).parent() != Some(Path::new("/")));
+    files.any(|path| is_on_nfs(path) == Some(true))
+}
+
 /// The files, other than code, that a process has mapped. One that has lost its name comes with a descriptor.
 fn mapped_data(process: u32) -> Vec<(Found, Option<u64>)> {
-    let maps = std::fs::read(format!("/proc/{process}/maps")).unwrap_or_default();
+    let maps = read_maps(process);
     let (mut inodes, mut code) = (BTreeMap::new(), HashSet::new());
-    for line in maps.split(|&byte| byte == b'\n') {
-        let Some(at) = line.iter().position(|&byte| byte == b'/') else { continue };
-        let (head, path) = (String::from_utf8_lossy(&line[..at]), OsStr::from_bytes(&line[at..]));
-        let [_, access, _, _, inode] = Vec::from_iter(head.split_whitespace())[..] else {
-            continue;
-        };
-        inodes.insert(path, inode.parse::<u64>().ok());
+    for (access, inode, path) in file_mappings(&maps) {
+        inodes.insert(path, inode);
         code.extend(access.contains('x').then_some(path));
     }
     let descriptors = LazyCell::new(|| {

@@ -10,7 +10,7 @@ use causeway_membership::{CopyId, Job};
 use causeway_mover::{Survey, SystemV, SystemVUse, children};
 use causeway_watch::{ProcessStatus, SignalCall};
 use causeway_wire::local::{Shared, TieAnswer};
-use causeway_wire::{MemberId, codec};
+use causeway_wire::{MemberId, Rank, codec};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::net::unix::OwnedWriteHalf;
@@ -21,6 +21,10 @@ use super::{Process, Processes};
 /// Ends the refusal of a rank that would share nothing if it were alone on its host.
 pub const SMALL_HOSTS: &str = "--ranks-per-host 1 avoids that";
 
+pub(super) fn shares_memory(rank: Rank) -> String {
+    format!("it shares memory with rank {rank}, so they move only together; {SMALL_HOSTS}")
+}
+
 /// What one rank has begun to share. It ties the others as much as itself.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sharing {
@@ -29,6 +33,7 @@ pub struct Sharing {
     reached: BTreeSet<MemberId>,
     /// These are shared with its whole host.
     has_system_v: bool,
+    /// Or mappings on NFS.
     has_segments: bool,
     has_queues: bool,
     /// The kinds and ids of the System V objects that it has made on its first node.
@@ -36,6 +41,11 @@ pub struct Sharing {
 }
 
 impl Sharing {
+    /// For one that the rank had made before it was watched.
+    pub(super) fn note_mapping_on_nfs(&mut self) {
+        self.has_segments = true;
+    }
+
     /// For a rank that has been killed on its first node. Its copy has them now, or a rollback has undone them.
     pub fn remove_made_objects(&self) {
         for &(kind, id) in &self.made {
@@ -60,7 +70,7 @@ impl Processes {
         self.tie_asker(shared, |_, process| process.tag().secret == secret).await
     }
 
-    /// The same for the keeper of a rank that is about to signal a process, or whose command is.
+    /// The same for the keeper of a rank that is about to signal a process or map a file, or whose command is.
     pub async fn tie_by_signal(&self, sender: CopyId, shared: Shared) -> TieAnswer {
         self.tie_asker(shared, |copy, _| copy == sender).await
     }
@@ -105,6 +115,7 @@ impl Processes {
             process.retag(|tag| tag.sharing.note_made(kind, id));
         }
         let is_signal = matches!(shared, Shared::Signals(_));
+        let is_mapping = shared == Shared::MappingOnNfs;
         let original = |member| {
             let mut copies = table.iter().filter(|(copy, _)| copy.member == member);
             copies.next_back().map(|(_, process)| process)
@@ -122,7 +133,7 @@ impl Processes {
                 Vec::from_iter(found.map(|(copy, _)| copy.member))
             }
             Shared::Made(..) => Vec::new(),
-            Shared::SystemV | Shared::Segment | Shared::Queues => {
+            Shared::SystemV | Shared::Segment | Shared::Queues | Shared::MappingOnNfs => {
                 ranks_of_host(&job, asker.member).collect()
             }
         };
@@ -130,12 +141,13 @@ impl Processes {
         let has_left = |&member: &MemberId| {
             let node = job.seat_or_joiners(member).map(|seat| seat.node);
             node != Some(self.scope.node.follower.node())
-                || original(member)
-                    .is_some_and(|it| it.tag().restored != (is_signal && is_restored))
+                || !is_mapping
+                    && original(member)
+                        .is_some_and(|it| it.tag().restored != (is_signal && is_restored))
         };
-        // Ranks that stop together note their signals only once all stand still. If they are not together, the
-        // sender's image is refused.
-        let is_apart = |attempt| !is_signal || stopped_for != Some(attempt);
+        // Ranks that stop together note their signals and mappings only once all stand still. If they are not
+        // together, an image is refused.
+        let is_apart = |attempt| !(is_signal || is_mapping) || stopped_for != Some(attempt);
         let is_stopped = |&member: &MemberId| {
             original(member).is_some_and(|it| it.tag().stopped_for.is_some_and(is_apart))
         };
@@ -152,7 +164,7 @@ impl Processes {
             Shared::SystemV => tag.sharing.has_system_v = true,
             Shared::Queues => tag.sharing.has_queues = true,
             Shared::Made(..) => unreachable!("it concerns no other rank"),
-            Shared::Segment => tag.sharing.has_segments = true,
+            Shared::Segment | Shared::MappingOnNfs => tag.sharing.has_segments = true,
         });
         answer
     }
@@ -163,13 +175,7 @@ impl Processes {
         let signal_partners = self.partners(copy, |sharing| &sharing.signalled);
         survey.needs.same_ids |= !signal_partners.is_empty();
         survey.companions.extend(signal_partners.iter().map(|member| member.0));
-        let host = |member| job.seat(member).map(|seat| seat.host);
-        let host_has = |what: fn(&Sharing) -> bool| {
-            let table = self.table();
-            table.iter().any(|(other, it)| {
-                what(&it.tag().sharing) && host(other.member) == host(copy.member)
-            })
-        };
+        let host_has = |what| self.host_has(job, copy, what);
         if host_has(|sharing| sharing.has_system_v) {
             (survey.needs.same_ids, survey.needs.system_v) = (true, SystemVUse::Hosts);
         }
@@ -177,6 +183,29 @@ impl Processes {
             let others = ranks_of_host(job, copy.member).filter(|&other| other != copy.member);
             survey.companions.extend(others.map(|other| other.0));
         }
+    }
+
+    fn host_has(&self, job: &Job, copy: CopyId, what: fn(&Sharing) -> bool) -> bool {
+        let host = |member| job.seat(member).map(|seat| seat.host);
+        let table = self.table();
+        table
+            .iter()
+            .any(|(other, it)| what(&it.tag().sharing) && host(other.member) == host(copy.member))
+    }
+
+    /// The obstacle, if a rank's host shares memory, and `is_parted` holds for one of its ranks on this node.
+    pub fn broken_memory(
+        &self,
+        job: &Job,
+        copy: CopyId,
+        is_parted: impl Fn(MemberId) -> bool,
+    ) -> Option<String> {
+        self.host_has(job, copy, |sharing| sharing.has_segments).then_some(())?;
+        let is_here =
+            |member| job.seat(member).is_some_and(|it| it.node == self.scope.node.follower.node());
+        let mut staying =
+            ranks_of_host(job, copy.member).filter(|&it| is_here(it) && is_parted(it));
+        staying.find_map(|member| job.map().rank(member)).map(shares_memory)
     }
 
     /// The ranks that are among those which a copy has `named`, or that have it among theirs.

@@ -15,7 +15,7 @@ use futures::future::join_all;
 use tokio::time::Instant;
 
 use super::Processes;
-use super::sharing::SMALL_HOSTS;
+use super::sharing::{SMALL_HOSTS, shares_memory};
 
 /// A move waits this long for a command to end. That covers compressing or copying a step's output.
 const COMMAND_PATIENCE: Duration = Duration::from_secs(20);
@@ -111,9 +111,7 @@ impl Processes {
         }
         let parted = |member| job.map().rank(member).filter(|_| is_parted(member));
         if let Some(rank) = survey.companions.iter().find_map(|&member| parted(MemberId(member))) {
-            return Some(format!(
-                "it shares memory with rank {rank}, so they move only together; {SMALL_HOSTS}"
-            ));
+            return Some(shares_memory(rank));
         }
         let own: BTreeMap<_, _> = survey.temporary.iter().map(|it| (&it.path, it.usage)).collect();
         if own.is_empty() {
