@@ -25,8 +25,20 @@ The job is now kept, with the file's name, so it can be resumed once the file is
 
 ## The fix
 
-Before its image counts, a rank's node asks that image's holders in turn whether they have its open files from that node's own disk, or equal ones. If none has, `run` says once that the loss of that node would stop the job,
-and names the file. An input that is staged on every node costs one question a rank, and brings no warning.
+Before its image counts, a rank's node asks that image's holders whether they have its open files from that node's own disk, or equal ones. For a cloud's rank it asks a holder of home's copy too.
+If one lacks a file or does not answer, the node reports that with its vote, and the log keeps it with the snapshot (format 9). An input that is staged on every node costs one question for each rank and holder.
 
-The snapshot is still taken, and `status` lists it as the safe one. To fail it was the plan, and is worse: the job would then end with the loss of any node, where it now outlives all but one and is kept for that one, and it could not be
-suspended at the end of an allocation. The script asks for the warning, and that the job resumes once the input is staged again.
+| Who reads the log | Does |
+|---|---|
+| `snapshot`, `status --request` | End as incomplete, with 1 |
+| `status`, `run` | Name the node and the file, and give no safe snapshot |
+| A drain or shrink | Holds the node until a snapshot, and a copy at home, do without it |
+| The wait for a silent node | Lasts the whole time-out |
+| A rollback | Is tried all the same, since the file may have been staged since. If it fails, the job is kept |
+
+| Also weighed | Against |
+|---|---|
+| Fail the snapshot, which was the plan | The job would end with the loss of any node, and could not be suspended at the end of an allocation |
+| Only warn in `run`, which was built first | `snapshot` gave 0 and `status` said "safe". No drain could know of it |
+| Be content with one holder that has the file, as that first version was | A rollback gives up after three holders, of up to 31, and a safe snapshot is to outlive two nodes |
+| Count the images as lost with their owner | The job could not be kept, though staging the file again is all that it needs |

@@ -18,7 +18,7 @@ use causeway_wire::{
 use serde::{Deserialize, Serialize};
 
 use crate::planted::{Bug, planted};
-use crate::snapshot::{HomeCopy, ImageSet, Snapshot, SnapshotStep};
+use crate::snapshot::{HomeCopy, ImageSet, LocalInputs, Snapshot, SnapshotStep};
 use crate::{Ending, Incarnation, Job, Keeping, Life, Misfit, NodeEntry, Pace, Token, Verdict};
 
 /// A job remembers this many of its rollbacks, which is 11 days of one a minute. From them a node that was lost learns
@@ -149,6 +149,8 @@ pub enum Protect {
     Marked,
     Saved {
         is_tied: bool,
+        #[serde(deserialize_with = "stored::since_9")]
+        local_inputs: LocalInputs,
     },
     /// Drops the unsafe snapshot, for this reason.
     Spoil(String),
@@ -246,6 +248,27 @@ impl Job {
     /// Why the last snapshot could not be taken, or not sent home.
     pub fn snapshot_trouble(&self) -> Option<&str> {
         self.protection.trouble.as_deref()
+    }
+
+    /// Why the newest snapshot must not be reported as safe, though its images are.
+    pub fn exposure(&self) -> Option<String> {
+        let snapshot = self.safe_snapshot()?;
+        let (&node, file) = snapshot.local_inputs.first_key_value()?;
+        let others = match snapshot.local_inputs.len() - 1 {
+            0 => String::new(),
+            more => format!(" or of {more} more"),
+        };
+        let (id, node, file) =
+            (snapshot.id.0, self.node_name(node), file.replace(char::is_control, "?"));
+        Some(format!(
+            "snapshot {id} may not outlive the loss of {node}{others}, since a rank has {file} open there, and not every \
+             holder has an equal file; stage that on every node, or put it in the job's directory"
+        ))
+    }
+
+    /// As [`Self::exposure`], if this request was for a snapshot.
+    pub fn exposure_after(&self, request: Token) -> Option<String> {
+        self.exposure().filter(|_| self.protection.verdicts.iter().any(|it| it.0 == request))
     }
 
     /// Whether a snapshot has been begun since the job last changed its nodes.
@@ -353,7 +376,9 @@ impl Job {
             (Protect::Staged, Some(Staging), ..) => self.enter_snapshot_step(Freezing),
             (Protect::Frozen, Some(Freezing), ..) => self.enter_snapshot_step(Marking),
             (Protect::Marked, Some(Marking), ..) => self.enter_snapshot_step(Copying),
-            (&Protect::Saved { is_tied }, Some(Copying), ..) => self.save(is_tied),
+            (Protect::Saved { is_tied, local_inputs }, Some(Copying), ..) => {
+                self.save(*is_tied, local_inputs)
+            }
             (Protect::Spoil(reason), Some(_), ..) => {
                 self.spoil(reason);
                 self.protection.trouble = Some(reason.clone());
@@ -401,6 +426,7 @@ impl Job {
             sets: sets.clone(),
             is_tied: false,
             is_with_console: false,
+            local_inputs: Arc::default(),
         });
         self.protection.is_armed = true;
         self.protection.tried_in = Some(self.epoch());
@@ -418,12 +444,13 @@ impl Job {
         self.protection.snapshots.last_mut().expect("a snapshot is being taken").step = step;
     }
 
-    fn save(&mut self, is_tied: bool) {
+    fn save(&mut self, is_tied: bool, local_inputs: &LocalInputs) {
         if let Some(token) = self.unsafe_snapshot().and_then(|snapshot| snapshot.token) {
             self.answer_snapshot(token, Verdict::Done { epoch: self.epoch(), stall: None });
         }
         let snapshot = self.protection.snapshots.last_mut().expect("a snapshot is being taken");
         (snapshot.step, snapshot.is_tied) = (SnapshotStep::Safe, is_tied);
+        snapshot.local_inputs = local_inputs.clone();
         self.protection.trouble = None;
         if self.attempt.is_none() {
             // The nodes of a spawned world that has ended. Home's copy can do without them.

@@ -85,6 +85,8 @@ pub enum Finding {
     Resting(WorldId),
     /// A rank has outlived the deaths of this epoch before it finished.
     WentOn,
+    /// The snapshot that is being taken needs this file of a node's own disk, which another holder may lack.
+    LocalInput(NodeId, String),
 }
 
 impl Finding {

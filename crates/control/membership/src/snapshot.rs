@@ -1,6 +1,6 @@
 //! One snapshot of a whole job: how far it has come, and which nodes hold its images.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use causeway_wire::{DomainId, Epoch, MemberId, NodeId, Shard, SnapshotId, stored};
@@ -23,7 +23,13 @@ pub struct Snapshot {
     /// Whether the job was resumed from it. Its console then supplies every image, and no node need hold one.
     #[serde(deserialize_with = "stored::since_7")]
     pub is_with_console: bool,
+    #[serde(deserialize_with = "stored::since_9")]
+    pub(crate) local_inputs: LocalInputs,
 }
+
+/// The owners that a snapshot may not outlive, each with a file that its ranks have open on its own disk, that no image
+/// holds, and that another holder lacks.
+pub type LocalInputs = Arc<BTreeMap<NodeId, String>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum SnapshotStep {
@@ -160,7 +166,12 @@ impl Snapshot {
         set.holders.iter().chain(at_home).copied()
     }
 
-    /// Whether a job could go back to it without the nodes that are `gone`.
+    /// The nodes that it may not outlive, although others hold their images.
+    pub fn needed_owners(&self) -> impl Iterator<Item = NodeId> {
+        self.local_inputs.keys().copied()
+    }
+
+    /// Whether its images are whole without the nodes that are `gone`, so that a job can try to go back to it.
     pub fn survives(&self, gone: impl Fn(NodeId) -> bool) -> bool {
         let left = |set| self.confirmed(set).filter(|&node| !gone(node));
         self.is_with_console
@@ -177,7 +188,8 @@ impl Snapshot {
             || self.sets.iter().all(|set| set.members.iter().all(|&member| has(set, member)))
     }
 
-    /// Those of `leaving` that hold images which the other holders that `count` do not have whole.
+    /// Those of `leaving` that hold images which the other holders that `count` do not have whole, or an input that
+    /// those may lack.
     pub(crate) fn last_holders(
         &self,
         leaving: &BTreeSet<NodeId>,
@@ -190,6 +202,8 @@ impl Snapshot {
                 holders.partition(|node| leaving.contains(node));
             if set.fatal_losses(staying.into_iter()) == 0 {
                 last.extend(going);
+            } else if going.contains(&set.owner) && self.local_inputs.contains_key(&set.owner) {
+                last.push(set.owner);
             }
         }
         last

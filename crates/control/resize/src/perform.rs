@@ -132,7 +132,11 @@ pub async fn submit(
     report.wide_area_bytes = progress::bytes_since(mesh, &scene.links().await).await;
     if let (Outcome::Done { epoch, .. }, false) = (&outcome, leavers.is_empty()) {
         match client.job_by_id(scene.job.id()).await {
-            Ok(job) => report.failed_leavers = describe_failures(&job, &leavers),
+            Ok(job) => {
+                report.shortfall = describe_failures(&job, &leavers).map(|failure| {
+                    format!("the ranks have left, but their last writes may be missing: {failure}")
+                });
+            }
             Err(error) => {
                 let reason = format!("how the leavers ended is not known: {error}");
                 return Ok(Some(Outcome::Pending { epoch: Some(*epoch), reason }));

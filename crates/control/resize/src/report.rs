@@ -33,8 +33,9 @@ pub struct Report {
     began: Instant,
     #[serde(skip)]
     pub job: Option<JobId>,
+    /// Why a request that is done is incomplete.
     #[serde(skip)]
-    pub(crate) failed_leavers: Option<String>,
+    pub shortfall: Option<String>,
     outcome: &'static str,
     epoch: Option<u32>,
     seconds: Option<f64>,
@@ -92,7 +93,7 @@ impl Report {
             json,
             began,
             job: None,
-            failed_leavers: None,
+            shortfall: None,
             outcome: "planned",
             spare_nodes: None,
             epoch,
@@ -200,11 +201,9 @@ impl Report {
             Some(Outcome::Done { epoch, stall }) => {
                 (self.outcome, self.epoch) = ("done", Some(epoch.0));
                 self.stall_seconds = stall.as_ref().map(Duration::as_secs_f64);
-                if let Some(failure) = &self.failed_leavers {
-                    (self.outcome, status) = ("incomplete", INCOMPLETE);
-                    self.reason = Some(format!(
-                        "the ranks have left, but their last writes may be missing: {failure}"
-                    ));
+                if let Some(shortfall) = self.shortfall.take() {
+                    (self.outcome, self.reason, status) =
+                        ("incomplete", Some(shortfall), INCOMPLETE);
                 }
             }
             Some(Outcome::Refused(reason)) => {

@@ -15,7 +15,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::codec;
 
 /// The format in which the registrars' log is written.
-pub const FORMAT: u32 = 8;
+pub const FORMAT: u32 = 9;
 
 thread_local! {
     static READING: Cell<u32> = const { Cell::new(FORMAT) };
@@ -68,6 +68,12 @@ pub fn since_8<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     input: D,
 ) -> Result<T, D::Error> {
     since(8, input)
+}
+
+pub fn since_9<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    input: D,
+) -> Result<T, D::Error> {
+    since(9, input)
 }
 
 /// For a field that names a format. Before 8 there was none, so it is the one that is being read.

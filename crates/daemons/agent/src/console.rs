@@ -139,8 +139,6 @@ pub enum ToConsole {
     Parted,
     /// A rank cannot be restored until the user has ended this cause.
     RollbackWaits(String),
-    /// A snapshot would not outlive the sender's node, for this cause.
-    Exposed(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

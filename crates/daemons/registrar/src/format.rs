@@ -171,7 +171,7 @@ mod tests {
     #[test]
     fn another_version_is_named_in_the_error() {
         let (mut file, _) = history();
-        file[MAGIC.len()] = 9;
-        assert!(parse(&file).unwrap_err().to_string().contains("version 9"));
+        file[MAGIC.len()] = 99;
+        assert!(parse(&file).unwrap_err().to_string().contains("version 99"));
     }
 }

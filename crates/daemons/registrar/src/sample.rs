@@ -268,7 +268,7 @@ fn protected_life(id: JobId) -> Vec<Record> {
         Protect::Staged,
         Protect::Frozen,
         Protect::Marked,
-        Protect::Saved { is_tied: true },
+        Protect::Saved { is_tied: true, local_inputs: Arc::default() },
         Protect::SendHome { holders: vec![vec![home]], spares: vec![nodes[0].clone()] },
         Protect::SentHome,
         Protect::RollBack(plan),

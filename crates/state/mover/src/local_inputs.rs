@@ -12,6 +12,12 @@ use crate::{Mover, Passage};
 #[derive(Debug, Serialize, Deserialize)]
 pub struct LocalInputs(Vec<Entry>);
 
+impl LocalInputs {
+    pub fn first(&self) -> Option<OsString> {
+        self.0.first().map(|entry| entry.path.clone())
+    }
+}
+
 impl Mover {
     /// Those of an image that is here, outside the job's `directories`. Nothing, if there are none.
     pub async fn local_inputs(

@@ -67,7 +67,11 @@ pub fn snapshot(job: &str, globals: &Globals) -> anyhow::Result<ExitCode> {
     fleet::as_operator(globals, async |client, fleets| {
         let request = async |report: &mut Report, _| {
             let job = *report.job.insert(client.job(job).await?.id());
-            Ok(Some(client.snapshot_as(report.new_request(), job).await))
+            let outcome = client.snapshot_as(report.new_request(), job).await;
+            if matches!(outcome, Outcome::Done { .. }) {
+                report.shortfall = client.job_by_id(job).await?.exposure();
+            }
+            Ok(Some(outcome))
         };
         let interruptions = &mut Interruptions::of(fleets)?;
         let (report, status) =

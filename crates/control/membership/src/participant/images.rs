@@ -62,6 +62,8 @@ pub struct ImageFacts {
     pub capture: Option<(SnapshotId, CaptureStep)>,
     /// Whether that capture found ranks that share memory or temporary files.
     pub is_tied: bool,
+    /// A file for [`Finding::LocalInput`]. It is set before that capture's images are done.
+    pub local_input: Option<String>,
     /// The images that the node has or is getting.
     pub images: BTreeMap<ImageId, Progress>,
     /// The ranks that it has begun to rebuild on this timeline.
@@ -190,6 +192,8 @@ impl Reviewer<'_> {
                 self.spoil(snapshot.id, "its agent restarted");
             }
             Some(CaptureStep::Frozen) => {
+                let file = self.facts.images.local_input.clone();
+                self.findings.extend(file.map(|file| Finding::LocalInput(self.facts.node, file)));
                 return self.find(Finding::Tied, self.facts.images.is_tied);
             }
             Some(CaptureStep::Failed(reason)) => self.spoil(snapshot.id, reason),

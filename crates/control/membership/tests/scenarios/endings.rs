@@ -39,7 +39,7 @@ fn protected_job(format: u32) -> Job {
         Protect::Staged,
         Protect::Frozen,
         Protect::Marked,
-        Protect::Saved { is_tied: false },
+        Protect::Saved { is_tied: false, local_inputs: Arc::default() },
     ];
     after(Job::clone(&job), steps.map(Event::Protect))
 }

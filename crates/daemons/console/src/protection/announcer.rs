@@ -18,6 +18,7 @@ pub(super) struct Announcer {
     rolling_back_since: Option<Instant>,
     last_safe: Option<SnapshotId>,
     has_told_trouble: bool,
+    has_told_exposure: bool,
     is_stranded: bool,
     /// The last snapshot that was begun, and how many have been since one was safe.
     last_begun: Option<SnapshotId>,
@@ -59,6 +60,10 @@ impl Announcer {
         {
             self.has_told_trouble = true;
             book.say(format!("warning: the job would not survive the loss of a node, since it has no snapshot: {trouble}"));
+        }
+        if let Some(exposure) = job.exposure().filter(|_| !self.has_told_exposure) {
+            self.has_told_exposure = true;
+            book.say(format!("warning: {exposure}"));
         }
         self.announce_failures(job, book);
         // Holders that are lost later are made up for by the next snapshot.

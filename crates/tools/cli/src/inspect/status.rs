@@ -6,7 +6,7 @@ use std::time::Duration;
 use causeway_console::find_lost_snapshots;
 use causeway_fleet::NodeList;
 use causeway_membership::{
-    DomainView, EndedJob, Footprint, Job, JobView, Life, Overview, Phase, Token, Verdict,
+    DomainView, EndedJob, Footprint, Job, JobView, Life, Overview, Phase, Snapshot, Token, Verdict,
 };
 use causeway_membership_driver::Client;
 use causeway_mesh::{Cluster, LinkStatistics};
@@ -121,6 +121,8 @@ pub struct Snapshots {
     /// The one that the loss of a node would go back to, and the one that outlives a whole cloud.
     pub safe: Option<u32>,
     pub at_home: Option<u32>,
+    /// Why the newest is not safe: it needs a file on some node's own disk. It is then neither of those two.
+    pub exposure: Option<String>,
     /// Those whose images have gone from their holders' disks. Only a job that was named is checked.
     pub lost: Vec<u32>,
     /// The cloud nodes that the job holds for them, and that have none of its ranks.
@@ -347,11 +349,14 @@ impl Snapshots {
     fn of(job: &Job, lost: &[SnapshotId]) -> Self {
         let safe = job.snapshots().iter().rfind(|it| it.is_safe() && !lost.contains(&it.id));
         let at_home = job.home_copy().filter(|it| !lost.contains(&it.id));
+        let is_sure = |it: &&Snapshot| it.needed_owners().next().is_none();
+        let (safe, at_home) = (safe.filter(is_sure), at_home.filter(is_sure));
         let held = job.departing_holders().into_iter().filter(|at| at.domain() != DomainId::HOME);
         let held = NodeList::new(held.map(|node| (node, job.node_name(node).to_owned())));
         Self {
             held_nodes: held.names().into_iter().map(String::from).collect(),
             safe: safe.map(|snapshot| snapshot.id.0),
+            exposure: job.exposure(),
             lost: lost.iter().map(|id| id.0).collect(),
             at_home: at_home.map(|snapshot| snapshot.id.0),
             period_seconds: job.takes_snapshots().then(|| job.pace().period.as_secs_f64()),
@@ -370,7 +375,10 @@ impl Fate {
         verdict: Option<&Verdict>,
     ) -> anyhow::Result<Self> {
         let (outcome, epoch, reason) = match verdict {
-            Some(Verdict::Done { epoch, .. }) => match failed_leavers(client, job, *epoch).await? {
+            Some(Verdict::Done { epoch, .. }) => match failed_leavers(client, job, *epoch)
+                .await?
+                .or_else(|| job.exposure_after(request))
+            {
                 Some(failure) => ("incomplete", Some(epoch.0), Some(failure)),
                 None => ("done", Some(epoch.0), None),
             },

@@ -9,7 +9,7 @@ use causeway_wire::{Lane, SnapshotId};
 use tokio::task::spawn_blocking;
 
 use super::Recovery;
-use crate::console::{InUse, OPEN_FILES_SERVICE, OpenFiles, ToConsole};
+use crate::console::{InUse, OPEN_FILES_SERVICE, OpenFiles};
 
 impl Recovery {
     /// It waits until the ranks run again, since the console keeps the list with the snapshot's mark.
@@ -34,22 +34,19 @@ impl Recovery {
         noted.map_err(|cause| format!("the console cannot note its open files: {cause}"))
     }
 
-    /// Comes before the snapshot is safe. That is taken all the same, since it outlives the other nodes, and keeps the job
-    /// if this one is lost. A holder that does not answer is asked again at the next.
-    pub(super) async fn report_local_inputs(&self, image: ImageId) {
-        let (node, job) = (&self.scope.node, self.scope.replica().await);
-        let Some(setting) = self.setup.known_setting() else { return };
-        match node.input_that_holders_lack(&job, image, &setting.direct_places().roots).await {
-            Ok(None) => {}
-            Ok(Some(path)) => self.terminal.tell(ToConsole::Exposed(format!(
-                "the job would stop at the loss of {}, since rank {} has {} open there, and no other holder of \
-                 its snapshot has an equal file; stage that on every node, or put it in the job's directory",
-                node.mesh.name(),
-                job.map().rank(image.member).unwrap_or_default(),
-                path.display()
-            ))),
-            Err(error) => tracing::info!("cannot ask the holders for a rank's inputs: {error}"),
+    /// Comes before the image counts. The snapshot is taken all the same, since it outlives the other nodes, and keeps the
+    /// job if this one is lost.
+    pub(super) async fn note_local_input(&self, image: ImageId) -> Result<(), String> {
+        let places = self.setup.known_setting().ok_or("its node is not ready")?.direct_places();
+        let job = self.scope.replica().await;
+        let lacking = self.scope.node.input_that_a_holder_lacks(&job, image, &places.roots).await;
+        if let Some(path) = lacking.map_err(|error| format!("cannot list its inputs: {error}"))? {
+            let path = path.display().to_string();
+            self.with_capture(image.snapshot, |capture| {
+                _ = capture.local_input.get_or_insert(path)
+            });
         }
+        Ok(())
     }
 
     pub(super) async fn note_restored_inputs(&self, copy: CopyId) -> Result<(), String> {

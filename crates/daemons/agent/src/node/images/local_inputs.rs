@@ -1,5 +1,5 @@
 //! Asks an image's holders whether they have the files that its rank has open on its node's own disk. No image holds a
-//! large one, so without an equal file elsewhere the snapshot does not outlive that node.
+//! large one, and a rollback tries only a few holders, so the snapshot is sure to outlive that node only if all have it.
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -7,10 +7,11 @@ use std::io;
 use std::rc::Rc;
 use std::time::Duration;
 
-use causeway_membership::{ImageId, Job};
+use causeway_membership::{ImageId, Job, Snapshot};
 use causeway_mesh::Stream;
 use causeway_mover::LocalInputs;
-use causeway_wire::{JobId, Lane, NodeId};
+use causeway_wire::{DomainId, JobId, Lane, NodeId};
+use futures::future::join_all;
 
 use super::{passage, takes_part};
 use crate::node::{LOG_DELAY_MAX, Node};
@@ -22,9 +23,9 @@ pub const SERVICE: &str = "local-inputs";
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(30);
 
 impl Node {
-    /// An open file for want of which no other holder could restore an image that was taken here. Every node reaches the
-    /// job's `directories`. It fails if a holder does not answer.
-    pub async fn input_that_holders_lack(
+    /// An open file for want of which a holder could not restore an image that was taken here. One that does not answer
+    /// lacks them all. Every node reaches the job's `directories`.
+    pub async fn input_that_a_holder_lacks(
         &self,
         job: &Job,
         image: ImageId,
@@ -35,21 +36,25 @@ impl Node {
             return Ok(None);
         };
         let mut holders = BTreeSet::from_iter(snapshot.holders());
-        holders.retain(|&it| it != self.follower.node() && snapshot.is_held_by(image.member, it));
-        let (question, mut lacking) = ((job.id(), inputs), None);
-        for holder in holders {
-            let ask = async {
+        holders.retain(|&it| snapshot.is_held_by(image.member, it));
+        // A cloud's image may go home later, so one node there answers for those that will get it.
+        let is_home = |node: &NodeId| node.domain() == DomainId::HOME;
+        if !holders.iter().any(is_home) {
+            holders.extend(job.home_copy().into_iter().flat_map(Snapshot::holders).find(is_home));
+        }
+        holders.remove(&self.follower.node());
+        let question = &(job.id(), inputs);
+        let ask = async |holder: NodeId| {
+            let exchange = async {
                 let stream = self.mesh.connect(holder.0, SERVICE, Lane::Small);
                 let (mut reader, mut writer) = stream.messages();
-                writer.send(&question).await?;
+                writer.send(question).await?;
                 reader.expect().await
             };
-            lacking = tokio::time::timeout(ANSWER_TIME_MAX, ask).await??;
-            if lacking.is_none() {
-                break;
-            }
-        }
-        Ok(lacking)
+            let answer = tokio::time::timeout(ANSWER_TIME_MAX, exchange).await;
+            answer.ok().and_then(Result::ok).unwrap_or_else(|| question.1.first())
+        };
+        Ok(join_all(holders.into_iter().map(ask)).await.into_iter().flatten().next())
     }
 }
 
