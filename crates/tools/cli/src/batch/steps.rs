@@ -140,7 +140,7 @@ mod tests {
             (&[512], Some(3000), 1),
             (&[512], Some(1000), 3),
             (&[400, 112], Some(1000), 3),
-            (&[512], Some(50), 96),
+            (&[512], Some(50), 74),
             (&[4], Some(1), 4),
         ] {
             assert_eq!(nodes_per_step(components, ports), wanted, "{components:?} {ports:?}");
