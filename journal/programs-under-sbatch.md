@@ -22,7 +22,7 @@ The separator is `::`, and only `batch` reads it. `run` parses a kept job's argu
 `run` demands `-n` of each program, so every line that it would accept leaves `-n N` before a plain word, with at most `--wdir` and `--env` between. That is refused whether or not the word names a file, since a misspelt ocean must not pass.
 
 The first plan stopped there. But `atmosphere : ocean`, which `mpiexec` takes and `run` refuses, also ran half. So a second executable among the arguments is refused too. Three kinds of word would make that a daily nuisance, and do not count:
-tools of the system without MPI (`env`, or a model's argument `test`), an interpreter's script, and inputs that are executable only by their mode. A user's own wrapper, `./bind.sh ./model`, cannot be told from two programs.
+tools of the system without MPI (`env`, or a model's argument `test`), an interpreter's script (also behind `-m mpi4py`, which the first rule took for the script), and inputs that are executable only by their mode. A user's own wrapper, `./bind.sh ./model`, cannot be told from two programs.
 It passes in a shell script that never uses its arguments, where no colon can have been lost, and otherwise needs `--own-arguments`.
 
 Not found: a second program with no count and no directory whose name is no executable, or is a system tool without MPI. `run` would take no such line with its colon either.

@@ -22,6 +22,8 @@ const PROGRAM_FILES: [&str; 3] = ["-configfile", "--configfile", "--app"];
 
 /// Their next word that is no option is a script, with which they make one program.
 const INTERPRETERS: [&str; 6] = ["python", "julia", "Rscript", "perl", "bash", "sh"];
+/// Python's `-m` runs these, and they run the script that follows.
+const SCRIPT_RUNNERS: [&str; 3] = ["mpi4py", "mpi4py.run", "mpi4py.futures"];
 /// Of the programs here, those without MPI are wrappers such as `env`, or only share a word such as `test` with a model.
 const SYSTEM_DIRECTORIES: [&str; 4] = ["/usr/bin", "/usr/sbin", "/bin", "/sbin"];
 
@@ -92,7 +94,8 @@ fn find_options(command: &[OsString]) -> Option<usize> {
 fn find_second_program(command: &[OsString], directories: &[&Path]) -> Option<usize> {
     let mut awaits_script = false;
     let mut programs = command.iter().enumerate().filter(|(_, word)| {
-        if is_option(word) || std::mem::take(&mut awaits_script) {
+        let is_runner = SCRIPT_RUNNERS.iter().any(|it| word == it);
+        if is_option(word) || is_runner || std::mem::take(&mut awaits_script) {
             return false;
         }
         let found = directories.iter().find_map(|it| locate_program(word.as_ref(), it));
@@ -146,7 +149,9 @@ mod tests {
     /// The words that are taken for another program. In the line, `@` is a directory with a model's files.
     fn doubted(script: &str, line: &str) -> Option<String> {
         let place = tempfile::tempdir().unwrap();
-        for (name, text) in [("air", "\x7fELF"), ("sea", "#!/bin/sh"), ("input", "&run /")] {
+        for (name, text) in
+            [("air", "\x7fELF"), ("python3", "\x7fELF"), ("sea", "#!/bin/sh"), ("input", "&run /")]
+        {
             std::fs::write(place.path().join(name), text).unwrap();
             std::fs::set_permissions(place.path().join(name), PermissionsExt::from_mode(0o755))
                 .unwrap();
@@ -192,6 +197,7 @@ mod tests {
             "-n 3 @/air --case test --order sort",
             "-n 3 env A=1 nice @/air",
             "-n 3 sh -e @/sea @/input",
+            "-n 3 @/python3 -m mpi4py @/sea",
         ] {
             assert_eq!(doubted(SUBMITTED, line), None, "{line}");
         }
