@@ -7,13 +7,14 @@ use std::path::Path;
 
 use crate::Question;
 
-/// Directories, each with names in it. A name that ends in `*` stands for all that begin so.
+/// Directories, each with names in it. A `*` in a name stands for any text.
 pub type NameList = &'static [(&'static str, &'static str)];
 
 /// What describes a machine. Each node has its own.
 const MACHINE: NameList = &[
     // Its name and network.
     ("/etc", "hostname machine-id machine-info hosts* host.conf resolv* gai.conf networks ethers"),
+    ("/etc", "hostid mailname network netplan NetworkManager"),
     ("/etc", "netconfig netgroup iproute2 bindresvport.blacklist gitconfig pip.conf wgetrc"),
     // Its users, and whom it trusts.
     (
@@ -41,8 +42,8 @@ const MACHINE: NameList = &[
 /// What chooses a host's code, locale and time zone, or names its release. Updates rewrite these.
 const INSTALLATION: NameList = &[
     ("/etc", "alternatives ld.so.* locale.* localtime timezone"),
-    ("/etc", "debian_version lsb-release os-release redhat-release system-release"),
-    ("/usr/lib", "os-release"),
+    ("/etc", "debian_version *-release *-release-cpe *-release-upstream issue issue.net motd"),
+    ("/usr/lib", "*-release"),
 ];
 
 const TOPS: [&str; 6] = ["/usr", "/bin", "/sbin", "/lib", "/lib64", "/etc"];
@@ -57,8 +58,8 @@ pub fn lies_in(path: &Path, places: NameList) -> bool {
     places.iter().any(|(directory, names)| {
         let name = path.strip_prefix(directory).ok().and_then(|rest| rest.iter().next()?.to_str());
         name.is_some_and(|name| {
-            names.split(' ').any(|listed| match listed.strip_suffix('*') {
-                Some(start) => name.starts_with(start),
+            names.split(' ').any(|listed| match listed.split_once('*') {
+                Some((start, end)) => name.strip_prefix(start).is_some_and(|it| it.ends_with(end)),
                 None => name == listed,
             })
         })
@@ -106,7 +107,12 @@ mod tests {
 
     #[test]
     fn a_table_counts_wherever_a_package_puts_it() {
-        for name in ["/usr/lib/eccodes/grib.table", "/lib/model.sol", "/etc/opt/model.conf"] {
+        for name in [
+            "/usr/lib/eccodes/grib.table",
+            "/lib/model.sol",
+            "/etc/opt/model.conf",
+            "/etc/model-release.conf",
+        ] {
             assert!(bytes_count(name), "{name}");
             assert!(may_differ_between_nodes(name.as_ref(), Some(Question::Status)), "{name}");
         }
@@ -115,6 +121,7 @@ mod tests {
     #[test]
     fn hosts_may_differ_in_what_every_command_reads() {
         let names = "/etc/passwd /etc/ld.so.cache /etc/nsswitch.conf /etc/localtime /usr/bin/ldd \
+            /etc/hostid /etc/rocky-release /etc/issue \
             /usr/lib/os-release /usr/lib/x86_64-linux-gnu/libselinux.so.1 /usr/lib/locale/locale-archive \
             /usr/lib64/gconv/gconv-modules.cache /usr/lib/python3.11/__pycache__/os.cpython-311.pyc";
         for name in names.split(' ') {
